@@ -1,0 +1,1 @@
+//! UDP payloads from pcap and pcapng files.

@@ -1,0 +1,1 @@
+//! The gRPC protocol and a Rust client that resumes by itself.

@@ -1,0 +1,1 @@
+//! The fragment format, Merkle tree, erasure code and leader-side encoder.

@@ -1,0 +1,67 @@
+//! One module for each subcommand. An error means bad usage or input, and exit code 2.
+
+use std::process::ExitCode;
+
+mod bench;
+mod completions;
+mod doctor;
+mod fetch;
+mod init;
+mod log;
+mod proof;
+mod replay;
+mod run;
+mod slot;
+mod status;
+mod tail;
+mod testnet;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a node
+    Run(run::Args),
+    /// Write a commented config and an identity key
+    Init(init::Args),
+    /// Check this machine and config, and print the fix for each problem
+    Doctor(doctor::Args),
+    /// Show what a running node is doing
+    Status(status::Args),
+    /// Print a running node's events as they come
+    Tail(tail::Args),
+    /// Get a block by slot and id, from the log or from peers
+    Fetch(fetch::Args),
+    /// Explain what became of one slot
+    Slot(slot::Args),
+    /// Check or reset a data folder
+    Log(log::Args),
+    /// Feed a capture through the pipeline and the log
+    Replay(replay::Args),
+    /// Check conflict proofs
+    Proof(proof::Args),
+    /// Time parts of the node
+    Bench(bench::Args),
+    /// Run real nodes against a leader and hostile senders, and check every byte
+    Testnet(testnet::Args),
+    /// Print shell completions
+    Completions(completions::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Run(args) => run::run(args),
+            Self::Init(args) => init::run(args),
+            Self::Doctor(args) => doctor::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Tail(args) => tail::run(args),
+            Self::Fetch(args) => fetch::run(args),
+            Self::Slot(args) => slot::run(args),
+            Self::Log(args) => log::run(args),
+            Self::Replay(args) => replay::run(args),
+            Self::Proof(args) => proof::run(args),
+            Self::Bench(args) => bench::run(args),
+            Self::Testnet(args) => testnet::run(args),
+            Self::Completions(args) => completions::run(args),
+        }
+    }
+}

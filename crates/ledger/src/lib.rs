@@ -1,0 +1,1 @@
+//! The sequencer joined to the log: restart, commit and trimming.

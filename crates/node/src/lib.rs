@@ -1,0 +1,1 @@
+//! A Keelway node as a library: sockets, threads and settings.

@@ -1,0 +1,1 @@
+//! Relay, repair, catching up and fetch by id.

@@ -1,0 +1,1 @@
+//! Set owners, the sequencer and conflict proofs, without I/O.

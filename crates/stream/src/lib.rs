@@ -1,0 +1,1 @@
+//! Reading a node's log: subscriptions, cursors and look-ups by slot.

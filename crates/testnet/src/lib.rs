@@ -1,0 +1,1 @@
+//! A leader, hostile senders and a checker for real node processes.

@@ -1,1 +1,21 @@
 //! Ed25519 keys and strict verification in batches.
+//!
+//! Every verdict is the one that ed25519-dalek's `verify_strict` gives.
+
+mod keypair;
+mod public_key;
+mod verifier;
+
+pub use keypair::{Keypair, KeypairError, Signer};
+pub use public_key::{ParseKeyError, PublicKey};
+pub use verifier::{Check, Verifier};
+
+/// An Ed25519 signature: the point R, then the scalar S.
+pub type Signature = [u8; 64];
+
+/// Checks one signature with ed25519-dalek. A key that is not a curve point signs nothing.
+pub fn verify_strict(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+    let signature = ed25519_dalek::Signature::from_bytes(signature);
+    ed25519_dalek::VerifyingKey::from_bytes(&key.0)
+        .is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+}

@@ -1,0 +1,173 @@
+//! Every setting of a node, written once. A field of [`Settings`] is a key in the TOML file, a
+//! flag of the same name, and a line of the commented config; its doc comment is their help.
+
+mod memory;
+mod size;
+mod sources;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub use memory::MemoryPlan;
+pub use size::Size;
+pub use sources::SettingsArgs;
+
+const MAX_OWNERS: usize = 256;
+const MIN_LOG_LIMIT: Size = Size::mib(1);
+
+/// How a node runs. Start from [`Settings::default`], and give at least `data_dir`,
+/// `chain_version` and `genesis_unix_ms`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+#[command(about = None, long_about = None)]
+pub struct Settings {
+    /// UDP address for fragments; [::]:PORT takes both IPv6 and IPv4
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// Leader schedule files, or folders of *.json files; read again on reload
+    #[arg(long, value_name = "PATH")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub schedule: Vec<PathBuf>,
+    /// The chain version that fragments must carry
+    #[arg(long, value_name = "N")]
+    pub chain_version: u16,
+    /// When slot 0 started, in milliseconds since 1970
+    #[arg(long, value_name = "T")]
+    pub genesis_unix_ms: u64,
+    /// Folder for the log; made if missing
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Unix socket of the consumer API; api.sock in the data folder if unset
+    #[arg(long, value_name = "PATH")]
+    pub api_socket: Option<PathBuf>,
+    /// Threads that receive and reassemble; chosen from the core count if unset
+    #[arg(long, value_name = "N")]
+    pub owners: Option<usize>,
+    /// Most memory that the whole process may hold
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Size,
+    /// Most disk that the log may take; the oldest part goes first
+    #[arg(long, value_name = "SIZE")]
+    pub log_limit: Size,
+    /// Slots behind the tip that are still accepted
+    #[arg(long, value_name = "SLOTS")]
+    pub window_behind: u32,
+    /// Slots ahead of the tip that are already accepted
+    #[arg(long, value_name = "SLOTS")]
+    pub window_ahead: u32,
+    /// What moves the tip: clock, or host (the validator sets it)
+    #[arg(long, value_name = "SOURCE")]
+    pub tip: TipSource,
+    /// This node's Solana keypair file; needed with a peer list
+    #[arg(long, value_name = "FILE")]
+    pub identity: Option<PathBuf>,
+    /// Peer list; without one the node stands alone; read again on reload
+    #[arg(long, value_name = "FILE")]
+    pub peers: Option<PathBuf>,
+    /// UDP address for repair and catching up; the port after `listen` if unset
+    #[arg(long, value_name = "ADDR")]
+    pub peer_listen: Option<SocketAddr>,
+    /// The address at which others reach `listen`, if it differs
+    #[arg(long, value_name = "ADDR")]
+    pub advertise: Option<SocketAddr>,
+    /// Extra addresses that get every authentic or recovered fragment once
+    #[arg(long, value_name = "ADDR")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub forward_to: Vec<SocketAddr>,
+    /// TCP address for /metrics, /health and /ready; off if unset
+    #[arg(long, value_name = "ADDR")]
+    pub metrics: Option<SocketAddr>,
+}
+
+/// What moves the window's tip. No packet ever does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum TipSource {
+    /// The wall clock: one slot every 400 ms from genesis.
+    Clock,
+    /// The host validator, through the library or the API.
+    Host,
+}
+
+/// Why settings were refused.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    /// The config file could not be read or understood.
+    #[error("config {}: {cause}", path.display())]
+    File {
+        /// The config file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: String,
+    },
+    /// A setting that has no default was not given.
+    #[error("`{0}` is not set: pass --{0}, or set it in the file named by --config")]
+    Missing(&'static str),
+    /// A setting has a value that a node can't run with.
+    #[error("`{name}` {cause}")]
+    Invalid {
+        /// The setting's name.
+        name: &'static str,
+        /// What is wrong with its value.
+        cause: String,
+    },
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 8002).into(),
+            schedule: Vec::new(),
+            chain_version: 0,
+            genesis_unix_ms: 0,
+            data_dir: PathBuf::new(),
+            api_socket: None,
+            owners: None,
+            memory_limit: Size::mib(512),
+            log_limit: Size::mib(16 * 1024),
+            window_behind: 150,
+            window_ahead: 16,
+            tip: TipSource::Clock,
+            identity: None,
+            peers: None,
+            peer_listen: None,
+            advertise: None,
+            forward_to: Vec::new(),
+            metrics: None,
+        }
+    }
+}
+
+impl Settings {
+    /// Where the consumer API listens.
+    pub fn api_socket_path(&self) -> PathBuf {
+        self.api_socket.clone().unwrap_or_else(|| self.data_dir.join("api.sock"))
+    }
+
+    /// How many owner threads run: the setting, or half of the cores, from 1 to 4.
+    pub fn owner_count(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
+        self.owners.unwrap_or_else(|| (cores() / 2).clamp(1, 4))
+    }
+
+    /// Refuses values that a node can't run with. It reads no file.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        let invalid = |name, cause| Err(SettingsError::Invalid { name, cause });
+        if self.data_dir.as_os_str().is_empty() {
+            return Err(SettingsError::Missing("data-dir"));
+        }
+        if !(1..=MAX_OWNERS).contains(&self.owner_count()) {
+            return invalid("owners", format!("must be from 1 to {MAX_OWNERS}"));
+        }
+        if self.log_limit < MIN_LOG_LIMIT {
+            return invalid("log-limit", format!("must be at least {MIN_LOG_LIMIT}"));
+        }
+        if self.window_behind == 0 {
+            return invalid("window-behind", "must be at least 1".into());
+        }
+        MemoryPlan::new(self).map(drop)
+    }
+}

@@ -1,0 +1,165 @@
+//! Reads [`Settings`] from a TOML file and from flags, and writes them back as a commented file.
+//! Flags win. Relative paths in a file start at that file's folder.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+
+use clap::{Arg, ArgMatches, Args, Command, FromArgMatches};
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer};
+
+use super::{Settings, SettingsError};
+
+const REQUIRED: [&str; 4] = ["schedule", "chain-version", "genesis-unix-ms", "data-dir"];
+
+/// `--config FILE` and one flag for each setting. Flatten it into a `clap` command.
+#[derive(Clone, Debug)]
+pub struct SettingsArgs(ArgMatches);
+
+impl SettingsArgs {
+    /// The file named by `--config`.
+    pub fn config(&self) -> Option<&Path> {
+        self.0.get_one::<PathBuf>("config").map(PathBuf::as_path)
+    }
+
+    /// Defaults, then the file, then the flags, checked to be enough to run a node.
+    pub fn load(&self) -> Result<Settings, SettingsError> {
+        match self.load_partial()? {
+            (settings, missing) if missing.is_empty() => settings.validate().map(|()| settings),
+            (_, missing) => Err(SettingsError::Missing(missing[0])),
+        }
+    }
+
+    /// Like [`load`](Self::load) but unchecked, with the names of required settings not given.
+    pub fn load_partial(&self) -> Result<(Settings, Vec<&'static str>), SettingsError> {
+        let (mut settings, in_file) = self.config().map(read_file).transpose()?.unwrap_or_default();
+        settings
+            .update_from_arg_matches(&self.0)
+            .map_err(|error| SettingsError::Invalid { name: "flags", cause: error.to_string() })?;
+        let given =
+            |name: &str| in_file.contains_key(name) || self.0.contains_id(&name.replace('-', "_"));
+        Ok((settings, REQUIRED.into_iter().filter(|name| !given(name)).collect()))
+    }
+}
+
+impl Args for SettingsArgs {
+    fn augment_args(command: Command) -> Command {
+        let config = Arg::new("config")
+            .long("config")
+            .value_name("FILE")
+            .value_parser(clap::value_parser!(PathBuf))
+            .help("TOML file with any of the settings below; flags win");
+        let defaults = as_table(&Settings::default());
+        // A default known to clap would override the file, so it appears only in the help.
+        let with_default = |flag: &Arg| match defaults.get(name_of(flag)) {
+            Some(value) if !REQUIRED.contains(&name_of(flag)) && !value.is_array() => {
+                let value = value.to_string().replace('"', "");
+                flag.clone().help(format!("{} [default: {value}]", help_of(flag)))
+            }
+            _ => flag.clone(),
+        };
+        command.arg(config).args(flags().get_arguments().map(with_default))
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl FromArgMatches for SettingsArgs {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.clone()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        self.0 = matches.clone();
+        Ok(())
+    }
+}
+
+impl Settings {
+    /// Reads a TOML file. Settings that it leaves out keep their defaults.
+    pub fn from_file(path: &Path) -> Result<Self, SettingsError> {
+        read_file(path).map(|(settings, _)| settings)
+    }
+
+    /// A config file that explains each setting. Those at their default are commented out.
+    pub fn to_commented_toml(&self) -> String {
+        let (values, defaults) = (as_table(self), as_table(&Self::default()));
+        let mut text =
+            String::from("# Keelway node. Flags of the same names override this file.\n");
+        for flag in flags().get_arguments() {
+            let name = name_of(flag);
+            let line = match values.get(name) {
+                Some(value) if Some(value) != defaults.get(name) => format!("{name} = {value}"),
+                Some(value) => format!("# {name} = {value}"),
+                None => format!("# {name} = <{}>", flag.get_value_names().unwrap_or_default()[0]),
+            };
+            let required = if REQUIRED.contains(&name) { " (required)" } else { "" };
+            let _ = write!(text, "\n# {}{required}\n{line}\n", help_of(flag));
+        }
+        text
+    }
+
+    fn anchor_paths(&mut self, folder: &Path) {
+        let optional = [&mut self.api_socket, &mut self.identity, &mut self.peers];
+        let paths = optional.into_iter().flatten().chain(&mut self.schedule);
+        for path in paths.chain([&mut self.data_dir]).filter(|path| !path.as_os_str().is_empty()) {
+            *path = folder.join(&path);
+        }
+    }
+}
+
+/// Every setting as an optional flag.
+fn flags() -> Command {
+    Settings::augment_args_for_update(Command::new("settings"))
+}
+
+fn name_of(flag: &Arg) -> &str {
+    flag.get_long().unwrap_or_default()
+}
+
+fn help_of(flag: &Arg) -> String {
+    flag.get_help().map(ToString::to_string).unwrap_or_default()
+}
+
+/// Empty if a path is not UTF-8, which TOML can't hold.
+fn as_table(settings: &Settings) -> toml::Table {
+    toml::Table::try_from(settings).unwrap_or_default()
+}
+
+fn read_file(path: &Path) -> Result<(Settings, toml::Table), SettingsError> {
+    let refuse = |cause: String| SettingsError::File { path: path.into(), cause };
+    let bytes = std::fs::read(path).map_err(|error| refuse(error.to_string()))?;
+    let text = str::from_utf8(&bytes).map_err(|_| refuse("is not UTF-8 text".into()))?;
+    let text = text.trim_start_matches('\u{feff}');
+    let syntax = |error: toml::de::Error| refuse(error.to_string().trim_end().into());
+    let table: toml::Table = text.parse().map_err(syntax)?;
+    for key in table.keys() {
+        let nearest = nearest_setting(key);
+        if nearest != *key {
+            return Err(refuse(format!("unknown setting {key:?}; the nearest is \"{nearest}\"")));
+        }
+    }
+    let mut settings: Settings = toml::from_str(text).map_err(syntax)?;
+    settings.anchor_paths(path.parent().unwrap_or(Path::new("")));
+    Ok((settings, table))
+}
+
+fn nearest_setting(key: &str) -> String {
+    let likeness = |name: &str| strsim::jaro_winkler(key, name);
+    let flags = flags();
+    let names = flags.get_arguments().map(name_of);
+    names.max_by(|a, b| likeness(a).total_cmp(&likeness(b))).unwrap_or_default().into()
+}
+
+/// Lets a list with one item be written without brackets.
+pub(super) fn one_or_many<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    let items = match toml::Value::deserialize(deserializer)? {
+        toml::Value::Array(items) => items,
+        item => vec![item],
+    };
+    items.into_iter().map(|item| item.try_into().map_err(D::Error::custom)).collect()
+}

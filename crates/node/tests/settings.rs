@@ -1,0 +1,80 @@
+//! Settings from files and flags, as an operator writes them.
+
+use clap::Parser;
+use keelway_node::settings::{MemoryPlan, Size};
+use keelway_node::{Settings, SettingsArgs};
+
+const REQUIRED: &str =
+    "schedule = \"epochs\"\nchain-version = 7\ngenesis-unix-ms = 1000\ndata-dir = \"/data\"\n";
+
+#[derive(Parser)]
+struct Cli {
+    #[command(flatten)]
+    settings: SettingsArgs,
+}
+
+fn load(config: impl AsRef<[u8]>, flags: &[&str]) -> Result<Settings, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node.toml");
+    std::fs::write(&path, config).unwrap();
+    let args = ["run", "--config", path.to_str().unwrap()];
+    let cli = Cli::try_parse_from(args.iter().chain(flags)).map_err(|error| error.to_string())?;
+    cli.settings.load().map_err(|error| error.to_string())
+}
+
+#[test]
+fn flags_beat_the_file_and_the_file_beats_defaults() {
+    let config = format!("{REQUIRED}memory-limit = \"256MiB\"\nowners = 3\nwindow-ahead = 4");
+    let flags = ["--owners", "5", "--schedule", "a.json", "--schedule", "b.json"];
+    let settings = load(config, &flags).unwrap();
+    assert_eq!(settings.owners, Some(5));
+    assert_eq!(settings.schedule, ["a.json", "b.json"].map(std::path::PathBuf::from));
+    assert_eq!((settings.memory_limit, settings.window_ahead), (Size::mib(256), 4));
+    assert_eq!(settings.window_behind, 150);
+}
+
+#[test]
+fn relative_paths_start_at_the_file() {
+    let settings = load(REQUIRED, &[]).unwrap();
+    assert!(settings.schedule[0].is_absolute() && settings.schedule[0].ends_with("epochs"));
+    assert_eq!(settings.api_socket_path(), std::path::Path::new("/data/api.sock"));
+}
+
+#[test]
+fn a_file_saved_on_windows_reads_the_same() {
+    let settings = load(format!("\u{feff}{}", REQUIRED.replace('\n', "\r\n")), &[]).unwrap();
+    assert_eq!(settings.chain_version, 7);
+    assert!(load(b"\xff\xfea\0", &[]).unwrap_err().contains("not UTF-8"));
+}
+
+#[test]
+fn mistakes_name_the_file_and_the_cause() {
+    for (line, cause) in [
+        ("memory_limt = 1", "the nearest is \"memory-limit\""),
+        ("log-limit = \"lots\"", "not a size"),
+        ("log-limit = -1", "not a size"),
+        ("listen = \"nowhere\"", "socket address"),
+        ("owners = ", "line 5"),
+    ] {
+        let error = load(format!("{REQUIRED}{line}"), &[]).unwrap_err();
+        assert!(error.contains("node.toml") && error.contains(cause), "{error}");
+    }
+    assert!(load("", &[]).unwrap_err().contains("--schedule"));
+    assert!(load(REQUIRED, &["--owners", "0"]).unwrap_err().contains("from 1 to"));
+    assert!(load(REQUIRED, &["--memory-limit", "64MiB"]).unwrap_err().contains("at least"));
+}
+
+#[test]
+fn a_written_config_reads_back_the_same() {
+    let flags = ["--log-limit", "1234567", "--forward-to", "[::1]:9", "--tip", "host"];
+    let settings = load(REQUIRED, &flags).unwrap();
+    assert_eq!(load(settings.to_commented_toml(), &[]).unwrap(), settings);
+}
+
+#[test]
+fn the_memory_plan_leaves_room_for_the_window() {
+    let limit = Size::mib(256);
+    let plan = MemoryPlan::new(&Settings { memory_limit: limit, ..Settings::default() }).unwrap();
+    let planned = plan.incomplete_set_bytes + plan.signature_table_bytes + plan.ledger_queue_bytes;
+    assert!(planned as u64 + 90_000_000 + Size::mib(32).0 < limit.0);
+}

@@ -1,1 +1,7 @@
 //! A segmented, checksummed log with group commit.
+
+mod error;
+mod position;
+
+pub use error::LogError;
+pub use position::Position;

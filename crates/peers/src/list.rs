@@ -1,0 +1,230 @@
+//! The peer list: who is in the cluster, where, and with what stake from which slot.
+//!
+//! The file has one peer a line, and `#` starts a comment:
+//!
+//! ```text
+//! IDENTITY  IP:PORT  STAKE[@SLOT]...
+//! ```
+//!
+//! `500 700@864000` is a stake of 500 that becomes 700 at slot 864,000. A peer is outside the relay
+//! tree before its first stake, and again from `none@SLOT`. The file holds past and future stakes
+//! alike, so nodes agree on each slot's tree whenever they load it. The order of lines is free.
+
+use std::collections::BTreeSet;
+use std::fmt::{self, Write as _};
+use std::io::Read;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use keelway_signature::PublicKey;
+
+use crate::tree::{FAN_OUT, FragmentId, Tree};
+
+/// A peer's place in one [`PeerList`]. It is not stable across reloads.
+pub type PeerIndex = u16;
+
+const MAX_PEERS: usize = 20_000;
+/// Each slot at which any stake changes costs a tree in memory.
+const MAX_CHANGE_SLOTS: usize = 16;
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// A peer's stake from one slot on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StakeChange {
+    /// The first slot with this stake.
+    pub from_slot: u64,
+    /// `None` is outside the tree. Zero receives but never relays.
+    pub stake: Option<u64>,
+}
+
+/// One line of the list.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    /// The key that the peer proves on every connection.
+    pub identity: PublicKey,
+    /// Takes fragments over UDP, and the peer protocol over TCP.
+    pub address: SocketAddr,
+    /// In rising order of slot.
+    pub stakes: Box<[StakeChange]>,
+}
+
+impl Peer {
+    /// A peer with one stake for all slots.
+    pub fn new(identity: PublicKey, address: SocketAddr, stake: u64) -> Self {
+        let stakes = Box::new([StakeChange { from_slot: 0, stake: Some(stake) }]);
+        Self { identity, address, stakes }
+    }
+
+    /// The stake in `slot`, if the peer is in that slot's tree.
+    pub fn stake_at(&self, slot: u64) -> Option<u64> {
+        self.stakes.iter().rfind(|change| change.from_slot <= slot)?.stake
+    }
+
+    fn parse(line: &str) -> Result<Self, String> {
+        let mut words = line.split_whitespace();
+        let (Some(identity), Some(address)) = (words.next(), words.next()) else {
+            return Err("expected an identity, an address and a stake".into());
+        };
+        let identity =
+            identity.parse().map_err(|_| format!("{identity:?} is not a base58 public key"))?;
+        let address = address.parse().map_err(|_| {
+            format!("{address:?} is not an IP address with a port, such as 192.0.2.1:8001")
+        })?;
+        let stakes = words.map(parse_stake).collect::<Result<_, _>>()?;
+        Ok(Self { identity, address, stakes })
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.address.port() == 0 || self.address.ip().is_unspecified() {
+            Err(format!("{} can't be reached at {}", self.identity, self.address))
+        } else if self.stakes.is_empty() {
+            Err(format!("{} has no stake", self.identity))
+        } else if !self.stakes.is_sorted_by(|a, b| a.from_slot < b.from_slot) {
+            Err(format!("the stakes of {} are not in rising order of slot", self.identity))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn parse_stake(word: &str) -> Result<StakeChange, String> {
+    let bad = |_| format!("{word:?} is not a stake such as 500, 700@864000 or none@864000");
+    let (stake, slot) = word.split_once('@').unwrap_or((word, "0"));
+    let stake = if stake == "none" { None } else { Some(stake.parse().map_err(bad)?) };
+    Ok(StakeChange { from_slot: slot.parse().map_err(bad)?, stake })
+}
+
+/// Why a peer list was refused.
+#[derive(Debug, thiserror::Error)]
+#[error("peer list{}: {cause}", .path.as_ref().map_or(String::new(), |p| format!(" {}", p.display())))]
+pub struct PeerListError {
+    path: Option<PathBuf>,
+    cause: String,
+}
+
+impl From<String> for PeerListError {
+    fn from(cause: String) -> Self {
+        Self { path: None, cause }
+    }
+}
+
+/// A checked list, sorted by identity, with its relay trees.
+#[derive(Debug)]
+pub struct PeerList {
+    peers: Vec<Peer>,
+    /// Each tree with its first slot, in rising order from slot 0.
+    trees: Vec<(u64, Tree)>,
+}
+
+impl PeerList {
+    /// Checks `peers` and builds their trees.
+    pub fn new(mut peers: Vec<Peer>) -> Result<Self, PeerListError> {
+        if peers.is_empty() || peers.len() > MAX_PEERS {
+            return Err(format!("has {} peers, but needs 1 to {MAX_PEERS}", peers.len()).into());
+        }
+        peers.iter().try_for_each(Peer::check)?;
+        peers.sort_unstable_by_key(|peer| peer.address);
+        if let Some(pair) = peers.windows(2).find(|pair| pair[0].address == pair[1].address) {
+            return Err(format!("address {} is listed twice", pair[0].address).into());
+        }
+        peers.sort_unstable_by_key(|peer| peer.identity);
+        if let Some(pair) = peers.windows(2).find(|pair| pair[0].identity == pair[1].identity) {
+            return Err(format!("identity {} is listed twice", pair[0].identity).into());
+        }
+        peers.shrink_to_fit();
+
+        let mut first_slots = BTreeSet::from([0]);
+        first_slots.extend(peers.iter().flat_map(|peer| &peer.stakes).map(|c| c.from_slot));
+        if first_slots.len() > MAX_CHANGE_SLOTS {
+            let cause = format!("stakes start at over {MAX_CHANGE_SLOTS} slots; remove past ones");
+            return Err(cause.into());
+        }
+        let tree_at = |slot| {
+            let stakes = (0..).zip(&peers).filter_map(|(i, p)| Some((i, p.stake_at(slot)?)));
+            (slot, Tree::new(stakes.collect(), FAN_OUT))
+        };
+        let trees = first_slots.into_iter().map(tree_at).collect();
+        Ok(Self { peers, trees })
+    }
+
+    /// Reads the text of a list.
+    pub fn parse(text: &str) -> Result<Self, PeerListError> {
+        let mut peers = Vec::new();
+        for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+            let line = line.split('#').next().unwrap_or_default().trim();
+            if !line.is_empty() {
+                peers.push(Peer::parse(line).map_err(|cause| format!("line {number}: {cause}"))?);
+            }
+        }
+        Self::new(peers)
+    }
+
+    /// Reads a list from a file. The error names the file.
+    pub fn from_file(path: &Path) -> Result<Self, PeerListError> {
+        let named = |cause| PeerListError { path: Some(path.to_owned()), cause };
+        let mut bytes = Vec::new();
+        std::fs::File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+            .map_err(|error| named(error.to_string()))?;
+        if bytes.len() as u64 > MAX_FILE_BYTES {
+            return Err(named(format!("is larger than {} MiB", MAX_FILE_BYTES >> 20)));
+        }
+        let text = str::from_utf8(&bytes).map_err(|_| named("is not UTF-8 text".into()))?;
+        Self::parse(text).map_err(|error| named(error.cause))
+    }
+
+    /// Writes the list in the form that [`Self::from_file`] reads.
+    pub fn write_file(&self, path: &Path) -> std::io::Result<()> {
+        std::fs::write(path, self.to_string())
+    }
+
+    /// All peers; a [`PeerIndex`] indexes this slice.
+    pub fn peers(&self) -> &[Peer] {
+        &self.peers
+    }
+
+    /// The peer at `index`, which must come from this list.
+    pub fn peer(&self, index: PeerIndex) -> &Peer {
+        &self.peers[usize::from(index)]
+    }
+
+    /// Where `identity` is in the list.
+    pub fn index_of(&self, identity: &PublicKey) -> Option<PeerIndex> {
+        let index = self.peers.binary_search_by(|peer| peer.identity.cmp(identity)).ok()?;
+        Some(index as PeerIndex)
+    }
+
+    /// The relay tree of `slot`.
+    pub fn tree(&self, slot: u64) -> &Tree {
+        &self.trees[self.trees.partition_point(|(first, _)| *first <= slot) - 1].1
+    }
+
+    /// The one peer to which the leader sends a fragment. `None` if no peer has a stake yet.
+    pub fn first_hop(&self, fragment: FragmentId) -> Option<&Peer> {
+        self.tree(fragment.slot).first_hop(fragment).map(|index| self.peer(index))
+    }
+
+    /// Appends the peers to which `node` passes a fragment on.
+    pub fn children(&self, node: PeerIndex, fragment: FragmentId, out: &mut Vec<PeerIndex>) {
+        self.tree(fragment.slot).children(node, fragment, out);
+    }
+}
+
+impl fmt::Display for PeerList {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for peer in &self.peers {
+            write!(out, "{} {}", peer.identity, peer.address)?;
+            for change in &peer.stakes {
+                match change.stake {
+                    Some(stake) => write!(out, " {stake}")?,
+                    None => out.write_str(" none")?,
+                }
+                if change.from_slot > 0 {
+                    write!(out, "@{}", change.from_slot)?;
+                }
+            }
+            out.write_char('\n')?;
+        }
+        Ok(())
+    }
+}

@@ -1,1 +1,32 @@
 //! The gRPC server of a node.
+
+use bytes::Bytes;
+pub use keelway_proto::{self as proto, FetchedBlock, NodeStatus, Refusal, Start};
+
+/// What the server needs of the node, besides its log. No method may block the runtime.
+pub trait Backend: Send + Sync + 'static {
+    /// The node's state. The server fills in `subscribers`.
+    fn status(&self) -> NodeStatus;
+
+    /// Finds a block in the log or at peers. Not called while the node is catching up.
+    fn fetch_block(
+        &self,
+        slot: u64,
+        id: [u8; 32],
+    ) -> impl Future<Output = Result<FetchedBlock, Refusal>> + Send;
+
+    /// Queues the host's own fragments, waiting for room if need be.
+    fn submit_fragments(
+        &self,
+        fragments: Vec<Bytes>,
+    ) -> impl Future<Output = Result<(), Refusal>> + Send;
+
+    /// Sets the window's tip, or hands it back to the clock.
+    fn set_tip(&self, slot: Option<u64>) -> Result<proto::Window, Refusal>;
+
+    /// Holds the window's tail at a rooted slot, or lets go of it.
+    fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Refusal>;
+
+    /// Reads the schedule and peer files again. A bad file is [`Refusal::Invalid`] and changes nothing.
+    fn reload(&self) -> impl Future<Output = Result<proto::ReloadReply, Refusal>> + Send;
+}

@@ -1,1 +1,177 @@
-//! The gRPC protocol and a Rust client that resumes by itself.
+//! A client of a Keelway node's API. It needs a tokio runtime with I/O and time.
+//!
+//! ```no_run
+//! use keelway_client::{Client, Kind, Start};
+//!
+//! # async fn consume() -> Result<(), keelway_client::Error> {
+//! let mut events = Client::for_data_dir("/var/lib/keelway").subscribe(Start::Oldest);
+//! loop {
+//!     let event = events.next().await?;
+//!     if let Some(Kind::Block(block)) = &event.kind {
+//!         println!("slot {} is complete; resume from {}", block.slot, event.cursor);
+//!     }
+//! }
+//! # }
+//! ```
+//!
+//! [`Events`] waits for a node that is down or catching up. Every other call makes one try.
+
+mod events;
+
+use std::{
+    io,
+    os::unix::net::UnixStream,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+pub use events::Events;
+use hyper_util::rt::TokioIo;
+pub use keelway_proto::{
+    self as proto, Event, EventBatch, FetchedBlock, Kind, NodeStatus, Printer, Refusal, Start,
+    Style,
+};
+use proto::keelway_client::KeelwayClient;
+use tonic::transport::{Channel, Endpoint};
+
+/// How much the node may send ahead of the reader: 80 ms of the largest blocks.
+const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
+/// Lets a whole batch travel as one HTTP/2 frame.
+const LARGEST_FRAME_BYTES: u32 = 2 << 20;
+/// Keeps a request of 1,228-byte fragments well under 4 MB.
+const FRAGMENTS_PER_REQUEST: usize = 1024;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The socket could not be opened.
+    #[error("can't reach a node at {}: {cause}", socket.display())]
+    Unreachable {
+        /// The socket's path.
+        socket: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The connection broke during the call.
+    #[error("lost the connection to the node: {0}")]
+    Disconnected(String),
+    /// The node said no.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl Error {
+    /// Whether waiting may cure it.
+    pub fn is_temporary(&self) -> bool {
+        use io::ErrorKind::{InvalidInput, NotADirectory, PermissionDenied};
+        match self {
+            Self::Unreachable { cause, .. } => {
+                !matches!(cause.kind(), PermissionDenied | InvalidInput | NotADirectory)
+            }
+            Self::Disconnected(_) => true,
+            Self::Refused(refusal) => refusal.is_temporary(),
+        }
+    }
+}
+
+impl From<tonic::Status> for Error {
+    fn from(status: tonic::Status) -> Self {
+        Refusal::from_status(&status)
+            .map_or_else(|| Self::Disconnected(status.message().to_owned()), Self::Refused)
+    }
+}
+
+/// The way to one node. Each call has its own connection, so none waits behind another, and the node
+/// may restart between them.
+#[derive(Clone, Debug)]
+pub struct Client {
+    socket: PathBuf,
+}
+
+impl Client {
+    /// A client of the node that listens on `socket`.
+    pub fn new(socket: impl Into<PathBuf>) -> Self {
+        Self { socket: socket.into() }
+    }
+
+    /// A client of the node that runs on `data_dir`, with its socket in the default place.
+    pub fn for_data_dir(data_dir: impl AsRef<Path>) -> Self {
+        Self::new(data_dir.as_ref().join(proto::SOCKET_NAME))
+    }
+
+    /// The node's events from `start` on, each once, across restarts and changes of log.
+    pub fn subscribe(&self, start: Start) -> Events {
+        Events::new(self.clone(), start)
+    }
+
+    /// What the node is doing. It answers also while catching up.
+    pub async fn status(&self) -> Result<NodeStatus, Error> {
+        Ok(self.connect().await?.status(proto::StatusRequest {}).await?.into_inner())
+    }
+
+    /// Gets a block from the node's log or its peers, whole or not at all.
+    pub async fn fetch_block(&self, slot: u64, id: [u8; 32]) -> Result<FetchedBlock, Error> {
+        let request = proto::FetchBlockRequest { slot, id: Bytes::copy_from_slice(&id) };
+        let mut parts = self.connect().await?.fetch_block(request).await?.into_inner();
+        let cut_short = || Error::Disconnected("the block was cut short".into());
+        let first = parts.message().await?.ok_or_else(cut_short)?;
+        let (block, mut pieces) = (first.block.ok_or_else(cut_short)?, vec![first.data]);
+        while let Some(part) = parts.message().await? {
+            pieces.push(part.data);
+        }
+        if pieces.iter().map(|piece| piece.len() as u64).sum::<u64>() != block.bytes {
+            return Err(cut_short());
+        }
+        Ok(FetchedBlock { block, batch_ends: first.batch_ends, pieces })
+    }
+
+    /// Hands the node fragments of the host's own block, to verify, log, deliver and relay.
+    pub async fn submit_fragments(&self, fragments: &[Bytes]) -> Result<(), Error> {
+        let mut node = self.connect().await?;
+        for fragments in fragments.chunks(FRAGMENTS_PER_REQUEST) {
+            node.submit_fragments(proto::SubmitFragmentsRequest { fragments: fragments.to_vec() })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Sets the window's tip. `None` hands it back to the clock.
+    pub async fn set_tip(&self, slot: Option<u64>) -> Result<proto::Window, Error> {
+        Ok(self.connect().await?.set_tip(proto::SetTipRequest { slot }).await?.into_inner())
+    }
+
+    /// Holds the window's tail at the host's last rooted slot. `None` lets go of it.
+    pub async fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Error> {
+        Ok(self.connect().await?.set_root(proto::SetRootRequest { slot }).await?.into_inner())
+    }
+
+    /// Makes the node read its schedule and peer files again.
+    pub async fn reload(&self) -> Result<proto::ReloadReply, Error> {
+        Ok(self.connect().await?.reload(proto::ReloadRequest {}).await?.into_inner())
+    }
+
+    async fn connect(&self) -> Result<KeelwayClient<Channel>, Error> {
+        Ok(KeelwayClient::new(self.channel().await?))
+    }
+
+    /// Opens one connection, for generated stubs such as the health service's.
+    pub async fn channel(&self) -> Result<Channel, Error> {
+        // Opened here, not by the connector, so that the caller sees the system's own error.
+        let stream = proto::with_short_path(&self.socket, |path| UnixStream::connect(path))
+            .and_then(|stream| {
+                stream.set_nonblocking(true).and_then(|()| tokio::net::UnixStream::from_std(stream))
+            })
+            .map_err(|cause| Error::Unreachable { socket: self.socket.clone(), cause })?;
+        let mut stream = Some(TokioIo::new(stream));
+        let connector = tower::service_fn(move |_| {
+            std::future::ready(stream.take().ok_or(io::Error::other("the node hung up")))
+        });
+        Endpoint::from_static("http://localhost")
+            .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .max_frame_size(LARGEST_FRAME_BYTES)
+            .connect_with_connector(connector)
+            .await
+            .map_err(|error| Error::Disconnected(error.to_string()))
+    }
+}

@@ -1,0 +1,85 @@
+//! The published protocol, `keelway/v1/keelway.proto`, and what both of its ends share.
+//!
+//! [`Event`] is the one form of an event outside the log: subscriptions make it, the server sends it,
+//! clients get it and [`Printer`] prints it.
+
+mod print;
+mod refusal;
+mod socket;
+
+#[allow(missing_docs, clippy::all)]
+mod generated {
+    tonic::include_proto!("keelway.v1");
+}
+
+use bytes::Bytes;
+pub use event::Kind;
+pub use generated::*;
+pub use print::{Printer, Style};
+pub use refusal::Refusal;
+pub use socket::{SOCKET_NAME, with_short_path};
+
+/// The encoded `FileDescriptorSet`, for the reflection service.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// Where a subscription starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Start {
+    /// Every slot that the log still holds from index 0.
+    #[default]
+    Oldest,
+    /// What is logged from now on, and the slots now open from index 0.
+    Live,
+    /// This slot and all higher ones.
+    Slot(u64),
+    /// What follows the event or batch that carried this cursor.
+    Cursor(String),
+}
+
+impl From<SubscribeRequest> for Start {
+    fn from(request: SubscribeRequest) -> Self {
+        match request.start {
+            None | Some(subscribe_request::Start::Oldest(_)) => Self::Oldest,
+            Some(subscribe_request::Start::Live(_)) => Self::Live,
+            Some(subscribe_request::Start::FromSlot(slot)) => Self::Slot(slot),
+            Some(subscribe_request::Start::Cursor(cursor)) => Self::Cursor(cursor),
+        }
+    }
+}
+
+impl From<Start> for SubscribeRequest {
+    fn from(start: Start) -> Self {
+        let start = match start {
+            Start::Oldest => subscribe_request::Start::Oldest(subscribe_request::Oldest {}),
+            Start::Live => subscribe_request::Start::Live(subscribe_request::Live {}),
+            Start::Slot(slot) => subscribe_request::Start::FromSlot(slot),
+            Start::Cursor(cursor) => subscribe_request::Start::Cursor(cursor),
+        };
+        Self { start: Some(start) }
+    }
+}
+
+/// One whole block, checked backwards from its id.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FetchedBlock {
+    /// Its slot, id, parent and size.
+    pub block: Block,
+    /// Offsets in the block at which a batch ends.
+    pub batch_ends: Vec<u32>,
+    /// Its bytes, in order, in pieces of any size.
+    pub pieces: Vec<Bytes>,
+}
+
+impl Kind {
+    /// The slot that this event is about, if it is about one.
+    pub fn slot(&self) -> Option<u64> {
+        match self {
+            Self::Range(Range { slot, .. })
+            | Self::Block(Block { slot, .. })
+            | Self::Abandoned(Abandoned { slot, .. })
+            | Self::Conflict(Conflict { slot, .. })
+            | Self::Drop(DroppedSet { slot, .. }) => Some(*slot),
+            Self::Overload(_) | Self::Restart(_) | Self::Gap(_) => None,
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The two printed forms of events, one line each: JSON for programs and text for people.
+
+use std::{
+    collections::HashMap,
+    fmt,
+    io::{self, Write},
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+
+use crate::{Event, Kind, Range};
+
+/// Which form to print.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Style {
+    /// One JSON object a line, with `cursor` if the event has one.
+    Json,
+    /// One line of text.
+    Human,
+}
+
+/// Prints the events of one stream, in order.
+///
+/// In JSON a block has a `sha256` only if this printer saw all of its ranges.
+pub struct Printer {
+    style: Style,
+    /// For each open slot seen from index 0: the next index, and the hash so far.
+    open_slots: HashMap<u64, (u32, Sha256)>,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    seq: u64,
+    #[serde(flatten)]
+    fields: Fields<'a>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    cursor: &'a str,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Fields<'a> {
+    Range {
+        slot: u64,
+        start: u32,
+        end: u32,
+        root: String,
+        bytes: usize,
+        sha256: String,
+        chained_root: String,
+        parent_slot: u64,
+        batch_ends: &'a [u32],
+    },
+    Block {
+        slot: u64,
+        id: String,
+        bytes: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        sha256: Option<String>,
+        parent_slot: u64,
+        parent_id: String,
+    },
+    Abandoned {
+        slot: u64,
+        reason: &'a str,
+    },
+    Conflict {
+        slot: u64,
+        kind: &'a str,
+        set: u32,
+        proof: Vec<String>,
+    },
+    Drop {
+        slot: u64,
+        set: u32,
+        reason: &'a str,
+        held: u32,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        needed: Option<u32>,
+    },
+    Overload {
+        lost_at_socket: u64,
+        turned_away: u64,
+    },
+    Restart,
+    Gap {
+        first_slot: u64,
+        last_slot: u64,
+    },
+}
+
+impl Printer {
+    /// A printer that has seen nothing.
+    pub fn new(style: Style) -> Self {
+        Self { style, open_slots: HashMap::new() }
+    }
+
+    /// Writes one line, or nothing for a kind of event that this version does not know.
+    pub fn print(&mut self, event: &Event, out: &mut impl Write) -> io::Result<()> {
+        let Some(kind) = &event.kind else { return Ok(()) };
+        match self.style {
+            Style::Human => writeln!(out, "{:>8}  {kind}", event.seq),
+            Style::Json => {
+                let line =
+                    Line { seq: event.seq, fields: self.fields(kind), cursor: &event.cursor };
+                serde_json::to_writer(&mut *out, &line)?;
+                writeln!(out)
+            }
+        }
+    }
+
+    fn fields<'a>(&mut self, kind: &'a Kind) -> Fields<'a> {
+        match kind {
+            Kind::Range(range) => {
+                self.hash_into_block(range);
+                Fields::Range {
+                    slot: range.slot,
+                    start: range.start,
+                    end: range.end,
+                    root: hex::encode(&range.root),
+                    bytes: range.data.len(),
+                    sha256: hex::encode(Sha256::digest(&range.data)),
+                    chained_root: hex::encode(&range.chained_root),
+                    parent_slot: range.parent_slot,
+                    batch_ends: &range.batch_ends,
+                }
+            }
+            Kind::Block(block) => Fields::Block {
+                slot: block.slot,
+                id: hex::encode(&block.id),
+                bytes: block.bytes,
+                sha256: self
+                    .open_slots
+                    .remove(&block.slot)
+                    .map(|(_, hash)| hex::encode(hash.finalize())),
+                parent_slot: block.parent_slot,
+                parent_id: hex::encode(&block.parent_id),
+            },
+            Kind::Abandoned(abandoned) => {
+                self.open_slots.remove(&abandoned.slot);
+                Fields::Abandoned { slot: abandoned.slot, reason: &abandoned.reason }
+            }
+            Kind::Conflict(conflict) => Fields::Conflict {
+                slot: conflict.slot,
+                kind: &conflict.kind,
+                set: conflict.set,
+                proof: conflict
+                    .proof
+                    .iter()
+                    .map(|fragment| BASE64_STANDARD.encode(fragment))
+                    .collect(),
+            },
+            Kind::Drop(drop) => Fields::Drop {
+                slot: drop.slot,
+                set: drop.set,
+                reason: &drop.reason,
+                held: drop.held,
+                needed: drop.needed,
+            },
+            Kind::Overload(overload) => Fields::Overload {
+                lost_at_socket: overload.lost_at_socket,
+                turned_away: overload.turned_away,
+            },
+            Kind::Restart(_) => Fields::Restart,
+            Kind::Gap(gap) => Fields::Gap { first_slot: gap.first_slot, last_slot: gap.last_slot },
+        }
+    }
+
+    fn hash_into_block(&mut self, range: &Range) {
+        let (next_index, hash) = self.open_slots.remove(&range.slot).unwrap_or_default();
+        if next_index == range.start {
+            self.open_slots.insert(range.slot, (range.end, hash.chain_update(&range.data)));
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Range(range) => {
+                let Range { slot, start, end, data, .. } = range;
+                write!(f, "range      slot {slot}, indices {start}..{end}, {} bytes", data.len())
+            }
+            Self::Block(block) => {
+                let (slot, bytes, parent, id) =
+                    (block.slot, block.bytes, block.parent_slot, hex::encode(&block.id));
+                write!(f, "block      slot {slot}, {bytes} bytes, parent {parent}, id {id}")
+            }
+            Self::Abandoned(abandoned) => {
+                write!(f, "abandoned  slot {}: {}", abandoned.slot, abandoned.reason)
+            }
+            Self::Conflict(conflict) => {
+                write!(
+                    f,
+                    "conflict   slot {}, set {}: {}",
+                    conflict.slot, conflict.set, conflict.kind
+                )?;
+                match conflict.proof.len() {
+                    0 => Ok(()),
+                    fragments => write!(f, ", proof of {fragments} fragments"),
+                }
+            }
+            Self::Drop(drop) => {
+                write!(
+                    f,
+                    "drop       slot {}, set {}: {}, held {}",
+                    drop.slot, drop.set, drop.reason, drop.held
+                )?;
+                drop.needed.map_or(Ok(()), |needed| write!(f, " of {needed}"))
+            }
+            Self::Overload(overload) => {
+                let (lost, refused) = (overload.lost_at_socket, overload.turned_away);
+                write!(f, "overload   {lost} packets lost at the socket, {refused} turned away")
+            }
+            Self::Restart(_) => {
+                write!(f, "restart    after an unclean stop; incomplete sets were lost")
+            }
+            Self::Gap(gap) => {
+                write!(f, "gap        slots {} to {} passed unseen", gap.first_slot, gap.last_slot)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+    use crate::Block;
+
+    const SHA256_OF_ABC: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+
+    fn block_line_after(ranges: &[(u32, u32, &'static str)]) -> Value {
+        let ranges = ranges.iter().map(|&(start, end, data)| Range {
+            slot: 7,
+            start,
+            end,
+            data: data.into(),
+            ..Range::default()
+        });
+        let (mut printer, mut line) = (Printer::new(Style::Json), Vec::new());
+        for kind in
+            ranges.map(Kind::Range).chain([Kind::Block(Block { slot: 7, ..Block::default() })])
+        {
+            line.clear();
+            printer
+                .print(&Event { seq: 1, kind: Some(kind), ..Event::default() }, &mut line)
+                .unwrap();
+        }
+        serde_json::from_slice(&line).unwrap()
+    }
+
+    #[test]
+    fn a_block_seen_whole_has_its_hash() {
+        let line = block_line_after(&[(0, 2, "a"), (2, 5, "bc")]);
+        assert_eq!((&line["event"], &line["sha256"]), (&"block".into(), &SHA256_OF_ABC.into()));
+        assert_eq!(line.get("cursor"), None);
+    }
+
+    #[test]
+    fn a_block_seen_in_part_has_no_hash() {
+        for ranges in [&[][..], &[(2, 5, "bc")], &[(0, 2, "a"), (3, 5, "c")]] {
+            assert_eq!(block_line_after(ranges).get("sha256"), None);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Why a node refused a call, and how that crosses gRPC: a status code, a message for people, and
+//! the trailer `keelway-error` for programs.
+
+use tonic::{Code, Status};
+
+const NAME_TRAILER: &str = "keelway-error";
+const OLDEST_SEQ_TRAILER: &str = "keelway-oldest-seq";
+const OLDEST_SLOT_TRAILER: &str = "keelway-oldest-slot";
+
+/// Why a node refused a call or ended a stream. Each text is a whole message for people.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Refusal {
+    /// The node does not yet hold what its peers do.
+    #[error("{0}")]
+    CatchingUp(String),
+    /// A bound was reached, such as the one on subscribers.
+    #[error("{0}")]
+    Busy(String),
+    /// The node is stopping.
+    #[error("the node is stopping")]
+    Stopping,
+    /// Events that the consumer has not had were trimmed.
+    #[error(
+        "the log no longer reaches back that far: its oldest event is {oldest_seq}, \
+         and it holds every slot from {oldest_slot} on"
+    )]
+    TooOld {
+        /// The oldest event that can be served.
+        oldest_seq: u64,
+        /// The lowest slot that a subscription can start from.
+        oldest_slot: u64,
+    },
+    /// The cursor is from a chain with another version.
+    #[error("{0}")]
+    OtherChain(String),
+    /// The log can't be read at the place that the text names.
+    #[error("{0}")]
+    DamagedLog(String),
+    /// The cursor is not one that a node gave out.
+    #[error("{0}")]
+    BadCursor(String),
+    /// Neither the log nor any peer has that block.
+    #[error("{0}")]
+    NotFound(String),
+    /// The request, or a file that it made the node read, is wrong. Nothing changed.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Refusal {
+    /// Whether the same call may succeed later.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::CatchingUp(_) | Self::Busy(_) | Self::Stopping)
+    }
+
+    /// The value of the `keelway-error` trailer.
+    pub fn name(&self) -> &'static str {
+        self.name_and_code().0
+    }
+
+    fn name_and_code(&self) -> (&'static str, Code) {
+        match self {
+            Self::CatchingUp(_) => ("catching_up", Code::Unavailable),
+            Self::Busy(_) => ("busy", Code::ResourceExhausted),
+            Self::Stopping => ("stopping", Code::Unavailable),
+            Self::TooOld { .. } => ("too_old", Code::OutOfRange),
+            Self::OtherChain(_) => ("other_chain", Code::FailedPrecondition),
+            Self::DamagedLog(_) => ("damaged_log", Code::DataLoss),
+            Self::BadCursor(_) => ("bad_cursor", Code::InvalidArgument),
+            Self::NotFound(_) => ("not_found", Code::NotFound),
+            Self::Invalid(_) => ("invalid", Code::InvalidArgument),
+        }
+    }
+
+    /// The refusal that a status carries. `None` means that it came from the transport.
+    pub fn from_status(status: &Status) -> Option<Self> {
+        let trailer = |key| status.metadata().get(key)?.to_str().ok();
+        let text = status.message().to_owned();
+        Some(match trailer(NAME_TRAILER)? {
+            "catching_up" => Self::CatchingUp(text),
+            "busy" => Self::Busy(text),
+            "stopping" => Self::Stopping,
+            "too_old" => Self::TooOld {
+                oldest_seq: trailer(OLDEST_SEQ_TRAILER)?.parse().ok()?,
+                oldest_slot: trailer(OLDEST_SLOT_TRAILER)?.parse().ok()?,
+            },
+            "other_chain" => Self::OtherChain(text),
+            "damaged_log" => Self::DamagedLog(text),
+            "bad_cursor" => Self::BadCursor(text),
+            "not_found" => Self::NotFound(text),
+            _ => Self::Invalid(text),
+        })
+    }
+}
+
+impl From<Refusal> for Status {
+    fn from(refusal: Refusal) -> Self {
+        let (name, code) = refusal.name_and_code();
+        let mut status = Self::new(code, refusal.to_string());
+        let trailers = status.metadata_mut();
+        trailers.insert(NAME_TRAILER, tonic::metadata::MetadataValue::from_static(name));
+        if let Refusal::TooOld { oldest_seq, oldest_slot } = refusal {
+            trailers.insert(OLDEST_SEQ_TRAILER, oldest_seq.into());
+            trailers.insert(OLDEST_SLOT_TRAILER, oldest_slot.into());
+        }
+        status
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_refusal_survives_the_wire() {
+        let with_text = [
+            Refusal::CatchingUp,
+            Refusal::Busy,
+            Refusal::OtherChain,
+            Refusal::DamagedLog,
+            Refusal::BadCursor,
+            Refusal::NotFound,
+            Refusal::Invalid,
+        ];
+        let others = [Refusal::Stopping, Refusal::TooOld { oldest_seq: 5, oldest_slot: u64::MAX }];
+        for refusal in with_text.map(|make| make("why".into())).into_iter().chain(others) {
+            assert_eq!(Refusal::from_status(&refusal.clone().into()), Some(refusal));
+        }
+        assert_eq!(Refusal::from_status(&Status::unavailable("broken pipe")), None);
+    }
+}

@@ -67,9 +67,12 @@ pub struct Settings {
     /// Peer list; without one the node stands alone; read again on reload
     #[arg(long, value_name = "FILE")]
     pub peers: Option<PathBuf>,
-    /// UDP address for repair and catching up; the port after `listen` if unset
+    /// TCP address to bind for repair and catching up; the same as `listen` if unset
     #[arg(long, value_name = "ADDR")]
     pub peer_listen: Option<SocketAddr>,
+    /// Most that one peer is served in a second
+    #[arg(long, value_name = "SIZE")]
+    pub serve_rate: Size,
     /// The address at which others reach `listen`, if it differs
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
@@ -134,6 +137,7 @@ impl Default for Settings {
             identity: None,
             peers: None,
             peer_listen: None,
+            serve_rate: Size::mib(100),
             advertise: None,
             forward_to: Vec::new(),
             metrics: None,

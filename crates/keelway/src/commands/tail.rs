@@ -1,10 +1,87 @@
-//! `keelway tail`.
+//! `keelway tail`: prints a running node's events as they come.
 
-use std::process::ExitCode;
+use std::{
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use keelway_client::{Client, Printer, Start, Style};
+
+/// Which node to talk to.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct NodeArgs {
+    /// The node's data folder
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The node's API socket, if it is not in the data folder
+    #[arg(long, value_name = "PATH")]
+    api_socket: Option<PathBuf>,
+}
+
+impl NodeArgs {
+    pub fn client(self) -> Client {
+        self.api_socket
+            .map_or_else(|| Client::for_data_dir(self.data_dir.unwrap_or_default()), Client::new)
+    }
+}
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    node: NodeArgs,
+    /// Print this slot and all higher ones [default: every slot that the log holds whole]
+    #[arg(long, value_name = "SLOT", group = "start")]
+    from_slot: Option<u64>,
+    /// Resume after the event that carried this cursor
+    #[arg(long, group = "start")]
+    cursor: Option<String>,
+    /// Skip the backlog
+    #[arg(long, group = "start")]
+    live: bool,
+    /// Print one JSON object a line, each with its cursor
+    #[arg(long)]
+    json: bool,
+}
 
-pub fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("not built yet")
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    match runtime.block_on(follow(args)) {
+        // The reader has had enough, as `head` does.
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
+            Ok(ExitCode::SUCCESS)
+        }
+        ended => ended,
+    }
+}
+
+async fn follow(args: Args) -> anyhow::Result<ExitCode> {
+    let start = match (args.from_slot, args.cursor) {
+        (Some(slot), _) => Start::Slot(slot),
+        (_, Some(cursor)) => Start::Cursor(cursor.trim().to_owned()),
+        _ if args.live => Start::Live,
+        _ => Start::Oldest,
+    };
+    let mut events =
+        args.node.client().subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
+    let mut printer = Printer::new(if args.json { Style::Json } else { Style::Human });
+    let (mut out, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
+    loop {
+        let batch = events.next_batch().await?;
+        if batch.log_changed {
+            eprintln!(
+                "keelway: the node's log was wiped or rolled back; each slot goes on from where it was"
+            );
+        }
+        for event in &batch.events {
+            // Only whole lines are written, so that a kill leaves a last line whose cursor can be used.
+            line.clear();
+            printer.print(event, &mut line)?;
+            out.write_all(&line)?;
+        }
+        out.flush()?;
+    }
 }

@@ -1,1 +1,36 @@
 //! The fragment format, Merkle tree, erasure code and leader-side encoder.
+//!
+//! A packet gains trust one type at a time, so unchecked bytes can't reach the decoder:
+//! [`Fragment`] (well formed), [`Hashed`], [`Rooted`], [`Authentic`]. Authentic fragments gather in a
+//! [`PartialSet`], which recovers to a [`WholeSet`] or to a proof that the leader lied.
+//! [`encode_set`] and [`BlockEncoder`] go the other way. Nothing here does I/O but the [`Schedule`] file.
+
+mod encoder;
+mod format;
+mod merkle;
+mod partial;
+mod positions;
+mod recovery;
+mod rules;
+mod schedule;
+mod shape;
+mod verify;
+mod whole;
+
+pub use encoder::{
+    BlockEncoder, BlockPlan, EncodedSet, SetPlan, Stage, encode_set, encode_set_with,
+};
+pub use format::{
+    DATA_BYTES, END_OF_BATCH, END_OF_BLOCK, Fragment, FragmentBuf, MAX_DATA_INDICES,
+    MAX_PARITY_INDICES, Malformed, PARITY_BYTES, SetKey, offset, peek_key,
+};
+pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
+pub use merkle::Root;
+pub use partial::{Offer, PartialSet};
+pub use positions::Positions;
+pub use recovery::Workspace;
+pub use rules::shows_bad_set;
+pub use schedule::{Schedule, ScheduleError};
+pub use shape::{Coding, MAX_POSITIONS, MAX_SHARDS, Shape, candidate_shapes};
+pub use verify::{Authentic, Hashed, Rooted, authenticate, climb, hash_leaves};
+pub use whole::{BadImage, WholeSet};

@@ -1,5 +1,7 @@
 //! Vector kernels for SHA-256 and GF(2^8), and the choice of CPU path.
 
 mod cpu;
+pub mod gf256;
+pub mod sha256;
 
-pub use cpu::CpuPath;
+pub use cpu::{CpuPath, CpuPathError};

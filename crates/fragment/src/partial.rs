@@ -1,0 +1,243 @@
+//! The fragments of one set that have come so far.
+//!
+//! Every held fragment is authentic as it stands, and no two contradict each other. Each keeps its
+//! path to the root, so a newcomer is hashed only up to where it meets a held one: no node is hashed twice.
+
+use keelway_kernels::sha256::Digest;
+
+use crate::format::Place;
+use crate::merkle::{self, Path};
+use crate::rules::contradict;
+use crate::{
+    Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES,
+    Positions, Root, SetKey, Signature,
+};
+
+/// Room grows in these steps: few copies for a usual set, and at most four times what is held.
+const ROOM_STEPS: [usize; 6] = [1, 2, 8, 32, MAX_SHARDS as usize, MAX_POSITIONS];
+
+/// What became of a fragment that was put to a [`PartialSet`]. Only `Added` changes the set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Offer {
+    /// It is authentic, and fills a new position.
+    Added,
+    /// It is authentic, and already held.
+    Duplicate,
+    /// This set can't vouch for it: it has another root or another signature.
+    NotProven,
+    /// It is authentic and contradicts a held fragment. The two prove a bad set.
+    Inconsistent(Vec<FragmentBuf>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Held {
+    pub path: Path,
+    place: Place,
+}
+
+/// Authentic fragments of one [`SetKey`] under one root. Never empty.
+#[derive(Clone)]
+pub struct PartialSet {
+    root: Root,
+    positions: Positions,
+    /// For each held position, its index in `held` and `bytes`, which are in order of arrival.
+    arrival_of: [u8; MAX_POSITIONS],
+    held: Vec<Held>,
+    /// [`PARITY_BYTES`] for each fragment.
+    bytes: Vec<u8>,
+    last_data: Option<u8>,
+    any_parity: Option<u8>,
+}
+
+impl PartialSet {
+    /// A set that holds only `first`.
+    pub fn new(first: Authentic) -> Self {
+        let mut set = Self {
+            root: *first.root(),
+            positions: Positions::default(),
+            arrival_of: [0; MAX_POSITIONS],
+            held: Vec::new(),
+            bytes: Vec::new(),
+            last_data: None,
+            any_parity: None,
+        };
+        set.store(first.fragment(), &first.0.path);
+        set
+    }
+
+    /// Takes a fragment that has this set's signature and whose whole proof leads to its root.
+    pub fn offer(&mut self, hashed: Hashed) -> Offer {
+        if hashed.fragment().signature() != self.signature() {
+            return Offer::NotProven;
+        }
+        match self.path_to_root(&hashed) {
+            Some(path) => self.admit(hashed.fragment(), &path),
+            None => Offer::NotProven,
+        }
+    }
+
+    /// Takes a fragment with this set's root, under any signature.
+    pub fn add(&mut self, authentic: Authentic) -> Offer {
+        if *authentic.root() != self.root {
+            return Offer::NotProven;
+        }
+        self.admit(authentic.fragment(), &authentic.0.path)
+    }
+
+    /// The name of the set.
+    pub fn key(&self) -> SetKey {
+        self.first().key()
+    }
+
+    /// The signed root.
+    pub fn root(&self) -> &Root {
+        &self.root
+    }
+
+    /// The first fragment's signature.
+    pub fn signature(&self) -> &Signature {
+        self.first().signature()
+    }
+
+    /// The positions that are held.
+    pub fn held(&self) -> Positions {
+        self.positions
+    }
+
+    /// The fragment that came first.
+    pub fn first(&self) -> Fragment<'_> {
+        self.held[0].place.view(&self.bytes)
+    }
+
+    /// The fragment at `position`, as it came.
+    pub fn get(&self, position: u8) -> Option<Fragment<'_>> {
+        self.positions.contains(position).then(|| self.at(position).0)
+    }
+
+    /// Whether a fragment with the same signed bytes and proof is held. Signatures are not compared.
+    pub fn holds(&self, fragment: Fragment) -> bool {
+        self.get(fragment.position()).is_some_and(|held| {
+            held.signed_bytes() == fragment.signed_bytes() && held.proof() == fragment.proof()
+        })
+    }
+
+    /// The shape and parity range, once a parity fragment has come.
+    pub fn coding(&self) -> Option<Coding> {
+        self.any_parity()?.coding()
+    }
+
+    /// The data fragment with the highest position. No other can carry the end marker.
+    pub fn last_data(&self) -> Option<Fragment<'_>> {
+        self.last_data.map(|position| self.at(position).0)
+    }
+
+    /// The parity fragment that came first.
+    pub fn any_parity(&self) -> Option<Fragment<'_>> {
+        self.any_parity.map(|position| self.at(position).0)
+    }
+
+    /// Whether the shape is known and `k` positions are held.
+    pub fn is_recoverable(&self) -> bool {
+        self.coding().is_some_and(|coding| self.held.len() >= coding.shape.k.into())
+    }
+
+    /// `n`, if the set holds exactly the data positions `0..n` and no parity.
+    pub fn data_prefix(&self) -> Option<u8> {
+        let count = self.last_data? + 1;
+        (self.any_parity.is_none() && self.held.len() == usize::from(count)).then_some(count)
+    }
+
+    /// The memory that the set has allocated, beyond its own size.
+    pub fn heap_bytes(&self) -> usize {
+        self.bytes.capacity() + self.held.capacity() * size_of::<Held>()
+    }
+
+    /// The fragment at a held position, and its path.
+    #[inline]
+    pub(crate) fn at(&self, position: u8) -> (Fragment<'_>, &Path) {
+        let arrival = usize::from(self.arrival_of[usize::from(position)]);
+        let held = &self.held[arrival];
+        (held.place.view(&self.bytes[arrival * PARITY_BYTES..]), &held.path)
+    }
+
+    /// The fragment's path, if every node of its own proof is right for this root.
+    fn path_to_root(&self, hashed: &Hashed) -> Option<Path> {
+        let fragment = hashed.fragment();
+        if fragment.height() != self.first().height() {
+            let rooted = hashed.climb();
+            return (*rooted.root() == self.root).then_some(rooted.path);
+        }
+        let (position, proof) = (fragment.position(), fragment.proof());
+        let (relative, relative_path) = self.at(self.positions.closest_relative(position)?);
+        let Some(fork) = (position ^ relative.position()).checked_ilog2() else {
+            return (hashed.leaf == relative_path[0] && proof == relative.proof())
+                .then_some(*relative_path);
+        };
+        // At level `fork` the two paths are siblings, and above it they are one.
+        let fork = fork as usize;
+        if proof[fork] != relative_path[fork] || proof[fork + 1..] != relative.proof()[fork + 1..] {
+            return None;
+        }
+        let mut path = *relative_path;
+        path[0] = hashed.leaf;
+        for level in 0..fork {
+            let mut parent = [Digest::default()];
+            merkle::hash_pairs(
+                &[merkle::pair(&path[level], &proof[level], position, level)],
+                &mut parent,
+            );
+            path[level + 1] = merkle::cut(&parent[0]);
+        }
+        (path[fork] == relative.proof()[fork]).then_some(path)
+    }
+
+    fn admit(&mut self, fragment: Fragment, path: &Path) -> Offer {
+        // Held fragments agree, so one that contradicts any of them contradicts one of these two.
+        let witnesses = [self.last_data(), self.any_parity()];
+        let twin = self.get(fragment.position());
+        let rival = witnesses
+            .into_iter()
+            .flatten()
+            .find(|witness| contradict(*witness, fragment))
+            // Only a collision of 20-byte nodes gives one position two contents.
+            .or_else(|| twin.filter(|twin| twin.signed_bytes() != fragment.signed_bytes()));
+        match (rival, twin) {
+            (Some(rival), _) => Offer::Inconsistent(vec![rival.to_buf(), fragment.to_buf()]),
+            (None, Some(_)) => Offer::Duplicate,
+            (None, None) => {
+                self.store(fragment, path);
+                Offer::Added
+            }
+        }
+    }
+
+    fn store(&mut self, fragment: Fragment, path: &Path) {
+        let (count, position) = (self.held.len(), fragment.position());
+        if count == self.held.capacity() {
+            let room = ROOM_STEPS.into_iter().find(|room| *room > count).unwrap_or(MAX_POSITIONS);
+            self.held.reserve_exact(room - count);
+            self.bytes.reserve_exact((room - count) * PARITY_BYTES);
+        }
+        self.bytes.extend_from_slice(fragment.bytes());
+        self.bytes.resize((count + 1) * PARITY_BYTES, 0);
+        self.held.push(Held { path: *path, place: fragment.place });
+        self.positions.insert(position);
+        self.arrival_of[usize::from(position)] = count as u8;
+        if fragment.is_data() {
+            self.last_data = self.last_data.max(Some(position));
+        } else {
+            self.any_parity.get_or_insert(position);
+        }
+    }
+}
+
+impl std::fmt::Debug for PartialSet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("PartialSet")
+            .field("key", &self.key())
+            .field("held", &self.positions)
+            .finish()
+    }
+}

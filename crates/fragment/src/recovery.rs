@@ -1,0 +1,218 @@
+//! From `k` fragments to a whole set.
+//!
+//! Every other fragment is rebuilt and hashed, even when no data is missing, and the tree of all of
+//! them must give the signed root. So the verdict does not depend on which `k` fragments came.
+
+use std::ops::Range;
+
+use keelway_kernels::gf256;
+use keelway_kernels::sha256::Digest;
+
+use crate::merkle::{self, Tree};
+use crate::rules::contradict;
+use crate::{
+    Coding, Fragment, FragmentBuf, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES, PartialSet, Positions,
+    Root, SetPlan, Signature, WholeSet,
+};
+
+/// Scratch memory for recovery, to be reused. It allocates on first use, 165 KB at most.
+#[derive(Default)]
+pub struct Workspace {
+    /// Rebuilt fragments by position, at their wire offsets.
+    buffers: Vec<[u8; PARITY_BYTES]>,
+    tree: Box<Tree>,
+    /// Parity shards left in `buffers` by failed tries: the set's root, and their positions, which start at `k`.
+    coded: Option<(Root, Range<u8>)>,
+    recovered: Option<Recovered>,
+}
+
+/// What it takes to finish the rebuilt fragments of the last recovery.
+struct Recovered {
+    plan: SetPlan,
+    signature: Signature,
+    rebuilt: Positions,
+}
+
+impl Workspace {
+    /// A fragment of the set that was just recovered, complete with signature and proof.
+    ///
+    /// `None` after a failure, past the set's last position, and for the `k` fragments that the rest
+    /// were rebuilt from, which [`PartialSet::get`] has. Every position that was not held is here.
+    pub fn fragment(&mut self, position: u8) -> Option<Fragment<'_>> {
+        let recovered =
+            self.recovered.as_ref().filter(|recovered| recovered.rebuilt.contains(position))?;
+        let place = recovered.plan.place(position);
+        let buffer = &mut self.buffers[usize::from(position)];
+        place.seal(buffer, &recovered.signature, &self.tree);
+        Some(place.view(buffer))
+    }
+
+    fn prepare(&mut self, plan: &SetPlan) {
+        self.recovered = None;
+        let total = plan.coding.shape.total();
+        if self.buffers.len() < total {
+            self.buffers.reserve_exact(total - self.buffers.len());
+            self.buffers.resize(total, [0; _]);
+        }
+    }
+
+    /// Writes the shards at the `wanted` positions from those at `sources`.
+    fn code(&mut self, set: &PartialSet, plan: &SetPlan, sources: Positions, wanted: Positions) {
+        let mut known = Vec::with_capacity(sources.len());
+        known.extend(sources.iter().map(|position| (position, set.at(position).0.shard())));
+        let mut outputs = Vec::with_capacity(wanted.len());
+        let buffers =
+            (0..).zip(&mut self.buffers).filter(|(position, _)| wanted.contains(*position));
+        outputs.extend(buffers.map(|(position, buffer)| {
+            (position, &mut buffer[plan.place(position).layout.shard()])
+        }));
+        gf256::interpolate(&known, &mut outputs);
+    }
+
+    /// Wraps coded shards in their headers, and writes their leaves, by position, to the tree.
+    fn hash(&mut self, plan: &SetPlan, positions: Positions) {
+        for position in positions.iter() {
+            plan.wrap_shard(position, &mut self.buffers[usize::from(position)]);
+        }
+        let (mut bodies, mut digests) =
+            ([&[][..]; MAX_POSITIONS], [Digest::default(); MAX_SHARDS as usize]);
+        for (body, position) in bodies.iter_mut().zip(positions.iter()) {
+            *body = &self.buffers[usize::from(position)][plan.place(position).layout.signed()];
+        }
+        merkle::hash_signed_bytes(&bodies[..positions.len()], &mut digests[..positions.len()]);
+        for (digest, position) in digests.iter().zip(positions.iter()) {
+            self.tree.leaves_mut()[usize::from(position)] = merkle::cut(digest);
+        }
+    }
+
+    /// Codes and hashes the parity at `positions` from the data of `set`, reusing shards from earlier tries.
+    fn guess_parity(&mut self, set: &PartialSet, plan: &SetPlan, positions: Range<u8>) {
+        let k = plan.coding.shape.k;
+        let coded_end = match &self.coded {
+            Some((root, coded)) if root == set.root() && coded.start == k => coded.end,
+            _ => k,
+        };
+        if coded_end < positions.end {
+            self.code(set, plan, set.held(), (coded_end..positions.end).collect());
+            self.coded = Some((*set.root(), k..positions.end));
+        }
+        self.hash(plan, positions.collect());
+    }
+
+    /// Checks the tree of the held `sources` and the `rebuilt` leaves, then the rebuilt data's headers.
+    fn finish(
+        &mut self,
+        set: &PartialSet,
+        plan: SetPlan,
+        sources: Positions,
+        rebuilt: Positions,
+    ) -> Option<WholeSet> {
+        let shape = plan.coding.shape;
+        for position in sources.iter() {
+            self.tree.leaves_mut()[usize::from(position)] = set.at(position).1[0];
+        }
+        if self.tree.build(shape.total(), shape.height()) != *set.root() {
+            return None;
+        }
+        let mut data: Vec<Fragment> = Vec::with_capacity(shape.k.into());
+        let parity = set.any_parity();
+        for position in 0..shape.k {
+            if sources.contains(position) {
+                data.push(set.at(position).0);
+                continue;
+            }
+            let fragment =
+                Fragment::parse(&self.buffers[usize::from(position)], plan.chain_version).ok()?;
+            let mut witnesses =
+                [parity, set.last_data(), data.first().copied()].into_iter().flatten();
+            if fragment.place != plan.place(position)
+                || witnesses.any(|witness| contradict(witness, fragment))
+            {
+                return None;
+            }
+            data.push(fragment);
+        }
+        self.recovered = Some(Recovered { plan, signature: *set.signature(), rebuilt });
+        Some(WholeSet::assemble(set.root(), set.signature(), plan.coding, &data))
+    }
+}
+
+impl PartialSet {
+    /// Rebuilds the set and checks every rule. The error is a proof of a bad set.
+    ///
+    /// # Panics
+    /// Unless [`Self::is_recoverable`].
+    pub fn recover(&self, workspace: &mut Workspace) -> Result<WholeSet, Vec<FragmentBuf>> {
+        assert!(self.is_recoverable(), "recovery needs the shape and k fragments");
+        let coding = self.coding().expect("a recoverable set has parity");
+        let (plan, k) = (self.plan(coding), usize::from(coding.shape.k));
+        let sources: Positions = self.held().iter().take(k).collect();
+        let rebuilt = (0..coding.shape.total() as u8)
+            .filter(|position| !sources.contains(*position))
+            .collect();
+        workspace.prepare(&plan);
+        workspace.coded = None;
+        workspace.code(self, &plan, sources, rebuilt);
+        workspace.hash(&plan, rebuilt);
+        workspace.finish(self, plan, sources, rebuilt).ok_or_else(|| {
+            // Any k fail alike. These start with parity, so that whoever gets them knows the shape at once.
+            let mut proof: Vec<_> =
+                self.held().iter().map(|position| self.at(position).0.to_buf()).collect();
+            proof.reverse();
+            proof.truncate(k);
+            proof
+        })
+    }
+
+    /// Recovers a set that holds all its data and no parity, if `coding` is the right guess.
+    ///
+    /// A wrong guess says nothing against the set. The error is its cost, in leaves hashed, which may be 0.
+    /// Tries that follow each other on one set and one workspace share their parity shards.
+    pub fn try_coding(&self, coding: Coding, workspace: &mut Workspace) -> Result<WholeSet, u32> {
+        workspace.recovered = None;
+        let (k, total) = (coding.shape.k, coding.shape.total());
+        if !coding.is_valid()
+            || self.data_prefix() != Some(k)
+            || coding.shape.height() != self.first().height()
+        {
+            return Err(0);
+        }
+        // A node pairs with itself exactly when the tree ends inside it, which bounds m for free.
+        let (last, path) = self.at(k - 1);
+        let ends_within = |level: usize| (total - 1) >> level == usize::from(k - 1) >> level;
+        if last.proof().iter().enumerate().any(|(level, sibling)| {
+            (k - 1) >> level & 1 == 0 && ends_within(level) != (*sibling == path[level])
+        }) {
+            return Err(0);
+        }
+
+        // The last data fragment's proof holds the subtree that starts at the first parity position.
+        let plan = self.plan(coding);
+        let level = k.trailing_zeros() as usize;
+        let (probe_end, total) = (total.min(usize::from(k) + (1 << level)) as u8, total as u8);
+        workspace.prepare(&plan);
+        workspace.guess_parity(self, &plan, k..probe_end);
+        let (probed, mut subtree) = (usize::from(probe_end - k), Tree::default());
+        subtree.leaves_mut()[..probed]
+            .copy_from_slice(&workspace.tree.leaves_mut()[k.into()..probe_end.into()]);
+        if merkle::cut(&subtree.build(probed, level as u8)) != last.proof()[level] {
+            return Err(probed as u32);
+        }
+        workspace.guess_parity(self, &plan, probe_end..total);
+        workspace.finish(self, plan, self.held(), (k..total).collect()).ok_or(coding.shape.m.into())
+    }
+
+    /// What rebuilt fragments share with the held ones. Data headers come out of the code, not out of this.
+    fn plan(&self, coding: Coding) -> SetPlan {
+        let first = self.first();
+        SetPlan {
+            chain_version: first.chain_version(),
+            key: first.key(),
+            coding,
+            parent_offset: 0,
+            chained_root: *first.chained_root(),
+            last_flags: 0,
+            resigned: first.resigned(),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The file that `solana leader-schedule --output json` writes. It is read as a stream, because an
+//! epoch's file is twenty times the size of the schedule in it.
+
+use std::error::Error;
+use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+
+use foldhash::HashMap;
+use serde::Deserialize;
+use serde::de::{self, Deserializer, SeqAccess, Visitor};
+
+use super::{Builder, Schedule, ScheduleError};
+use crate::PublicKey;
+
+const SLOTS_PER_EPOCH: u64 = 432_000;
+const UTF8_MARK: &[u8] = b"\xEF\xBB\xBF";
+
+#[derive(Deserialize)]
+#[serde(
+    expecting = "an object with \"leaderScheduleEntries\", as `solana leader-schedule --output json` writes"
+)]
+struct Document {
+    #[serde(rename = "leaderScheduleEntries", deserialize_with = "read_entries")]
+    entries: Builder,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "an object with \"slot\" and \"leader\"")]
+struct Entry {
+    slot: u64,
+    leader: String,
+}
+
+fn read_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Builder, D::Error> {
+    struct Entries;
+
+    impl<'de> Visitor<'de> for Entries {
+        type Value = Builder;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a list of slots with their leaders")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut entries: A) -> Result<Builder, A::Error> {
+            // Base58 is slow to decode, and a few thousand leaders share all the slots.
+            let (mut builder, mut numbers) =
+                (Builder::default(), HashMap::<String, u32>::default());
+            while let Some(Entry { slot, leader }) = entries.next_element()? {
+                let number = match numbers.get(&leader) {
+                    Some(number) => *number,
+                    None => {
+                        let key = leader.parse::<PublicKey>();
+                        let key = key.map_err(|error| {
+                            de::Error::custom(format!("leader of slot {slot}: {error}"))
+                        })?;
+                        *numbers.entry(leader).or_insert(builder.number(key))
+                    }
+                };
+                builder.schedule.push(slot, number);
+            }
+            Ok(builder)
+        }
+    }
+
+    deserializer.deserialize_seq(Entries)
+}
+
+fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
+    let mut reader = BufReader::with_capacity(64 * 1024, File::open(path)?);
+    match reader.fill_buf()? {
+        [] => return Err("the file is empty".into()),
+        [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] | [0, _, ..] | [_, 0, ..] => {
+            return Err("the file is UTF-16, UTF-32 or binary; save it as UTF-8 JSON".into());
+        }
+        [0x1F, 0x8B, ..] => return Err("the file is compressed with gzip; unpack it first".into()),
+        start if start.starts_with(UTF8_MARK) => reader.consume(UTF8_MARK.len()),
+        _ => {}
+    }
+    let document: Document =
+        serde_json::from_reader(reader).map_err(|error| match error.classify() {
+            serde_json::error::Category::Syntax => format!("not valid JSON: {error}"),
+            serde_json::error::Category::Eof => format!("the file is cut short: {error}"),
+            _ => error.to_string(),
+        })?;
+    let schedule = document.entries.finish_strictly()?;
+    if schedule.is_empty() { Err("it schedules no slot".into()) } else { Ok(schedule) }
+}
+
+fn write(schedule: &Schedule, path: &Path) -> std::io::Result<()> {
+    let names: Vec<String> = schedule.leaders.iter().map(PublicKey::to_string).collect();
+    let mut file = BufWriter::new(File::create(path)?);
+    let epoch = schedule.first_slot().unwrap_or_default() / SLOTS_PER_EPOCH;
+    write!(file, "{{\"epoch\":{epoch},\"leaderScheduleEntries\":[")?;
+    let mut separator = "";
+    for (slot, leader) in schedule.slots().zip(&schedule.turns) {
+        write!(
+            file,
+            "{separator}\n{{\"slot\":{slot},\"leader\":\"{}\"}}",
+            names[*leader as usize]
+        )?;
+        separator = ",";
+    }
+    writeln!(file, "\n]}}")?;
+    file.flush()
+}
+
+impl Schedule {
+    /// Reads a schedule file. Slots may be in any order. A file with none, or with two leaders for one, is an error.
+    pub fn from_file(path: impl AsRef<Path>) -> Result<Self, ScheduleError> {
+        let path = path.as_ref();
+        read(path)
+            .map_err(|cause| ScheduleError::File { path: path.into(), cause: cause.to_string() })
+    }
+
+    /// Writes a file that [`Self::from_file`] reads.
+    pub fn write_file(&self, path: impl AsRef<Path>) -> Result<(), ScheduleError> {
+        let path = path.as_ref();
+        write(self, path)
+            .map_err(|cause| ScheduleError::File { path: path.into(), cause: cause.to_string() })
+    }
+}

@@ -39,7 +39,7 @@ fn parse_id(text: &str) -> Result<[u8; 32], &'static str> {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let FetchedBlock { block, pieces, .. } =
-        match runtime.block_on(args.node.client().fetch_block(args.slot, args.id)) {
+        match runtime.block_on(args.node.client()?.fetch_block(args.slot, args.id)) {
             Err(Error::Refused(Refusal::NotFound(why))) => {
                 eprintln!("keelway: {why}");
                 return Ok(ExitCode::FAILURE);

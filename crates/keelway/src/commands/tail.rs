@@ -7,6 +7,7 @@ use std::{
 };
 
 use keelway_client::{Client, Printer, Start, Style};
+use keelway_node::Settings;
 
 /// Which node to talk to.
 #[derive(clap::Args)]
@@ -18,12 +19,18 @@ pub struct NodeArgs {
     /// The node's API socket, if it is not in the data folder
     #[arg(long, value_name = "PATH")]
     api_socket: Option<PathBuf>,
+    /// The node's config file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 impl NodeArgs {
-    pub fn client(self) -> Client {
-        self.api_socket
-            .map_or_else(|| Client::for_data_dir(self.data_dir.unwrap_or_default()), Client::new)
+    pub fn client(self) -> anyhow::Result<Client> {
+        Ok(match (self.config, self.api_socket) {
+            (Some(config), _) => Client::new(Settings::from_file(&config)?.api_socket_path()),
+            (_, Some(socket)) => Client::new(socket),
+            _ => Client::for_data_dir(self.data_dir.unwrap_or_default()),
+        })
     }
 }
 
@@ -46,16 +53,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    match runtime.block_on(follow(args)) {
-        // The reader has had enough, as `head` does.
-        Err(error)
-            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
-        {
-            Ok(ExitCode::SUCCESS)
-        }
-        ended => ended,
-    }
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(follow(args))
 }
 
 async fn follow(args: Args) -> anyhow::Result<ExitCode> {
@@ -66,7 +64,7 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
         _ => Start::Oldest,
     };
     let mut events =
-        args.node.client().subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
+        args.node.client()?.subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
     let mut printer = Printer::new(if args.json { Style::Json } else { Style::Human });
     let (mut out, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
     loop {

@@ -1,0 +1,74 @@
+# promtool test rules monitoring/alerts.test.yml
+# Each instance has one fault and is named for the one alert that it must raise.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy node that restarts once and catches up raises nothing
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelway"}', values: 1x40 0 1x40}
+      - {series: keelway_ready, values: 1x40 _ 0 0 1x38}
+      - {series: keelway_uptime_seconds, values: 9000+15x40 _ 0+15x40}
+      - {series: keelway_blocks_total, values: 9000+37x40 _ 0+37x40}
+      - {series: keelway_lag_slots, values: 1x40 _ 70 20 1x38}
+      - {series: keelway_disk_stalled, values: 0x80}
+      - {series: keelway_schedule_slots_left, values: 400000-37x80}
+      - {series: keelway_log_kept_seconds, values: 160x80}
+      - {series: keelway_peers_listed, values: 9x80}
+      - {series: keelway_peers_connected, values: 4x40 _ 0 4x39}
+      - {series: 'keelway_log_latency_seconds_bucket{le="0.05"}', values: 0+995x80}
+      - {series: 'keelway_log_latency_seconds_bucket{le="0.1"}', values: 0+1000x80}
+      - {series: 'keelway_log_latency_seconds_bucket{le="+Inf"}', values: 0+1000x80}
+      - {series: 'keelway_packets_total{outcome="bad_signature"}', values: 0+750000x80}
+      - {series: 'keelway_packets_total{outcome="lost_at_socket"}', values: 0x42 900x38}
+      - {series: 'keelway_dropped_sets_total{reason="expired"}', values: 0+9x80}
+      - {series: 'keelway_abandoned_slots_total{reason="expired"}', values: 0+1x80}
+      - {series: 'keelway_conflicts_total{kind="chain"}', values: 0x80}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
+        eval_time: 20m
+        exp_samples: []
+
+  - name: each fault raises its own alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelway", instance="Down"}', values: 0x80}
+      - {series: 'up{job="another", instance="none"}', values: 0x80}
+      - {series: 'keelway_ready{instance="NotReady"}', values: 0x80}
+      - {series: 'keelway_blocks_total{instance="NoBlocks"}', values: 5x80}
+      - {series: 'keelway_lag_slots{instance="NoBlocks"}', values: 0+37x80}
+      - {series: 'keelway_disk_stalled{instance="DiskFull"}', values: 0x78 1 0}
+      - {series: 'keelway_schedule_slots_left{instance="ScheduleEnding"}', values: 19000-37x80}
+      - {series: 'keelway_blocks_total{instance="Lagging"}', values: 0+37x80}
+      - {series: 'keelway_lag_slots{instance="Lagging"}', values: -12x80}
+      - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="0.05"}', values: 0+980x80}
+      - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="0.1"}', values: 0+1000x80}
+      - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="+Inf"}', values: 0+1000x80}
+      - {series: 'keelway_packets_total{instance="Overloaded", outcome="turned_away"}', values: 0+9x80}
+      - {series: 'keelway_dropped_sets_total{instance="MemoryPressure", reason="pressure"}', values: 0+9x80}
+      - {series: 'keelway_abandoned_slots_total{instance="SlotsExpiring", reason="expired"}', values: 0+3x80}
+      - {series: 'keelway_conflicts_total{instance="LeaderConflict", kind="chain"}', values: 0x70 1x10}
+      - {series: 'keelway_log_kept_seconds{instance="ShortLog"}', values: 40x80}
+      - {series: 'keelway_uptime_seconds{instance="ShortLog"}', values: 900+15x80}
+      - {series: 'keelway_peers_listed{instance="NoPeers"}', values: 9x80}
+      - {series: 'keelway_peers_connected{instance="NoPeers"}', values: 0x80}
+      - {series: 'keelway_uptime_seconds{instance="Restarting"}', values: 0+15x20 0+15x20 0+15x20 0+15x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelwayDown", instance="Down"}', value: 1}
+          - {labels: '{alertname="KeelwayNotReady", instance="NotReady"}', value: 1}
+          - {labels: '{alertname="KeelwayNoBlocks", instance="NoBlocks"}', value: 1}
+          - {labels: '{alertname="KeelwayDiskFull", instance="DiskFull"}', value: 1}
+          - {labels: '{alertname="KeelwayScheduleEnding", instance="ScheduleEnding"}', value: 1}
+          - {labels: '{alertname="KeelwayLagging", instance="Lagging"}', value: 1}
+          - {labels: '{alertname="KeelwaySlowLog", instance="SlowLog"}', value: 1}
+          - {labels: '{alertname="KeelwayOverloaded", instance="Overloaded"}', value: 1}
+          - {labels: '{alertname="KeelwayMemoryPressure", instance="MemoryPressure"}', value: 1}
+          - {labels: '{alertname="KeelwaySlotsExpiring", instance="SlotsExpiring"}', value: 1}
+          - {labels: '{alertname="KeelwayLeaderConflict", instance="LeaderConflict"}', value: 1}
+          - {labels: '{alertname="KeelwayShortLog", instance="ShortLog"}', value: 1}
+          - {labels: '{alertname="KeelwayNoPeers", instance="NoPeers"}', value: 1}
+          - {labels: '{alertname="KeelwayRestarting", instance="Restarting"}', value: 1}

@@ -1,0 +1,100 @@
+# Prometheus alert rules for Keelway nodes. They expect the scrape job to be named `keelway`.
+# `page` means that the validator gets no blocks, or soon won't. `warn` can wait for the morning.
+groups:
+  - name: keelway
+    rules:
+      - alert: KeelwayDown
+        expr: up{job="keelway"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The node does not answer. See `journalctl -u keelway`.
+
+      - alert: KeelwayNotReady
+        expr: keelway_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The node serves no consumer. `keelway status` says why.
+
+      - alert: KeelwayNoBlocks
+        expr: increase(keelway_blocks_total[1m]) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No block completes. `keelway status` says why.
+
+      - alert: KeelwayDiskFull
+        expr: max_over_time(keelway_disk_stalled[1m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: A full disk stops the log. Free some room, and the node goes on by itself.
+
+      - alert: KeelwayScheduleEnding
+        expr: keelway_schedule_slots_left < 18000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The leader schedule ends within two hours. Add the next epoch's and reload.
+
+      - alert: KeelwayLagging
+        expr: abs(keelway_lag_slots) > 10 and increase(keelway_blocks_total[1m]) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: Blocks complete over 4 s away from their slot's time. Check the clock.
+
+      - alert: KeelwaySlowLog
+        expr: histogram_quantile(0.99, rate(keelway_log_latency_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: Sets take over 50 ms at p99 to become durable. Run `keelway doctor`.
+
+      - alert: KeelwayOverloaded
+        expr: |
+          sum without (outcome)
+            (rate(keelway_packets_total{outcome=~"lost_at_socket|turned_away"}[1m])) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: Packets are lost at the socket or turned away. Run `keelway doctor`.
+
+      - alert: KeelwayMemoryPressure
+        expr: rate(keelway_dropped_sets_total{reason="pressure"}[1m]) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: Incomplete sets are dropped to stay under memory-limit.
+
+      - alert: KeelwaySlotsExpiring
+        expr: increase(keelway_abandoned_slots_total{reason="expired"}[10m]) > 75
+        labels: {severity: warn}
+        annotations:
+          summary: Over 5% of slots began but never completed. See `keelway slot N`.
+
+      - alert: KeelwayLeaderConflict
+        expr: increase(keelway_conflicts_total[10m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: A leader signed conflicting fragments. The event stream has the proof.
+
+      - alert: KeelwayShortLog
+        expr: keelway_log_kept_seconds < 60 and keelway_uptime_seconds > 300
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The log holds less than the window. Raise log-limit, or free room on its disk.
+
+      - alert: KeelwayNoPeers
+        expr: keelway_peers_connected == 0 and keelway_peers_listed > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: No peer is connected, so lost sets can't be repaired.
+
+      - alert: KeelwayRestarting
+        expr: resets(keelway_uptime_seconds[30m]) > 2
+        labels: {severity: warn}
+        annotations:
+          summary: The node started more than twice in half an hour. See `journalctl -u keelway`.

@@ -68,7 +68,7 @@ fn mistakes_name_the_file_and_the_cause() {
 fn a_written_config_reads_back_the_same() {
     let flags = ["--log-limit", "1234567", "--forward-to", "[::1]:9", "--tip", "host"];
     let settings = load(REQUIRED, &flags).unwrap();
-    assert_eq!(load(settings.to_commented_toml(), &[]).unwrap(), settings);
+    assert_eq!(load(settings.to_commented_toml(&[]), &[]).unwrap(), settings);
 }
 
 #[test]

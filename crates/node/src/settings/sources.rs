@@ -83,30 +83,32 @@ impl Settings {
         read_file(path).map(|(settings, _)| settings)
     }
 
-    /// A config file that explains each setting. Those at their default are commented out.
-    pub fn to_commented_toml(&self) -> String {
+    /// A config file that explains each setting. Those at their default are commented out,
+    /// and so are the required ones named in `missing`.
+    pub fn to_commented_toml(&self, missing: &[&str]) -> String {
         let (values, defaults) = (as_table(self), as_table(&Self::default()));
         let mut text =
             String::from("# Keelway node. Flags of the same names override this file.\n");
         for flag in flags().get_arguments() {
             let name = name_of(flag);
-            let line = match values.get(name) {
-                Some(value) if Some(value) != defaults.get(name) => format!("{name} = {value}"),
+            let required = REQUIRED.contains(&name);
+            let chosen = |value| required || Some(value) != defaults.get(name);
+            let line = match values.get(name).filter(|_| !missing.contains(&name)) {
+                Some(value) if chosen(value) => format!("{name} = {value}"),
                 Some(value) => format!("# {name} = {value}"),
                 None => format!("# {name} = <{}>", flag.get_value_names().unwrap_or_default()[0]),
             };
-            let required = if REQUIRED.contains(&name) { " (required)" } else { "" };
+            let required = if required { " (required)" } else { "" };
             let _ = write!(text, "\n# {}{required}\n{line}\n", help_of(flag));
         }
         text
     }
 
-    fn anchor_paths(&mut self, folder: &Path) {
+    /// Every path that is set.
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let optional = [&mut self.api_socket, &mut self.identity, &mut self.peers];
         let paths = optional.into_iter().flatten().chain(&mut self.schedule);
-        for path in paths.chain([&mut self.data_dir]).filter(|path| !path.as_os_str().is_empty()) {
-            *path = folder.join(&path);
-        }
+        paths.chain([&mut self.data_dir]).filter(|path| !path.as_os_str().is_empty())
     }
 }
 
@@ -142,7 +144,8 @@ fn read_file(path: &Path) -> Result<(Settings, toml::Table), SettingsError> {
         }
     }
     let mut settings: Settings = toml::from_str(text).map_err(syntax)?;
-    settings.anchor_paths(path.parent().unwrap_or(Path::new("")));
+    let folder = path.parent().unwrap_or(Path::new(""));
+    settings.paths_mut().for_each(|path| *path = folder.join(&path));
     Ok((settings, table))
 }
 

@@ -1,1 +1,39 @@
-//! Set owners, the sequencer and conflict proofs, without I/O.
+//! Reassembly without I/O: packets and time go in, records for the log come out.
+//!
+//! A [`Router`] gives each set one [`Owner`], which authenticates, collects and recovers it. Owners
+//! send [`Report`]s to one [`Sequencer`], which checks sets against each other, puts them in order
+//! and appends [`Record`]s to a [`Store`]. It steers the owners with [`Command`]s.
+//!
+//! Nothing here reads a clock, starts a thread or blocks, so a node, a replay, a benchmark and the
+//! simulator all run the same code.
+
+mod claim;
+mod conflict;
+mod memory;
+mod message;
+mod outcome;
+mod owner;
+mod proof;
+mod record;
+mod route;
+mod sequencer;
+mod slot_set;
+mod window;
+
+pub use claim::{Claim, SignatureTag};
+pub use conflict::ConflictKind;
+pub use memory::{MemoryBudget, MemoryLimits, SET_BOOKKEEPING_BYTES, SETS_RESERVED_PER_SLOT};
+pub use message::{Command, Report, Witnessed};
+pub use outcome::{Counters, Outcome};
+pub use owner::{
+    Load, Origin, Output, Owner, OwnerSettings, Packet, RelayFilter, RelaySource, Relayed,
+};
+pub use proof::{ProofError, decode_fragments, encode_fragments, verify_proof};
+pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
+pub use route::Router;
+pub use sequencer::{
+    IncompleteSet, MAX_SETS_PER_SLOT, Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds,
+    SlotStatus, Store,
+};
+pub use slot_set::SlotSet;
+pub use window::{Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};

@@ -1,0 +1,96 @@
+//! What a leader has committed to for one set, as far as the fragments seen so far show.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_fragment::{Coding, Fragment, Root, SetKey, Signature, WholeSet};
+
+/// Enough of a signature to know it again: 20 bytes of its scalar. To sign two roots under one tag,
+/// a leader needs the 2^80 steps that would also break the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignatureTag([u8; 20]);
+
+impl From<&Signature> for SignatureTag {
+    fn from(signature: &Signature) -> Self {
+        Self(std::array::from_fn(|byte| signature[32 + byte]))
+    }
+}
+
+/// The facts about one set that the rules between sets need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// The set's name.
+    pub key: SetKey,
+    /// The set's identity.
+    pub root: Root,
+    /// The root that it says comes before it.
+    pub chained_root: Root,
+    /// The signature that it was first seen under.
+    pub signature: SignatureTag,
+    /// It has at least this many data fragments.
+    pub least_k: u8,
+    /// Known from any parity fragment.
+    pub coding: Option<Coding>,
+    /// Known from any data fragment.
+    pub parent_offset: Option<u16>,
+    /// Whether an end marker was seen in it.
+    pub ends_block: bool,
+}
+
+impl Claim {
+    /// What one authentic fragment under `root` shows.
+    pub fn of_fragment(fragment: Fragment<'_>, root: Root) -> Self {
+        let coding = fragment.coding();
+        Self {
+            key: fragment.key(),
+            root,
+            chained_root: *fragment.chained_root(),
+            signature: fragment.signature().into(),
+            least_k: coding.map_or_else(|| fragment.position() + 1, |coding| coding.shape.k),
+            coding,
+            parent_offset: fragment.parent_offset(),
+            ends_block: fragment.ends_block(),
+        }
+    }
+
+    /// Everything about a recovered set.
+    pub fn of_whole(set: &WholeSet) -> Self {
+        Self {
+            key: set.key(),
+            root: *set.root(),
+            chained_root: *set.chained_root(),
+            signature: set.signature().into(),
+            least_k: set.coding().shape.k,
+            coding: Some(set.coding()),
+            parent_offset: Some(set.parent_offset()),
+            ends_block: set.ends_block(),
+        }
+    }
+
+    /// Both claims' facts. They must be about one root.
+    pub(crate) fn widened(self, other: &Self) -> Self {
+        Self {
+            least_k: self.least_k.max(other.least_k),
+            coding: self.coding.or(other.coding),
+            parent_offset: self.parent_offset.or(other.parent_offset),
+            ends_block: self.ends_block || other.ends_block,
+            ..self
+        }
+    }
+
+    /// One past the last data index that the set is known to cover.
+    pub fn end(&self) -> u32 {
+        self.key.index.saturating_add(self.least_k.into())
+    }
+
+    /// Its parity indices, once known.
+    pub fn parity(&self) -> Option<Range<u32>> {
+        let Coding { shape, first_parity } = self.coding?;
+        Some(first_parity..first_parity.saturating_add(shape.m.into()))
+    }
+
+    /// The parent block's slot, once known. Slot 0 is its own parent.
+    pub fn parent_slot(&self) -> Option<u64> {
+        self.key.slot.checked_sub(self.parent_offset?.into())
+    }
+}

@@ -1,0 +1,70 @@
+//! What owners and the sequencer tell each other.
+
+use std::time::Duration;
+
+use keelway_fragment::{FragmentBuf, Positions, Root, SetKey, WholeSet};
+
+use crate::{Claim, DropReason, SignatureTag, SlotSet};
+
+/// A claim with the one or two authentic fragments that show all of it.
+#[derive(Clone, Debug)]
+pub struct Witnessed {
+    pub(crate) claim: Claim,
+    pub(crate) witnesses: Vec<FragmentBuf>,
+}
+
+/// From an owner to the sequencer. One owner's reports must arrive in order, and none may be lost.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "only owners make these, and only the sequencer reads them")]
+pub enum Report {
+    /// A set is new, or more is known of it. Under a second root, this is an equivocation.
+    Claim { facts: Box<Witnessed>, held: Positions },
+    /// A set has gone quiet with these positions.
+    Stalled { key: SetKey, held: Positions },
+    /// A set was recovered and matches its root.
+    Recovered { set: WholeSet, repaired: u8, received_unix: Duration },
+    /// A set is bad, as `proof` shows.
+    Failed { facts: Box<Witnessed>, proof: Vec<FragmentBuf> },
+    /// An incomplete set was let go.
+    Dropped { key: SetKey, held: Positions, reason: DropReason },
+}
+
+impl Report {
+    /// About how much memory the report holds, for queues that are bounded in bytes.
+    pub fn bytes(&self) -> usize {
+        const FRAGMENT_BYTES: usize = 1280;
+        size_of::<Self>()
+            + match self {
+                Self::Claim { facts, .. } => facts.witnesses.len() * FRAGMENT_BYTES,
+                Self::Failed { facts, proof } => {
+                    (facts.witnesses.len() + proof.len()) * FRAGMENT_BYTES
+                }
+                Self::Recovered { set, .. } => set.image().len(),
+                Self::Stalled { .. } | Self::Dropped { .. } => 0,
+            }
+    }
+}
+
+/// From the sequencer to owners. [`Command::key`] says which.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "only the sequencer makes these, and only owners read them")]
+pub enum Command {
+    /// The set before this one has parity indices up to `first_parity`.
+    ParityHint { key: SetKey, first_parity: u32 },
+    /// Forget this slot, and take no more packets for it.
+    Close { slot: u64 },
+    /// At a start: the slots that earlier runs closed.
+    RestoreClosed(SlotSet),
+    /// At a start: a set that earlier runs finished or dropped.
+    RestoreSet { key: SetKey, root: Root, signature: SignatureTag, finished: bool },
+}
+
+impl Command {
+    /// The set whose owner the command is for, or `None` if it is for all owners.
+    pub fn key(&self) -> Option<SetKey> {
+        match self {
+            Self::ParityHint { key, .. } | Self::RestoreSet { key, .. } => Some(*key),
+            Self::Close { .. } | Self::RestoreClosed(_) => None,
+        }
+    }
+}

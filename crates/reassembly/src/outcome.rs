@@ -1,0 +1,91 @@
+//! What became of each packet.
+
+use std::ops::{AddAssign, Index, IndexMut};
+
+use strum::{EnumCount, VariantArray};
+
+/// Every packet is counted under exactly one of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, VariantArray, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Outcome {
+    /// Authentic, and a new position of its set.
+    Accepted,
+    /// A position already held, or the signature of a set that is already finished.
+    Duplicate,
+    /// Not a well-formed fragment.
+    Malformed,
+    /// Made for another chain.
+    WrongChainVersion,
+    /// For a slot behind the window.
+    TooOld,
+    /// For a slot ahead of the window.
+    TooNew,
+    /// For a slot that the schedule does not cover.
+    Unscheduled,
+    /// For a slot that has ended and is no longer tracked.
+    SlotClosed,
+    /// A known set's signature on bytes that are not in its tree.
+    BadProof,
+    /// Not signed by the slot's leader.
+    BadSignature,
+    /// Authentic, but at odds with what the same leader signed for the same set.
+    Conflicting,
+    /// Not looked at in full, because CPU, disk or memory had run out.
+    TurnedAway,
+    /// Dropped by the kernel before the node could read it.
+    SocketDrop,
+}
+
+impl Outcome {
+    /// Every outcome.
+    pub const ALL: &[Self] = Self::VARIANTS;
+
+    /// The name in JSON and metrics.
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
+}
+
+/// Running totals of one owner, or their sum. Index it with an [`Outcome`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    outcomes: [u64; Outcome::COUNT],
+    /// Sets rebuilt and held against their root, whatever the verdict.
+    pub recoveries: u64,
+    /// Shapes tried in vain for sets that have only data.
+    pub failed_shape_tries: u64,
+}
+
+impl Counters {
+    /// All packets counted.
+    pub fn packets(&self) -> u64 {
+        self.outcomes.iter().sum()
+    }
+
+    /// Each outcome with its count.
+    pub fn outcomes(&self) -> impl Iterator<Item = (Outcome, u64)> + use<> {
+        Outcome::ALL.iter().copied().zip(self.outcomes)
+    }
+}
+
+impl Index<Outcome> for Counters {
+    type Output = u64;
+
+    fn index(&self, outcome: Outcome) -> &u64 {
+        &self.outcomes[outcome as usize]
+    }
+}
+
+impl IndexMut<Outcome> for Counters {
+    fn index_mut(&mut self, outcome: Outcome) -> &mut u64 {
+        &mut self.outcomes[outcome as usize]
+    }
+}
+
+impl AddAssign for Counters {
+    fn add_assign(&mut self, other: Self) {
+        other.outcomes().for_each(|(outcome, count)| self[outcome] += count);
+        self.recoveries += other.recoveries;
+        self.failed_shape_tries += other.failed_shape_tries;
+    }
+}

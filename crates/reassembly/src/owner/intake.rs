@@ -1,0 +1,198 @@
+//! From raw packets to authentic fragments, at the least cost that settles each one.
+//!
+//! A *member* carries the signature of a set being collected, so its proof alone decides. Any other
+//! fragment is a *stranger* and needs a signature check. A batch takes up to three rounds, so that
+//! one check turns the rest of a new set into members, and a copy waits for its original's verdict.
+
+use std::time::Duration;
+
+use keelway_fragment::{
+    Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves,
+};
+
+use super::sets::State;
+use super::{Load, Output, Owner, Packet};
+use crate::{Outcome, SignatureTag};
+
+const ROUNDS: usize = 3;
+
+/// A well-formed fragment in the window, and the packet that it came in.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival<'a> {
+    pub fragment: Fragment<'a>,
+    pub packet: &'a Packet<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Member,
+    Stranger(PublicKey),
+}
+
+impl Owner {
+    pub(super) fn ingest_batch<'a>(
+        &mut self,
+        packets: &'a [Packet<'a>],
+        now: Duration,
+        load: Load,
+        out: &mut Output,
+    ) {
+        let mut waiting = Vec::with_capacity(packets.len());
+        for packet in packets {
+            match self.admit(packet) {
+                Ok(fragment) => waiting.push(Arrival { fragment, packet }),
+                Err(outcome) => self.counters[outcome] += 1,
+            }
+        }
+        for round in 1..=ROUNDS {
+            if waiting.is_empty() {
+                break;
+            }
+            let work = self.pick_round(&mut waiting, load, round < ROUNDS);
+            self.run_round(&work, now, load, out);
+            self.recover_touched(out);
+        }
+    }
+
+    fn admit<'a>(&self, packet: &Packet<'a>) -> Result<Fragment<'a>, Outcome> {
+        match Fragment::parse(packet.bytes, self.chain_version) {
+            Err(Malformed::WrongChainVersion) => Err(Outcome::WrongChainVersion),
+            Err(_) => Err(Outcome::Malformed),
+            Ok(fragment) if fragment.slot() < self.window.first => Err(Outcome::TooOld),
+            Ok(fragment) if fragment.slot() > self.window.last => Err(Outcome::TooNew),
+            Ok(fragment) => Ok(fragment),
+        }
+    }
+
+    /// Settles what needs no hashing, takes out this round's work, and leaves the rest waiting.
+    fn pick_round<'a>(
+        &mut self,
+        waiting: &mut Vec<Arrival<'a>>,
+        load: Load,
+        may_wait: bool,
+    ) -> Vec<(Arrival<'a>, Standing)> {
+        let mut work = Vec::with_capacity(waiting.len());
+        let mut picked = Vec::with_capacity(waiting.len());
+        waiting.retain(|&arrival| {
+            let standing = match self.standing(arrival.fragment, load) {
+                Ok(standing) => standing,
+                Err(outcome) => {
+                    self.counters[outcome] += 1;
+                    return false;
+                }
+            };
+            // Triage needs to see all of a new set's positions at once.
+            let may_wait = may_wait && (load == Load::Normal || matches!(standing, Standing::Member));
+            let likeness = likeness(arrival.fragment, standing);
+            let waits = may_wait && picked.contains(&likeness);
+            if !waits {
+                picked.push(likeness);
+                work.push((arrival, standing));
+            }
+            waits
+        });
+        work
+    }
+
+    fn standing(&self, fragment: Fragment<'_>, load: Load) -> Result<Standing, Outcome> {
+        let mut is_member = false;
+        match self.sets.get(fragment.key()).map(|tracked| (&tracked.state, tracked.signature)) {
+            Some((State::Finished, tag)) if tag == SignatureTag::from(fragment.signature()) => {
+                return Err(Outcome::Duplicate);
+            }
+            Some((State::Collecting(set), _)) if set.partial.signature() == fragment.signature() => {
+                if set.partial.holds(fragment) {
+                    return Err(Outcome::Duplicate);
+                }
+                is_member = true;
+            }
+            None if self.closed.contains(fragment.slot()) => return Err(Outcome::SlotClosed),
+            _ => {}
+        }
+        if self.sets.memory().is_exhausted() {
+            return Err(Outcome::TurnedAway);
+        }
+        if is_member {
+            return Ok(Standing::Member);
+        }
+        let leader = self.schedule.leader(fragment.slot()).ok_or(Outcome::Unscheduled)?;
+        if load == Load::Saturated { Err(Outcome::TurnedAway) } else { Ok(Standing::Stranger(*leader)) }
+    }
+
+    fn run_round(
+        &mut self,
+        work: &[(Arrival<'_>, Standing)],
+        now: Duration,
+        load: Load,
+        out: &mut Output,
+    ) {
+        let fragments: Vec<_> = work.iter().map(|(arrival, _)| arrival.fragment).collect();
+        let mut hashed = Vec::with_capacity(work.len());
+        hash_leaves(&fragments, &mut hashed);
+
+        let (mut strangers, mut leaves) = (Vec::new(), Vec::new());
+        for (&(arrival, standing), hashed) in work.iter().zip(hashed) {
+            match standing {
+                Standing::Member => {
+                    let outcome = self.take_member(arrival, hashed, out);
+                    self.counters[outcome] += 1;
+                }
+                Standing::Stranger(leader) => {
+                    strangers.push((arrival, leader));
+                    leaves.push(hashed);
+                }
+            }
+        }
+        if !strangers.is_empty() {
+            self.check_strangers(&strangers, &leaves, now, load, out);
+        }
+    }
+
+    fn check_strangers(
+        &mut self,
+        strangers: &[(Arrival<'_>, PublicKey)],
+        leaves: &[Hashed<'_>],
+        now: Duration,
+        load: Load,
+        out: &mut Output,
+    ) {
+        let mut rooted = Vec::with_capacity(leaves.len());
+        climb(leaves, &mut rooted);
+        if load == Load::Behind {
+            rooted.iter().for_each(|fragment| self.triage.note_sighting(fragment));
+        }
+        let (arrivals, checks): (Vec<_>, Vec<_>) = (strangers.iter().zip(rooted))
+            .filter(|((arrival, _), rooted)| {
+                load == Load::Normal || self.triage.is_promising(rooted, arrival.packet.origin, now)
+            })
+            .map(|(&(arrival, leader), rooted)| (arrival, (rooted, leader)))
+            .unzip();
+        self.counters[Outcome::TurnedAway] += (strangers.len() - checks.len()) as u64;
+
+        let mut verdicts = Vec::with_capacity(checks.len());
+        authenticate(&checks, &mut self.verifier, &mut verdicts);
+        for ((arrival, (rooted, _)), verdict) in arrivals.into_iter().zip(&checks).zip(verdicts) {
+            let outcome = match verdict {
+                Some(authentic) => self.take_authentic(arrival, authentic, out),
+                None => {
+                    if load == Load::Behind {
+                        self.triage.note_forgery(rooted, arrival.packet.origin, now);
+                    }
+                    Outcome::BadSignature
+                }
+            };
+            self.counters[outcome] += 1;
+        }
+    }
+}
+
+/// Equal for fragments of which the first will probably settle the others. A chance match only
+/// makes one wait a round.
+fn likeness(fragment: Fragment<'_>, standing: Standing) -> u64 {
+    let signature = u64::from_le_bytes(std::array::from_fn(|byte| fragment.signature()[byte]));
+    let position = match standing {
+        Standing::Member => u64::from(fragment.position()) + 1,
+        Standing::Stranger(_) => 0,
+    };
+    signature ^ fragment.slot() << 32 ^ u64::from(fragment.key().index) << 8 ^ position
+}

@@ -1,0 +1,81 @@
+//! Which unverified packets deserve a signature check when there is no time to check them all.
+//!
+//! Honest sets show one root at many positions, and forgeries cost a sender nothing only while each
+//! has a root of its own. Addresses can be spoofed, so a clean one earns a check but a dirty one is
+//! never shut out. Both tables are of fixed size, and a wrong entry costs time, never an answer.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use keelway_fragment::Rooted;
+
+use super::Origin;
+
+/// At 500,000 forgeries a second an entry lasts 16 ms, longer than a set takes to arrive.
+const TABLE_LEN: usize = 8192;
+const POSITIONS_TO_EARN_A_CHECK: u32 = 4;
+const DIRTY_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+struct Sighting {
+    fingerprint: u32,
+    /// One bit for each position, modulo 32.
+    positions: u32,
+}
+
+pub(super) struct Triage {
+    hasher: FixedState,
+    /// Both stay empty until the owner first falls behind.
+    sightings: Vec<Sighting>,
+    dirty_until: Vec<Duration>,
+}
+
+impl Triage {
+    pub fn new(seed: u64) -> Self {
+        Self { hasher: FixedState::with_seed(seed), sightings: Vec::new(), dirty_until: Vec::new() }
+    }
+
+    /// Must come before the other calls for the same fragment.
+    pub fn note_sighting(&mut self, rooted: &Rooted<'_>) {
+        self.sightings.resize(TABLE_LEN, Sighting::default());
+        self.dirty_until.resize(TABLE_LEN, Duration::ZERO);
+        let (place, fingerprint) = self.locate(rooted);
+        let sighting = &mut self.sightings[place];
+        if sighting.fingerprint != fingerprint {
+            *sighting = Sighting { fingerprint, positions: 0 };
+        }
+        sighting.positions |= 1 << (rooted.fragment().position() % 32);
+    }
+
+    pub fn is_promising(&self, rooted: &Rooted<'_>, origin: Origin, now: Duration) -> bool {
+        let (place, fingerprint) = self.locate(rooted);
+        let sighting = self.sightings[place];
+        let widely_seen = sighting.fingerprint == fingerprint
+            && sighting.positions.count_ones() >= POSITIONS_TO_EARN_A_CHECK;
+        widely_seen || self.source(origin).is_none_or(|source| self.dirty_until[source] <= now)
+    }
+
+    pub fn note_forgery(&mut self, rooted: &Rooted<'_>, origin: Origin, now: Duration) {
+        let (place, fingerprint) = self.locate(rooted);
+        if self.sightings[place].fingerprint == fingerprint {
+            self.sightings[place].positions = 0;
+        }
+        if let Some(source) = self.source(origin) {
+            self.dirty_until[source] = now + DIRTY_FOR;
+        }
+    }
+
+    /// The signature is part of the name, or a forged copy could wipe the real root's record.
+    fn locate(&self, rooted: &Rooted<'_>) -> (usize, u32) {
+        let hash = self.hasher.hash_one((rooted.root(), rooted.fragment().signature()));
+        (hash as usize % TABLE_LEN, (hash >> 32) as u32)
+    }
+
+    fn source(&self, origin: Origin) -> Option<usize> {
+        match origin {
+            Origin::Network(address) => Some(self.hasher.hash_one(address) as usize % TABLE_LEN),
+            Origin::Repair | Origin::Host => None,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Conflict proofs: signed fragments that anyone with the schedule can check.
+
+use bytes::Bytes;
+use keelway_fragment::{
+    Fragment, FragmentBuf, Malformed, Schedule, Verifier, authenticate, climb, hash_leaves,
+    shows_bad_set,
+};
+
+use crate::{Claim, ConflictKind};
+
+/// No proof needs more than one whole set.
+const MAX_PROOF_FRAGMENTS: usize = 134;
+
+/// Why a proof does not convince.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// More fragments than any proof needs.
+    #[error("it has {0} fragments, and a proof has at most {MAX_PROOF_FRAGMENTS}")]
+    TooLong(usize),
+    /// The fragment at this place in the list does not parse.
+    #[error("fragment {0} is not well formed: {1}")]
+    Malformed(usize, Malformed),
+    /// The schedule names no leader for a fragment's slot.
+    #[error("the schedule has no leader for slot {0}")]
+    Unscheduled(u64),
+    /// The fragment at this place in the list is forged.
+    #[error("fragment {0} is not signed by its slot's leader")]
+    NotAuthentic(usize),
+    /// All are authentic, but they do not break the named rule in the named slot.
+    #[error("its fragments do not show a conflict of kind {0} in slot {1}")]
+    NotShown(ConflictKind, u64),
+}
+
+/// Checks that `proof` shows a conflict of this kind in this slot.
+pub fn verify_proof(
+    kind: ConflictKind,
+    slot: u64,
+    proof: &[impl AsRef<[u8]>],
+    schedule: &Schedule,
+    chain_version: u16,
+) -> Result<(), ProofError> {
+    if proof.len() > MAX_PROOF_FRAGMENTS {
+        return Err(ProofError::TooLong(proof.len()));
+    }
+    let mut fragments = Vec::new();
+    let mut leaders = Vec::new();
+    for (place, bytes) in proof.iter().enumerate() {
+        let fragment = Fragment::parse(bytes.as_ref(), chain_version)
+            .map_err(|reason| ProofError::Malformed(place, reason))?;
+        let slot = fragment.slot();
+        leaders.push(*schedule.leader(slot).ok_or(ProofError::Unscheduled(slot))?);
+        fragments.push(fragment);
+    }
+    let (mut hashed, mut rooted, mut verdicts) = (Vec::new(), Vec::new(), Vec::new());
+    hash_leaves(&fragments, &mut hashed);
+    climb(&hashed, &mut rooted);
+    let checks: Vec<_> = rooted.into_iter().zip(leaders).collect();
+    authenticate(&checks, &mut Verifier::new(0), &mut verdicts);
+    let authentic = (verdicts.into_iter().enumerate())
+        .map(|(place, verdict)| verdict.ok_or(ProofError::NotAuthentic(place)))
+        .collect::<Result<Vec<_>, _>>()?;
+
+    let shown = if kind == ConflictKind::BadSet {
+        fragments.iter().all(|fragment| fragment.slot() == slot) && shows_bad_set(&authentic)
+    } else {
+        let claims: Vec<_> =
+            authentic.iter().map(|one| Claim::of_fragment(one.fragment(), *one.root())).collect();
+        find_pair(kind, slot, &claims).is_some()
+    };
+    shown.then_some(()).ok_or(ProofError::NotShown(kind, slot))
+}
+
+/// Two of these authentic fragments that show the conflict, or none.
+pub(crate) fn pick_proof(kind: ConflictKind, slot: u64, from: &[FragmentBuf]) -> Vec<FragmentBuf> {
+    let claims: Vec<_> =
+        from.iter().map(|one| Claim::of_fragment(one.view(), one.view().root())).collect();
+    find_pair(kind, slot, &claims).into_iter().flatten().map(|place| from[place].clone()).collect()
+}
+
+/// The conflict belongs to the later slot, which matters only for `parent_root`.
+fn find_pair(kind: ConflictKind, slot: u64, claims: &[Claim]) -> Option<[usize; 2]> {
+    let mut pairs = (0..claims.len()).flat_map(|b| (0..b).map(move |a| [a, b]));
+    pairs.find(|&[a, b]| {
+        claims[a].key.slot.max(claims[b].key.slot) == slot
+            && kind.is_shown_by(&claims[a], &claims[b])
+    })
+}
+
+/// The log blob for a list of fragments.
+pub fn encode_fragments(fragments: &[impl AsRef<[u8]>]) -> Bytes {
+    let slices: Vec<&[u8]> = fragments.iter().map(AsRef::as_ref).collect();
+    borsh::to_vec(&slices).expect("writing to memory").into()
+}
+
+/// The fragments in the blob of a conflict or remnant record. An empty blob holds none.
+pub fn decode_fragments(blob: &[u8]) -> std::io::Result<Vec<Vec<u8>>> {
+    if blob.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(blob) }
+}

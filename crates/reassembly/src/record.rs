@@ -1,0 +1,168 @@
+//! What the log holds. The Borsh encoding of these types is the stored format: add variants only
+//! at the end, and never reorder fields.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_fragment::Root;
+use keelway_log::Position;
+
+use crate::{Claim, ConflictKind};
+
+/// The meta of one log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// A run began.
+    Started {
+        /// Random, so that a cursor from a lost history is recognised.
+        mark: u64,
+    },
+    /// A run ended cleanly.
+    Stopped,
+    /// A recovered set. The blob is its `WholeSet` image.
+    Set(LoggedSet),
+    /// What is kept of a set that was dropped or failed. The blob is the fragments that show the
+    /// claim, for [`decode_fragments`](crate::decode_fragments).
+    Remnant {
+        /// What its fragments showed.
+        claim: Claim,
+        /// A failed set is never tried again.
+        failed: bool,
+    },
+    /// An ended slot is no longer tracked. No later record names it.
+    Closed {
+        /// The slot.
+        slot: u64,
+    },
+    /// Something for consumers.
+    Event {
+        /// From 1, without gaps.
+        seq: u64,
+        /// When it was decided.
+        unix_us: u64,
+        /// What happened.
+        event: Event,
+    },
+}
+
+/// A recovered set without its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoggedSet {
+    /// Complete: coding and parent offset are known.
+    pub claim: Claim,
+    /// Block bytes in it.
+    pub bytes: u32,
+    /// How many of its fragments came by repair.
+    pub repaired: u8,
+    /// When the packet that gave it k positions was received.
+    pub received_unix_us: u64,
+}
+
+/// What consumers see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(missing_docs, reason = "the fields that need words have them")]
+pub enum Event {
+    /// The next set of a slot.
+    Range {
+        slot: u64,
+        start: u32,
+        /// Exclusive.
+        end: u32,
+        root: Root,
+        /// For a slot's first range, the id of the parent block.
+        chained_root: Root,
+        parent_slot: u64,
+        bytes: u32,
+        /// The [`Record::Set`] that holds the bytes.
+        set: Position,
+        /// When this set and all earlier ones of its slot had k positions.
+        ready_unix_us: u64,
+    },
+    /// Every index up to the end marker has been delivered.
+    Block { slot: u64, id: Root, parent_slot: u64, parent_id: Root, end: u32, bytes: u64 },
+    /// The slot will never complete in this stream.
+    Abandoned { slot: u64, reason: AbandonReason },
+    /// The first of a kind in a slot has a proof as its blob, for
+    /// [`decode_fragments`](crate::decode_fragments).
+    Conflict { slot: u64, set: u32, kind: ConflictKind },
+    /// An incomplete set was let go.
+    Drop {
+        slot: u64,
+        set: u32,
+        reason: DropReason,
+        /// Positions that had come.
+        held: u8,
+        /// Positions needed, if a parity fragment had said.
+        k: Option<u8>,
+    },
+    /// Packets lost since the last such event.
+    Overload { socket_drops: u64, turned_away: u64 },
+    /// The last run stopped uncleanly, so incomplete sets were lost unlisted.
+    Restart,
+    /// These slots left the window unseen while the node was down or cut off.
+    Gap {
+        start: u64,
+        /// Exclusive.
+        end: u64,
+    },
+}
+
+/// Why a slot was given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(strum::IntoStaticStr, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum AbandonReason {
+    /// Its leader broke a rule.
+    Conflict,
+    /// It left the window or the log while still open.
+    Expired,
+    /// It has more than [`MAX_SETS_PER_SLOT`](crate::MAX_SETS_PER_SLOT) sets.
+    TooManySets,
+}
+
+/// Why an incomplete set was let go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(strum::IntoStaticStr, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum DropReason {
+    /// Memory ran out, and it was among the oldest.
+    Pressure,
+    /// Its slot is no longer tracked.
+    Expired,
+    /// The node stopped.
+    Shutdown,
+}
+
+impl Record {
+    /// The stored form.
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("writing to memory")
+    }
+
+    /// Reads the stored form.
+    pub fn decode(meta: &[u8]) -> std::io::Result<Self> {
+        borsh::from_slice(meta)
+    }
+
+    /// The one slot that the record is about, if any.
+    pub fn slot(&self) -> Option<u64> {
+        match self {
+            Self::Set(LoggedSet { claim, .. }) | Self::Remnant { claim, .. } => Some(claim.key.slot),
+            Self::Closed { slot } => Some(*slot),
+            Self::Event { event, .. } => event.slot(),
+            Self::Started { .. } | Self::Stopped => None,
+        }
+    }
+}
+
+impl Event {
+    /// The one slot that the event is about, if any.
+    pub fn slot(&self) -> Option<u64> {
+        match *self {
+            Self::Range { slot, .. }
+            | Self::Block { slot, .. }
+            | Self::Abandoned { slot, .. }
+            | Self::Conflict { slot, .. }
+            | Self::Drop { slot, .. } => Some(slot),
+            Self::Overload { .. } | Self::Restart | Self::Gap { .. } => None,
+        }
+    }
+}

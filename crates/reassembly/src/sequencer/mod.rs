@@ -1,0 +1,240 @@
+//! The rules between sets, the order within a slot, and every verdict on a slot.
+//!
+//! There is no queue of pending checks: a slot keeps its claims in index order, and each new claim
+//! is held against its neighbours at once. Sets that wait for an earlier one wait in the log.
+//!
+//! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
+//! the fact that it was there. An ended slot still logs its sets and reports conflicts.
+
+mod conflicts;
+mod needs;
+mod restore;
+mod retire;
+mod slot;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
+use keelway_log::Position;
+
+pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
+pub use self::restore::SequencerSnapshot;
+use self::slot::{Body, Ending, Slot, Stage};
+use crate::{
+    AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MemoryLimits, Now,
+    Record, Report, SlotSet, Witnessed, encode_fragments,
+};
+
+/// A slot with more sets than this is abandoned.
+pub const MAX_SETS_PER_SLOT: usize = 16_384;
+
+/// Where records go. What one call of the sequencer appends must become durable all or not at all.
+pub trait Store {
+    /// Adds a record after all earlier ones.
+    fn append(&mut self, record: Record, blob: Bytes) -> Position;
+
+    /// An earlier record's blob, for a proof. `None` if it can't be read.
+    fn blob(&self, position: Position) -> Option<Bytes>;
+}
+
+/// Totals since the start of this run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SequencerCounters {
+    /// Recovered sets logged.
+    pub sets: u64,
+    /// Blocks completed.
+    pub blocks: u64,
+    /// Slots abandoned.
+    pub abandoned: u64,
+    /// Conflicts found, those that were only counted included.
+    pub conflicts: u64,
+    /// Incomplete sets let go.
+    pub drops: u64,
+}
+
+/// Turns the owners' reports into records. See the [crate] docs.
+pub struct Sequencer {
+    chain_version: u16,
+    limits: MemoryLimits,
+    slots: BTreeMap<u64, Slot>,
+    closed: SlotSet,
+    /// Slots that a block names as its parent, and that this node has not seen.
+    missing_parents: BTreeSet<u64>,
+    gaps_reported_below: u64,
+    downtime_checked: bool,
+    next_seq: u64,
+    commands: Vec<Command>,
+    counters: SequencerCounters,
+}
+
+/// The time and the store, which every step of one call needs.
+struct Turn<'a> {
+    now: Now,
+    store: &'a mut dyn Store,
+}
+
+impl Sequencer {
+    /// Takes one report from an owner.
+    pub fn apply(&mut self, report: Report, now: Now, store: &mut dyn Store) {
+        let turn = &mut Turn { now, store };
+        match report {
+            Report::Claim { facts, held } => self.take_claim(*facts, held, turn),
+            Report::Stalled { key, held } => self.note_progress(key, held, now.monotonic),
+            Report::Recovered { set, repaired, received_unix } => {
+                self.take_whole(&set, repaired, received_unix, turn);
+            }
+            Report::Failed { facts, proof } => self.take_failure(*facts, proof, turn),
+            Report::Dropped { key, held, reason } => {
+                self.log_remnant(key, Stage::Dropped, turn);
+                self.report_drop(key, held, reason, turn);
+            }
+        }
+    }
+
+    /// Logs an event that is about no slot: `overload` or `restart`.
+    pub fn announce(&mut self, event: Event, now: Now, store: &mut dyn Store) {
+        self.emit(event, Bytes::new(), &mut Turn { now, store });
+    }
+
+    /// What the owners must be told, in order.
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        std::mem::take(&mut self.commands)
+    }
+
+    /// The number that the next event will have.
+    pub fn next_seq(&self) -> u64 {
+        self.next_seq
+    }
+
+    /// Totals since the start of this run.
+    pub fn counters(&self) -> SequencerCounters {
+        self.counters
+    }
+
+    /// Sets that are tracked now, finished or not.
+    pub fn tracked_sets(&self) -> usize {
+        self.slots.values().map(|slot| slot.sets.len()).sum()
+    }
+
+    fn take_claim(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) {
+        let key = facts.claim.key;
+        if self.admit(facts.claim, facts.witnesses, turn) {
+            self.note_progress(key, held, turn.now.monotonic);
+            self.check_against_others(key, turn);
+        }
+    }
+
+    fn take_whole(&mut self, set: &WholeSet, repaired: u8, received: Duration, turn: &mut Turn<'_>) {
+        let claim = Claim::of_whole(set);
+        if !self.admit(claim, Vec::new(), turn) {
+            return;
+        }
+        let bytes = set.payload().len() as u32;
+        let received_unix_us = received.as_micros() as u64;
+        let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
+        self.append(Record::Set(logged), set.image(), turn);
+        self.counters.sets += 1;
+        self.check_against_others(claim.key, turn);
+        self.deliver(claim.key.slot, turn);
+    }
+
+    fn take_failure(&mut self, facts: Witnessed, proof: Vec<FragmentBuf>, turn: &mut Turn<'_>) {
+        let key = facts.claim.key;
+        if self.admit(facts.claim, facts.witnesses, turn) {
+            self.log_remnant(key, Stage::Failed, turn);
+            self.report_conflict(ConflictKind::BadSet, key, None, proof, turn);
+        }
+    }
+
+    /// Files a claim. Returns false if it is not to be worked on: its slot is closed or over its
+    /// limit of sets, or its set has another root.
+    fn admit(&mut self, claim: Claim, witnesses: Vec<FragmentBuf>, turn: &mut Turn<'_>) -> bool {
+        let key = claim.key;
+        if self.is_closed(key.slot) {
+            return false;
+        }
+        let slot = self.slots.entry(key.slot).or_default();
+        slot.last_progress = turn.now.monotonic;
+        match slot.sets.get(&key.index) {
+            Some(known) if known.claim.root != claim.root => {
+                self.report_conflict(ConflictKind::Equivocation, key, None, witnesses, turn);
+                return false;
+            }
+            None if slot.sets.len() >= MAX_SETS_PER_SLOT => {
+                self.close(key.slot, AbandonReason::TooManySets, turn);
+                return false;
+            }
+            _ => {}
+        }
+        slot.file(claim, witnesses);
+        self.note_lineage(&claim);
+        true
+    }
+
+    fn is_closed(&self, slot: u64) -> bool {
+        !self.slots.contains_key(&slot) && self.closed.contains(slot)
+    }
+
+    fn note_progress(&mut self, key: SetKey, held: Positions, now: Duration) {
+        if let Some(partial) = self.slots.get_mut(&key.slot).and_then(|s| s.partial(key.index)) {
+            partial.stage = Stage::Collecting(held);
+            partial.last_progress = now;
+        }
+    }
+
+    /// Moves an incomplete set's evidence from memory to the log.
+    fn log_remnant(&mut self, key: SetKey, stage: Stage, turn: &mut Turn<'_>) {
+        let Some(set) = self.slots.get_mut(&key.slot).and_then(|s| s.sets.get_mut(&key.index)) else {
+            return;
+        };
+        let Body::Partial(partial) = &mut set.body else { return };
+        let (failed, witnesses) = (stage == Stage::Failed, std::mem::take(&mut partial.witnesses));
+        partial.stage = stage;
+        if failed || !witnesses.is_empty() {
+            let record = Record::Remnant { claim: set.claim, failed };
+            self.append(record, encode_fragments(&witnesses), turn);
+        }
+    }
+
+    fn report_drop(&mut self, key: SetKey, held: Positions, reason: DropReason, turn: &mut Turn<'_>) {
+        let Some(set) = self.slots.get(&key.slot).and_then(|slot| slot.sets.get(&key.index)) else {
+            return;
+        };
+        let (held, k) = (held.len() as u8, set.claim.coding.map(|coding| coding.shape.k));
+        self.counters.drops += 1;
+        let event = Event::Drop { slot: key.slot, set: key.index, reason, held, k };
+        self.emit(event, Bytes::new(), turn);
+    }
+
+    /// Releases every logged set that now follows on from index 0.
+    fn deliver(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        while let Some(event) = self.slots.get(&slot).and_then(|state| state.next_event(slot)) {
+            self.emit(event, Bytes::new(), turn);
+            if matches!(event, Event::Block { .. }) {
+                self.counters.blocks += 1;
+                self.check_children(slot, turn);
+            }
+        }
+    }
+
+    fn abandon(&mut self, slot: u64, reason: AbandonReason, turn: &mut Turn<'_>) {
+        if self.slots.get(&slot).is_some_and(|state| state.ending == Ending::Open) {
+            self.counters.abandoned += 1;
+            self.emit(Event::Abandoned { slot, reason }, Bytes::new(), turn);
+        }
+    }
+
+    fn emit(&mut self, event: Event, blob: Bytes, turn: &mut Turn<'_>) {
+        let unix_us = turn.now.unix.as_micros() as u64;
+        self.append(Record::Event { seq: self.next_seq, unix_us, event }, blob, turn);
+    }
+
+    /// All lasting state changes by [`Sequencer::note_record`], here as at a restart, so the two
+    /// can't drift apart.
+    fn append(&mut self, record: Record, blob: Bytes, turn: &mut Turn<'_>) {
+        let position = turn.store.append(record, blob);
+        self.note_record(&record, position);
+    }
+}

@@ -1,0 +1,113 @@
+//! Letting go of slots, and owning up to the ones that were never seen.
+
+use bytes::Bytes;
+use keelway_fragment::SetKey;
+
+use super::slot::{Body, Ending, Slot, Stage};
+use super::{Sequencer, Store, Turn};
+use crate::{
+    AbandonReason, Claim, Command, DropReason, Event, Now, Record, SETS_RESERVED_PER_SLOT, Window,
+};
+
+impl Sequencer {
+    /// Closes what has left the window. Call it at the start, and then about once a slot.
+    pub fn tick(&mut self, window: Window, now: Now, store: &mut dyn Store) {
+        let turn = &mut Turn { now, store };
+        self.report_gaps(window, turn);
+        self.close_all(turn, |slot, state| match state.ending {
+            Ending::Open => slot < window.expire_below,
+            Ending::Complete | Ending::Abandoned => slot < window.first,
+        });
+        self.free_spare_sets(turn);
+    }
+
+    /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.
+    pub fn release_segment(&mut self, segment: u64, now: Now, store: &mut dyn Store) {
+        self.close_all(&mut Turn { now, store }, |_, state| {
+            state.first_segment.is_some_and(|first| first <= segment)
+        });
+    }
+
+    /// Ended slots with very many sets make way for open ones, oldest first. All that is lost is
+    /// the chance to find one more conflict in them.
+    fn free_spare_sets(&mut self, turn: &mut Turn<'_>) {
+        let spare = |state: &Slot| state.sets.len().saturating_sub(SETS_RESERVED_PER_SLOT);
+        let used: usize = self.slots.values().map(spare).sum();
+        let mut to_free = used.saturating_sub(self.limits.spare_sets / 2);
+        self.close_all(turn, |_, state| {
+            let goes = to_free > 0 && state.ending != Ending::Open && spare(state) > 0;
+            to_free = to_free.saturating_sub(if goes { spare(state) } else { 0 });
+            goes
+        });
+    }
+
+    fn close_all(&mut self, turn: &mut Turn<'_>, mut is_due: impl FnMut(u64, &Slot) -> bool) {
+        let due: Vec<u64> = (self.slots.iter())
+            .filter_map(|(&slot, state)| is_due(slot, state).then_some(slot))
+            .collect();
+        for slot in due {
+            self.close(slot, AbandonReason::Expired, turn);
+        }
+    }
+
+    pub(super) fn close(&mut self, slot: u64, if_open: AbandonReason, turn: &mut Turn<'_>) {
+        let Some(state) = self.slots.get(&slot) else { return };
+        let incomplete: Vec<_> = (state.sets.iter())
+            .filter_map(|(&index, set)| match &set.body {
+                Body::Partial(partial) if let Stage::Collecting(held) = partial.stage => {
+                    Some((SetKey { slot, index }, held))
+                }
+                _ => None,
+            })
+            .collect();
+        for (key, held) in incomplete {
+            self.report_drop(key, held, DropReason::Expired, turn);
+        }
+        self.abandon(slot, if_open, turn);
+        self.append(Record::Closed { slot }, Bytes::new(), turn);
+        self.commands.push(Command::Close { slot });
+    }
+
+    /// A slot that was never seen may have been skipped by its leader. It was missed only if a
+    /// block names it as its parent.
+    pub(super) fn note_lineage(&mut self, claim: &Claim) {
+        self.missing_parents.remove(&claim.key.slot);
+        if let Some(parent) = claim.parent_slot()
+            && parent >= self.gaps_reported_below
+            && !self.slots.contains_key(&parent)
+            && !self.closed.contains(parent)
+            // Or one leader could name thousands.
+            && self.slots.get(&claim.key.slot).is_some_and(|slot| slot.conflicts.is_empty())
+        {
+            self.missing_parents.insert(parent);
+        }
+    }
+
+    fn report_gaps(&mut self, window: Window, turn: &mut Turn<'_>) {
+        // A gap that a clock reported before it came back must not hide later ones.
+        self.gaps_reported_below = self.gaps_reported_below.min(window.last);
+        // Until a host has set the tip, there is no telling how long the node was down.
+        if window.first > 0 && !std::mem::replace(&mut self.downtime_checked, true) {
+            let highest = self.slots.keys().next_back().copied().max(self.closed.last());
+            if highest.is_some_and(|highest| highest < window.first) {
+                self.report_gap_up_to(window.first, turn);
+            }
+        }
+        while let Some(&parent) = self.missing_parents.first()
+            && parent < window.expire_below
+        {
+            self.missing_parents.pop_first();
+            self.report_gap_up_to(parent + 1, turn);
+        }
+    }
+
+    /// Reports the unseen slots just below `end`. Those from before the node's first slot are no gap.
+    fn report_gap_up_to(&mut self, end: u64, turn: &mut Turn<'_>) {
+        let tracked = self.slots.range(..end).next_back().map(|(&slot, _)| slot);
+        let Some(seen) = tracked.max(self.closed.last_below(end)) else { return };
+        let start = (seen + 1).max(self.gaps_reported_below);
+        if start < end {
+            self.emit(Event::Gap { start, end }, Bytes::new(), turn);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! One slot's claims, in index order, and how far it has been delivered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keelway_fragment::{FragmentBuf, Positions, Root};
+use keelway_log::Position;
+
+use crate::{Claim, ConflictKind, Event, LoggedSet, Record};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Ending {
+    #[default]
+    Open,
+    Complete,
+    Abandoned,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Collecting(Positions),
+    Dropped,
+    Failed,
+}
+
+/// A set that is not recovered, and where the fragments that show its claim are.
+pub(super) struct Partial {
+    pub stage: Stage,
+    pub last_progress: Duration,
+    pub witnesses: Vec<FragmentBuf>,
+    pub remnants: Vec<Position>,
+}
+
+pub(super) enum Body {
+    Partial(Box<Partial>),
+    Whole { position: Position, bytes: u32, received_unix_us: u64 },
+}
+
+pub(super) struct Set {
+    pub claim: Claim,
+    pub body: Body,
+    pub conflicted: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Slot {
+    /// Boxed, since a tree's nodes are often half empty.
+    pub sets: BTreeMap<u32, Box<Set>>,
+    pub ending: Ending,
+    /// The first index not yet delivered.
+    pub next_index: u32,
+    pub last_progress: Duration,
+    /// The oldest segment that holds one of its records.
+    pub first_segment: Option<u64>,
+    /// The kinds reported so far.
+    pub conflicts: Vec<ConflictKind>,
+    /// The lowest set with an end marker.
+    pub end_set: Option<u32>,
+    /// The first set seen to name a parent.
+    parent_set: Option<u32>,
+    /// From first parity index to set index.
+    by_parity: BTreeMap<u32, u32>,
+    last_delivered: Option<u32>,
+    delivered_bytes: u64,
+    ready_unix_us: u64,
+}
+
+impl Slot {
+    /// Adds a claim, or widens the one under the same root.
+    pub fn file(&mut self, claim: Claim, witnesses: Vec<FragmentBuf>) -> &mut Set {
+        let index = claim.key.index;
+        let mut is_new = false;
+        let set = self.sets.entry(index).or_insert_with(|| {
+            is_new = true;
+            let partial = Partial {
+                stage: Stage::Dropped,
+                last_progress: Duration::ZERO,
+                witnesses: Vec::new(),
+                remnants: Vec::new(),
+            };
+            Box::new(Set { claim, body: Body::Partial(Box::new(partial)), conflicted: false })
+        });
+        let widened = set.claim.widened(&claim);
+        // A set that comes back after a drop may show less than the log already holds of it.
+        if let Body::Partial(partial) = &mut set.body
+            && (is_new || widened != set.claim)
+        {
+            partial.witnesses = witnesses;
+        }
+        set.claim = widened;
+        if let Some(parity) = widened.parity() {
+            self.by_parity.entry(parity.start).or_insert(index);
+        }
+        if widened.ends_block {
+            self.end_set = Some(self.end_set.map_or(index, |other| other.min(index)));
+        }
+        if widened.parent_offset.is_some() {
+            self.parent_set.get_or_insert(index);
+        }
+        set
+    }
+
+    pub fn partial(&mut self, index: u32) -> Option<&mut Partial> {
+        match &mut self.sets.get_mut(&index)?.body {
+            Body::Partial(partial) => Some(partial),
+            Body::Whole { .. } => None,
+        }
+    }
+
+    pub fn before(&self, index: u32) -> Option<&Set> {
+        self.sets.range(..index).next_back().map(|(_, set)| &**set)
+    }
+
+    pub fn after(&self, index: u32) -> Option<&Set> {
+        self.sets.range(index.saturating_add(1)..).next().map(|(_, set)| &**set)
+    }
+
+    /// The few sets that a claim must be held against. While the others agree with each other, a
+    /// claim that agrees with these agrees with all.
+    pub fn neighbours(&self, claim: &Claim) -> impl Iterator<Item = &Claim> {
+        let index = claim.key.index;
+        let by_parity = claim.parity().into_iter().flat_map(|parity| {
+            let below = self.by_parity.range(..parity.start).next_back();
+            below.into_iter().chain(self.by_parity.range(parity.start..).take(2))
+        });
+        let named = by_parity.map(|(_, &index)| index).chain(self.end_set).chain(self.parent_set);
+        (self.before(index).into_iter().chain(self.after(index)))
+            .chain(named.filter_map(|index| self.sets.get(&index).map(|set| &**set)))
+            .map(|set| &set.claim)
+    }
+
+    /// The last set of a complete block that nothing speaks against.
+    pub fn undisputed_end(&self) -> Option<&Claim> {
+        let last = self.sets.get(&self.last_delivered?)?;
+        (self.ending == Ending::Complete && self.conflicts.is_empty()).then_some(&last.claim)
+    }
+
+    /// The `range` or `block` that is due, if any.
+    pub fn next_event(&self, slot: u64) -> Option<Event> {
+        if self.ending != Ending::Open {
+            return None;
+        }
+        if let Some(last) = self.last_delivered.and_then(|index| self.sets.get(&index))
+            && last.claim.ends_block
+        {
+            return Some(self.block(slot, last.claim.root, &self.sets.get(&0)?.claim));
+        }
+        let Set { claim, body, .. } = &**self.sets.get(&self.next_index)?;
+        let &Body::Whole { position, bytes, received_unix_us } = body else { return None };
+        Some(Event::Range {
+            slot,
+            start: claim.key.index,
+            end: claim.end(),
+            root: claim.root,
+            chained_root: claim.chained_root,
+            parent_slot: claim.parent_slot()?,
+            bytes,
+            set: position,
+            ready_unix_us: self.ready_unix_us.max(received_unix_us),
+        })
+    }
+
+    fn block(&self, slot: u64, id: Root, first: &Claim) -> Event {
+        Event::Block {
+            slot,
+            id,
+            parent_slot: first.parent_slot().unwrap_or(slot),
+            parent_id: first.chained_root,
+            end: self.next_index,
+            bytes: self.delivered_bytes,
+        }
+    }
+
+    /// Takes on what a record of this slot says.
+    pub fn note_record(&mut self, record: &Record, position: Position) {
+        self.first_segment.get_or_insert(position.segment());
+        match *record {
+            Record::Set(LoggedSet { claim, bytes, received_unix_us, .. }) => {
+                self.file(claim, Vec::new()).body =
+                    Body::Whole { position, bytes, received_unix_us };
+            }
+            Record::Remnant { claim, failed } => {
+                if let Body::Partial(partial) = &mut self.file(claim, Vec::new()).body {
+                    partial.stage = if failed { Stage::Failed } else { Stage::Dropped };
+                    partial.remnants.push(position);
+                }
+            }
+            Record::Event { event, .. } => self.note_event(event),
+            Record::Started { .. } | Record::Stopped | Record::Closed { .. } => {}
+        }
+    }
+
+    fn note_event(&mut self, event: Event) {
+        match event {
+            Event::Range { start, end, bytes, ready_unix_us, .. } => {
+                (self.last_delivered, self.next_index) = (Some(start), end);
+                self.delivered_bytes += u64::from(bytes);
+                self.ready_unix_us = ready_unix_us;
+            }
+            Event::Block { .. } => self.ending = Ending::Complete,
+            Event::Abandoned { .. } => self.ending = Ending::Abandoned,
+            Event::Conflict { set, kind, .. } => {
+                if !self.conflicts.contains(&kind) {
+                    self.conflicts.push(kind);
+                }
+                self.mark_conflicted(set);
+            }
+            Event::Drop { .. } | Event::Overload { .. } | Event::Restart | Event::Gap { .. } => {}
+        }
+    }
+
+    pub fn mark_conflicted(&mut self, index: u32) {
+        if let Some(set) = self.sets.get_mut(&index) {
+            set.conflicted = true;
+        }
+    }
+}

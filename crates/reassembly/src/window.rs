@@ -1,0 +1,123 @@
+//! Time, and the slots that a node takes packets for. No packet moves the window.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The length of one slot.
+pub const SLOT_DURATION: Duration = Duration::from_millis(400);
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Since any fixed moment of this run. Never goes back.
+    pub monotonic: Duration,
+    /// Since 1970. May jump either way.
+    pub unix: Duration,
+}
+
+/// The slots that are admitted at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    /// The oldest slot admitted.
+    pub first: u64,
+    /// The current slot.
+    pub tip: u64,
+    /// The newest slot admitted.
+    pub last: u64,
+    /// Open slots below this one expire. It trails `first` after a start or a jump of the tip.
+    pub expire_below: u64,
+}
+
+impl Window {
+    /// Admits every slot and expires none.
+    pub const EVERYTHING: Self = Self { first: 0, tip: 0, last: u64::MAX, expire_below: 0 };
+}
+
+/// What moves the tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TipSource {
+    /// The wall clock, until the host sets a tip.
+    Clock {
+        /// When slot 0 starts.
+        genesis_unix: Duration,
+    },
+    /// The host validator.
+    Host {
+        /// Its latest word.
+        tip: u64,
+    },
+}
+
+/// How far the window reaches on either side of the tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WindowSettings {
+    /// Slots behind the tip.
+    pub behind: u32,
+    /// Slots ahead of the tip.
+    pub ahead: u32,
+}
+
+impl Default for WindowSettings {
+    fn default() -> Self {
+        Self { behind: 150, ahead: 16 }
+    }
+}
+
+/// Works out the [`Window`] as time passes. Ask it about once a slot, or more often.
+#[derive(Clone, Debug)]
+pub struct WindowTracker {
+    settings: WindowSettings,
+    source: TipSource,
+    root: Option<u64>,
+    started: Duration,
+    /// Rising tips of the last window's length of monotonic time, each with when it was last seen.
+    recent_tips: VecDeque<(u64, Duration)>,
+}
+
+impl WindowTracker {
+    /// A tracker for a run that starts `now`.
+    pub fn new(settings: WindowSettings, source: TipSource, now: Now) -> Self {
+        Self { settings, source, root: None, started: now.monotonic, recent_tips: VecDeque::new() }
+    }
+
+    /// From here on the tip is the host's, not the clock's.
+    pub fn set_tip(&mut self, tip: u64) {
+        self.source = TipSource::Host { tip };
+    }
+
+    /// Holds the window's tail at the host's last rooted slot.
+    pub fn set_root(&mut self, root: u64) {
+        self.root = Some(root);
+    }
+
+    /// The window at `now`.
+    pub fn window(&mut self, now: Now) -> Window {
+        let tip = match self.source {
+            TipSource::Host { tip } => tip,
+            TipSource::Clock { genesis_unix } => {
+                let elapsed = now.unix.saturating_sub(genesis_unix);
+                (elapsed.as_millis() / SLOT_DURATION.as_millis()) as u64
+            }
+        };
+        let first = tip.saturating_sub(self.settings.behind.into()).min(self.root.unwrap_or(tip));
+        Window {
+            first,
+            tip,
+            last: tip.saturating_add(self.settings.ahead.into()),
+            expire_below: self.lowest_recent_tip(tip, now.monotonic).min(first),
+        }
+    }
+
+    /// A slot below the result has been behind the tip for a whole window's length of monotonic
+    /// time, so a clock that jumps and comes back sooner expires nothing.
+    fn lowest_recent_tip(&mut self, tip: u64, now: Duration) -> u64 {
+        let length = SLOT_DURATION * self.settings.behind;
+        while self.recent_tips.pop_back_if(|(earlier, _)| *earlier >= tip).is_some() {}
+        self.recent_tips.push_back((tip, now));
+        while self.recent_tips.pop_front_if(|(_, seen)| *seen + length < now).is_some() {}
+        match self.recent_tips.front() {
+            Some(&(lowest, _)) if now >= self.started + length => lowest,
+            _ => 0,
+        }
+    }
+}

@@ -6,9 +6,22 @@ use strum::VariantArray;
 use crate::Claim;
 
 /// A rule that authentic fragments broke. Where several fit, the earliest here wins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize)]
-#[derive(VariantArray, strum::IntoStaticStr, strum::EnumString, strum::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    VariantArray,
+    strum::IntoStaticStr,
+    strum::EnumString,
+    strum::Display,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum ConflictKind {
     /// Two roots for one set index.

@@ -106,8 +106,17 @@ pub enum Event {
 }
 
 /// Why a slot was given up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[derive(strum::IntoStaticStr, strum::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::Display,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum AbandonReason {
     /// Its leader broke a rule.
@@ -119,8 +128,17 @@ pub enum AbandonReason {
 }
 
 /// Why an incomplete set was let go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[derive(strum::IntoStaticStr, strum::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::Display,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum DropReason {
     /// Memory ran out, and it was among the oldest.
@@ -145,7 +163,9 @@ impl Record {
     /// The one slot that the record is about, if any.
     pub fn slot(&self) -> Option<u64> {
         match self {
-            Self::Set(LoggedSet { claim, .. }) | Self::Remnant { claim, .. } => Some(claim.key.slot),
+            Self::Set(LoggedSet { claim, .. }) | Self::Remnant { claim, .. } => {
+                Some(claim.key.slot)
+            }
             Self::Closed { slot } => Some(*slot),
             Self::Event { event, .. } => event.slot(),
             Self::Started { .. } | Self::Stopped => None,

@@ -64,7 +64,10 @@ impl BorshDeserialize for SlotSet {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let runs = Vec::<(u64, u64)>::deserialize_reader(reader)?;
         if runs.iter().any(|(first, last)| first > last) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a run of slots goes backwards"));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "a run of slots goes backwards",
+            ));
         }
         Ok(Self(runs.into_iter().map(|(first, last)| first..=last).collect()))
     }

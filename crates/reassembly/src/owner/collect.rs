@@ -87,7 +87,10 @@ impl Owner {
         }
         set.repaired += u8::from(packet.origin == Origin::Repair);
         // Positions past the k-th must not make the set look younger than it is.
-        if set.partial.coding().is_none_or(|coding| set.partial.held().len() <= coding.shape.k.into())
+        if set
+            .partial
+            .coding()
+            .is_none_or(|coding| set.partial.held().len() <= coding.shape.k.into())
         {
             set.received_unix = set.received_unix.max(packet.received_unix);
         }
@@ -129,8 +132,11 @@ impl Owner {
             let shape = whole.coding().shape;
             let source = RelaySource::Recovered { repaired: set.repaired > 0 };
             for position in 0..shape.k + shape.m {
-                if !set.relayed.contains(position) && wanted(key, position) {
-                    let bytes = self.workspace.fragment(position).into();
+                if !set.relayed.contains(position)
+                    && wanted(key, position)
+                    && let Some(fragment) = self.workspace.fragment(position)
+                {
+                    let bytes = fragment.bytes().to_vec();
                     out.relay.push(Relayed { key, position, bytes, source });
                 }
             }

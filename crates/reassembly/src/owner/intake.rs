@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{
-    Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves,
-};
+use keelway_fragment::{Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves};
 
 use super::sets::State;
 use super::{Load, Output, Owner, Packet};
@@ -82,7 +80,8 @@ impl Owner {
                 }
             };
             // Triage needs to see all of a new set's positions at once.
-            let may_wait = may_wait && (load == Load::Normal || matches!(standing, Standing::Member));
+            let may_wait =
+                may_wait && (load == Load::Normal || matches!(standing, Standing::Member));
             let likeness = likeness(arrival.fragment, standing);
             let waits = may_wait && picked.contains(&likeness);
             if !waits {
@@ -100,7 +99,9 @@ impl Owner {
             Some((State::Finished, tag)) if tag == SignatureTag::from(fragment.signature()) => {
                 return Err(Outcome::Duplicate);
             }
-            Some((State::Collecting(set), _)) if set.partial.signature() == fragment.signature() => {
+            Some((State::Collecting(set), _))
+                if set.partial.signature() == fragment.signature() =>
+            {
                 if set.partial.holds(fragment) {
                     return Err(Outcome::Duplicate);
                 }
@@ -116,7 +117,11 @@ impl Owner {
             return Ok(Standing::Member);
         }
         let leader = self.schedule.leader(fragment.slot()).ok_or(Outcome::Unscheduled)?;
-        if load == Load::Saturated { Err(Outcome::TurnedAway) } else { Ok(Standing::Stranger(*leader)) }
+        if load == Load::Saturated {
+            Err(Outcome::TurnedAway)
+        } else {
+            Ok(Standing::Stranger(*leader))
+        }
     }
 
     fn run_round(

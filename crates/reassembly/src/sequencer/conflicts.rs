@@ -102,7 +102,9 @@ impl Sequencer {
             Some(Body::Partial(partial)) => (partial.remnants.iter())
                 .filter_map(|&position| decode_fragments(&store.blob(position)?).ok())
                 .flatten()
-                .filter_map(|bytes| Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf()))
+                .filter_map(|bytes| {
+                    Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf())
+                })
                 .chain(partial.witnesses.iter().cloned())
                 .collect(),
             None => Vec::new(),
@@ -111,7 +113,7 @@ impl Sequencer {
 }
 
 /// A set with only data needs to know where the parity of the set before it ended.
-fn parity_hints(slot: &Slot, claim: &Claim) -> impl Iterator<Item = Command> {
+fn parity_hints<'a>(slot: &'a Slot, claim: &'a Claim) -> impl Iterator<Item = Command> + 'a {
     let before = slot.before(claim.key.index).map(|set| (&set.claim, claim));
     let after = slot.after(claim.key.index).map(|set| (claim, &set.claim));
     before.into_iter().chain(after).filter_map(|(earlier, later)| {

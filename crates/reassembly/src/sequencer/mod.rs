@@ -126,7 +126,13 @@ impl Sequencer {
         }
     }
 
-    fn take_whole(&mut self, set: &WholeSet, repaired: u8, received: Duration, turn: &mut Turn<'_>) {
+    fn take_whole(
+        &mut self,
+        set: &WholeSet,
+        repaired: u8,
+        received: Duration,
+        turn: &mut Turn<'_>,
+    ) {
         let claim = Claim::of_whole(set);
         if !self.admit(claim, Vec::new(), turn) {
             return;
@@ -186,7 +192,8 @@ impl Sequencer {
 
     /// Moves an incomplete set's evidence from memory to the log.
     fn log_remnant(&mut self, key: SetKey, stage: Stage, turn: &mut Turn<'_>) {
-        let Some(set) = self.slots.get_mut(&key.slot).and_then(|s| s.sets.get_mut(&key.index)) else {
+        let Some(set) = self.slots.get_mut(&key.slot).and_then(|s| s.sets.get_mut(&key.index))
+        else {
             return;
         };
         let Body::Partial(partial) = &mut set.body else { return };
@@ -198,7 +205,13 @@ impl Sequencer {
         }
     }
 
-    fn report_drop(&mut self, key: SetKey, held: Positions, reason: DropReason, turn: &mut Turn<'_>) {
+    fn report_drop(
+        &mut self,
+        key: SetKey,
+        held: Positions,
+        reason: DropReason,
+        turn: &mut Turn<'_>,
+    ) {
         let Some(set) = self.slots.get(&key.slot).and_then(|slot| slot.sets.get(&key.index)) else {
             return;
         };

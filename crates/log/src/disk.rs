@@ -1,0 +1,119 @@
+//! All that the log needs from the outside world: one flat folder, a clock and randomness.
+
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+mod real;
+mod sim;
+
+pub use real::RealDisk;
+pub use sim::{SimDisk, Snapshot};
+
+/// Every read and write covers whole blocks of this size. A torn write harms no other block.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// A folder of files. Changes to names are durable only after [`Disk::sync_folder`].
+pub trait Disk: Send + Sync {
+    /// Where the folder is, for messages.
+    fn folder(&self) -> &Path;
+    /// Each file's name and length.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Opens a file that exists.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Opens a file, which is made empty if it does not exist.
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Renames a file in one step.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the names durable.
+    fn sync_folder(&self) -> io::Result<()>;
+    /// A number that no one else can guess.
+    fn random(&self) -> u64;
+    /// Monotonic time. It steers caching and preparing, never what is stored.
+    fn now(&self) -> Duration;
+    /// Whether housekeeping may use a thread of its own.
+    fn allows_threads(&self) -> bool;
+}
+
+/// An open file. Offsets and lengths are multiples of [`BLOCK_BYTES`].
+pub trait DiskFile: Send + Sync {
+    /// The file's length.
+    fn size(&self) -> io::Result<u64>;
+    /// Reads `len` bytes, or fewer if the file ends first.
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Writes without waiting for the bytes to be durable.
+    fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()>;
+    /// Writes, and returns once those bytes are durable.
+    fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
+        self.write(offset, blocks)?;
+        self.sync()
+    }
+    /// Makes all writes durable. Later reads give what the device holds.
+    fn sync(&self) -> io::Result<()>;
+    /// Cuts the file to `len` bytes.
+    fn truncate(&self, len: u64) -> io::Result<()>;
+}
+
+/// Whole blocks at a block-aligned address, as direct I/O needs them.
+#[derive(Default)]
+pub struct Blocks {
+    memory: Vec<u8>,
+    start: usize,
+    len: usize,
+}
+
+impl Blocks {
+    /// Enough zeroed blocks for `len` bytes.
+    pub fn zeroed(len: usize) -> Self {
+        let len = len.next_multiple_of(BLOCK_BYTES);
+        let memory = vec![0; len + BLOCK_BYTES];
+        let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        Self { memory, start, len }
+    }
+
+    /// `bytes`, padded with zeros.
+    pub fn holding(bytes: &[u8]) -> Self {
+        let mut blocks = Self::zeroed(bytes.len());
+        blocks[..bytes.len()].copy_from_slice(bytes);
+        blocks
+    }
+
+    /// Becomes enough blocks for `len` bytes, with any contents, in the same memory if it is enough.
+    pub(crate) fn reuse_for(&mut self, len: usize) {
+        let len = len.next_multiple_of(BLOCK_BYTES);
+        if len > self.capacity() {
+            *self = Self::zeroed(len.next_power_of_two());
+        }
+        self.len = len;
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.memory.len().saturating_sub(BLOCK_BYTES)
+    }
+}
+
+impl Deref for Blocks {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.memory[self.start..][..self.len]
+    }
+}
+
+impl DerefMut for Blocks {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.memory[self.start..][..self.len]
+    }
+}
+
+impl AsRef<[u8]> for Blocks {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}

@@ -1,0 +1,239 @@
+//! A real folder. I/O is direct where the file system allows it, and buffered elsewhere.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, IoSlice};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::fs::{Advice, OFlags};
+use rustix::io::{Errno, ReadWriteFlags};
+
+use super::{BLOCK_BYTES, Blocks, Disk, DiskFile};
+use crate::LogError;
+
+/// A process that was just killed keeps its lock until its last write returns.
+const LOCK_PATIENCE: Duration = Duration::from_millis(300);
+
+/// A folder on a real file system.
+pub struct RealDisk {
+    path: PathBuf,
+    folder: File,
+    writable: bool,
+    direct: bool,
+    opened: Instant,
+}
+
+impl RealDisk {
+    /// Creates the folder if need be, and locks it until this value and all that use it are dropped.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, LogError> {
+        let path = path.as_ref();
+        create_durably(path).map_err(|cause| LogError::io("create", path.into(), cause))?;
+        let disk = Self { writable: true, ..Self::open_read_only(path)? };
+        loop {
+            match disk.folder.try_lock() {
+                Ok(()) => return Ok(disk),
+                Err(TryLockError::Error(cause)) => {
+                    return Err(LogError::io("lock", disk.path, cause));
+                }
+                Err(TryLockError::WouldBlock) if disk.now() > LOCK_PATIENCE => {
+                    return Err(LogError::Locked { folder: disk.path });
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
+            }
+        }
+    }
+
+    /// Opens the folder for [`LogReader::open`](crate::LogReader::open). A node may be running in it.
+    pub fn open_read_only(path: impl AsRef<Path>) -> Result<Self, LogError> {
+        let path = path.as_ref().to_owned();
+        match File::open(&path) {
+            Ok(folder) => {
+                Ok(Self { path, folder, writable: false, direct: true, opened: Instant::now() })
+            }
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                Err(LogError::NoLog { folder: path })
+            }
+            Err(cause) => Err(LogError::io("open", path, cause)),
+        }
+    }
+
+    /// Goes through the page cache, as on a file system that refuses direct I/O.
+    pub fn buffered(self) -> Self {
+        Self { direct: false, ..self }
+    }
+
+    fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(self.writable).create(create).mode(0o640);
+        let file = options.open(self.path.join(name))?;
+        let direct = self.direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+        Ok(Arc::new(RealFile { file, direct }))
+    }
+}
+
+/// Creates a folder and its missing parents so that a power cut keeps them.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    // One more than were missing: the caller may just have made the parent.
+    for parent in path.ancestors().skip(1).take(missing + usize::from(missing > 0)) {
+        match File::open(parent) {
+            Ok(parent) => parent.sync_all()?,
+            Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {}
+            Err(cause) => return Err(cause),
+        }
+    }
+    Ok(())
+}
+
+impl Disk for RealDisk {
+    fn folder(&self) -> &Path {
+        &self.path
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            match entry.metadata() {
+                Ok(metadata) => {
+                    files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()))
+                }
+                // A running node has just trimmed it.
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(files)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name, false)
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name, true)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all().map_err(io::Error::other)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn now(&self) -> Duration {
+        self.opened.elapsed()
+    }
+
+    fn allows_threads(&self) -> bool {
+        true
+    }
+}
+
+struct RealFile {
+    file: File,
+    direct: bool,
+}
+
+impl RealFile {
+    /// Some file systems accept `O_DIRECT` and then refuse the transfer, as do devices with larger sectors.
+    fn or_buffered<T>(&self, mut transfer: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        match transfer() {
+            Err(cause) if self.direct && Errno::from_io_error(&cause) == Some(Errno::INVAL) => {
+                rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
+                transfer()
+            }
+            result => result,
+        }
+    }
+
+    fn write_with_dsync(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        let mut done = 0;
+        while done < blocks.len() {
+            let rest = [IoSlice::new(&blocks[done..])];
+            match rustix::io::pwritev2(
+                &self.file,
+                &rest,
+                offset + done as u64,
+                ReadWriteFlags::DSYNC,
+            ) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => done += written,
+                Err(Errno::INTR) => {}
+                Err(Errno::NOSYS | Errno::OPNOTSUPP) => {
+                    return self.write_then_sync(offset, blocks);
+                }
+                Err(errno) => return Err(errno.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn write_then_sync(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(blocks, offset)?;
+        self.sync_data()
+    }
+
+    /// A failed sync is final whatever its cause, so it must not look like a full disk.
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(io::Error::other)
+    }
+}
+
+impl DiskFile for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut blocks = Blocks::zeroed(len);
+        let mut done = 0;
+        // A part of a block means the end of the file, and a direct read could not go on from there.
+        while done < len && done % BLOCK_BYTES == 0 {
+            match self.or_buffered(|| self.file.read_at(&mut blocks[done..], offset + done as u64))
+            {
+                Ok(0) => break,
+                Ok(read) => done += read,
+                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(Bytes::from_owner(blocks).slice(..done))
+    }
+
+    fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
+        self.or_buffered(|| self.file.write_all_at(blocks, offset))
+    }
+
+    fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
+        if self.direct {
+            self.or_buffered(|| self.write_with_dsync(offset, blocks))
+        } else {
+            self.write_then_sync(offset, blocks)
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()?;
+        // After a failed sync, Linux keeps pages that never reached the device and calls them clean.
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.file.set_len(len)
+    }
+}

@@ -1,0 +1,401 @@
+//! A folder in memory that fails as real ones do. The same seed and calls give the same bytes.
+//!
+//! Each write, sync and change of a name is one *step*. A crash can be set for any step: that step
+//! and all later calls fail, until [`SimDisk::kill`] or [`SimDisk::power_loss`] says what survived.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Blocks, Disk, DiskFile};
+
+const SECTOR_BYTES: usize = 512;
+
+type FileId = u64;
+
+/// A simulated folder. Clones are the same disk, so a test keeps one to cause faults.
+#[derive(Clone)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+/// All that a [`SimDisk`] held at one moment.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    files: BTreeMap<FileId, Contents>,
+    names: BTreeMap<String, FileId>,
+    durable_names: BTreeMap<String, FileId>,
+    unsynced_names: Vec<NameChange>,
+}
+
+#[derive(Clone)]
+struct NameChange {
+    file: FileId,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut BTreeMap<String, FileId>) {
+        if let Some(from) = &self.from {
+            names.remove(from);
+        }
+        if let Some(to) = &self.to {
+            names.insert(to.clone(), self.file);
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    durable_len: usize,
+    /// The offset of each unsynced write, and the bytes that it replaced.
+    replaced: Vec<(usize, Vec<u8>)>,
+}
+
+impl Contents {
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.bytes.resize(self.bytes.len().max(offset + bytes.len()), 0);
+        let target = &mut self.bytes[offset..][..bytes.len()];
+        self.replaced.push((offset, target.to_vec()));
+        target.copy_from_slice(bytes);
+    }
+
+    fn sync(&mut self) {
+        self.replaced.clear();
+        self.durable_len = self.bytes.len();
+    }
+
+    /// Keeps all, none, a prefix, all but one or a random half of each unsynced write's sectors.
+    fn tear(&mut self, random: &mut ChaCha8Rng) {
+        for (offset, old) in self.replaced.iter().rev() {
+            let style = random.random_range(0..5);
+            let chosen = random.random_range(0..=old.len() / SECTOR_BYTES);
+            for (number, sector) in old.chunks(SECTOR_BYTES).enumerate() {
+                let lost =
+                    [false, true, number >= chosen, number == chosen, random.random()][style];
+                if lost {
+                    self.bytes[offset + number * SECTOR_BYTES..][..sector.len()]
+                        .copy_from_slice(sector);
+                }
+            }
+        }
+        if self.bytes.len() > self.durable_len && random.random_ratio(1, 3) {
+            self.bytes.truncate(random.random_range(self.durable_len..self.bytes.len()));
+        }
+        self.sync();
+    }
+}
+
+struct State {
+    held: Snapshot,
+    random: ChaCha8Rng,
+    next_file: FileId,
+    /// Files opened before a crash don't work after it.
+    boot: u64,
+    steps: u64,
+    crash_at_step: Option<u64>,
+    crashed: bool,
+    syncs_until_failure: Option<u64>,
+    capacity_bytes: Option<u64>,
+}
+
+impl State {
+    fn alive(&self) -> io::Result<()> {
+        if self.crashed { Err(io::Error::other("simulated crash")) } else { Ok(()) }
+    }
+
+    fn step(&mut self) -> io::Result<()> {
+        self.crashed |= self.crash_at_step == Some(self.steps);
+        self.steps += u64::from(!self.crashed);
+        self.alive()
+    }
+
+    fn sync_outcome(&mut self) -> io::Result<()> {
+        let fails = self.syncs_until_failure == Some(0);
+        self.syncs_until_failure = self.syncs_until_failure.and_then(|left| left.checked_sub(1));
+        if fails { Err(io::Error::other("simulated sync failure")) } else { Ok(()) }
+    }
+
+    fn reboot(&mut self) {
+        self.boot += 1;
+        self.crashed = false;
+        self.crash_at_step = None;
+    }
+
+    fn named(&self, name: &str) -> io::Result<FileId> {
+        self.held.names.get(name).copied().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    fn change_name(&mut self, file: FileId, from: Option<&str>, to: Option<&str>) {
+        let change = NameChange { file, from: from.map(Into::into), to: to.map(Into::into) };
+        change.apply(&mut self.held.names);
+        self.held.unsynced_names.push(change);
+    }
+
+    fn settle_names(&mut self) {
+        let held = &mut self.held;
+        held.unsynced_names.clear();
+        held.durable_names.clone_from(&held.names);
+        held.files.retain(|file, _| held.names.values().any(|named| named == file));
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.held.names.values().map(|file| self.held.files[file].bytes.len() as u64).sum()
+    }
+}
+
+impl SimDisk {
+    /// An empty disk without faults.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            held: Snapshot::default(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            next_file: 0,
+            boot: 0,
+            steps: 0,
+            crash_at_step: None,
+            crashed: false,
+            syncs_until_failure: None,
+            capacity_bytes: None,
+        })))
+    }
+
+    /// How many steps have been taken.
+    pub fn steps(&self) -> u64 {
+        self.0.lock().steps
+    }
+
+    /// Lets `steps` more steps succeed, and crashes at the next.
+    pub fn crash_after(&self, steps: u64) {
+        let mut state = self.0.lock();
+        state.crash_at_step = Some(state.steps + steps);
+    }
+
+    /// Whether the crash that was set has happened.
+    pub fn has_crashed(&self) -> bool {
+        self.0.lock().crashed
+    }
+
+    /// Ends the process. Unsynced writes stay readable, and a later power loss can still take them.
+    pub fn kill(&self) {
+        self.0.lock().reboot();
+    }
+
+    /// Cuts the power. Unsynced writes and changes of names are each kept, lost or torn.
+    pub fn power_loss(&self) {
+        let state = &mut *self.0.lock();
+        let held = &mut state.held;
+        held.names.clone_from(&held.durable_names);
+        held.unsynced_names
+            .iter()
+            .filter(|_| state.random.random())
+            .for_each(|change| change.apply(&mut held.names));
+        held.files.values_mut().for_each(|contents| contents.tear(&mut state.random));
+        state.settle_names();
+        state.reboot();
+    }
+
+    /// Lets `syncs` more syncs succeed. The next fails, and tears what it should have saved.
+    pub fn fail_sync_after(&self, syncs: u64) {
+        self.0.lock().syncs_until_failure = Some(syncs);
+    }
+
+    /// Refuses to grow the files past this many bytes in all; `None` makes room again.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// The length of all files together.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// Copies the disk as it is.
+    pub fn snapshot(&self) -> Snapshot {
+        self.0.lock().held.clone()
+    }
+
+    /// Ends the process and puts a snapshot back.
+    pub fn rollback(&self, snapshot: &Snapshot) {
+        let mut state = self.0.lock();
+        state.held = snapshot.clone();
+        state.next_file =
+            state.next_file.max(snapshot.files.keys().last().map_or(0, |last| last + 1));
+        state.reboot();
+    }
+
+    /// Ends the process and removes every file.
+    pub fn wipe(&self) {
+        self.rollback(&Snapshot::default());
+    }
+
+    /// Flips one random bit, and returns its file and offset unless the disk is empty.
+    pub fn rot(&self) -> Option<(String, u64)> {
+        let mut state = self.0.lock();
+        let used_bytes = Some(state.used_bytes()).filter(|&bytes| bytes > 0)?;
+        let mut offset = state.random.random_range(0..used_bytes);
+        let name = state.held.names.iter().find_map(|(name, file)| {
+            let Some(rest) = offset.checked_sub(state.held.files[file].bytes.len() as u64) else {
+                return Some(name.clone());
+            };
+            offset = rest;
+            None
+        })?;
+        drop(state);
+        self.rot_at(&name, offset);
+        Some((name, offset))
+    }
+
+    /// Flips a bit of the given byte, if there is such a byte.
+    pub fn rot_at(&self, name: &str, offset: u64) {
+        let state = &mut *self.0.lock();
+        let contents = state.held.names.get(name).and_then(|file| state.held.files.get_mut(file));
+        if let Some(byte) = contents.and_then(|contents| contents.bytes.get_mut(offset as usize)) {
+            *byte ^= 1 << state.random.random_range(0..8);
+        }
+    }
+}
+
+impl Disk for SimDisk {
+    fn folder(&self) -> &Path {
+        Path::new("simulated")
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let state = self.0.lock();
+        state.alive()?;
+        let held = &state.held;
+        Ok(held
+            .names
+            .iter()
+            .map(|(name, file)| (name.clone(), held.files[file].bytes.len() as u64))
+            .collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let state = self.0.lock();
+        state.alive()?;
+        Ok(Arc::new(SimFile { disk: self.clone(), file: state.named(name)?, boot: state.boot }))
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut state = self.0.lock();
+        if state.named(name).is_err() {
+            state.step()?;
+            let file = state.next_file;
+            state.next_file += 1;
+            state.held.files.insert(file, Contents::default());
+            state.change_name(file, None, Some(name));
+        }
+        drop(state);
+        self.open(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.step()?;
+        let file = state.named(from)?;
+        state.change_name(file, Some(from), Some(to));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.step()?;
+        let file = state.named(name)?;
+        state.change_name(file, Some(name), None);
+        Ok(())
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.step()?;
+        state.sync_outcome()?;
+        state.settle_names();
+        Ok(())
+    }
+
+    fn random(&self) -> u64 {
+        self.0.lock().random.random()
+    }
+
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn allows_threads(&self) -> bool {
+        false
+    }
+}
+
+struct SimFile {
+    disk: SimDisk,
+    file: FileId,
+    boot: u64,
+}
+
+impl SimFile {
+    fn contents<'a>(&self, state: &'a mut State) -> io::Result<&'a mut Contents> {
+        state.alive()?;
+        if state.boot != self.boot {
+            return Err(io::Error::other("opened before a simulated crash"));
+        }
+        state.held.files.get_mut(&self.file).ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+impl DiskFile for SimFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.contents(&mut self.disk.0.lock())?.bytes.len() as u64)
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut state = self.disk.0.lock();
+        let rest = self.contents(&mut state)?.bytes.get(offset as usize..).unwrap_or_default();
+        Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+    }
+
+    fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        state.step()?;
+        let room = state
+            .capacity_bytes
+            .map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
+        let contents = self.contents(&mut state)?;
+        let fits = room.saturating_add(contents.bytes.len() as u64).saturating_sub(offset);
+        let written = fits.min(blocks.len() as u64) as usize;
+        if written > 0 {
+            contents.write(offset as usize, &blocks[..written]);
+        }
+        if written < blocks.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        state.step()?;
+        let outcome = state.sync_outcome();
+        if outcome.is_ok() {
+            self.contents(&mut state)?.sync();
+        } else {
+            let mut random = ChaCha8Rng::from_rng(&mut state.random);
+            self.contents(&mut state)?.tear(&mut random);
+        }
+        outcome
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        state.step()?;
+        let contents = self.contents(&mut state)?;
+        contents.bytes.truncate(len as usize);
+        contents.sync();
+        Ok(())
+    }
+}

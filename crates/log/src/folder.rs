@@ -1,0 +1,207 @@
+//! The log's files by name, with errors that say which file failed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+
+use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
+use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position};
+
+const IDENTITY: &str = "identity";
+const UNFINISHED_IDENTITY: &str = "identity.new";
+
+fn segment_name(segment: u64) -> String {
+    format!("{segment:010}.segment")
+}
+
+fn failed<'a>(
+    disk: &'a dyn Disk,
+    action: &'static str,
+    name: &'a str,
+) -> impl FnOnce(io::Error) -> LogError + 'a {
+    move |cause| LogError::io(action, disk.folder().join(name), cause)
+}
+
+/// The length of each segment's file, started or not.
+pub fn list_segments(disk: &dyn Disk) -> Result<BTreeMap<u64, u64>, LogError> {
+    let number = |name: &str| {
+        let segment = name.strip_suffix(".segment")?.parse::<u32>().ok()?.into();
+        (segment_name(segment) == name).then_some(segment)
+    };
+    let files = disk.list().map_err(failed(disk, "list", ""))?;
+    Ok(files.iter().filter_map(|(name, len)| Some((number(name)?, *len))).collect())
+}
+
+/// A folder whose identity has been read.
+#[derive(Clone)]
+pub struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub chain_version: u16,
+    pub secret: Secret,
+}
+
+impl Folder {
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
+        let file = disk.folder().join(IDENTITY);
+        let bytes = match disk.open(IDENTITY).and_then(|identity| identity.read(0, BLOCK_BYTES)) {
+            Ok(bytes) => bytes,
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                return Err(LogError::io("read", file, cause));
+            }
+            Err(_) if list_segments(&*disk)?.is_empty() => {
+                return Err(LogError::NoLog { folder: disk.folder().into() });
+            }
+            Err(_) => Bytes::new(),
+        };
+        let identity = Secret(0).unseal(Position::default(), &bytes);
+        let identity = identity.and_then(|mut body| Identity::deserialize(&mut body).ok());
+        match identity.filter(|identity| identity.magic == MAGIC) {
+            None => Err(LogError::Damaged { file, offset: 0 }),
+            Some(Identity { format_version: FORMAT_VERSION, chain_version, secret, .. }) => {
+                Ok(Self { disk, chain_version, secret })
+            }
+            Some(other) => Err(LogError::WrongFormat {
+                file,
+                found: other.format_version,
+                expected: FORMAT_VERSION,
+            }),
+        }
+    }
+
+    /// Opens the folder for a writer, and makes the names in it durable.
+    pub fn open_or_create(disk: Arc<dyn Disk>, chain_version: u16) -> Result<Self, LogError> {
+        let folder = match Self::open(disk.clone()) {
+            Err(LogError::NoLog { .. }) => Self::create(disk, chain_version)?,
+            opened => opened?,
+        };
+        if folder.chain_version != chain_version {
+            let file = folder.disk.folder().join(IDENTITY);
+            return Err(LogError::WrongChain {
+                file,
+                found: folder.chain_version,
+                expected: chain_version,
+            });
+        }
+        folder.sync()?;
+        Ok(folder)
+    }
+
+    fn create(disk: Arc<dyn Disk>, chain_version: u16) -> Result<Self, LogError> {
+        let secret = Secret(disk.random());
+        let mut block = Blocks::zeroed(BLOCK_BYTES);
+        put(
+            &Identity { magic: MAGIC, format_version: FORMAT_VERSION, chain_version, secret },
+            &mut block[SUM_BYTES..],
+        );
+        Secret(0).seal(Position::default(), &mut block);
+        disk.open_or_create(UNFINISHED_IDENTITY)
+            .and_then(|file| file.write_durably(0, &block))
+            .and_then(|()| disk.rename(UNFINISHED_IDENTITY, IDENTITY))
+            .map_err(failed(&*disk, "write", IDENTITY))?;
+        Ok(Self { disk, chain_version, secret })
+    }
+
+    pub fn path(&self, segment: u64) -> PathBuf {
+        self.disk.folder().join(segment_name(segment))
+    }
+
+    pub fn damaged(&self, position: Position) -> LogError {
+        LogError::Damaged { file: self.path(position.segment()), offset: position.offset().into() }
+    }
+
+    pub fn segment(&self, segment: u64) -> Result<SegmentFile, LogError> {
+        match self.disk.open(&segment_name(segment)) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                Err(self.damaged(Position::start_of(segment)))
+            }
+            opened => self.wrap(segment, opened),
+        }
+    }
+
+    pub fn segment_or_create(&self, segment: u64) -> Result<SegmentFile, LogError> {
+        self.wrap(segment, self.disk.open_or_create(&segment_name(segment)))
+    }
+
+    fn wrap(
+        &self,
+        segment: u64,
+        opened: io::Result<Arc<dyn DiskFile>>,
+    ) -> Result<SegmentFile, LogError> {
+        let file = opened.map_err(|cause| LogError::io("open", self.path(segment), cause))?;
+        Ok(SegmentFile { folder: self.clone(), segment, file })
+    }
+
+    /// The extent of a sealed segment, as the next one states it.
+    pub fn extent(&self, segment: u64) -> Result<Extent, LogError> {
+        let head = self.segment(segment + 1)?.commit_head(0)?;
+        Ok(head.ok_or_else(|| self.damaged(Position::start_of(segment + 1)))?.previous)
+    }
+
+    pub fn rename(&self, from: u64, to: u64) -> Result<(), LogError> {
+        let name = segment_name(from);
+        self.disk.rename(&name, &segment_name(to)).map_err(failed(&*self.disk, "rename", &name))
+    }
+
+    pub fn remove(&self, segment: u64) -> Result<(), LogError> {
+        let name = segment_name(segment);
+        match self.disk.remove(&name) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(failed(&*self.disk, "remove", &name)),
+        }
+    }
+
+    pub fn sync(&self) -> Result<(), LogError> {
+        self.disk.sync_folder().map_err(failed(&*self.disk, "sync", ""))
+    }
+}
+
+/// One segment's open file.
+#[derive(Clone)]
+pub struct SegmentFile {
+    pub folder: Folder,
+    pub segment: u64,
+    file: Arc<dyn DiskFile>,
+}
+
+impl SegmentFile {
+    pub fn at(&self, offset: u32) -> Position {
+        Position::new(self.segment, offset)
+    }
+
+    pub fn size(&self) -> Result<u64, LogError> {
+        self.named("measure", self.file.size())
+    }
+
+    /// Reads from a block's start, and on to the end of the block in which `len` bytes end.
+    pub fn read(&self, offset: u32, len: usize) -> Result<Bytes, LogError> {
+        self.named("read", self.file.read(offset.into(), len.next_multiple_of(BLOCK_BYTES)))
+    }
+
+    pub fn commit_head(&self, offset: u32) -> Result<Option<CommitHead>, LogError> {
+        Ok(CommitHead::parse(self.folder.secret, self.at(offset), &self.read(offset, BLOCK_BYTES)?))
+    }
+
+    pub fn write(&self, offset: u64, blocks: &Blocks) -> Result<(), LogError> {
+        self.named("write", self.file.write(offset, blocks))
+    }
+
+    pub fn write_durably(&self, offset: u32, blocks: &Blocks) -> Result<(), LogError> {
+        self.named("write and sync", self.file.write_durably(offset.into(), blocks))
+    }
+
+    pub fn sync(&self) -> Result<(), LogError> {
+        self.named("sync", self.file.sync())
+    }
+
+    pub fn truncate(&self, len: u64) -> Result<(), LogError> {
+        self.named("truncate", self.file.truncate(len))
+    }
+
+    fn named<T>(&self, action: &'static str, result: io::Result<T>) -> Result<T, LogError> {
+        result.map_err(|cause| LogError::io(action, self.folder.path(self.segment), cause))
+    }
+}

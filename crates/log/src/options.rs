@@ -1,0 +1,42 @@
+//! A log's settings.
+
+use crate::{BLOCK_BYTES, LogError};
+
+const LEAST_SEGMENT_BYTES: u64 = 64 << 10;
+
+/// Opening reads the newest segment and the spare file whole, so this bounds the time to restart.
+const MOST_SEGMENT_BYTES: u64 = 32 << 20;
+
+/// How a log is opened. All but the chain version may differ from one opening to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A log of any other chain is refused.
+    pub chain_version: u16,
+    /// The most that all the log's files take together.
+    pub limit_bytes: u64,
+    /// The size of a full segment's file.
+    pub segment_bytes: u64,
+    /// The most memory for the newest blobs, and as much again for reading ahead. Both are taken
+    /// only as needed, and hold nothing for longer than about a second of commits.
+    pub cache_bytes: usize,
+}
+
+impl Options {
+    /// Picks sizes to suit the limit.
+    pub fn new(chain_version: u16, limit_bytes: u64) -> Self {
+        let segment_bytes = (limit_bytes / 16).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
+        Self { chain_version, limit_bytes, segment_bytes, cache_bytes: segment_bytes as usize / 2 }
+    }
+
+    /// Rounds the segment size to whole blocks, and checks that the limit has room for the newest
+    /// segment, a spare file and the identity.
+    pub(crate) fn checked(mut self) -> Result<Self, LogError> {
+        let block = BLOCK_BYTES as u64;
+        self.segment_bytes = self.segment_bytes.clamp(2 * block, 1 << 30) / block * block;
+        let least_bytes = 2 * self.segment_bytes + block;
+        if self.limit_bytes < least_bytes {
+            return Err(LogError::LimitTooSmall { limit_bytes: self.limit_bytes, least_bytes });
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,337 @@
+//! Reads durable records, from memory where it can. No lock is held during I/O.
+//!
+//! A segment can be trimmed, and its file reused, in the middle of a read. The checksums then
+//! fail, and the error becomes [`LogError::Trimmed`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::cache::{BySegment, Recent};
+use crate::folder::{Folder, SegmentFile, list_segments};
+use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead};
+use crate::index::Index;
+use crate::recovery::{Access, recover};
+use crate::scan::{Scan, stored_index};
+use crate::{BLOCK_BYTES, Disk, LogError, Position};
+
+/// A lone read takes this much, which is enough for a usual record.
+const LEAST_READ_BYTES: usize = 40 << 10;
+
+/// Reading in order doubles each read up to this. A commit may have to wait behind one.
+const MOST_READ_BYTES: usize = 2 << 20;
+
+const MOST_CHUNKS: usize = 64;
+
+/// A record without its blob.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Where [`LogReader::blob`] finds the blob.
+    pub position: Position,
+    /// The meta, as appended.
+    pub meta: Bytes,
+}
+
+/// Entries in log order.
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// Empty only if there is nothing more yet.
+    pub entries: Vec<Entry>,
+    /// Where to read on from.
+    pub next: Position,
+}
+
+/// A view of the durable records. Clones share their caches.
+#[derive(Clone)]
+pub struct LogReader(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    cache_bytes: usize,
+    /// False if the writer is another process, which trims without telling.
+    told_of_trims: bool,
+    durable: Mutex<Durable>,
+    caches: Mutex<Caches>,
+}
+
+#[derive(Default)]
+struct Durable {
+    segments: Range<u64>,
+    /// The end of the newest segment's commits, and their metas.
+    end: u32,
+    index: Index,
+    /// The newest blobs, in order.
+    blobs: Recent,
+}
+
+#[derive(Default)]
+struct Caches {
+    files: BySegment<SegmentFile, 8>,
+    indexes: BySegment<Arc<Index>, 3>,
+    chunks: Recent,
+}
+
+impl LogReader {
+    /// Reads a log as it is now, without changing it. A node may be running on it.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
+        let folder = Folder::open(disk)?;
+        // Listing a folder while its oldest file is renamed can give a row with a gap.
+        let found = recover(&folder, Access::Read).or_else(|_| recover(&folder, Access::Read))?;
+        let newest = found.newest.map(|newest| (newest.file.at(newest.end), newest.index));
+        Ok(Self::new(folder, 4 * MOST_READ_BYTES, Access::Read, found.oldest, newest))
+    }
+
+    pub(crate) fn new(
+        folder: Folder,
+        cache_bytes: usize,
+        access: Access,
+        oldest: u64,
+        newest: Option<(Position, Index)>,
+    ) -> Self {
+        let durable = newest.map_or_else(Durable::default, |(end, index)| Durable {
+            segments: oldest..end.segment() + 1,
+            end: end.offset(),
+            index,
+            blobs: Recent::default(),
+        });
+        let told_of_trims = access == Access::Write;
+        Self(Arc::new(Shared {
+            folder,
+            cache_bytes,
+            told_of_trims,
+            durable: durable.into(),
+            caches: Mutex::default(),
+        }))
+    }
+
+    /// The chain that the log belongs to.
+    pub fn chain_version(&self) -> u16 {
+        self.0.folder.chain_version
+    }
+
+    /// The segments that are kept. Empty only for a new log.
+    pub fn segments(&self) -> Range<u64> {
+        self.0.durable.lock().segments.clone()
+    }
+
+    /// A position after every durable record, and before every later one.
+    pub fn end(&self) -> Position {
+        let durable = self.0.durable.lock();
+        Position::new(durable.segments.end.saturating_sub(1), durable.end)
+    }
+
+    /// The error that names the file and offset of `position` as damaged.
+    pub fn damaged(&self, position: Position) -> LogError {
+        self.0.folder.damaged(position)
+    }
+
+    /// What [`Log::start_segment`](crate::Log::start_segment) was given for this segment.
+    pub fn checkpoint(&self, segment: u64) -> Result<Bytes, LogError> {
+        self.blob(Position::new(segment, COMMIT_HEAD_BYTES as u32))
+    }
+
+    /// Up to `max` entries at or after `from`. Checkpoints are not among them.
+    pub fn entries(&self, from: Position, max: usize) -> Result<Page, LogError> {
+        let mut page = Page { entries: Vec::new(), next: from };
+        while page.entries.len() < max {
+            let (from, listed) = (page.next, page.entries.len());
+            let mut sealed_and_done = false;
+            match self.list_newest(from, max, &mut page.entries) {
+                Ok(true) => {}
+                Ok(false) => match self.sealed_index(from.segment()) {
+                    Ok(index) => sealed_and_done = index.list(from, max, &mut page.entries),
+                    Err(error) if listed == 0 => return Err(self.unless_trimmed(from, error)),
+                    Err(_) => {}
+                },
+                Err(error) if listed == 0 => return Err(error),
+                Err(_) => {}
+            }
+            if !sealed_and_done {
+                page.next =
+                    page.entries[listed..].last().map_or(from, |last| last.position.after());
+                break;
+            }
+            page.next = Position::start_of(from.segment() + 1);
+        }
+        Ok(page)
+    }
+
+    /// Lists from memory, or returns false if `from` is in a sealed segment.
+    fn list_newest(
+        &self,
+        from: Position,
+        max: usize,
+        out: &mut Vec<Entry>,
+    ) -> Result<bool, LogError> {
+        let durable = self.0.durable.lock();
+        durable.check_kept(from)?;
+        if from.segment() + 1 == durable.segments.end {
+            durable.index.list(from, max, out);
+        }
+        Ok(from.segment() + 1 >= durable.segments.end)
+    }
+
+    /// The blob of the record at `position`, checked against its checksum.
+    pub fn blob(&self, position: Position) -> Result<Bytes, LogError> {
+        let durable = self.0.durable.lock();
+        durable.check_kept(position)?;
+        let blobs = &durable.blobs.items;
+        if let Ok(found) = blobs.binary_search_by_key(&position, |blob| blob.position) {
+            return Ok(blobs[found].bytes.clone());
+        }
+        // Bytes past the durable end will change, so they must not be cached.
+        let readable_end = match (position.segment() + 1).cmp(&durable.segments.end) {
+            std::cmp::Ordering::Less => u32::MAX,
+            std::cmp::Ordering::Equal if position.offset() < durable.end => durable.end,
+            _ => return Err(LogError::NoRecord(position)),
+        };
+        drop(durable);
+        self.read_blob(position, readable_end).map_err(|error| self.unless_trimmed(position, error))
+    }
+
+    /// Checks every head and meta of a sealed segment, which [`Self::entries`] takes from its index.
+    /// Opening has done the same for the newest.
+    pub fn check_segment(&self, segment: u64) -> Result<(), LogError> {
+        if segment + 1 >= self.segments().end {
+            return Ok(());
+        }
+        let check =
+            || Scan::of_sealed(&self.file(segment)?, self.0.folder.extent(segment)?).map(drop);
+        check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
+    }
+
+    fn read_blob(&self, position: Position, readable_end: u32) -> Result<Bytes, LogError> {
+        let secret = self.0.folder.secret;
+        let start = self.bytes_at(position, RECORD_HEAD_BYTES + MAX_META_BYTES, readable_end)?;
+        let head =
+            RecordHead::parse(secret, position, &start).ok_or_else(|| self.damaged(position))?;
+        let range = head.blob_range();
+        let record = if range.end <= start.len() {
+            start.clone()
+        } else {
+            self.bytes_at(position, range.end, readable_end)?
+        };
+        match record.get(range.clone()) {
+            Some(blob) if head.matches(secret, position, blob) => Ok(record.slice(range)),
+            _ => Err(self.damaged(position)),
+        }
+    }
+
+    /// At least `len` bytes from `position`, unless the segment ends first.
+    fn bytes_at(
+        &self,
+        position: Position,
+        len: usize,
+        readable_end: u32,
+    ) -> Result<Bytes, LogError> {
+        let offset = position.offset() as usize;
+        let wanted_end = (offset + len).min(readable_end as usize);
+        let mut read_bytes = LEAST_READ_BYTES;
+        for chunk in self.0.caches.lock().chunks.items.iter().rev() {
+            let (start, chunk_len) = (chunk.position.offset() as usize, chunk.bytes.len());
+            if chunk.position.segment() == position.segment() && start <= offset {
+                if wanted_end <= start + chunk_len {
+                    return Ok(chunk.bytes.slice(offset - start..));
+                }
+                if offset <= start + 2 * chunk_len {
+                    read_bytes = read_bytes.max(2 * chunk_len);
+                }
+            }
+        }
+
+        let start = offset / BLOCK_BYTES * BLOCK_BYTES;
+        let read_bytes = read_bytes.min(MOST_READ_BYTES).min(self.0.cache_bytes / 4);
+        let end = (start + read_bytes).min(readable_end as usize).max(wanted_end);
+        let chunk = self.file(position.segment())?.read(start as u32, end - start)?;
+
+        let now = self.0.folder.disk.now();
+        let chunks = &mut self.0.caches.lock().chunks;
+        chunks.push(Position::new(position.segment(), start as u32), chunk.clone(), now);
+        chunks.shrink(self.0.cache_bytes, MOST_CHUNKS, now);
+        Ok(chunk.slice(chunk.len().min(offset - start)..))
+    }
+
+    fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
+        if let Some(file) = self.0.caches.lock().files.get(segment) {
+            return Ok(file);
+        }
+        let file = self.0.folder.segment(segment)?;
+        self.0.caches.lock().files.insert(segment, file.clone());
+        Ok(file)
+    }
+
+    fn sealed_index(&self, segment: u64) -> Result<Arc<Index>, LogError> {
+        if let Some(index) = self.0.caches.lock().indexes.get(segment) {
+            return Ok(index);
+        }
+        let (file, extent) = (self.file(segment)?, self.0.folder.extent(segment)?);
+        let index = Arc::new(match stored_index(&file, extent)? {
+            Some(index) => index,
+            None => Scan::of_sealed(&file, extent)?.index,
+        });
+        self.0.caches.lock().indexes.insert(segment, index.clone());
+        Ok(index)
+    }
+
+    fn unless_trimmed(&self, position: Position, error: LogError) -> LogError {
+        if !self.0.told_of_trims
+            && let Ok(files) = list_segments(&*self.0.folder.disk)
+            && let Some(&oldest) = files.keys().next()
+        {
+            self.trim_to(oldest);
+        }
+        self.0.durable.lock().check_kept(position).err().unwrap_or(error)
+    }
+
+    /// Shows a commit to readers. If it starts a segment, returns the index of the one before.
+    pub(crate) fn publish<'a>(
+        &self,
+        end: Position,
+        records: impl Iterator<Item = (Position, &'a [u8], &'a Bytes)>,
+    ) -> Option<Arc<Index>> {
+        let now = self.0.folder.disk.now();
+        let mut durable = self.0.durable.lock();
+        let mut caches = self.0.caches.lock();
+        let mut sealed = None;
+        if end.segment() == durable.segments.end {
+            if !durable.segments.is_empty() {
+                let index = sealed.insert(Arc::new(std::mem::take(&mut durable.index)));
+                caches.indexes.insert(end.segment() - 1, index.clone());
+            }
+            durable.segments.end += 1;
+        }
+        durable.end = end.offset();
+        for (position, meta, blob) in records {
+            if position.offset() as usize != COMMIT_HEAD_BYTES {
+                durable.index.push(position.offset(), meta);
+            }
+            if !blob.is_empty() {
+                durable.blobs.push(position, blob.clone(), now);
+            }
+        }
+        durable.blobs.shrink(self.0.cache_bytes, self.0.cache_bytes / 256, now);
+        caches.chunks.shrink(self.0.cache_bytes, MOST_CHUNKS, now);
+        sealed
+    }
+
+    pub(crate) fn newest_index_bytes(&self) -> usize {
+        self.0.durable.lock().index.stored_bytes()
+    }
+
+    pub(crate) fn trim_to(&self, oldest: u64) {
+        let mut durable = self.0.durable.lock();
+        durable.segments.start = oldest.clamp(durable.segments.start, durable.segments.end);
+        let mut caches = self.0.caches.lock();
+        caches.files.forget_before(oldest);
+        caches.indexes.forget_before(oldest);
+    }
+}
+
+impl Durable {
+    fn check_kept(&self, position: Position) -> Result<(), LogError> {
+        let oldest = Position::start_of(self.segments.start);
+        if position < oldest { Err(LogError::Trimmed { oldest }) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,85 @@
+//! Finds out what a folder holds, and for a writer makes that durable and mends a torn tail.
+
+use std::collections::VecDeque;
+
+use crate::folder::{Folder, SegmentFile, list_segments};
+use crate::index::Index;
+use crate::scan::Scan;
+use crate::{BLOCK_BYTES, Blocks, LogError, Position};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    Read,
+    Write,
+}
+
+#[derive(Default)]
+pub struct Found {
+    pub oldest: u64,
+    /// The file size of each segment but the newest.
+    pub sealed_sizes: VecDeque<u64>,
+    pub newest: Option<Newest>,
+    /// The next segment's file, if it is there.
+    pub spare: Option<SegmentFile>,
+}
+
+pub struct Newest {
+    pub file: SegmentFile,
+    pub end: u32,
+    pub index: Index,
+}
+
+pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
+    let mut sizes = list_segments(&*folder.disk)?;
+    let mut unstarted = Vec::new();
+    let mut newest = None;
+    while let Some((segment, _)) = sizes.pop_last() {
+        let file = folder.segment(segment)?;
+        if access == Access::Write {
+            // A killed process leaves writes that can be read, and that a power cut would still take.
+            file.sync()?;
+        }
+        let Scan { end, index, .. } = Scan::of_newest(&file)?;
+        if end > 0 {
+            newest = Some(Newest { file, end, index });
+            break;
+        }
+        unstarted.push(file);
+    }
+
+    let next = newest.as_ref().map_or(0, |newest| newest.file.segment + 1);
+    let oldest = sizes.keys().next().copied().unwrap_or(next.saturating_sub(1));
+    if let Some(missing) =
+        (oldest..next.saturating_sub(1)).find(|segment| !sizes.contains_key(segment))
+    {
+        return Err(folder.damaged(Position::start_of(missing)));
+    }
+    // A file for segment N + 1 is made only once N is durable. A reader may see N start meanwhile.
+    if access == Access::Write && unstarted.iter().any(|file| file.segment > next) {
+        let lost = if newest.is_some() { next } else { unstarted[unstarted.len() - 1].segment };
+        return Err(folder.damaged(Position::start_of(lost)));
+    }
+    let spare = unstarted.pop();
+
+    if access == Access::Write {
+        let tails = newest.iter().map(|newest| (&newest.file, newest.end));
+        for (file, end) in tails.chain(spare.iter().map(|file| (file, 0))) {
+            erase_torn_commit(file, end)?;
+        }
+    }
+    Ok(Found { oldest, sealed_sizes: sizes.into_values().collect(), newest, spare })
+}
+
+/// Without its head, no later write that is torn in turn can make a torn commit whole.
+fn erase_torn_commit(file: &SegmentFile, offset: u32) -> Result<(), LogError> {
+    if file.commit_head(offset)?.is_none() {
+        return Ok(());
+    }
+    tracing::warn!(file = %file.folder.path(file.segment).display(), offset, "discarding a torn last commit");
+    if u64::from(offset) + BLOCK_BYTES as u64 <= file.size()? {
+        file.write_durably(offset, &Blocks::zeroed(BLOCK_BYTES))
+    } else {
+        file.truncate(offset.into())?;
+        file.sync()
+    }
+}

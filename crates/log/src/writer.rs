@@ -1,0 +1,336 @@
+//! The one writer of a log.
+//!
+//! A commit is one durable write of whole blocks that no earlier commit uses. Once the log has
+//! wrapped, or while it is written fast, those blocks are already allocated, so the file system
+//! has nothing of its own to sync.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::folder::Folder;
+use crate::format::{COMMIT_HEAD_BYTES, Extent, MAX_META_BYTES, RECORD_HEAD_BYTES, encode_commit};
+use crate::keeper::{Chore, Keeper, Spare};
+use crate::recovery::{Access, recover};
+use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
+
+/// The next file is written out in advance if an eighth of a segment fills this quickly.
+const BUSY_PERIOD: Duration = Duration::from_secs(2);
+
+/// A larger buffer is given back after its commit.
+const KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+/// A log that is open for writing.
+pub struct Log {
+    folder: Folder,
+    options: Options,
+    reader: LogReader,
+    keeper: Keeper,
+    /// The file size of each durable segment but the newest, oldest first, and their sum.
+    sealed_sizes: VecDeque<u64>,
+    sealed_bytes: u64,
+    newest: Option<Segment>,
+    /// The file for a started segment, while its first commit meets a full disk.
+    starting_file: Option<Spare>,
+    spare: SparePlan,
+    pending: Pending,
+    buffer: Blocks,
+    /// The last commit met a full disk, and nothing has been trimmed since.
+    out_of_room: bool,
+    failure: Option<LogError>,
+}
+
+struct Segment {
+    /// The file, and its size before this writer used it.
+    base: Spare,
+    end: u32,
+    index_bytes: u32,
+    /// When the current measurement of the write rate began, and `end` at that time.
+    lap: (Duration, u32),
+}
+
+impl Segment {
+    fn extent(&self) -> Extent {
+        Extent { end: self.end, index_bytes: self.index_bytes }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        u64::from(self.end) + u64::from(self.index_bytes).next_multiple_of(BLOCK_BYTES as u64)
+    }
+}
+
+/// What the keeper has been asked to do about the next segment's file.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum SparePlan {
+    Nothing,
+    Named,
+    Filled,
+}
+
+/// The next commit.
+#[derive(Default)]
+struct Pending {
+    start: Position,
+    /// The records' bytes, heads included.
+    bytes: usize,
+    records: Vec<(Position, Range<usize>, Bytes)>,
+    metas: Vec<u8>,
+}
+
+impl Pending {
+    fn push(&mut self, meta: &[u8], blob: Bytes) -> Position {
+        let offset = self.start.offset() as usize + COMMIT_HEAD_BYTES + self.bytes;
+        self.bytes += RECORD_HEAD_BYTES + meta.len() + blob.len();
+        assert!(self.bytes < 2 << 30, "a commit holds less than 2 GiB");
+        let position = Position::new(self.start.segment(), offset as u32);
+        self.records.push((position, self.metas.len()..self.metas.len() + meta.len(), blob));
+        self.metas.extend_from_slice(meta);
+        position
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Position, &[u8], &Bytes)> {
+        self.records
+            .iter()
+            .map(|(position, meta, blob)| (*position, &self.metas[meta.clone()], blob))
+    }
+
+    fn restart_at(&mut self, start: Position) {
+        (self.start, self.bytes) = (start, 0);
+        self.records.clear();
+        self.metas.clear();
+    }
+}
+
+impl Log {
+    /// Opens the log, or makes a new one that has no segment. All that it shows is durable.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self, LogError> {
+        let options = options.checked()?;
+        let folder = Folder::open_or_create(disk, options.chain_version)?;
+        let found = recover(&folder, Access::Write)?;
+        let (mut newest, mut durable) = (None, None);
+        if let Some(found) = found.newest {
+            let (end, index_bytes) = (found.end, found.index.stored_bytes() as u32);
+            durable = Some((found.file.at(end), found.index));
+            let base = Spare { size: found.file.size()?, file: found.file };
+            newest = Some(Segment { base, end, index_bytes, lap: (folder.disk.now(), end) });
+        }
+        let start = durable.as_ref().map_or(Position::default(), |(end, _)| *end);
+        let mut log = Self {
+            reader: LogReader::new(
+                folder.clone(),
+                options.cache_bytes,
+                Access::Write,
+                found.oldest,
+                durable,
+            ),
+            spare: if found.spare.is_some() { SparePlan::Named } else { SparePlan::Nothing },
+            keeper: Keeper::new(folder.clone(), options.segment_bytes, found.spare)?,
+            folder,
+            options,
+            sealed_bytes: found.sealed_sizes.iter().sum(),
+            sealed_sizes: found.sealed_sizes,
+            newest,
+            starting_file: None,
+            pending: Pending { start, ..Pending::default() },
+            buffer: Blocks::default(),
+            out_of_room: false,
+            failure: None,
+        };
+        if !log.sealed_sizes.is_empty() {
+            log.keeper.assign(Chore::RestoreIndex { segment: start.segment() - 1 });
+        }
+        Ok(log)
+    }
+
+    /// A reader of this log's durable records. It keeps a [`RealDisk`](crate::RealDisk) locked.
+    pub fn reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    /// Adds a record to the next commit. A log without a segment starts one, with an empty checkpoint.
+    ///
+    /// # Panics
+    /// If `meta` is longer than [`MAX_META_BYTES`], or 2 GiB are pending.
+    pub fn append(&mut self, meta: &[u8], blob: Bytes) -> Position {
+        assert!(meta.len() <= MAX_META_BYTES, "a meta of {} bytes is too long", meta.len());
+        if self.newest.is_none() && self.pending.bytes == 0 {
+            self.start_segment(Bytes::new());
+        }
+        self.pending.push(meta, blob)
+    }
+
+    /// The size of the next commit, and 0 if there is nothing to commit.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.bytes
+    }
+
+    /// A record's blob, whether it is committed or not.
+    pub fn blob(&self, position: Position) -> Result<Bytes, LogError> {
+        match self.pending.records.binary_search_by_key(&position, |record| record.0) {
+            Ok(found) => Ok(self.pending.records[found].2.clone()),
+            Err(_) => self.reader.blob(position),
+        }
+    }
+
+    /// Makes the pending records durable, and shows them to readers. A crash keeps all or none.
+    ///
+    /// After [`LogError::Full`] they are still pending, and this can be called again. After any
+    /// other error, every later call fails too.
+    pub fn commit(&mut self) -> Result<(), LogError> {
+        self.check()?;
+        if self.pending.bytes == 0 {
+            return Ok(());
+        }
+        let outcome = self.write_pending();
+        self.out_of_room = matches!(outcome, Err(LogError::Full { .. }));
+        if !self.out_of_room {
+            self.failure = outcome.clone().err();
+        }
+        outcome
+    }
+
+    fn check(&self) -> Result<(), LogError> {
+        self.failure.clone().map_or_else(|| self.keeper.check(), Err)
+    }
+
+    fn is_starting_segment(&self) -> bool {
+        self.pending.bytes > 0 && self.pending.start.offset() == 0
+    }
+
+    fn write_pending(&mut self) -> Result<(), LogError> {
+        let start = self.pending.start;
+        if self.is_starting_segment() && self.starting_file.is_none() {
+            self.starting_file = Some(self.keeper.take_spare(start.segment())?);
+        }
+        let (target, previous) = match (&self.starting_file, &self.newest) {
+            (Some(starting), newest) => {
+                (starting, newest.as_ref().map(Segment::extent).unwrap_or_default())
+            }
+            (None, newest) => {
+                (&newest.as_ref().expect("appending starts a segment").base, Extent::default())
+            }
+        };
+        let len = (COMMIT_HEAD_BYTES + self.pending.bytes) as u32;
+        encode_commit(
+            self.folder.secret,
+            start,
+            len,
+            previous,
+            self.pending.iter(),
+            &mut self.buffer,
+        );
+        target.file.write_durably(start.offset(), &self.buffer)?;
+
+        let end = target.file.at(start.offset() + self.buffer.len() as u32);
+        let sealed_index = self.reader.publish(end, self.pending.iter());
+        self.pending.restart_at(end);
+        if self.buffer.capacity() > KEPT_BUFFER_BYTES {
+            self.buffer = Blocks::default();
+        }
+        if let Some(base) = self.starting_file.take() {
+            let started =
+                Segment { base, end: 0, index_bytes: 0, lap: (self.folder.disk.now(), 0) };
+            if let Some((sealed, index)) = self.newest.replace(started).zip(sealed_index) {
+                let size = sealed.base.size.max(sealed.used_bytes());
+                self.sealed_sizes.push_back(size);
+                self.sealed_bytes += size;
+                self.keeper.assign(Chore::WriteIndex {
+                    segment: end.segment() - 1,
+                    extent: sealed.extent(),
+                    index,
+                });
+            }
+            self.spare = SparePlan::Nothing;
+        }
+        self.note_growth(end);
+        Ok(())
+    }
+
+    /// Has the next file prepared in good time, and in full only if the log is busy.
+    fn note_growth(&mut self, end: Position) {
+        let Some(newest) = &mut self.newest else { return };
+        (newest.end, newest.index_bytes) = (end.offset(), self.reader.newest_index_bytes() as u32);
+        if u64::from(newest.end - newest.lap.1) < self.options.segment_bytes / 8 {
+            return;
+        }
+        let now = self.folder.disk.now();
+        let fill = now < newest.lap.0 + BUSY_PERIOD;
+        newest.lap = (now, newest.end);
+        let plan = if fill { SparePlan::Filled } else { SparePlan::Named };
+        // While a trim is due, the trimmed file will be the spare.
+        if plan > self.spare && !self.is_over_limit() {
+            self.spare = plan;
+            self.keeper.assign(Chore::Prepare { segment: end.segment() + 1, fill });
+        }
+    }
+
+    /// Whether the caller should [start a segment](Self::start_segment) once nothing is pending.
+    pub fn wants_new_segment(&self) -> bool {
+        let Some(newest) = &self.newest else { return !self.is_starting_segment() };
+        let segment_bytes = self.options.segment_bytes;
+        // Leaves room for one more commit, so that the file seldom has to grow.
+        let is_full = newest.used_bytes() + segment_bytes / 32 >= segment_bytes;
+        // The newest index is held in memory.
+        let has_many_records = u64::from(newest.index_bytes) > (segment_bytes / 32).max(64 << 10);
+        let spare_is_faster =
+            || u64::from(newest.end) > newest.base.size && self.keeper.has_full_spare();
+        let has_paid_its_way = u64::from(newest.end) >= segment_bytes / 2;
+        !self.is_starting_segment()
+            && (is_full || has_many_records || (has_paid_its_way && spare_is_faster()))
+    }
+
+    /// Starts a segment with the next commit. Until that is durable, it is as if this was never called.
+    ///
+    /// # Panics
+    /// If anything is pending.
+    pub fn start_segment(&mut self, checkpoint: Bytes) {
+        assert_eq!(self.pending.bytes, 0, "a segment starts between commits");
+        self.pending.restart_at(Position::start_of(self.reader.segments().end));
+        self.pending.push(&[], checkpoint);
+    }
+
+    /// The bytes in the log's files, counting the newest segment and a spare file as full.
+    pub fn reserved_bytes(&self) -> u64 {
+        let newest_bytes =
+            self.newest.as_ref().map_or(0, |newest| newest.base.size.max(newest.used_bytes()));
+        let segment_bytes = self.options.segment_bytes;
+        BLOCK_BYTES as u64 + self.sealed_bytes + newest_bytes.max(segment_bytes) + segment_bytes
+    }
+
+    fn is_over_limit(&self) -> bool {
+        !self.sealed_sizes.is_empty() && self.reserved_bytes() > self.options.limit_bytes
+    }
+
+    /// The oldest segment, if the byte limit or a full disk needs it gone. Never the newest.
+    pub fn segment_to_trim(&self) -> Option<u64> {
+        let needed = self.is_over_limit() || (self.out_of_room && !self.sealed_sizes.is_empty());
+        needed.then(|| self.reader.segments().start)
+    }
+
+    /// Drops the segments up to and including `segment`, except the newest. Readers lose them at
+    /// once. The files go soon after, oldest first, so a crash may bring some of them back.
+    pub fn trim_through(&mut self, segment: u64) -> Result<(), LogError> {
+        self.check()?;
+        let kept = self.reader.segments();
+        let segments = kept.start..segment.saturating_add(1).min(kept.end.saturating_sub(1));
+        if segments.is_empty() {
+            return Ok(());
+        }
+        self.sealed_bytes -=
+            self.sealed_sizes.drain(..(segments.end - segments.start) as usize).sum::<u64>();
+        self.reader.trim_to(segments.end);
+        let reuse =
+            self.spare == SparePlan::Nothing && self.starting_file.is_none() && !self.out_of_room;
+        if reuse {
+            self.spare = SparePlan::Named;
+        }
+        self.keeper.assign(Chore::Retire { segments, reuse_as: reuse.then_some(kept.end) });
+        if std::mem::take(&mut self.out_of_room) {
+            self.keeper.finish();
+        }
+        self.check()
+    }
+}

@@ -15,6 +15,8 @@ pub enum LogError {
     Full { file: PathBuf },
     #[error("that part of the log has been trimmed; the oldest position kept is {oldest}")]
     Trimmed { oldest: Position },
+    #[error("that part of the log is not in memory")]
+    NotInMemory,
     #[error("the log holds no record at {0}")]
     NoRecord(Position),
     #[error("{} is damaged or missing at byte {offset}", file.display())]

@@ -45,7 +45,10 @@ pub struct Page {
 
 /// A view of the durable records. Clones share their caches.
 #[derive(Clone)]
-pub struct LogReader(Arc<Shared>);
+pub struct LogReader {
+    shared: Arc<Shared>,
+    memory_only: bool,
+}
 
 struct Shared {
     folder: Folder,
@@ -97,34 +100,42 @@ impl LogReader {
             blobs: Recent::default(),
         });
         let told_of_trims = access == Access::Write;
-        Self(Arc::new(Shared {
-            folder,
-            cache_bytes,
-            told_of_trims,
-            durable: durable.into(),
-            caches: Mutex::default(),
-        }))
+        Self {
+            shared: Arc::new(Shared {
+                folder,
+                cache_bytes,
+                told_of_trims,
+                durable: durable.into(),
+                caches: Mutex::default(),
+            }),
+            memory_only: false,
+        }
+    }
+
+    /// A reader that never waits for the disk, and fails with [`LogError::NotInMemory`] instead.
+    pub fn memory_only(&self) -> Self {
+        Self { shared: self.shared.clone(), memory_only: true }
     }
 
     /// The chain that the log belongs to.
     pub fn chain_version(&self) -> u16 {
-        self.0.folder.chain_version
+        self.shared.folder.chain_version
     }
 
     /// The segments that are kept. Empty only for a new log.
     pub fn segments(&self) -> Range<u64> {
-        self.0.durable.lock().segments.clone()
+        self.shared.durable.lock().segments.clone()
     }
 
     /// A position after every durable record, and before every later one.
     pub fn end(&self) -> Position {
-        let durable = self.0.durable.lock();
+        let durable = self.shared.durable.lock();
         Position::new(durable.segments.end.saturating_sub(1), durable.end)
     }
 
     /// The error that names the file and offset of `position` as damaged.
     pub fn damaged(&self, position: Position) -> LogError {
-        self.0.folder.damaged(position)
+        self.shared.folder.damaged(position)
     }
 
     /// What [`Log::start_segment`](crate::Log::start_segment) was given for this segment.
@@ -165,7 +176,7 @@ impl LogReader {
         max: usize,
         out: &mut Vec<Entry>,
     ) -> Result<bool, LogError> {
-        let durable = self.0.durable.lock();
+        let durable = self.shared.durable.lock();
         durable.check_kept(from)?;
         if from.segment() + 1 == durable.segments.end {
             durable.index.list(from, max, out);
@@ -175,7 +186,7 @@ impl LogReader {
 
     /// The blob of the record at `position`, checked against its checksum.
     pub fn blob(&self, position: Position) -> Result<Bytes, LogError> {
-        let durable = self.0.durable.lock();
+        let durable = self.shared.durable.lock();
         durable.check_kept(position)?;
         let blobs = &durable.blobs.items;
         if let Ok(found) = blobs.binary_search_by_key(&position, |blob| blob.position) {
@@ -198,12 +209,12 @@ impl LogReader {
             return Ok(());
         }
         let check =
-            || Scan::of_sealed(&self.file(segment)?, self.0.folder.extent(segment)?).map(drop);
+            || Scan::of_sealed(&self.file(segment)?, self.shared.folder.extent(segment)?).map(drop);
         check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
     }
 
     fn read_blob(&self, position: Position, readable_end: u32) -> Result<Bytes, LogError> {
-        let secret = self.0.folder.secret;
+        let secret = self.shared.folder.secret;
         let start = self.bytes_at(position, RECORD_HEAD_BYTES + MAX_META_BYTES, readable_end)?;
         let head =
             RecordHead::parse(secret, position, &start).ok_or_else(|| self.damaged(position))?;
@@ -229,7 +240,7 @@ impl LogReader {
         let offset = position.offset() as usize;
         let wanted_end = (offset + len).min(readable_end as usize);
         let mut read_bytes = LEAST_READ_BYTES;
-        for chunk in self.0.caches.lock().chunks.items.iter().rev() {
+        for chunk in self.shared.caches.lock().chunks.items.iter().rev() {
             let (start, chunk_len) = (chunk.position.offset() as usize, chunk.bytes.len());
             if chunk.position.segment() == position.segment() && start <= offset {
                 if wanted_end <= start + chunk_len {
@@ -242,47 +253,51 @@ impl LogReader {
         }
 
         let start = offset / BLOCK_BYTES * BLOCK_BYTES;
-        let read_bytes = read_bytes.min(MOST_READ_BYTES).min(self.0.cache_bytes / 4);
+        let read_bytes = read_bytes.min(MOST_READ_BYTES).min(self.shared.cache_bytes / 4);
         let end = (start + read_bytes).min(readable_end as usize).max(wanted_end);
         let chunk = self.file(position.segment())?.read(start as u32, end - start)?;
 
-        let now = self.0.folder.disk.now();
-        let chunks = &mut self.0.caches.lock().chunks;
+        let now = self.shared.folder.disk.now();
+        let chunks = &mut self.shared.caches.lock().chunks;
         chunks.push(Position::new(position.segment(), start as u32), chunk.clone(), now);
-        chunks.shrink(self.0.cache_bytes, MOST_CHUNKS, now);
+        chunks.shrink(self.shared.cache_bytes, MOST_CHUNKS, now);
         Ok(chunk.slice(chunk.len().min(offset - start)..))
     }
 
     fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
-        if let Some(file) = self.0.caches.lock().files.get(segment) {
+        if self.memory_only {
+            return Err(LogError::NotInMemory);
+        }
+        if let Some(file) = self.shared.caches.lock().files.get(segment) {
             return Ok(file);
         }
-        let file = self.0.folder.segment(segment)?;
-        self.0.caches.lock().files.insert(segment, file.clone());
+        let file = self.shared.folder.segment(segment)?;
+        self.shared.caches.lock().files.insert(segment, file.clone());
         Ok(file)
     }
 
     fn sealed_index(&self, segment: u64) -> Result<Arc<Index>, LogError> {
-        if let Some(index) = self.0.caches.lock().indexes.get(segment) {
+        if let Some(index) = self.shared.caches.lock().indexes.get(segment) {
             return Ok(index);
         }
-        let (file, extent) = (self.file(segment)?, self.0.folder.extent(segment)?);
+        let (file, extent) = (self.file(segment)?, self.shared.folder.extent(segment)?);
         let index = Arc::new(match stored_index(&file, extent)? {
             Some(index) => index,
             None => Scan::of_sealed(&file, extent)?.index,
         });
-        self.0.caches.lock().indexes.insert(segment, index.clone());
+        self.shared.caches.lock().indexes.insert(segment, index.clone());
         Ok(index)
     }
 
     fn unless_trimmed(&self, position: Position, error: LogError) -> LogError {
-        if !self.0.told_of_trims
-            && let Ok(files) = list_segments(&*self.0.folder.disk)
+        if !self.shared.told_of_trims
+            && !self.memory_only
+            && let Ok(files) = list_segments(&*self.shared.folder.disk)
             && let Some(&oldest) = files.keys().next()
         {
             self.trim_to(oldest);
         }
-        self.0.durable.lock().check_kept(position).err().unwrap_or(error)
+        self.shared.durable.lock().check_kept(position).err().unwrap_or(error)
     }
 
     /// Shows a commit to readers. If it starts a segment, returns the index of the one before.
@@ -291,9 +306,9 @@ impl LogReader {
         end: Position,
         records: impl Iterator<Item = (Position, &'a [u8], &'a Bytes)>,
     ) -> Option<Arc<Index>> {
-        let now = self.0.folder.disk.now();
-        let mut durable = self.0.durable.lock();
-        let mut caches = self.0.caches.lock();
+        let now = self.shared.folder.disk.now();
+        let mut durable = self.shared.durable.lock();
+        let mut caches = self.shared.caches.lock();
         let mut sealed = None;
         if end.segment() == durable.segments.end {
             if !durable.segments.is_empty() {
@@ -311,19 +326,19 @@ impl LogReader {
                 durable.blobs.push(position, blob.clone(), now);
             }
         }
-        durable.blobs.shrink(self.0.cache_bytes, self.0.cache_bytes / 256, now);
-        caches.chunks.shrink(self.0.cache_bytes, MOST_CHUNKS, now);
+        durable.blobs.shrink(self.shared.cache_bytes, self.shared.cache_bytes / 256, now);
+        caches.chunks.shrink(self.shared.cache_bytes, MOST_CHUNKS, now);
         sealed
     }
 
     pub(crate) fn newest_index_bytes(&self) -> usize {
-        self.0.durable.lock().index.stored_bytes()
+        self.shared.durable.lock().index.stored_bytes()
     }
 
     pub(crate) fn trim_to(&self, oldest: u64) {
-        let mut durable = self.0.durable.lock();
+        let mut durable = self.shared.durable.lock();
         durable.segments.start = oldest.clamp(durable.segments.start, durable.segments.end);
-        let mut caches = self.0.caches.lock();
+        let mut caches = self.shared.caches.lock();
         caches.files.forget_before(oldest);
         caches.indexes.forget_before(oldest);
     }

@@ -2,9 +2,22 @@
 
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use keelway_testnet::capture;
 
-pub fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Part,
+}
+
+#[derive(clap::Subcommand)]
+enum Part {
+    /// Write test traffic to a pcap file, with its schedule
+    Capture(capture::Options),
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Part::Capture(options) = args.part;
+    println!("{}", serde_json::to_string(&capture::write(&options)?)?);
+    Ok(ExitCode::SUCCESS)
 }

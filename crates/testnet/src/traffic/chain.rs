@@ -1,0 +1,138 @@
+//! What the leader of each slot does, and how the blocks link up.
+
+use std::ops::{Range, RangeInclusive};
+
+use keelway_fragment::{Keypair, Root, Schedule};
+use serde::{Deserialize, Serialize};
+
+use super::{BlockPlan, Lie, Seed, Shapes, SignedBlock};
+
+/// A run of slots, each with an honest block, a lie or nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    /// Gives the keys and the bytes.
+    pub seed: Seed,
+    /// The chain version in every fragment.
+    pub chain_version: u16,
+    /// The slots of the run. The first is at least 2.
+    pub slots: Range<u64>,
+    /// The size of each honest block.
+    pub block_bytes: usize,
+    /// The sets of honest blocks.
+    pub shapes: Shapes,
+    /// 1 for a block in every slot, more for idle slots between blocks.
+    pub block_every: u64,
+    /// The lies, which are told in turn.
+    pub lies: Vec<Lie>,
+    /// One slot in this many has a lie, if there are any. At least 2.
+    pub lie_every: u64,
+    /// The node that leads each slot of the run. Any other slot has a key of its own.
+    pub leaders: Vec<usize>,
+}
+
+impl Chain {
+    /// Every fourth block names a parent from before the run. So any block can be made without
+    /// signing more than three others, and several threads can sign one chain.
+    pub const BRANCH_SLOTS: u64 = 4;
+
+    /// An honest block of 32:32 sets in every slot.
+    pub fn honest(seed: Seed, chain_version: u16, slots: Range<u64>, block_bytes: usize) -> Self {
+        Self {
+            seed,
+            chain_version,
+            slots,
+            block_bytes,
+            shapes: Shapes::Even,
+            block_every: 1,
+            lies: Vec::new(),
+            lie_every: 3,
+            leaders: Vec::new(),
+        }
+    }
+
+    /// The node that leads `slot`, if one does.
+    pub fn leader_node(&self, slot: u64) -> Option<usize> {
+        self.leaders.get(slot.checked_sub(self.slots.start)? as usize).copied()
+    }
+
+    /// The key that signs `slot`.
+    pub fn leader(&self, slot: u64) -> Keypair {
+        self.leader_node(slot)
+            .map_or_else(|| self.seed.leader(slot), |node| self.seed.identity(node))
+    }
+
+    /// The leaders of `slots`.
+    pub fn schedule(&self, slots: RangeInclusive<u64>) -> Schedule {
+        Schedule::from_leaders(slots.map(|slot| (slot, self.leader(slot).public())))
+    }
+
+    /// The lie told in `slot`.
+    pub fn lie(&self, slot: u64) -> Option<Lie> {
+        let offset = self.slots.contains(&slot).then(|| slot - self.slots.start)?;
+        let turn = (offset / self.lie_every).checked_rem(self.lies.len() as u64)?;
+        (offset % self.lie_every == self.lie_every - 1).then(|| self.lies[turn as usize])
+    }
+
+    /// Whether `slot` has an honest block.
+    pub fn is_honest(&self, slot: u64) -> bool {
+        self.slots.contains(&slot)
+            && (self.slots.end - 1 - slot).is_multiple_of(self.block_every)
+            && self.lie(slot).is_none()
+    }
+
+    /// Whether `slot` has a flood.
+    pub fn is_flood(&self, slot: u64) -> bool {
+        self.lie(slot).is_some_and(Lie::is_flood)
+    }
+
+    /// The block of this run on which the block of `slot` builds.
+    pub fn parent(&self, slot: u64) -> Option<u64> {
+        let has_block =
+            |slot| self.is_honest(slot) || self.lie(slot).is_some_and(|lie| !lie.is_flood());
+        let starts_branch = slot.is_multiple_of(Self::BRANCH_SLOTS) || self.is_flood(slot);
+        (!starts_branch && has_block(slot - 1)).then(|| slot - 1)
+    }
+
+    /// What the leader of `slot` signs, if anything.
+    pub fn plan(&self, slot: u64) -> Option<BlockPlan> {
+        let lie = self.lie(slot);
+        if lie.is_none() && !self.is_honest(slot) {
+            return None;
+        }
+        let offset = if self.parent(slot).is_some() || lie == Some(Lie::ParentRoot) {
+            1
+        } else {
+            (slot - self.slots.start + 1).min(u64::from(u16::MAX - 1)) as u16
+        };
+        Some(match lie {
+            Some(lie) => lie.plan(self.seed, slot, offset),
+            None => BlockPlan::honest(self.seed, slot, offset, self.block_bytes, self.shapes),
+        })
+    }
+
+    /// Starts signing.
+    pub fn signer(&self) -> ChainSigner<'_> {
+        ChainSigner { chain: self, last: None }
+    }
+}
+
+/// Signs the blocks of a chain in any order. In rising order it signs each only once.
+pub struct ChainSigner<'a> {
+    chain: &'a Chain,
+    last: Option<(u64, Root)>,
+}
+
+impl ChainSigner<'_> {
+    /// The fragments of `slot`, if its leader signs any.
+    pub fn sign(&mut self, slot: u64) -> Option<SignedBlock> {
+        let plan = self.chain.plan(slot)?;
+        let parent_id = match (self.chain.parent(slot), self.last) {
+            (None, _) => self.chain.seed.derive("block before the run", 0),
+            (Some(parent), Some((last, id))) if parent == last => id,
+            (Some(parent), _) => self.sign(parent)?.id()?,
+        };
+        let block = plan.sign(&self.chain.leader(slot), self.chain.chain_version, parent_id);
+        self.last = block.id().map(|id| (slot, id));
+        Some(block)
+    }
+}

@@ -1,0 +1,154 @@
+//! The ways in which a leader can lie. Each conflict lie breaks exactly one rule, so that every
+//! node must name the same kind, whichever fragments it gets first.
+
+use std::ops::Range;
+
+use keelway_fragment::{END_OF_BLOCK, Shape};
+use rand::{Rng, seq::IndexedRandom};
+use serde::{Deserialize, Serialize};
+
+use super::{BlockPlan, Content, Damage, Link, Seed, SetSpec, Shapes};
+
+const SMALL: Shape = Shape { k: 8, m: 8 };
+const MOST_SETS: usize = 16_384;
+/// As many 32:32 sets as a slot has indices for.
+const SLOT_OF_EVEN_SETS: usize = 2_048;
+
+/// What a lying leader does with its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Lie {
+    /// Two roots for one set index
+    Equivocation,
+    /// One root that is not one consistent set
+    BadSet,
+    /// A set that starts inside another
+    Overlap,
+    /// Two sets whose parity indices meet
+    ParityOverlap,
+    /// A set that does not chain to the one before it
+    Chain,
+    /// A set beyond the end marker
+    PastEnd,
+    /// Two parent offsets
+    Parent,
+    /// A first set that does not chain to the parent block
+    ParentRoot,
+    /// One whole block for half of the nodes, and another for the rest
+    Split,
+    /// 17,000 sets, which is more than a slot may have
+    TooManySets,
+    /// 2,048 sets that each lack one fragment
+    NeverFinish,
+    /// 60 MB without its first set
+    WithholdFirst,
+    /// 16,384 sets, and one fragment of each
+    TinySets,
+    /// 2,048 sets, and only the first data fragments of each
+    DataPrefixes,
+}
+
+impl Lie {
+    /// One lie for each kind of conflict.
+    pub const CONFLICTS: [Self; 8] = [
+        Self::Equivocation,
+        Self::BadSet,
+        Self::Overlap,
+        Self::ParityOverlap,
+        Self::Chain,
+        Self::PastEnd,
+        Self::Parent,
+        Self::ParentRoot,
+    ];
+
+    /// The kind of conflict that a node must report. Floods break no rule and have none.
+    pub fn conflict_kind(self) -> Option<&'static str> {
+        Some(match self {
+            Self::Equivocation | Self::Split => "equivocation",
+            Self::BadSet => "bad_set",
+            Self::Overlap => "overlap",
+            Self::ParityOverlap => "parity_overlap",
+            Self::Chain => "chain",
+            Self::PastEnd => "past_end",
+            Self::Parent => "parent",
+            Self::ParentRoot => "parent_root",
+            _ => return None,
+        })
+    }
+
+    /// Whether this is an attack on memory or CPU, which its leader sends ahead of its slot.
+    pub fn is_flood(self) -> bool {
+        self.conflict_kind().is_none()
+    }
+
+    /// The sets that tell this lie. [`Lie::Split`] gives two blocks of equal length, one after the other.
+    pub fn plan(self, seed: Seed, slot: u64, parent_offset: u16) -> BlockPlan {
+        let mut rng = seed.rng("lie", slot);
+        let mut sets_of = |count, shape| {
+            let mut plan = BlockPlan { slot, lie: None, sets: Vec::new() };
+            for _ in 0..count {
+                plan.append(shape, parent_offset, &mut rng);
+            }
+            plan
+        };
+        let mut plan = match self {
+            Self::TooManySets => sets_of(17_000, Shape { k: 1, m: 1 }),
+            // In even slots each fragment finishes its set, and in odd slots none does.
+            Self::TinySets => sets_of(MOST_SETS, Shape { k: 1 + 3 * (slot % 2) as u8, m: 1 }),
+            Self::NeverFinish | Self::DataPrefixes => sets_of(SLOT_OF_EVEN_SETS, Shape::STANDARD),
+            Self::WithholdFirst => {
+                BlockPlan::honest(seed, slot, parent_offset, 60_000_000, Shapes::Even)
+            }
+            Self::PastEnd => sets_of(4, SMALL),
+            _ => sets_of(3, SMALL),
+        };
+        plan.lie = Some(self);
+        if !self.is_flood() {
+            plan.sets[2].last_flags = END_OF_BLOCK;
+        }
+        self.edit(&mut plan.sets, &mut rng);
+        plan
+    }
+
+    fn edit(self, sets: &mut Vec<SetSpec>, rng: &mut impl Rng) {
+        let mut rival = |set: &SetSpec| SetSpec { content: Content(rng.random()), ..set.clone() };
+        match self {
+            Self::Equivocation => sets.push(rival(&sets[2])),
+            Self::BadSet => {
+                let damages = [Damage::WrongParity, Damage::TwoShapes, Damage::EarlyEnd];
+                sets[2].damage = damages.choose(rng).copied();
+            }
+            Self::Overlap => {
+                let mut inside = SetSpec { index: sets[2].index + 2, ..rival(&sets[1]) };
+                inside.coding.shape.k = 4;
+                inside.coding.first_parity = 100;
+                (inside.bytes, inside.sent) = (100, 0..12);
+                sets.push(inside);
+            }
+            Self::ParityOverlap => sets[1].coding.first_parity -= 4,
+            Self::Chain => sets[1].link = Link::Broken,
+            Self::PastEnd => {}
+            Self::Parent => sets[1].parent_offset += 1,
+            Self::ParentRoot => sets[0].link = Link::Broken,
+            Self::Split => {
+                for (twin, link) in
+                    [Link::Parent, Link::Set(3), Link::Set(4)].into_iter().enumerate()
+                {
+                    sets.push(SetSpec { link, ..rival(&sets[twin]) });
+                }
+            }
+            Self::TooManySets | Self::TinySets => {
+                send_only(sets, |set| set.coding.shape.k..set.coding.shape.k + 1);
+            }
+            Self::NeverFinish => send_only(sets, |_| 16..47),
+            Self::WithholdFirst => send_only(sets, |set| if set.index == 0 { 0..0 } else { 1..33 }),
+            Self::DataPrefixes => send_only(sets, |_| 0..rng.random_range(1..32)),
+        }
+    }
+}
+
+fn send_only(sets: &mut [SetSpec], mut positions: impl FnMut(&SetSpec) -> Range<u8>) {
+    for set in sets {
+        set.sent = positions(set);
+    }
+}

@@ -1,0 +1,33 @@
+//! What leaders and forgers send, as pure functions of a seed. Nothing here does I/O or reads a
+//! clock, so live senders, capture writers and simulators all get the same traffic.
+//!
+//! A [`Chain`] says what each slot's leader does. Its [`BlockPlan`] lists the sets without signing
+//! them, and signing gives a [`SignedBlock`]. [`Weather`] turns a block into a timeline of packets.
+//! A [`Forger`] makes everything that no leader signed.
+
+mod block;
+mod chain;
+mod content;
+mod forger;
+mod lies;
+mod seed;
+mod weather;
+
+use std::time::Duration;
+
+pub use block::{BlockPlan, Damage, Link, SetSpec, Shapes, SignedBlock};
+pub use chain::{Chain, ChainSigner};
+pub use content::Content;
+pub use forger::{Forger, SetIndices};
+pub use lies::Lie;
+pub use seed::Seed;
+pub use weather::{Packet, Timeline, Weather};
+
+/// How long each leader has.
+pub const SLOT: Duration = Duration::from_millis(400);
+/// The size of a block at full load.
+pub const FULL_BLOCK_BYTES: usize = 40_000_000;
+/// Bogus set keys a second at full load.
+pub const FULL_BOGUS_PER_S: u32 = 50_000;
+/// Sources below this number are honest peers. As many again only forge.
+pub const HONEST_SOURCES: u16 = 300;

@@ -1,0 +1,118 @@
+//! Loss, duplicates and delay: which fragments of a block are sent, how often, when and from where.
+
+use std::time::Duration;
+
+use keelway_fragment::Positions;
+use rand::Rng;
+use rand::distr::{Distribution, weighted::WeightedIndex};
+use serde::{Deserialize, Serialize};
+
+use super::{BlockPlan, HONEST_SOURCES};
+
+/// A duplicate took another path, which is up to this much longer.
+const DUPLICATE_LAG_US: u32 = 10_000;
+
+/// What the network does to a block on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weather {
+    /// The share of fragments lost, below 2/3. Losses come in runs of two on average.
+    pub loss: f64,
+    /// Duplicates are added until there are this many packets for each fragment signed.
+    pub packets_per_fragment: f64,
+    /// The share of packets delayed.
+    pub delayed: f64,
+    /// Delays are uniform up to this.
+    pub longest_delay_us: u32,
+}
+
+/// One datagram of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packet {
+    /// When it is sent, from the start of the block.
+    pub at_us: u32,
+    /// Which set of the plan.
+    pub set: u16,
+    /// Which fragment of the set.
+    pub position: u8,
+    /// Which honest peer it comes from.
+    pub source: u16,
+    /// This packet gives its set k positions.
+    pub completes: bool,
+}
+
+/// The packets of one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Timeline {
+    /// In the order of sending.
+    pub packets: Vec<Packet>,
+    /// Sets that loss left below k. They got fragments back until they had exactly k, because a node
+    /// without peers could never finish them.
+    pub sets_topped_up: usize,
+}
+
+impl Weather {
+    /// Every fragment once, in order.
+    pub const CALM: Self =
+        Self { loss: 0.0, packets_per_fragment: 0.0, delayed: 0.0, longest_delay_us: 0 };
+
+    /// Makes just over 250,000 packets a second of a 40 MB block's 207,840 fragments.
+    pub const FULL: Self =
+        Self { loss: 0.1, packets_per_fragment: 1.204, delayed: 0.05, longest_delay_us: 100_000 };
+
+    /// Spreads a block evenly over `span`. Delays and duplicates reach past its end.
+    pub fn timeline(&self, plan: &BlockPlan, span: Duration, rng: &mut impl Rng) -> Timeline {
+        let fragments: usize = plan.sets.iter().map(|spec| spec.sent.len()).sum();
+        let gap_us = span.as_micros() as f64 / fragments as f64;
+        let (mut packets, mut originals) = (Vec::new(), Vec::new());
+        let (mut slots_used, mut sets_topped_up, mut losing) = (0, 0, false);
+        for (set, spec) in plan.sets.iter().enumerate() {
+            let (first, mut lost) = (packets.len(), Vec::new());
+            for position in spec.sent.clone() {
+                let at_us = (f64::from(slots_used) * gap_us) as u32;
+                slots_used += 1;
+                // Half of all runs end at each step, and runs start often enough to make up `loss`.
+                losing =
+                    rng.random_bool(if losing { 0.5 } else { self.loss / (2.0 - 2.0 * self.loss) });
+                let packet =
+                    Packet { at_us, set: set as u16, position, source: 0, completes: false };
+                if losing { lost.push(packet) } else { packets.push(packet) }
+            }
+            let short = usize::from(spec.coding.shape.k).saturating_sub(packets.len() - first);
+            sets_topped_up += usize::from(short > 0 && !lost.is_empty());
+            packets.extend(lost.into_iter().take(short));
+            originals.push(first..packets.len());
+        }
+
+        // A fourth power gives the busiest tenth of the sets about 40% of the duplicates.
+        let weights = originals.iter().map(|set| set.len() as f64 * rng.random::<f64>().powi(4));
+        if let Ok(sets) = WeightedIndex::new(weights) {
+            while (packets.len() as f64) < self.packets_per_fragment * fragments as f64 {
+                let set = originals[sets.sample(rng)].clone();
+                let mut duplicate = packets[rng.random_range(set)];
+                duplicate.at_us += rng.random_range(0..DUPLICATE_LAG_US);
+                packets.push(duplicate);
+            }
+        }
+
+        for packet in &mut packets {
+            packet.source = rng.random_range(0..HONEST_SOURCES);
+            if rng.random_bool(self.delayed) {
+                packet.at_us += rng.random_range(0..=self.longest_delay_us);
+            }
+        }
+        packets.sort_by_key(|packet| packet.at_us);
+        mark_completions(plan, &mut packets);
+        Timeline { packets, sets_topped_up }
+    }
+}
+
+fn mark_completions(plan: &BlockPlan, packets: &mut [Packet]) {
+    let mut sent = vec![Positions::default(); plan.sets.len()];
+    for packet in packets {
+        let set = usize::from(packet.set);
+        if !sent[set].contains(packet.position) {
+            sent[set].insert(packet.position);
+            packet.completes = sent[set].len() == usize::from(plan.sets[set].coding.shape.k);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The generated traffic is what the docs say that it is.
+
+use std::collections::{HashMap, HashSet};
+
+use clap::ValueEnum;
+use keelway_fragment::{Fragment, Verifier, authenticate, climb, hash_leaves};
+use keelway_testnet::CHAIN_VERSION;
+use keelway_testnet::traffic::*;
+
+const SEED: Seed = Seed(5);
+
+fn is_authentic(chain: &Chain, packet: &[u8]) -> bool {
+    let Ok(fragment) = Fragment::parse(packet, CHAIN_VERSION) else { return false };
+    let (mut hashed, mut rooted, mut verdicts) = (Vec::new(), Vec::new(), Vec::new());
+    hash_leaves(&[fragment], &mut hashed);
+    climb(&hashed, &mut rooted);
+    let key = chain.leader(fragment.slot()).public();
+    authenticate(&[(rooted[0], key)], &mut Verifier::new(0), &mut verdicts);
+    verdicts[0].is_some()
+}
+
+#[test]
+fn full_weather_has_the_stated_rate_loss_skew_and_delay() {
+    let plan = BlockPlan::honest(SEED, 9, 1, FULL_BLOCK_BYTES, Shapes::Even);
+    assert_eq!(plan.sets.iter().map(|set| set.bytes).sum::<usize>(), FULL_BLOCK_BYTES);
+    let timeline = Weather::FULL.timeline(&plan, SLOT, &mut SEED.rng("weather", 9));
+    let packets = &timeline.packets;
+    assert!((100_000..100_200).contains(&packets.len()), "{}", packets.len());
+    assert_eq!(timeline.sets_topped_up, 0);
+
+    let sent: HashSet<_> = packets.iter().map(|p| (p.set, p.position)).collect();
+    let all = (0..plan.sets.len() as u16).flat_map(|set| (0..64).map(move |at| (set, at)));
+    let lost: Vec<bool> = all.map(|fragment| !sent.contains(&fragment)).collect();
+    let losses = lost.iter().filter(|&&lost| lost).count() as f64;
+    let runs = lost.windows(2).filter(|pair| pair == &[false, true]).count() as f64;
+    assert!((0.095..0.105).contains(&(losses / lost.len() as f64)));
+    assert!((1.9..2.1).contains(&(losses / runs)));
+
+    let mut copies = HashMap::new();
+    packets.iter().for_each(|packet| *copies.entry(packet.set).or_insert(0) += 1);
+    assert!(*copies.values().max().unwrap() > 140 && *copies.values().min().unwrap() < 55);
+
+    // Duplicates lag by up to 10 ms, so only nine tenths of the delays show.
+    let is_late = |p: &&Packet| p.at_us > u32::from(p.set) * 400_000 / 1299 + 10_400;
+    let late = packets.iter().filter(is_late).count() as f64 / packets.len() as f64;
+    assert!((0.04..0.05).contains(&late), "{late}");
+    assert_eq!(packets.iter().map(|p| p.source).collect::<HashSet<_>>().len(), 300);
+}
+
+#[test]
+fn every_set_is_completed_by_exactly_its_kth_position() {
+    let plan = BlockPlan::honest(SEED, 9, 1, 10_000_000, Shapes::Mixed);
+    let timeline = Weather::FULL.timeline(&plan, SLOT, &mut SEED.rng("weather", 9));
+    assert!(timeline.sets_topped_up > 0);
+    let mut seen = vec![HashSet::new(); plan.sets.len()];
+    for packet in &timeline.packets {
+        let (set, k) =
+            (&mut seen[packet.set as usize], plan.sets[packet.set as usize].coding.shape.k);
+        assert_eq!(packet.completes, set.insert(packet.position) && set.len() == usize::from(k));
+    }
+    assert_eq!(timeline.packets.iter().filter(|p| p.completes).count(), plan.sets.len());
+}
+
+#[test]
+fn a_block_is_the_same_whichever_slot_the_signer_starts_from() {
+    let chain =
+        Chain { lies: Lie::CONFLICTS.into(), ..Chain::honest(SEED, CHAIN_VERSION, 10..40, 70_000) };
+    let mut signer = chain.signer();
+    let blocks: Vec<_> = chain.slots.clone().map(|slot| signer.sign(slot).unwrap()).collect();
+    for (block, before) in blocks[1..].iter().zip(&blocks) {
+        let slot = block.plan.slot;
+        assert_eq!(chain.signer().sign(slot).unwrap().sets, block.sets);
+        if chain.is_honest(slot) && chain.parent(slot).is_some() {
+            assert_eq!(Some(block.chained_roots[0]), before.id());
+        }
+    }
+}
+
+#[test]
+fn every_fragment_of_every_lie_is_authentic() {
+    for &lie in Lie::value_variants().iter().filter(|lie| !lie.is_flood()) {
+        let chain = Chain { lies: vec![lie], ..Chain::honest(SEED, CHAIN_VERSION, 10..40, 100) };
+        for slot in chain.slots.clone().filter(|&slot| chain.lie(slot).is_some()) {
+            let block = chain.signer().sign(slot).unwrap();
+            let mut packets = block.sets.iter().flat_map(|set| &set.fragments);
+            assert!(packets.all(|packet| is_authentic(&chain, packet)), "{lie:?} in slot {slot}");
+        }
+    }
+}
+
+#[test]
+fn bogus_fragments_are_well_formed_and_all_different() {
+    let (mut keys, mut signatures, mut packet) = (HashSet::new(), HashSet::new(), Vec::new());
+    for lane in 0..2 {
+        let mut forger = Forger::new(SEED, CHAIN_VERSION, lane, 2);
+        for _ in 0..30_000 {
+            let key = forger.fresh_key(10..=11, SetIndices::Unused);
+            forger.bogus(key, &mut packet);
+            let fragment = Fragment::parse(&packet, CHAIN_VERSION).unwrap();
+            assert_eq!(fragment.key(), key);
+            assert!(keys.insert(key) && signatures.insert(*fragment.signature()));
+        }
+    }
+}
+
+#[test]
+fn nothing_that_a_forger_makes_is_authentic() {
+    let chain = Chain::honest(SEED, CHAIN_VERSION, 10..11, 100);
+    let block = chain.signer().sign(10).unwrap();
+    let (mut forger, mut packet) = (Forger::new(SEED, CHAIN_VERSION, 0, 1), Vec::new());
+    for real in block.sets[0].fragments.iter().cycle().take(1000) {
+        forger.tamper(real, &mut packet);
+        assert!(!is_authentic(&chain, &packet));
+        forger.garbage(10, &mut packet);
+        assert!(!is_authentic(&chain, &packet));
+    }
+}

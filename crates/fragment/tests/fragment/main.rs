@@ -1,0 +1,8 @@
+//! Tests of the public interface, on the CPU path that `KEELWAY_CPU` selects.
+
+mod bad_sets;
+mod forgeries;
+mod format;
+mod recovery;
+mod schedule;
+mod support;

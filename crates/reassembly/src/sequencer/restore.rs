@@ -105,6 +105,11 @@ impl Sequencer {
         }));
     }
 
+    /// The oldest segment with a record of a slot that is not closed.
+    pub fn oldest_needed_segment(&self) -> Option<u64> {
+        self.slots.values().filter_map(|state| state.first_segment).min()
+    }
+
     /// The state as of the last record appended.
     pub fn snapshot(&self) -> SequencerSnapshot {
         let logged = || self.slots.iter().filter(|(_, state)| state.first_segment.is_some());
@@ -117,7 +122,7 @@ impl Sequencer {
             open: slots_that_are(true),
             ended: slots_that_are(false),
             closed: self.closed.clone(),
-            replay_from_segment: logged().filter_map(|(_, state)| state.first_segment).min(),
+            replay_from_segment: self.oldest_needed_segment(),
             gaps_reported_below: self.gaps_reported_below,
         }
     }

@@ -1,0 +1,229 @@
+//! One sequencer and its log. A set and the events that it releases always share a commit.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
+use keelway_reassembly::{
+    Command, Event, MemoryLimits, Now, Record, Report, Sequencer, Store, Window,
+};
+
+use crate::{Checkpoint, Mark, decode_record};
+
+const RECORDS_PER_READ: usize = 4096;
+
+/// Why a ledger can't open or go on.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum LedgerError {
+    /// The log's own error.
+    #[error(transparent)]
+    Log(#[from] LogError),
+    /// A record has a good checksum and makes no sense.
+    #[error("the log's record at {0} is not one that this program writes")]
+    Undecodable(Position),
+}
+
+impl LedgerError {
+    /// A full disk is the only error after which [`Ledger::commit`] may be called again.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Log(LogError::Full { .. }))
+    }
+}
+
+/// How a ledger is opened.
+#[derive(Clone, Copy, Debug)]
+pub struct LedgerSettings {
+    /// The chain version and the log's sizes.
+    pub log: Options,
+    /// The same limits as the owners have.
+    pub memory: MemoryLimits,
+    /// A fresh random number that names this run in cursors.
+    pub mark: u64,
+}
+
+/// A record and where it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Logged {
+    /// Its place in the log.
+    pub position: Position,
+    /// What it says.
+    pub record: Record,
+}
+
+/// The log, and the records appended since [`Ledger::commit`] last returned any.
+struct Journal {
+    log: Log,
+    appended: Vec<Logged>,
+}
+
+impl Store for Journal {
+    fn append(&mut self, record: Record, blob: Bytes) -> Position {
+        let position = self.log.append(&record.encode(), blob);
+        self.appended.push(Logged { position, record });
+        position
+    }
+
+    fn blob(&self, position: Position) -> Option<Bytes> {
+        self.log.blob(position).ok()
+    }
+}
+
+/// The sequencer and its log. Nothing is durable, or visible to readers, before [`Ledger::commit`].
+pub struct Ledger {
+    sequencer: Sequencer,
+    journal: Journal,
+    marks: Vec<Mark>,
+    /// The oldest segment that a restart would need, by the durable records alone.
+    needed_segment: Option<u64>,
+    commit_bytes: usize,
+}
+
+impl Ledger {
+    /// Opens a log, new or old, and appends this run's mark, and `restart` if the last run did not
+    /// stop cleanly. Give the owners [`Ledger::take_commands`] before any packet, and
+    /// [`Ledger::commit`] before serving any consumer.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        settings: LedgerSettings,
+        window: Window,
+        now: Now,
+    ) -> Result<Self, LedgerError> {
+        let log = Log::open(disk, settings.log)?;
+        let (sequencer, marks, last_record) = restore(&log.reader(), settings)?;
+        let mut ledger = Self {
+            needed_segment: sequencer.oldest_needed_segment(),
+            sequencer,
+            journal: Journal { log, appended: Vec::new() },
+            marks,
+            commit_bytes: settings.log.segment_bytes as usize / 16,
+        };
+        ledger.start_segment_if_due();
+        ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
+        ledger.journal.append(Record::Started { mark: settings.mark }, Bytes::new());
+        if last_record.is_some_and(|record| record != Record::Stopped) {
+            ledger.sequencer.announce(Event::Restart, now, &mut ledger.journal);
+        }
+        ledger.tick(window, now);
+        ledger.sequencer.restore_owners();
+        Ok(ledger)
+    }
+
+    /// Takes one report from an owner.
+    pub fn apply(&mut self, report: Report, now: Now) {
+        self.sequencer.apply(report, now, &mut self.journal);
+    }
+
+    /// Closes what has left the window. Call it about once a slot.
+    pub fn tick(&mut self, window: Window, now: Now) {
+        self.sequencer.tick(window, now, &mut self.journal);
+    }
+
+    /// Logs an `overload` event. The caller keeps them to one a second.
+    pub fn note_overload(&mut self, socket_drops: u64, turned_away: u64, now: Now) {
+        let event = Event::Overload { socket_drops, turned_away };
+        self.sequencer.announce(event, now, &mut self.journal);
+    }
+
+    /// Marks a clean stop, after the owners' last reports. Commit, and then do nothing more.
+    pub fn stop(&mut self) {
+        self.journal.append(Record::Stopped, Bytes::new());
+    }
+
+    /// What the owners must be told, in order.
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        self.sequencer.take_commands()
+    }
+
+    /// Whether anything waits for a commit.
+    pub fn has_pending(&self) -> bool {
+        !self.journal.appended.is_empty()
+    }
+
+    /// Whether to commit before applying more. Larger commits would take the log past its limit.
+    pub fn commit_is_due(&self) -> bool {
+        self.has_pending() && self.journal.log.pending_bytes() >= self.commit_bytes
+    }
+
+    /// Makes everything durable, trims the log to its limit, and returns the new records.
+    ///
+    /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
+    /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
+    pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+        let Some(last) = self.journal.appended.last() else { return Ok(Vec::new()) };
+        let is_stopping = last.record == Record::Stopped;
+        self.write_pending()?;
+        while !is_stopping && let Some(segment) = self.journal.log.segment_to_trim() {
+            // Its slots must be durably closed before any of their records goes.
+            self.sequencer.release_segment(segment, now, &mut self.journal);
+            self.write_pending()?;
+            self.journal.log.trim_through(segment)?;
+        }
+        self.start_segment_if_due();
+        Ok(std::mem::take(&mut self.journal.appended))
+    }
+
+    /// The slots' state, for repair and status. It may be ahead of what is durable.
+    pub fn sequencer(&self) -> &Sequencer {
+        &self.sequencer
+    }
+
+    /// The log, for its sizes and its [`Log::reader`].
+    pub fn log(&self) -> &Log {
+        &self.journal.log
+    }
+
+    /// On a full disk, makes room from the segments that only closed slots are in.
+    fn write_pending(&mut self) -> Result<(), LogError> {
+        let log = &mut self.journal.log;
+        while let Err(error) = log.commit() {
+            let unneeded = (log.segment_to_trim())
+                .filter(|&oldest| self.needed_segment.is_none_or(|needed| oldest < needed));
+            match (&error, unneeded) {
+                (LogError::Full { .. }, Some(oldest)) => log.trim_through(oldest)?,
+                _ => return Err(error),
+            }
+        }
+        self.needed_segment = self.sequencer.oldest_needed_segment();
+        Ok(())
+    }
+
+    fn start_segment_if_due(&mut self) {
+        if self.journal.log.wants_new_segment() {
+            let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
+            let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
+            self.journal.log.start_segment(stored.into());
+        }
+    }
+}
+
+/// Reads the newest checkpoint, and the records of every slot that it does not call closed.
+fn restore(
+    reader: &LogReader,
+    settings: LedgerSettings,
+) -> Result<(Sequencer, Vec<Mark>, Option<Record>), LedgerError> {
+    let segments = reader.segments();
+    let newest = segments.clone().next_back();
+    let Checkpoint { mut marks, sequencer: snapshot } = match newest {
+        Some(newest) => Checkpoint::read(reader, newest)?,
+        None => Checkpoint::default(),
+    };
+    let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
+    let mut sequencer = Sequencer::new(settings.log.chain_version, settings.memory, snapshot);
+    let mut last_record = None;
+    let mut next = first.map(Position::start_of);
+    while let Some(from) = next {
+        let page = reader.entries(from, RECORDS_PER_READ)?;
+        for entry in &page.entries {
+            let record = decode_record(entry)?;
+            if let Record::Started { mark } = record
+                && Some(entry.position.segment()) == newest
+            {
+                marks.push(Mark { mark, first_seq: sequencer.next_seq() });
+            }
+            sequencer.note_record(&record, entry.position);
+            last_record = Some(record);
+        }
+        next = (!page.entries.is_empty()).then_some(page.next);
+    }
+    Ok((sequencer, marks, last_record))
+}

@@ -1,0 +1,118 @@
+use std::sync::Arc;
+
+use keelway_log::{Disk, Log, LogError, Options, Position, SimDisk};
+
+use crate::model::{Model, Records, TINY, open, read_all, segment_name};
+
+/// A wrapped log whose newest segment has several commits, and where the last commit starts.
+fn written(seed: u64) -> (SimDisk, Records, Position) {
+    let (disk, mut model) = (SimDisk::new(seed), Model::new(seed));
+    let mut log = open(&disk).unwrap();
+    model.write(&mut log, 40).unwrap();
+    while log.wants_new_segment() || log.reader().end().offset() < 20 << 10 {
+        model.write(&mut log, 1).unwrap();
+    }
+    let last_commit = log.reader().end();
+    model.write(&mut log, 1).unwrap();
+    (disk, read_all(&log.reader()).unwrap(), last_commit)
+}
+
+#[test]
+fn a_flipped_bit_is_harmless_or_named() {
+    let (mut harmless, mut named, mut tails) = (0, 0, 0);
+    for seed in 0..10 {
+        let (disk, records, last_commit) = written(seed);
+        let intact = disk.snapshot();
+        for _ in 0..300 {
+            disk.rollback(&intact);
+            let (name, offset) = disk.rot().unwrap();
+            match open(&disk).and_then(|log| read_all(&log.reader())) {
+                Ok(found) if found == records => harmless += 1,
+                Ok(found) => {
+                    assert!(
+                        name == segment_name(last_commit.segment())
+                            && offset >= last_commit.offset().into()
+                    );
+                    assert!(found.iter().eq(records.range(..last_commit)));
+                    tails += 1;
+                }
+                Err(LogError::Damaged { file, offset: reported }) => {
+                    assert!(
+                        file.ends_with(&name) && reported <= offset,
+                        "{name} {offset}: {file:?} {reported}"
+                    );
+                    named += 1;
+                }
+                Err(other) => panic!("{other}"),
+            }
+        }
+    }
+    assert!(harmless > 0 && named > 0 && tails > 0);
+}
+
+#[test]
+fn a_damaged_head_before_the_tail_is_not_mended() {
+    let (disk, _, last_commit) = written(1);
+    let name = segment_name(last_commit.segment());
+    let intact = disk.snapshot();
+    for offset in 0..57 {
+        disk.rollback(&intact);
+        disk.rot_at(&name, offset);
+        assert!(
+            matches!(open(&disk), Err(LogError::Damaged { file, offset: 0 }) if file.ends_with(&name))
+        );
+    }
+}
+
+#[test]
+fn a_damaged_blob_spoils_no_other_record() {
+    let (disk, records, last_commit) = written(2);
+    let in_newest = Position::start_of(last_commit.segment())..last_commit;
+    let (&spoiled, _) = records.range(in_newest).find(|(_, (_, blob))| blob.len() > 400).unwrap();
+    disk.rot_at(&segment_name(spoiled.segment()), u64::from(spoiled.offset()) + 400);
+    let reader = open(&disk).unwrap().reader();
+    for (&position, (_, blob)) in records.iter().filter(|(position, _)| position.offset() > 0) {
+        assert_eq!(reader.blob(position).ok().as_ref(), (position != spoiled).then_some(blob));
+    }
+}
+
+#[test]
+fn a_missing_or_short_segment_is_named() {
+    let (disk, _, last_commit) = written(3);
+    let name = segment_name(last_commit.segment() - 1);
+    let intact = disk.snapshot();
+    disk.remove(&name).unwrap();
+    assert!(matches!(open(&disk), Err(LogError::Damaged { file, .. }) if file.ends_with(&name)));
+
+    disk.rollback(&intact);
+    disk.open(&name).unwrap().truncate(16 << 10).unwrap();
+    let read = read_all(&open(&disk).unwrap().reader());
+    assert!(matches!(read, Err(LogError::Damaged { file, .. }) if file.ends_with(&name)));
+
+    disk.rollback(&intact);
+    disk.remove("identity").unwrap();
+    assert!(
+        matches!(open(&disk), Err(LogError::Damaged { file, .. }) if file.ends_with("identity"))
+    );
+}
+
+#[test]
+fn a_position_that_is_no_record_gives_no_bytes() {
+    let (disk, records, _) = written(4);
+    let reader = open(&disk).unwrap().reader();
+    for position in records.keys() {
+        assert!(reader.blob(position.after()).is_err());
+        assert!(reader.blob((u64::from(*position) | u64::from(u32::MAX)).into()).is_err());
+    }
+    assert!(matches!(reader.blob(u64::MAX.into()), Err(LogError::NoRecord(_))));
+    assert!(reader.entries(u64::MAX.into(), usize::MAX).unwrap().entries.is_empty());
+}
+
+#[test]
+fn another_chain_is_refused_and_left_alone() {
+    let (disk, ..) = written(5);
+    let steps = disk.steps();
+    let opened = Log::open(Arc::new(disk.clone()), Options { chain_version: 8, ..TINY });
+    assert!(matches!(opened, Err(LogError::WrongChain { found: 7, expected: 8, .. })));
+    assert_eq!(disk.steps(), steps);
+}

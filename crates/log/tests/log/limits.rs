@@ -1,0 +1,107 @@
+use std::sync::Arc;
+
+use keelway_log::{Log, LogError, Options, Position, SimDisk};
+use rand::Rng;
+
+use crate::model::{Model, TINY, open};
+
+#[test]
+fn the_limit_covers_every_file() {
+    for seed in 0..20 {
+        let (disk, mut model) = (SimDisk::new(seed), Model::new(seed));
+        let mut log = open(&disk).unwrap();
+        for _ in 0..300 {
+            model.write(&mut log, 1).unwrap();
+            assert!(disk.used_bytes() <= TINY.limit_bytes, "seed {seed}: {}", disk.used_bytes());
+        }
+        assert!(log.reader().segments().count() >= 3, "no more is trimmed than need be");
+        model.check(&log.reader());
+    }
+}
+
+#[test]
+fn a_lower_limit_applies_to_an_old_log() {
+    let (disk, mut model) = (SimDisk::new(1), Model::new(1));
+    model.write(&mut open(&disk).unwrap(), 60).unwrap();
+    let lower = Options { limit_bytes: 160 << 10, segment_bytes: 32 << 10, ..TINY };
+    let mut log = Log::open(Arc::new(disk.clone()), lower).unwrap();
+    model.write(&mut log, 10).unwrap();
+    assert!(disk.used_bytes() <= lower.limit_bytes);
+    model.check(&log.reader());
+
+    let too_low = Log::open(Arc::new(disk), Options::new(7, 100_000));
+    assert!(matches!(too_low, Err(LogError::LimitTooSmall { .. })));
+}
+
+#[test]
+fn a_trimmed_position_names_the_oldest_kept() {
+    let (disk, mut model) = (SimDisk::new(2), Model::new(2));
+    let mut log = open(&disk).unwrap();
+    let reader = log.reader();
+    let first = log.append(b"first", "blob".into());
+    model.write(&mut log, 60).unwrap();
+    let kept = Position::start_of(reader.segments().start);
+    assert!(matches!(reader.blob(first), Err(LogError::Trimmed { oldest }) if oldest == kept));
+    assert!(
+        matches!(reader.entries(first, 1), Err(LogError::Trimmed { oldest }) if oldest == kept)
+    );
+
+    log.trim_through(u64::MAX).unwrap();
+    assert_eq!(reader.segments().count(), 1);
+}
+
+#[test]
+fn a_full_disk_stalls_commits_until_there_is_room() {
+    let mut stalls = 0;
+    for seed in 0..200 {
+        let (disk, mut model) = (SimDisk::new(seed), Model::new(seed));
+        let mut log = open(&disk).unwrap();
+        for _ in 0..60 {
+            disk.set_capacity(Some(disk.used_bytes() + model.random.random_range(0..20_000)));
+            let end = log.reader().end();
+            if let Err(error) = model.write(&mut log, 1) {
+                assert!(matches!(error, LogError::Full { .. }), "{error}");
+                assert_eq!(log.reader().end(), end);
+                stalls += 1;
+                model.append(&mut log);
+                disk.set_capacity(None);
+                model.commit(&mut log).unwrap();
+            }
+        }
+        disk.power_loss();
+        model.check(&open(&disk).unwrap().reader());
+    }
+    assert!(stalls > 200);
+}
+
+#[test]
+fn trimming_makes_room_on_a_disk_smaller_than_the_limit() {
+    let (disk, mut model) = (SimDisk::new(3), Model::new(3));
+    let mut log =
+        Log::open(Arc::new(disk.clone()), Options { limit_bytes: 1 << 30, ..TINY }).unwrap();
+    disk.set_capacity(Some(400 << 10));
+    for _ in 0..200 {
+        if model.write(&mut log, 1).is_err() {
+            model.trim(&mut log).unwrap();
+            model.commit(&mut log).unwrap();
+        }
+    }
+    assert!(model.kept_from > 10 && log.reader().segments().count() >= 3);
+    model.check(&log.reader());
+}
+
+#[test]
+fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
+    let mut log = open(&SimDisk::new(4)).unwrap();
+    let blob = bytes::Bytes::from(vec![5; TINY.cache_bytes / 2]);
+    let positions = [(); 3].map(|()| log.append(b"", blob.clone()));
+    let reader = log.reader().memory_only();
+    assert!(matches!(reader.blob(positions[2]), Err(LogError::NoRecord(_))), "not durable yet");
+    log.commit().unwrap();
+    assert_eq!(reader.blob(positions[2]).unwrap().as_ptr(), blob.as_ptr());
+    assert!(matches!(reader.blob(positions[0]), Err(LogError::NotInMemory)));
+    assert_eq!(log.reader().blob(positions[0]).unwrap(), blob);
+    let page = reader.entries(Position::default(), 10).unwrap();
+    assert_eq!(page.entries.len(), 3);
+    assert!(reader.entries(page.next, 10).unwrap().entries.is_empty());
+}

@@ -1,0 +1,80 @@
+use std::sync::Arc;
+
+use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
+
+use crate::model::{Model, TINY, read_all};
+
+#[test]
+fn direct_and_buffered_writers_share_one_format() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data/log");
+    let mut model = Model::new(1);
+    for buffered in [false, true, false] {
+        let disk = RealDisk::open(&path).unwrap();
+        let mut log =
+            Log::open(Arc::new(if buffered { disk.buffered() } else { disk }), TINY).unwrap();
+        model.check(&log.reader());
+        model.write(&mut log, 60).unwrap();
+        model.check(&log.reader());
+    }
+    let used: u64 =
+        path.read_dir().unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!(used <= TINY.limit_bytes);
+}
+
+#[test]
+fn a_second_writer_is_refused_and_a_reader_is_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let read_only = || LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap()));
+    assert!(matches!(read_only(), Err(LogError::NoLog { .. })));
+
+    let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), TINY).unwrap();
+    let mut model = Model::new(2);
+    model.write(&mut log, 8).unwrap();
+    assert!(matches!(RealDisk::open(&folder), Err(LogError::Locked { .. })));
+    let reader = read_only().unwrap();
+    model.check(&reader);
+
+    let stale = read_only().unwrap();
+    model.write(&mut log, 100).unwrap();
+    drop(log);
+    assert!(matches!(stale.checkpoint(0), Err(LogError::Trimmed { .. })));
+}
+
+#[test]
+fn a_light_log_stays_small() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log =
+        Log::open(Arc::new(RealDisk::open(&folder).unwrap()), Options::new(7, 16 << 30)).unwrap();
+    Model::new(3).write(&mut log, 50).unwrap();
+    drop(log);
+    let used: u64 =
+        folder.path().read_dir().unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!(used < 1 << 20);
+}
+
+/// Files are reused under the readers' feet, which must never look like damage or give other bytes.
+#[test]
+fn readers_race_a_wrapping_writer() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), TINY).unwrap();
+    let mut model = Model::new(4);
+    model.write(&mut log, 1).unwrap();
+    let reader = log.reader();
+    let writer = std::thread::spawn(move || model.write(&mut log, 600).map(|()| model.committed));
+    let mut seen = Vec::new();
+    while !writer.is_finished() {
+        let outside = LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap()));
+        for read in [read_all(&reader), outside.and_then(|outside| read_all(&outside))] {
+            match read {
+                Ok(records) if seen.len() < 200 => seen.push(records),
+                Ok(_) | Err(LogError::Trimmed { .. }) => {}
+                Err(other) => panic!("{other}"),
+            }
+        }
+    }
+    seen.push(read_all(&reader).unwrap());
+    let committed = writer.join().unwrap().unwrap();
+    assert!(seen.iter().flatten().all(|(position, record)| committed[position] == *record));
+    assert!(reader.end() > Position::start_of(50));
+}

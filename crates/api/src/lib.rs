@@ -1,7 +1,16 @@
 //! The gRPC server of a node.
+//!
+//! The node tells a [`Feed`] when its log has grown, implements [`Backend`] for all other calls, and runs a
+//! [`Server`] over the two. A current-thread runtime is enough: the disk is read on blocking threads.
+
+mod feed;
+mod server;
+mod service;
 
 use bytes::Bytes;
+pub use feed::{Feed, MOST_SUBSCRIBERS, Subscriber};
 pub use keelway_proto::{self as proto, FetchedBlock, NodeStatus, Refusal, Start};
+pub use server::Server;
 
 /// What the server needs of the node, besides its log. No method may block the runtime.
 pub trait Backend: Send + Sync + 'static {

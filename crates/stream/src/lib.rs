@@ -1,1 +1,15 @@
 //! Reading a node's log: subscriptions, cursors and look-ups by slot.
+//!
+//! A [`Subscription`] turns the log's records into one consumer's events. All of its state is in the
+//! [`Cursor`] that comes with each event. Nothing here uses a socket, a thread or a clock.
+
+mod cursor;
+mod fault;
+mod runs;
+mod select;
+mod start;
+mod subscription;
+
+pub use cursor::Cursor;
+pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
+pub use subscription::{Polled, Subscription};

@@ -1,0 +1,148 @@
+//! The API's socket, and the services on it.
+
+use std::{
+    fs::{self, Permissions},
+    io,
+    os::unix::{
+        fs::{FileTypeExt, PermissionsExt},
+        net::{UnixListener, UnixStream},
+    },
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use keelway_proto::{Refusal, keelway_server};
+use socket2::{Domain, SockAddr, SockRef, Socket, Type};
+use tonic_health::{ServingStatus, server::HealthReporter};
+
+use crate::{Backend, Feed, service::Service};
+
+/// How long a stop waits for consumers to read the last events. They can also get them after the restart.
+const GRACE: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+const WAITING_CONNECTIONS: i32 = 128;
+const CALLS_PER_CONNECTION: u32 = 128;
+/// Lets a batch go out in one write. The kernel may grant less.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
+
+/// A listening socket that only its owner can use. Dropping it removes the file.
+pub struct Server {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl Server {
+    /// Listens on `path`, in place of a socket that a killed node left there. Errors name the path.
+    pub fn bind(path: &Path) -> io::Result<Self> {
+        let listener = keelway_proto::with_short_path(path, listen_privately).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("can't serve the API on {}: {error}", path.display()),
+            )
+        })?;
+        Ok(Self { listener, path: path.to_owned() })
+    }
+
+    /// Serves until shortly after [`Feed::close`].
+    pub async fn serve<B: Backend>(self, backend: Arc<B>, feed: Feed) -> io::Result<()> {
+        let listener = tokio::net::UnixListener::from_std(self.listener.try_clone()?)?;
+        let connections = futures_util::stream::unfold(listener, |listener| async {
+            Some((io::Result::Ok(accept(&listener).await), listener))
+        });
+        let (health, health_service) = tonic_health::server::health_reporter();
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(keelway_proto::DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let stopped = async {
+            feed.watch_serving().wait_for(|serving| *serving == Err(Refusal::Stopping)).await.ok();
+        };
+        let serving = tonic::transport::Server::builder()
+            .max_concurrent_streams(CALLS_PER_CONNECTION)
+            .add_service(keelway_server::KeelwayServer::new(Service::new(backend, feed.clone())))
+            .add_service(health_service)
+            .add_service(reflection().build_v1().map_err(io::Error::other)?)
+            // The only version that some stock clients speak.
+            .add_service(reflection().build_v1alpha().map_err(io::Error::other)?)
+            .serve_with_incoming_shutdown(connections, stopped);
+        let grace_over = async {
+            report_health_until_stop(&feed, health).await;
+            tokio::time::sleep(GRACE).await;
+        };
+        tokio::select! {
+            // Health is set before the first call is taken.
+            biased;
+            () = grace_over => Ok(()),
+            served = serving => served.map_err(io::Error::other),
+        }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        // If this fails, the next start replaces the file.
+        fs::remove_file(&self.path).ok();
+    }
+}
+
+fn listen_privately(path: &Path) -> io::Result<UnixListener> {
+    if let Ok(found) = fs::symlink_metadata(path) {
+        if !found.file_type().is_socket() {
+            return Err(io::Error::new(
+                io::ErrorKind::AlreadyExists,
+                "it exists and is not a socket",
+            ));
+        }
+        match UnixStream::connect(path) {
+            Ok(_) => {
+                return Err(io::Error::new(
+                    io::ErrorKind::AddrInUse,
+                    "another process is listening there",
+                ));
+            }
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                fs::remove_file(path)?
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    socket.bind(&SockAddr::unix(path)?)?;
+    // No one can connect before `listen`, so the socket is never open to others, whatever the umask.
+    fs::set_permissions(path, Permissions::from_mode(0o600))?;
+    socket.listen(WAITING_CONNECTIONS)?;
+    socket.set_nonblocking(true)?;
+    Ok(std::os::fd::OwnedFd::from(socket).into())
+}
+
+async fn accept(listener: &tokio::net::UnixListener) -> tokio::net::UnixStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES).ok();
+                return stream;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept an API connection");
+                tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+            }
+        }
+    }
+}
+
+async fn report_health_until_stop(feed: &Feed, health: HealthReporter) {
+    let mut changes = feed.watch_serving();
+    loop {
+        let serving = changes.borrow_and_update().clone();
+        let status =
+            if serving.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
+        for service in ["", keelway_server::SERVICE_NAME] {
+            health.set_service_status(service, status).await;
+        }
+        if serving == Err(Refusal::Stopping) || changes.changed().await.is_err() {
+            return;
+        }
+    }
+}

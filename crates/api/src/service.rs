@@ -1,0 +1,108 @@
+//! The calls of `keelway.v1.Keelway`: each checks its request and hands it to the feed or the node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use keelway_proto::{
+    BlockPart, EventBatch, FetchBlockRequest, FetchedBlock, NodeStatus, Refusal, ReloadReply,
+    ReloadRequest, SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply,
+    SubmitFragmentsRequest, SubscribeRequest, Window, keelway_server::Keelway,
+};
+use tokio::sync::Semaphore;
+use tonic::{Request, Response, Status};
+
+use crate::{Backend, Feed};
+
+/// Each fetch holds a whole block in memory until its caller has read it.
+const MOST_FETCHES: usize = 2;
+const LARGEST_PART_BYTES: usize = 1 << 20;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub(crate) struct Service<B> {
+    backend: Arc<B>,
+    feed: Feed,
+    fetches: Arc<Semaphore>,
+}
+
+impl<B> Service<B> {
+    pub fn new(backend: Arc<B>, feed: Feed) -> Self {
+        Self { backend, feed, fetches: Arc::new(Semaphore::new(MOST_FETCHES)) }
+    }
+}
+
+#[tonic::async_trait]
+impl<B: Backend> Keelway for Service<B> {
+    type SubscribeStream = BoxStream<'static, Result<EventBatch, Status>>;
+    type FetchBlockStream = BoxStream<'static, Result<BlockPart, Status>>;
+
+    async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        let subscriber = self.feed.subscribe(request.into_inner().into()).await?;
+        let batches = stream::try_unfold(subscriber, |mut subscriber| async {
+            Ok(Some((subscriber.next_batch().await?, subscriber)))
+        });
+        Ok(Response::new(batches.boxed()))
+    }
+
+    async fn status(&self, _: Request<StatusRequest>) -> Reply<NodeStatus> {
+        Ok(Response::new(NodeStatus {
+            subscribers: self.feed.subscribers() as u32,
+            ..self.backend.status()
+        }))
+    }
+
+    async fn fetch_block(
+        &self,
+        request: Request<FetchBlockRequest>,
+    ) -> Reply<Self::FetchBlockStream> {
+        let FetchBlockRequest { slot, id } = request.into_inner();
+        let id = id[..]
+            .try_into()
+            .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
+        self.feed.check_serving()?;
+        let turn = (self.fetches.clone().try_acquire_owned()).map_err(|_| {
+            Refusal::Busy(format!("the node is already fetching {MOST_FETCHES} blocks"))
+        })?;
+        let parts = into_parts(self.backend.fetch_block(slot, id).await?).map(move |part| {
+            let _held_while_the_block_is = &turn;
+            Ok(part)
+        });
+        Ok(Response::new(stream::iter(parts).boxed()))
+    }
+
+    async fn submit_fragments(
+        &self,
+        request: Request<SubmitFragmentsRequest>,
+    ) -> Reply<SubmitFragmentsReply> {
+        self.backend.submit_fragments(request.into_inner().fragments).await?;
+        Ok(Response::new(SubmitFragmentsReply {}))
+    }
+
+    async fn set_tip(&self, request: Request<SetTipRequest>) -> Reply<Window> {
+        Ok(Response::new(self.backend.set_tip(request.into_inner().slot)?))
+    }
+
+    async fn set_root(&self, request: Request<SetRootRequest>) -> Reply<Window> {
+        Ok(Response::new(self.backend.set_root(request.into_inner().slot)?))
+    }
+
+    async fn reload(&self, _: Request<ReloadRequest>) -> Reply<ReloadReply> {
+        Ok(Response::new(self.backend.reload().await?))
+    }
+}
+
+fn into_parts(
+    FetchedBlock { block, batch_ends, pieces }: FetchedBlock,
+) -> impl Iterator<Item = BlockPart> {
+    let first = BlockPart { block: Some(block), batch_ends, data: Bytes::new() };
+    let chunks = pieces.into_iter().flat_map(|mut piece| {
+        std::iter::from_fn(move || {
+            (!piece.is_empty()).then(|| piece.split_to(piece.len().min(LARGEST_PART_BYTES)))
+        })
+    });
+    std::iter::once(first).chain(chunks.map(|data| BlockPart { data, ..BlockPart::default() }))
+}

@@ -1,0 +1,315 @@
+//! Where a consumer is, in the log and in each slot.
+//!
+//! A cursor holds all of a subscription's state, so the node keeps none and any client can resume. The
+//! mark and sequence number say where to read on. The positions in slots say what to pass on, and are
+//! what is left to go by when the log turns out to be another one.
+//!
+//! Its size is about 40 bytes, plus 2 for each run of ended slots, 7 for each slot with a conflict and
+//! 30 for each open slot. The first two are capped here. The node's window caps the third.
+
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use keelway_ledger::Checkpoint;
+use keelway_proto::Refusal;
+use serde::{Deserialize, Serialize};
+
+use crate::runs::{self, Runs};
+
+/// Names the format, and keeps a cursor from looking like a command-line flag.
+const PREFIX: &str = "k1.";
+/// Room for 25,000 open slots.
+const LONGEST_TEXT_BYTES: usize = 1 << 20;
+const MOST_CONFLICTED_SLOTS: usize = 32;
+
+/// The part of a root that a cursor keeps: as much as the Merkle tree keeps of its own nodes.
+type RootPrefix = [u8; 20];
+
+/// A consumer's place. [`fmt::Display`] and [`FromStr`] give and read the text that consumers hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub(crate) chain_version: u16,
+    /// The start of the node under which the log had reached `next_seq`.
+    pub(crate) mark: u64,
+    pub(crate) next_seq: u64,
+    /// When the newest event read was logged.
+    pub(crate) unix_us: u64,
+    /// The consumer wants nothing of lower slots.
+    pub(crate) from_slot: u64,
+    pub(crate) backlog: Option<Backlog>,
+    pub(crate) open: BTreeMap<u64, OpenSlot>,
+    /// Slots that the log may still deliver, but that are over for this consumer. `open` overrides it.
+    #[serde(with = "runs")]
+    pub(crate) closed: Runs,
+    /// Slots that this log has ended. It filters nothing, because one log never ends a slot twice, so
+    /// its old holes can be filled without harm. It joins `closed` when the log changes.
+    #[serde(with = "runs")]
+    ended: Runs,
+    conflicts: BTreeMap<u64, ConflictKinds>,
+}
+
+/// A stretch of the log that is read only for the sake of slots, because it is not news to the consumer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Backlog {
+    /// What was logged before a live subscription began. Only its open slots count.
+    BeforeLive { until_seq: u64 },
+    /// What a changed log may share with the one that the cursor came from.
+    Shared { until_seq: u64, until_unix_us: u64 },
+}
+
+/// How far the consumer is in a slot that has not ended for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OpenSlot {
+    next_index: u32,
+    last_root: RootPrefix,
+    /// The position is from an earlier log, and this one has not shown that it knows the slot.
+    pub orphaned: bool,
+}
+
+/// One bit for each kind of conflict that the consumer was given a proof of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ConflictKinds {
+    from_this_log: u16,
+    from_earlier_logs: u16,
+}
+
+/// How a range of the log fits a consumer's position in its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fit {
+    /// The consumer has those indices.
+    Behind,
+    /// It starts where the consumer is.
+    Next,
+    /// It is of another version of the block.
+    Diverged,
+    /// The ranges before it are gone.
+    Ahead,
+}
+
+impl OpenSlot {
+    pub fn after(end: u32, root: &[u8; 32]) -> Self {
+        Self { next_index: end, last_root: std::array::from_fn(|byte| root[byte]), orphaned: false }
+    }
+
+    pub fn is_untouched(&self) -> bool {
+        self.next_index == 0
+    }
+
+    pub fn adopted(self) -> Self {
+        Self { orphaned: false, ..self }
+    }
+
+    pub fn is_before(&self, index: u32) -> bool {
+        self.next_index < index
+    }
+
+    /// Whether the consumer's last range had this end and root. Roots chain, so it vouches for all before it.
+    pub fn is_at(&self, end: u32, root: &[u8; 32]) -> bool {
+        self.next_index == end && root.starts_with(&self.last_root)
+    }
+
+    pub fn fit(&self, start: u32, end: u32, root: &[u8; 32], chained_root: &[u8; 32]) -> Fit {
+        if self.is_before(start) {
+            Fit::Ahead
+        } else if self.is_untouched() || self.is_at(start, chained_root) {
+            Fit::Next
+        } else if end < self.next_index || self.is_at(end, root) {
+            Fit::Behind
+        } else {
+            Fit::Diverged
+        }
+    }
+}
+
+impl Cursor {
+    pub(crate) fn new(chain_version: u16) -> Self {
+        Self { chain_version, ..Self::default() }
+    }
+
+    /// The sequence number of the next event to be read.
+    pub fn next_seq(&self) -> u64 {
+        self.next_seq
+    }
+
+    /// Moves to the start of the segment that opens with this checkpoint.
+    pub(crate) fn enter(&mut self, checkpoint: &Checkpoint) {
+        self.mark = checkpoint.marks.last().map_or(0, |run| run.mark);
+        self.move_to(checkpoint.sequencer.next_seq);
+    }
+
+    /// Moves past one event.
+    pub(crate) fn pass(&mut self, seq: u64, unix_us: u64) {
+        self.unix_us = self.unix_us.max(unix_us);
+        self.move_to(seq + 1);
+    }
+
+    fn move_to(&mut self, next_seq: u64) {
+        self.next_seq = next_seq;
+        self.backlog.take_if(|backlog| {
+            let (Backlog::BeforeLive { until_seq } | Backlog::Shared { until_seq, .. }) = *backlog;
+            until_seq <= next_seq
+        });
+    }
+
+    /// Whether the consumer wants no ranges and no verdict of `slot`.
+    pub(crate) fn is_closed(&self, slot: u64) -> bool {
+        slot < self.from_slot || (self.closed.contains(&slot) && !self.open.contains_key(&slot))
+    }
+
+    /// Notes that the log ended these slots.
+    pub(crate) fn note_ended(&mut self, slots: impl IntoIterator<Item = RangeInclusive<u64>>) {
+        self.ended.extend(slots);
+        runs::fill_lowest_holes(&mut self.ended);
+    }
+
+    pub(crate) fn end_slot(&mut self, slot: u64) {
+        self.open.remove(&slot);
+        self.note_ended([slot..=slot]);
+    }
+
+    /// Ends a slot for this consumer alone, whatever the log goes on to say of it.
+    pub(crate) fn close_slot(&mut self, slot: u64) {
+        self.open.remove(&slot);
+        self.closed.insert(slot..=slot);
+    }
+
+    /// Whether the consumer has yet to hear of one of these slots. Those from before its time don't count.
+    pub(crate) fn lacks_any(&self, slots: RangeInclusive<u64>) -> bool {
+        let lowest_known = self.closed.first().map_or(0, |run| *run.start());
+        let slots = (*slots.start()).max(lowest_known).max(self.from_slot)..=*slots.end();
+        !slots.is_empty()
+            && self.closed.gaps(&slots).flatten().any(|slot| !self.open.contains_key(&slot))
+    }
+
+    pub(crate) fn remembers_conflicts_of(&self, slot: u64) -> bool {
+        self.conflicts.len() < MOST_CONFLICTED_SLOTS
+            || self.conflicts.range(..=slot).next().is_some()
+    }
+
+    /// Notes a conflict, and says whether an earlier log already proved one like it.
+    pub(crate) fn repeats_conflict(&mut self, slot: u64, kind: u8, has_proof: bool) -> bool {
+        let bit = 1 << (kind % 16);
+        let repeats =
+            self.conflicts.get(&slot).is_some_and(|kinds| kinds.from_earlier_logs & bit != 0);
+        if has_proof {
+            self.conflicts.entry(slot).or_default().from_this_log |= bit;
+            if self.conflicts.len() > MOST_CONFLICTED_SLOTS {
+                self.conflicts.pop_first();
+            }
+        }
+        repeats
+    }
+
+    /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.
+    pub(crate) fn leave_log(&mut self) {
+        self.closed.extend(std::mem::take(&mut self.ended));
+        runs::fill_lowest_holes(&mut self.closed);
+        for position in self.open.values_mut() {
+            position.orphaned = true;
+        }
+        for kinds in self.conflicts.values_mut() {
+            kinds.from_earlier_logs |= std::mem::take(&mut kinds.from_this_log);
+        }
+    }
+
+    pub(crate) fn encode(&self) -> String {
+        let mut bytes =
+            postcard::to_extend(self, Vec::with_capacity(512)).expect("every length is known");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let mut text = String::with_capacity(PREFIX.len() + bytes.len().div_ceil(3) * 4);
+        text.push_str(PREFIX);
+        BASE64_URL_SAFE_NO_PAD.encode_string(bytes, &mut text);
+        text
+    }
+
+    fn decode(text: &str) -> Option<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (crc32fast::hash(body).to_le_bytes() == *checksum)
+            .then(|| postcard::from_bytes(body).ok())?
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.encode())
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<Self, Refusal> {
+        let refuse = |why| Refusal::BadCursor(format!("bad cursor: {why}"));
+        if text.len() > LONGEST_TEXT_BYTES {
+            return Err(refuse("it is longer than 1 MiB"));
+        }
+        let text = text.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
+        let text =
+            text.strip_prefix(PREFIX).ok_or_else(|| refuse("it does not start with \"k1.\""))?;
+        Self::decode(text).ok_or_else(|| refuse("it was cut short or changed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// A cursor after `slots` slots, every other one skipped and all the rest with conflicts.
+    fn worn_cursor(slots: u64) -> Cursor {
+        let mut cursor =
+            Cursor { chain_version: 7, mark: u64::MAX, next_seq: 1 << 40, ..Cursor::default() };
+        for slot in (400_000_000..400_000_000 + slots).step_by(2) {
+            cursor.note_ended([slot..=slot]);
+            cursor.repeats_conflict(slot, 0, true);
+            if slot % 1000 == 0 {
+                cursor.leave_log();
+            }
+        }
+        cursor.open.insert(500_000_000, OpenSlot::after(64, &[9; 32]));
+        cursor
+    }
+
+    #[test]
+    fn text_reads_back_as_people_save_it() {
+        let cursor = worn_cursor(50);
+        assert_eq!(cursor.to_string().parse(), Ok(cursor.clone()));
+        assert_eq!(format!("\u{feff}{cursor}\r\n").parse(), Ok(cursor));
+    }
+
+    #[test]
+    fn size_does_not_grow_with_history() {
+        assert!(worn_cursor(100_000).to_string().len() < 1000);
+    }
+
+    #[test]
+    fn every_cut_and_every_changed_character_is_refused() {
+        let text = worn_cursor(20).to_string();
+        for at in 0..text.len() {
+            let mut changed = text.clone();
+            changed.replace_range(at..=at, if &text[at..=at] == "A" { "B" } else { "A" });
+            for bad in [&text[..at], &changed] {
+                assert!(matches!(bad.parse::<Cursor>(), Err(Refusal::BadCursor(_))), "{bad}");
+            }
+        }
+    }
+
+    #[test]
+    fn any_body_with_a_right_checksum_is_refused_or_reads_back() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+        let body = postcard::to_extend(&worn_cursor(20), Vec::new()).unwrap();
+        for _ in 0..20_000 {
+            let mut bytes = body.clone();
+            for _ in 0..rng.random_range(1..6) {
+                bytes[rng.random_range(0..body.len())] = rng.random();
+            }
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            if let Some(mut cursor) = Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes)) {
+                cursor.leave_log();
+                assert_eq!(cursor.to_string().parse(), Ok(cursor));
+            }
+        }
+    }
+}

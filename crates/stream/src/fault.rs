@@ -1,0 +1,65 @@
+//! Why a read of the log stopped, and what the consumer is told of it.
+
+use keelway_ledger::{Checkpoint, LedgerError};
+use keelway_log::{LogError, LogReader};
+use keelway_proto::Refusal;
+
+pub(crate) enum Fault {
+    /// A reader that is kept off the disk has to go there.
+    NeedsDisk,
+    /// A segment went while it was being read.
+    Overtaken,
+    /// The log no longer holds all that the consumer needs. The event at `seq`, if any, is no use either.
+    Trimmed {
+        seq: u64,
+    },
+    Refused(Refusal),
+}
+
+impl From<LogError> for Fault {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::NotInMemory => Self::NeedsDisk,
+            LogError::Trimmed { .. } => Self::Overtaken,
+            error => Self::Refused(Refusal::DamagedLog(error.to_string())),
+        }
+    }
+}
+
+impl From<LedgerError> for Fault {
+    fn from(error: LedgerError) -> Self {
+        match error {
+            LedgerError::Log(error) => error.into(),
+            error => Self::Refused(Refusal::DamagedLog(error.to_string())),
+        }
+    }
+}
+
+impl Fault {
+    /// May read the disk, to name the oldest position kept.
+    pub fn into_refusal(self, log: &LogReader) -> Refusal {
+        let unservable_seq = match self {
+            Self::Refused(refusal) => return refusal,
+            Self::Trimmed { seq } => seq,
+            Self::Overtaken | Self::NeedsDisk => 0,
+        };
+        match oldest_checkpoint(log) {
+            Ok((_, Checkpoint { sequencer: trimmed, .. })) => Refusal::TooOld {
+                oldest_seq: trimmed.next_seq.max(unservable_seq + 1),
+                oldest_slot: trimmed.highest_begun().map_or(0, |slot| slot.saturating_add(1)),
+            },
+            Err(error) => Refusal::DamagedLog(error.to_string()),
+        }
+    }
+}
+
+/// The oldest segment, and the checkpoint that tells what was trimmed before it.
+pub(crate) fn oldest_checkpoint(log: &LogReader) -> Result<(u64, Checkpoint), LedgerError> {
+    loop {
+        let oldest = log.segments().start;
+        match Checkpoint::read(log, oldest) {
+            Err(LedgerError::Log(LogError::Trimmed { .. })) => {}
+            checkpoint => return Ok((oldest, checkpoint?)),
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Sets of slots as cursors hold them: a bounded number of runs, about two bytes each.
+
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Deserializer, Serializer};
+
+/// More than the 84 runs that the default window can hold.
+const MOST_RUNS: usize = 96;
+
+pub(crate) type Runs = RangeInclusiveSet<u64>;
+
+/// Joins the lowest runs until few enough are left.
+pub(crate) fn fill_lowest_holes(runs: &mut Runs) {
+    if let Some(surplus @ 1..) = runs.len().checked_sub(MOST_RUNS)
+        && let (Some(lowest), Some(last_joined)) = (runs.first(), runs.iter().nth(surplus))
+    {
+        runs.insert(*lowest.start()..=*last_joined.end());
+    }
+}
+
+/// Writes each run as its distance from the one before, and its length.
+pub(crate) fn serialize<S: Serializer>(runs: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut previous_end = 0;
+    serializer.collect_seq(runs.iter().map(|run| {
+        (run.start() - std::mem::replace(&mut previous_end, *run.end()), run.end() - run.start())
+    }))
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Runs, D::Error> {
+    let mut end = 0u64;
+    let runs =
+        Vec::<(u64, u64)>::deserialize(deserializer)?.into_iter().map(|(distance, length)| {
+            let start = end.saturating_add(distance);
+            end = start.saturating_add(length);
+            start..=end
+        });
+    Ok(runs.collect())
+}

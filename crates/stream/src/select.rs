@@ -1,0 +1,182 @@
+//! What one consumer gets of one logged event.
+//!
+//! On the log that its cursor came from, that is the event itself. On another, ranges that it already
+//! has are left out, and a slot that can't go on from its position is abandoned for it alone.
+//!
+//! A call that fails leaves the cursor as it was.
+
+use bytes::Bytes;
+use keelway_fragment::{Root, WholeSet};
+use keelway_log::{LogError, LogReader, Position};
+use keelway_proto::{self as proto, Kind};
+use keelway_reassembly::{Event, decode_fragments};
+
+use crate::{
+    cursor::{Backlog, Cursor, Fit, OpenSlot},
+    fault::Fault,
+};
+
+/// The new log has another version of the slot.
+const DIVERGED: &str = "diverged";
+/// The new log can't supply the rest of the slot.
+pub(crate) const LOST: &str = "lost";
+
+/// An event with what the log knows about it.
+pub(crate) struct Logged {
+    pub position: Position,
+    pub seq: u64,
+    pub unix_us: u64,
+    pub event: Event,
+}
+
+enum Choice {
+    Skip,
+    Give(Kind),
+    Abandon { slot: u64, reason: &'static str },
+}
+
+/// Moves the cursor past `logged`, and returns what the consumer gets for it, without a cursor.
+pub(crate) fn select(
+    log: &LogReader,
+    cursor: &mut Cursor,
+    logged: &Logged,
+) -> Result<Option<proto::Event>, Fault> {
+    let Logged { seq, unix_us, .. } = *logged;
+    let choice =
+        if is_wanted(cursor, logged) { choose(log, cursor, logged)? } else { Choice::Skip };
+    cursor.pass(seq, unix_us);
+    Ok(match choice {
+        Choice::Skip => None,
+        Choice::Give(kind) => {
+            Some(proto::Event { seq, unix_us, cursor: String::new(), kind: Some(kind) })
+        }
+        Choice::Abandon { slot, reason } => Some(abandon(cursor, slot, reason)),
+    })
+}
+
+/// Ends a slot for this consumer alone.
+pub(crate) fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
+    cursor.close_slot(slot);
+    let kind = Kind::Abandoned(proto::Abandoned { slot, reason: reason.into() });
+    proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
+}
+
+fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
+    let is_from_slot = match *event {
+        Event::Gap { end, .. } => end > cursor.from_slot,
+        _ => event.slot().is_none_or(|slot| slot >= cursor.from_slot),
+    };
+    let cursor_can_tell = match *event {
+        Event::Range { .. } | Event::Block { .. } | Event::Abandoned { .. } => true,
+        Event::Conflict { slot, .. } => cursor.remembers_conflicts_of(slot),
+        _ => false,
+    };
+    is_from_slot
+        && match cursor.backlog {
+            None => true,
+            Some(Backlog::BeforeLive { .. }) => {
+                event.slot().is_some_and(|slot| cursor.open.contains_key(&slot))
+            }
+            Some(Backlog::Shared { until_unix_us, .. }) => {
+                cursor_can_tell || *unix_us > until_unix_us
+            }
+        }
+}
+
+fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choice, Fault> {
+    let trimmed = Fault::Trimmed { seq: logged.seq };
+    Ok(Choice::Give(match logged.event {
+        Event::Range { slot, .. } | Event::Block { slot, .. } | Event::Abandoned { slot, .. }
+            if cursor.is_closed(slot) =>
+        {
+            return Ok(Choice::Skip);
+        }
+        Event::Range {
+            slot,
+            start,
+            end,
+            root,
+            chained_root,
+            parent_slot,
+            set,
+            ready_unix_us,
+            ..
+        } => {
+            let at = cursor.open.get(&slot).copied().unwrap_or_default();
+            match at.fit(start, end, &root, &chained_root) {
+                Fit::Next => {}
+                Fit::Behind => {
+                    cursor.open.insert(slot, at.adopted());
+                    return Ok(Choice::Skip);
+                }
+                Fit::Diverged => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
+                Fit::Ahead if at.is_untouched() => return Err(trimmed),
+                Fit::Ahead => return Ok(Choice::Abandon { slot, reason: LOST }),
+            }
+            let image = match log.blob(set) {
+                Err(LogError::Trimmed { .. }) => return Err(trimmed),
+                image => image?,
+            };
+            let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
+            let whole = whole.ok_or_else(|| log.damaged(set))?;
+            cursor.open.insert(slot, OpenSlot::after(end, &root));
+            Kind::Range(proto::Range {
+                slot,
+                start,
+                end,
+                root: bytes_of(root),
+                chained_root: bytes_of(chained_root),
+                parent_slot,
+                batch_ends: whole.batch_ends(),
+                ready_unix_us,
+                data: whole.payload(),
+            })
+        }
+        Event::Block { slot, id, parent_slot, parent_id, end, bytes } => {
+            match cursor.open.get(&slot).filter(|at| !at.is_untouched()) {
+                None => return Err(trimmed),
+                Some(at) if at.is_at(end, &id) => cursor.end_slot(slot),
+                Some(at) if at.is_before(end) => return Ok(Choice::Abandon { slot, reason: LOST }),
+                Some(_) => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
+            }
+            Kind::Block(proto::Block {
+                slot,
+                id: bytes_of(id),
+                parent_slot,
+                parent_id: bytes_of(parent_id),
+                bytes,
+            })
+        }
+        Event::Abandoned { slot, reason } => {
+            cursor.end_slot(slot);
+            Kind::Abandoned(proto::Abandoned { slot, reason: reason.to_string() })
+        }
+        Event::Conflict { slot, set, kind } => {
+            let proof = decode_fragments(&log.blob(logged.position)?)
+                .map_err(|_| log.damaged(logged.position))?;
+            if cursor.repeats_conflict(slot, kind as u8, !proof.is_empty()) {
+                return Ok(Choice::Skip);
+            }
+            let proof = proof.into_iter().map(Bytes::from).collect();
+            Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof })
+        }
+        Event::Drop { slot, set, reason, held, k } => Kind::Drop(proto::DroppedSet {
+            slot,
+            set,
+            reason: reason.to_string(),
+            held: held.into(),
+            needed: k.map(u32::from),
+        }),
+        Event::Overload { socket_drops, turned_away } => {
+            Kind::Overload(proto::Overload { lost_at_socket: socket_drops, turned_away })
+        }
+        Event::Restart => Kind::Restart(proto::Restart {}),
+        Event::Gap { start, end } => {
+            Kind::Gap(proto::Gap { first_slot: start, last_slot: end.saturating_sub(1) })
+        }
+    }))
+}
+
+fn bytes_of(root: Root) -> Bytes {
+    Bytes::copy_from_slice(&root)
+}

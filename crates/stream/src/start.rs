@@ -1,0 +1,233 @@
+//! Turns a [`Start`] into a cursor and a place in the log.
+//!
+//! Each segment opens with a checkpoint that says which events and slots came before it. So a start
+//! costs a binary search over checkpoints and the metas of two segments, however long the log is.
+
+use std::{collections::BTreeSet, ops::ControlFlow};
+
+use keelway_ledger::{Checkpoint, Mark, decode_record};
+use keelway_log::{LogReader, Position};
+use keelway_proto::{Refusal, Start};
+use keelway_reassembly::{Event, Record, SequencerSnapshot};
+
+use crate::{
+    cursor::{Backlog, Cursor, OpenSlot},
+    fault::{Fault, oldest_checkpoint},
+};
+
+const ENTRIES_PER_READ: usize = 1024;
+/// In a full log the oldest segment can go at any moment, so [`Start::Oldest`] leaves this share of the
+/// segments as a head start: 5 s of the default log at full load.
+const HEAD_START_ONE_IN: u64 = 32;
+/// A shorter log has none to spare.
+const LEAST_SEGMENTS_FOR_HEAD_START: u64 = 8;
+
+/// Where a subscription begins.
+pub(crate) struct Place {
+    pub cursor: Cursor,
+    /// No event from the cursor's on is before this.
+    pub position: Position,
+    pub log_changed: bool,
+}
+
+pub(crate) fn locate(log: &LogReader, start: &Start) -> Result<Place, Fault> {
+    if log.segments().is_empty() {
+        return Err(Fault::Refused(Refusal::CatchingUp(
+            "catching up: the log is not written yet".into(),
+        )));
+    }
+    loop {
+        let found = match start {
+            Start::Oldest => at_oldest(log),
+            Start::Live => at_live(log),
+            Start::Slot(slot) => at_slot(log, *slot),
+            Start::Cursor(text) => at_cursor(log, text.parse().map_err(Fault::Refused)?),
+        };
+        if !matches!(found, Err(Fault::Overtaken)) {
+            return found;
+        }
+    }
+}
+
+fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
+    let kept = log.segments();
+    let count = kept.end - kept.start;
+    let is_full = kept.start > 0 && count >= LEAST_SEGMENTS_FOR_HEAD_START;
+    let segment = kept.start + if is_full { count.div_ceil(HEAD_START_ONE_IN) } else { 0 };
+    let before = Checkpoint::read(log, segment)?.sequencer;
+    let mut cursor = Cursor::new(log.chain_version());
+    cursor.closed.extend(before.open.runs());
+    cursor.note_ended(before.closed.runs().chain(before.ended.runs()));
+    seek(log, segment, before.next_seq, cursor)
+}
+
+fn at_live(log: &LogReader) -> Result<Place, Fault> {
+    let head = Head::read(log)?;
+    let mut cursor = Cursor::new(log.chain_version());
+    cursor.note_ended(head.before.closed.runs().chain(head.before.ended.runs()));
+    cursor.note_ended(head.ended.iter().map(|&slot| slot..=slot));
+    cursor.open.extend(head.open.iter().map(|&slot| (slot, OpenSlot::default())));
+    if head.open.is_empty() {
+        return seek(log, head.segment, head.next_seq, cursor);
+    }
+    cursor.backlog = Some(Backlog::BeforeLive { until_seq: head.next_seq });
+    let none_begun =
+        |before: &SequencerSnapshot| !head.open.iter().any(|&slot| before.has_begun(slot));
+    seek(log, last_segment_where(log, none_begun)?.min(head.segment), 0, cursor)
+}
+
+fn at_slot(log: &LogReader, slot: u64) -> Result<Place, Fault> {
+    let (oldest, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
+    if trimmed.highest_begun() >= Some(slot) {
+        return Err(Fault::Trimmed { seq: 0 });
+    }
+    let all_ahead = |before: &SequencerSnapshot| {
+        before.highest_begun() < Some(slot) && before.gaps_reported_below <= slot
+    };
+    let segment = last_segment_where(log, all_ahead)?;
+    // The search ends on the oldest segment by default, and that may no longer be the one checked above.
+    if segment != oldest && Checkpoint::read(log, segment)?.sequencer.highest_begun() >= Some(slot)
+    {
+        return Err(Fault::Overtaken);
+    }
+    let mut cursor = Cursor::new(log.chain_version());
+    cursor.from_slot = slot;
+    seek(log, segment, 0, cursor)
+}
+
+fn at_cursor(log: &LogReader, mut cursor: Cursor) -> Result<Place, Fault> {
+    if cursor.chain_version != log.chain_version() {
+        let (theirs, ours) = (cursor.chain_version, log.chain_version());
+        let why = format!("the cursor is from chain version {theirs}, and this node is on {ours}");
+        return Err(Fault::Refused(Refusal::OtherChain(why)));
+    }
+    let head = Head::read(log)?;
+    let shared_until_seq = head.end_of_run(cursor.mark);
+    if shared_until_seq.is_some_and(|end| cursor.next_seq <= end) {
+        return seek_seq(log, cursor.next_seq, cursor);
+    }
+
+    cursor.leave_log();
+    // Without a run in common, this is another log or an older copy of the same one. Only the clock can
+    // tell which events of its earlier runs the consumer has had. The run now going is new either way.
+    cursor.backlog = shared_until_seq.is_none().then(|| Backlog::Shared {
+        until_seq: head.marks.last().map_or(0, |run| run.first_seq),
+        until_unix_us: cursor.unix_us,
+    });
+    let (_, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
+    if trimmed.closed.runs().chain(trimmed.ended.runs()).any(|slots| cursor.lacks_any(slots)) {
+        return Err(Fault::Trimmed { seq: 0 });
+    }
+    let place = seek_seq(log, shared_until_seq.unwrap_or(0).max(trimmed.next_seq), cursor)?;
+    Ok(Place { log_changed: true, ..place })
+}
+
+/// The log's state at its end.
+struct Head {
+    segment: u64,
+    /// The state before that segment.
+    before: SequencerSnapshot,
+    marks: Vec<Mark>,
+    next_seq: u64,
+    /// Slots that may have ranges and have not ended.
+    open: BTreeSet<u64>,
+    /// Slots that ended since `before`.
+    ended: Vec<u64>,
+}
+
+impl Head {
+    fn read(log: &LogReader) -> Result<Self, Fault> {
+        let segment = log.segments().end - 1;
+        let Checkpoint { marks, sequencer: before } = Checkpoint::read(log, segment)?;
+        let open = before.open.runs().flatten().collect();
+        let mut head =
+            Self { segment, marks, next_seq: before.next_seq, before, open, ended: Vec::new() };
+        scan(log, segment, |record| {
+            head.note(record);
+            ControlFlow::Continue(())
+        })?;
+        Ok(head)
+    }
+
+    fn note(&mut self, record: Record) {
+        match record {
+            Record::Started { mark } => self.marks.push(Mark { mark, first_seq: self.next_seq }),
+            Record::Event { seq, event, .. } => {
+                self.next_seq = seq + 1;
+                match event {
+                    Event::Range { slot, .. } => _ = self.open.insert(slot),
+                    Event::Block { slot, .. } | Event::Abandoned { slot, .. } => {
+                        self.open.remove(&slot);
+                        self.ended.push(slot);
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// One past the last event that this log holds of the run with this mark.
+    fn end_of_run(&self, mark: u64) -> Option<u64> {
+        let run = self.marks.iter().rposition(|run| run.mark == mark)?;
+        Some(self.marks.get(run + 1).map_or(self.next_seq, |next| next.first_seq))
+    }
+}
+
+/// Reads on from the start of `segment`. Returns the position of the record that `visit` broke at, or the end.
+fn scan(
+    log: &LogReader,
+    segment: u64,
+    mut visit: impl FnMut(Record) -> ControlFlow<()>,
+) -> Result<Position, Fault> {
+    let mut from = Position::start_of(segment);
+    loop {
+        let page = log.entries(from, ENTRIES_PER_READ)?;
+        for entry in &page.entries {
+            if visit(decode_record(entry)?).is_break() {
+                return Ok(entry.position);
+            }
+        }
+        if page.entries.is_empty() {
+            return Ok(page.next);
+        }
+        from = page.next;
+    }
+}
+
+/// The last segment whose checkpoint passes a test that, once failed, stays failed. Else the oldest.
+fn last_segment_where(
+    log: &LogReader,
+    passes: impl Fn(&SequencerSnapshot) -> bool,
+) -> Result<u64, Fault> {
+    let mut left = log.segments();
+    while left.end - left.start > 1 {
+        let middle = left.start.midpoint(left.end);
+        if passes(&Checkpoint::read(log, middle)?.sequencer) {
+            left.start = middle;
+        } else {
+            left.end = middle;
+        }
+    }
+    Ok(left.start)
+}
+
+fn seek_seq(log: &LogReader, seq: u64, cursor: Cursor) -> Result<Place, Fault> {
+    let place = seek(log, last_segment_where(log, |before| before.next_seq <= seq)?, seq, cursor)?;
+    if place.cursor.next_seq == seq { Ok(place) } else { Err(Fault::Trimmed { seq: 0 }) }
+}
+
+/// Moves the cursor to the first event from `segment` on whose number is at least `least_seq`.
+fn seek(log: &LogReader, segment: u64, least_seq: u64, mut cursor: Cursor) -> Result<Place, Fault> {
+    cursor.enter(&Checkpoint::read(log, segment)?);
+    let position = scan(log, segment, |record| {
+        match record {
+            Record::Started { mark } => cursor.mark = mark,
+            Record::Event { seq, .. } if seq >= least_seq => return ControlFlow::Break(()),
+            Record::Event { seq, unix_us, .. } => cursor.pass(seq, unix_us),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok(Place { cursor, position, log_changed: false })
+}

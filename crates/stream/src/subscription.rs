@@ -1,0 +1,173 @@
+//! Reads the log for one consumer, a batch at a time.
+
+use keelway_ledger::decode_record;
+use keelway_log::{Entry, LogReader, Position};
+use keelway_proto::{Event, EventBatch, Refusal, Start};
+use keelway_reassembly::Record;
+use prost::Message;
+
+use crate::{
+    cursor::Cursor,
+    fault::{Fault, oldest_checkpoint},
+    select::{LOST, Logged, abandon, select},
+    start::{Place, locate},
+};
+
+/// A batch ends with the event that takes it past this. Sending one holds up other consumers for a
+/// fraction of a millisecond.
+const BATCH_BYTES: usize = 512 << 10;
+const ENTRIES_PER_READ: usize = 64;
+/// Bounds a poll that skips what it reads.
+const READS_PER_POLL: usize = 32;
+
+/// What a poll of memory alone found.
+#[derive(Debug)]
+pub enum Polled {
+    /// The next events.
+    Batch(EventBatch),
+    /// Nothing more until the next commit.
+    CaughtUp,
+    /// Only [`Subscription::poll`] can go on.
+    NeedsDisk,
+}
+
+/// One consumer's view of a log: each durable event once and in order, each slot from index 0.
+///
+/// Opening one from any cursor that it gave out yields the events that followed that cursor.
+pub struct Subscription {
+    log: LogReader,
+    cursor: Cursor,
+    position: Position,
+    /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
+    greeting: Option<EventBatch>,
+    expired_below_slot: u64,
+}
+
+/// A batch being filled.
+#[derive(Default)]
+struct Filling {
+    events: Vec<Event>,
+    bytes: usize,
+}
+
+impl Filling {
+    fn push(&mut self, mut event: Event, cursor: &Cursor) {
+        event.cursor = cursor.encode();
+        self.bytes += event.encoded_len();
+        self.events.push(event);
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes >= BATCH_BYTES
+    }
+}
+
+impl Subscription {
+    /// Finds `start` in the log. It reads the disk.
+    pub fn open(log: LogReader, start: &Start) -> Result<Self, Refusal> {
+        let Place { cursor, position, log_changed } =
+            locate(&log, start).map_err(|fault| fault.into_refusal(&log))?;
+        let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
+        Ok(Self { log, cursor, position, greeting, expired_below_slot: 0 })
+    }
+
+    /// Says that the log will take no more sets of slots below `slot`: the window's `expire_below`.
+    ///
+    /// Without it, a slot that the consumer began on another log, and this one never sees, stays open.
+    pub fn expire_below(&mut self, slot: u64) {
+        self.expired_below_slot = slot;
+    }
+
+    /// The next events, or `None` until the next commit. It may read the disk.
+    ///
+    /// A batch is empty if it is the first, or if the consumer wanted none of the events read.
+    pub fn poll(&mut self) -> Result<Option<EventBatch>, Refusal> {
+        self.read_batch(&self.log.clone()).map_err(|fault| fault.into_refusal(&self.log))
+    }
+
+    /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.
+    pub fn poll_memory(&mut self) -> Polled {
+        match self.read_batch(&self.log.memory_only()) {
+            Ok(Some(batch)) => Polled::Batch(batch),
+            Ok(None) => Polled::CaughtUp,
+            Err(_) => Polled::NeedsDisk,
+        }
+    }
+
+    fn read_batch(&mut self, log: &LogReader) -> Result<Option<EventBatch>, Fault> {
+        let (mut batch, first_seq) = (Filling::default(), self.cursor.next_seq);
+        let read = self.fill(log, &mut batch);
+        let has_news = self.greeting.is_some()
+            || !batch.events.is_empty()
+            || self.cursor.next_seq != first_seq;
+        // A fault comes again at the next poll, after the events before it.
+        if !has_news && read? {
+            return Ok(None);
+        }
+        let greeting = self.greeting.take().unwrap_or_default();
+        Ok(Some(EventBatch { events: batch.events, cursor: self.cursor.encode(), ..greeting }))
+    }
+
+    /// Returns whether it reached the end of the log.
+    fn fill(&mut self, log: &LogReader, batch: &mut Filling) -> Result<bool, Fault> {
+        for _ in 0..READS_PER_POLL {
+            let page = match log.entries(self.position, ENTRIES_PER_READ).map_err(Fault::from) {
+                Err(Fault::Overtaken) => {
+                    self.step_over_trim(log)?;
+                    continue;
+                }
+                page => page?,
+            };
+            for entry in &page.entries {
+                self.take(log, entry, batch)?;
+                self.position = entry.position.after();
+                if batch.is_full() {
+                    return Ok(false);
+                }
+            }
+            self.position = page.next;
+            if page.entries.is_empty() {
+                self.abandon_expired_orphans(batch);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn take(&mut self, log: &LogReader, entry: &Entry, batch: &mut Filling) -> Result<(), Fault> {
+        match decode_record(entry)? {
+            Record::Started { mark } => self.cursor.mark = mark,
+            Record::Event { seq, .. } if seq != self.cursor.next_seq => {
+                return Err(log.damaged(entry.position).into());
+            }
+            Record::Event { seq, unix_us, event } => {
+                let logged = Logged { position: entry.position, seq, unix_us, event };
+                if let Some(event) = select(log, &mut self.cursor, &logged)? {
+                    batch.push(event, &self.cursor);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The segment being read is gone. That is no loss if it had no more events.
+    fn step_over_trim(&mut self, log: &LogReader) -> Result<(), Fault> {
+        let (oldest, checkpoint) = oldest_checkpoint(log)?;
+        if checkpoint.sequencer.next_seq != self.cursor.next_seq {
+            return Err(Fault::Trimmed { seq: 0 });
+        }
+        self.cursor.enter(&checkpoint);
+        self.position = Position::start_of(oldest);
+        Ok(())
+    }
+
+    fn abandon_expired_orphans(&mut self, batch: &mut Filling) {
+        while !batch.is_full()
+            && let Some((&slot, _)) =
+                self.cursor.open.range(..self.expired_below_slot).find(|(_, at)| at.orphaned)
+        {
+            batch.push(abandon(&mut self.cursor, slot, LOST), &self.cursor);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Each lie gets its kind and a proof, whatever order the evidence comes in and wherever it is kept.
+
+use keelway_fragment::{Keypair, Shape, Stage, encode_set_with, offset};
+use keelway_reassembly::{ConflictKind, Outcome};
+
+use crate::rig::*;
+
+/// Two sets of slot 9, of which the first is honest, that break the rule.
+fn lie(kind: ConflictKind) -> [Set; 2] {
+    let [first, second, last] = block(9, &[SMALL; 3]).try_into().ok().unwrap();
+    match kind {
+        ConflictKind::Equivocation => [second.edited(|_| {}), second],
+        ConflictKind::Overlap => [first, second.edited(|plan| plan.key.index = 2)],
+        ConflictKind::ParityOverlap => [first, last.edited(|plan| plan.coding.first_parity = 3)],
+        ConflictKind::Chain => [first, second.edited(|plan| plan.chained_root = [5; 32])],
+        ConflictKind::Parent => [first, last.edited(|plan| plan.parent_offset = 2)],
+        ConflictKind::PastEnd => {
+            let beyond = first.edited(|plan| (plan.key.index, plan.coding.first_parity) = (50, 50));
+            [last, beyond]
+        }
+        ConflictKind::BadSet | ConflictKind::ParentRoot => unreachable!(),
+    }
+}
+
+/// Too little to recover, and enough to show everything about a set.
+fn glimpse(set: &Set) -> Vec<Vec<u8>> {
+    vec![set.data().last().unwrap().clone(), set.parity()[0].clone()]
+}
+
+#[test]
+fn a_conflict_between_sets_is_proven_from_memory_or_from_the_log() {
+    use ConflictKind::*;
+    for kind in [Equivocation, Overlap, ParityOverlap, Chain, PastEnd, Parent] {
+        for variant in 0..16 {
+            let [swap, first_whole, second_whole, restart] =
+                [1, 2, 4, 8].map(|bit| variant & bit > 0);
+            let mut sets = lie(kind);
+            if swap {
+                sets.reverse();
+            }
+            let part = |set: &Set, whole| if whole { set.parity().to_vec() } else { glimpse(set) };
+            let mut rig = Rig::new();
+            rig.send(&part(&sets[0], first_whole));
+            assert_eq!(rig.proven_conflicts(), []);
+            if restart {
+                rig.stop_and_start();
+            }
+            rig.send(&part(&sets[1], second_whole));
+            assert_eq!(rig.proven_conflicts(), [kind], "variant {variant}");
+            rig.send(&everything(&block(9, &[SMALL; 3])));
+            let story = rig.story(9).replace(['c', 'd'], "");
+            assert!(story == "A" || story == "rA", "{kind} {variant}: {story}");
+        }
+    }
+}
+
+#[test]
+fn a_second_end_marker_ends_the_slot_instead_of_leaving_it_waiting() {
+    let (short, long) = (block(9, &[SMALL; 2]), block(9, &[SMALL; 4]));
+    let mut rig = Rig::new();
+    rig.send(&long[3].data()[3..]);
+    rig.send(&short[1].data()[3..]);
+    assert_eq!(rig.proven_conflicts(), [ConflictKind::PastEnd]);
+    assert_eq!(rig.story(9), "cA");
+}
+
+#[test]
+fn a_failed_set_is_never_tried_again_not_even_after_a_restart() {
+    let honest = &block(9, &[EVEN])[0];
+    let spoiled = encode_set_with(&leader(), &honest.plan, &honest.payload, |stage, at, bytes| {
+        bytes[500] ^= u8::from(stage == Stage::BeforeHashing && at == 63);
+    });
+    let mut rig = Rig::new();
+    rig.send(&spoiled.fragments[1..33]);
+    rig.send(&spoiled.fragments);
+    assert_eq!(rig.pipeline.counters().recoveries, 1);
+    rig.crash_and_start();
+    rig.send(&spoiled.fragments);
+    assert_eq!(rig.pipeline.counters().recoveries, 0);
+    assert_eq!(rig.proven_conflicts(), [ConflictKind::BadSet]);
+    assert_eq!(rig.story(9), "cA");
+}
+
+#[test]
+fn a_wrong_parent_root_is_reported_in_either_order_and_abandons_nothing() {
+    let blocks = [block(8, &[SMALL; 2]), block(9, &[SMALL; 2])];
+    for order in [[0, 1], [1, 0]] {
+        let mut rig = Rig::new();
+        order.iter().for_each(|&place| rig.send(&everything(&blocks[place])));
+        assert_eq!(rig.proven_conflicts(), [ConflictKind::ParentRoot]);
+        blocks.iter().for_each(|sets| rig.assert_delivered(sets));
+    }
+}
+
+#[test]
+fn a_disputed_parent_is_no_evidence_against_its_child() {
+    let (parent, rival) = (block(8, &[SMALL]), block_on(8, &[SMALL], [0; 32], 1));
+    let mut rig = Rig::new();
+    rig.send(&everything(&parent));
+    rig.send(&everything(&rival));
+    rig.send(&everything(&block_on(9, &[SMALL], rival[0].root, 0)));
+    assert_eq!((rig.story(8), rig.story(9)), ("rBc".into(), "rB".into()));
+    assert_eq!(rig.pipeline.counters()[Outcome::Conflicting], 8);
+}
+
+#[test]
+fn no_leader_is_accused_on_a_signature_that_is_not_its_own() {
+    let honest = block(9, &[SMALL; 2]);
+    let mut forged = Vec::new();
+    for set in block_on(9, &[SMALL; 3], [0; 32], 1) {
+        let outsider = Keypair::from_seed([2; 32]);
+        for mut fragment in encode_set_with(&outsider, &set.plan, &[], |_, _, _| {}).fragments {
+            forged.push(fragment.clone());
+            fragment[..offset::VARIANT].copy_from_slice(&honest[0].fragments[0][..offset::VARIANT]);
+            forged.push(fragment);
+        }
+    }
+    let mut rig = Rig::new();
+    for burst in [&forged, &glimpse(&honest[0]), &forged, &everything(&honest), &forged] {
+        rig.send(burst);
+    }
+    assert_eq!(rig.story(9), "rrB");
+}
+
+#[test]
+fn a_slot_of_too_many_sets_is_abandoned_and_freed() {
+    let sets = block(9, &[Shape { k: 1, m: 1 }; 16_386]);
+    let packets: Vec<_> = sets[1..].iter().map(|set| set.parity()[0].clone()).collect();
+    let mut rig = Rig::new();
+    rig.send(&packets[..16_384]);
+    assert_eq!(rig.story(9), "");
+    rig.send(&packets[16_384..]);
+    rig.send(&sets[0].fragments);
+    assert_eq!(rig.story(9), "A");
+    assert_eq!(rig.pipeline.books.sequencer().tracked_sets(), 0);
+}

@@ -1,0 +1,58 @@
+//! Sets that come without any parity.
+
+use std::time::Duration;
+
+use keelway_fragment::Shape;
+use keelway_reassembly::Load;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::rig::*;
+
+#[test]
+fn any_shapes_are_found_when_parity_follows_on() {
+    let mut rng = rng(1);
+    let mut shape = || Shape { k: rng.random_range(1..=67), m: rng.random_range(1..=67) };
+    let sets = block(9, &(0..40).map(|_| shape()).collect::<Vec<_>>());
+    let mut packets: Vec<_> = sets.iter().flat_map(|set| set.data().to_vec()).collect();
+    packets.shuffle(&mut rng);
+    let mut rig = Rig::new();
+    rig.send(&packets);
+    rig.assert_delivered(&sets);
+    assert_eq!(rig.pipeline.counters().recoveries, 40);
+}
+
+#[test]
+fn a_prefix_is_never_taken_for_the_set() {
+    let sets = block(9, &[Shape { k: 20, m: 40 }]);
+    let mut rig = Rig::new();
+    for fragment in sets[0].data().chunks(1) {
+        assert_eq!(rig.story(9), "");
+        rig.send(fragment);
+    }
+    rig.assert_delivered(&sets);
+    assert_eq!(rig.pipeline.counters().recoveries, 1);
+}
+
+#[test]
+fn withheld_tails_use_up_only_their_own_slots_budget() {
+    let mut rig = Rig::with(Setup { owners: 1, ..Setup::default() });
+    for slot in 10..20 {
+        let sets = block(slot, &[Shape { k: 65, m: 63 }; 10]);
+        rig.feed(
+            &sets.iter().flat_map(|set| set.data()[..64].to_vec()).collect::<Vec<_>>(),
+            Load::Normal,
+        );
+    }
+    rig.pass(Duration::from_millis(20));
+    let honest = block(9, &[EVEN; 20]);
+    rig.feed(&honest.iter().flat_map(|set| set.data().to_vec()).collect::<Vec<_>>(), Load::Normal);
+    rig.pass(Duration::from_millis(5));
+    rig.assert_delivered(&honest);
+
+    let tried_so_far = rig.pipeline.counters().failed_shape_tries;
+    rig.send(&[]);
+    let tried_in_all = rig.pipeline.counters().failed_shape_tries;
+    assert!(tried_so_far * 4 < tried_in_all, "{tried_so_far} of {tried_in_all} were not put off");
+    assert_eq!(tried_in_all, 10 * 10 * 64, "every m from 1 to 64, for every set");
+}

@@ -1,0 +1,84 @@
+//! Packets that no leader signed.
+
+use std::sync::Arc;
+
+use keelway_fragment::offset;
+use keelway_reassembly::{Load, Outcome};
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::rig::*;
+
+/// Well formed, each for a set of its own unless `aimed`, and wrong only in the signature check.
+fn bogus(count: u32, aimed: bool) -> Vec<Vec<u8>> {
+    let model = block(9, &[EVEN]).remove(0).fragments.remove(0);
+    let mut rng = rng(2);
+    let forge = |number: u32| {
+        let mut packet = model.clone();
+        rng.fill(&mut packet[32..60]);
+        for field in [offset::INDEX, offset::SET_INDEX].into_iter().filter(|_| !aimed) {
+            packet[field..field + 4].copy_from_slice(&number.to_le_bytes());
+        }
+        packet
+    };
+    (0..count).map(forge).collect()
+}
+
+#[test]
+fn bogus_set_keys_leave_nothing_behind() {
+    let mut rig = Rig::new();
+    rig.feed(&bogus(20_000, false), Load::Normal);
+    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature], 20_000);
+    assert_eq!(rig.pipeline.held_bytes(), 0);
+    assert_eq!(rig.pipeline.books.sequencer().tracked_sets(), 0);
+    assert_eq!(rig.pipeline.next_deadline(), None);
+    assert_eq!(rig.events(), []);
+}
+
+#[test]
+fn an_owner_that_is_behind_sheds_forgeries_and_keeps_honest_sets_from_the_same_address() {
+    for aimed in [false, true] {
+        let sets = block(9, &[EVEN; 10]);
+        let mut packets = [everything(&sets), bogus(10_000, aimed)].concat();
+        packets.shuffle(&mut rng(3));
+        let mut rig = Rig::new();
+        rig.feed(&packets, Load::Behind);
+        rig.assert_delivered(&sets);
+        let counters = rig.pipeline.counters();
+        assert!(counters[Outcome::BadSignature] < 200, "{counters:?}");
+        assert_eq!(counters.packets(), packets.len() as u64);
+    }
+}
+
+#[test]
+fn a_saturated_node_finishes_begun_sets_and_opens_none() {
+    let sets = block(9, &[EVEN; 2]);
+    let mut rig = Rig::new();
+    rig.send(&sets[0].parity()[..1]);
+    rig.feed(&everything(&sets), Load::Saturated);
+    assert_eq!((rig.story(9), rig.pipeline.counters()[Outcome::TurnedAway]), ("r".into(), 64));
+    rig.send(&sets[1].fragments);
+    rig.assert_delivered(&sets);
+}
+
+/// No filter is approximate, so no flood of copies can hide a fragment or send one round again.
+#[test]
+fn the_one_missing_fragment_counts_after_any_flood_and_each_is_relayed_once() {
+    let sets = block(9, &[EVEN; 50]);
+    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+    let short: Vec<_> = sets.iter().flat_map(|set| set.fragments[10..41].to_vec()).collect();
+    let last: Vec<_> = sets.iter().map(|set| set.fragments[41].clone()).collect();
+    for burst in [&short, &bogus(2_000, true), &short, &short, &last] {
+        assert_eq!(rig.story(9), "");
+        rig.send(burst);
+    }
+    rig.assert_delivered(&sets);
+    rig.send(&everything(&sets));
+
+    let mut relayed: Vec<_> =
+        rig.pipeline.take_relayed().into_iter().map(|one| one.bytes).collect();
+    let mut signed = everything(&sets);
+    relayed.sort();
+    signed.sort();
+    assert!(relayed == signed);
+}

@@ -1,0 +1,9 @@
+//! The owners, the sequencer and the log together, on a simulated disk and clock.
+
+mod conflicts;
+mod data_alone;
+mod forgers;
+mod memory;
+mod restart;
+mod rig;
+mod window;

@@ -1,0 +1,58 @@
+//! What outlives a crash, and what outlives trimming.
+
+use keelway_reassembly::{Event, Outcome};
+
+use crate::rig::*;
+
+fn tiny_log() -> Rig {
+    Rig::with(Setup { log_bytes: 1 << 20, ..Setup::default() })
+}
+
+#[test]
+fn only_an_unclean_stop_is_announced() {
+    let mut rig = Rig::new();
+    rig.stop_and_start();
+    assert_eq!(rig.events(), []);
+    rig.crash_and_start();
+    assert_eq!(rig.events(), [Event::Restart]);
+}
+
+#[test]
+fn no_logged_set_is_recovered_or_delivered_again() {
+    let sets = block(9, &[EVEN; 4]);
+    let mut rig = Rig::new();
+    for (burst, recoveries) in [(&sets[2..], 2), (&sets[..1], 1), (&sets[..], 1), (&sets[..], 0)] {
+        rig.send(&everything(burst));
+        assert_eq!(rig.pipeline.counters().recoveries, recoveries);
+        rig.crash_and_start();
+    }
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn ended_slots_stay_ended_after_their_records_are_trimmed() {
+    let blocks: Vec<_> = (0..40).map(|n| block(10 + 2 * n, &[EVEN; 2])).collect();
+    let mut rig = tiny_log();
+    for round in 0..3 {
+        blocks.iter().for_each(|sets| rig.send(&everything(sets)));
+        assert!(round == 0 || rig.pipeline.counters()[Outcome::SlotClosed] > 0);
+        assert!(rig.disk.used_bytes() <= 1 << 20);
+        rig.crash_and_start();
+    }
+    (0..40).for_each(|n| assert_eq!(rig.story(10 + 2 * n), "rrB"));
+}
+
+#[test]
+fn trimming_abandons_an_open_slot_and_a_far_slot_shuts_out_no_other() {
+    let mut rig = tiny_log();
+    let far = block(19_000, &[EVEN; 2]);
+    rig.send(&far[0].fragments);
+    (0..40).for_each(|n| rig.send(&everything(&block(100 + 2 * n, &[EVEN; 2]))));
+    rig.crash_and_start();
+    rig.send(&everything(&far));
+    assert_eq!(rig.story(19_000), "rA");
+
+    let early = block(5, &[EVEN; 2]);
+    rig.send(&everything(&early));
+    rig.assert_delivered(&early);
+}

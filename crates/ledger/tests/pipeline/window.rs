@@ -1,0 +1,87 @@
+//! Slots that leave the window, and clocks that jump.
+
+use std::time::Duration;
+
+use keelway_reassembly::{
+    Event, Now, Outcome, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker,
+};
+
+use crate::rig::*;
+
+fn at(tip: u64) -> Window {
+    Window { first: tip - 150, tip, last: tip + 16, expire_below: tip - 150 }
+}
+
+fn gaps(rig: &Rig) -> Vec<Event> {
+    rig.events().into_iter().filter(|event| matches!(event, Event::Gap { .. })).collect()
+}
+
+#[test]
+fn only_slots_in_the_window_are_admitted() {
+    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
+    for (slot, story) in [(849, ""), (850, "rB"), (1_016, "rB"), (1_017, "")] {
+        rig.send(&everything(&block(slot, &[SMALL])));
+        assert_eq!(rig.story(slot), story);
+    }
+    let counters = rig.pipeline.counters();
+    assert_eq!((counters[Outcome::TooOld], counters[Outcome::TooNew]), (8, 8));
+}
+
+#[test]
+fn an_open_slot_expires_with_a_drop_for_each_incomplete_set() {
+    let sets = block(1_000, &[SMALL; 3]);
+    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
+    rig.send(&[&sets[0].fragments[..], &sets[1].parity()[..2], &sets[2].data()[2..]].concat());
+    rig.move_window(Window { expire_below: 0, ..at(1_151) });
+    assert_eq!(rig.story(1_000), "r");
+    rig.move_window(at(1_151));
+    assert_eq!(rig.story(1_000), "rddA");
+    rig.send(&everything(&sets));
+    assert_eq!((rig.pipeline.held_bytes(), rig.pipeline.books.sequencer().tracked_sets()), (0, 0));
+}
+
+#[test]
+fn a_missed_parent_is_a_gap_and_a_skipped_slot_is_not() {
+    let mut rig = Rig::with(Setup { window: at(1_010), ..Setup::default() });
+    let first = block(1_000, &[SMALL]);
+    let skips =
+        block_on(1_003, &[SMALL], first[0].root, 0)[0].edited(|plan| plan.parent_offset = 3);
+    rig.send(&[everything(&first), skips.fragments, everything(&block(1_008, &[SMALL]))].concat());
+    rig.move_window(at(1_200));
+    assert_eq!(gaps(&rig), [Event::Gap { start: 1_004, end: 1_008 }]);
+}
+
+#[test]
+fn downtime_longer_than_the_window_is_a_gap_reported_once() {
+    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
+    rig.send(&everything(&block(1_000, &[SMALL])));
+    rig.setup.window = at(2_000);
+    rig.crash_and_start();
+    rig.crash_and_start();
+    assert_eq!(gaps(&rig), [Event::Gap { start: 1_001, end: 1_850 }]);
+}
+
+#[test]
+fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
+    let source = TipSource::Clock { genesis_unix: Duration::ZERO };
+    let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+    let mut window = |elapsed: u32, clock: u32| {
+        tracker.window(Now { monotonic: SLOT_DURATION * elapsed, unix: SLOT_DURATION * clock })
+    };
+    assert_eq!(window(0, 1_000), Window { expire_below: 0, ..at(1_000) });
+    (1..200).for_each(|elapsed| _ = window(elapsed, 1_000 + elapsed));
+    assert_eq!(window(200, 1_200), at(1_200));
+    (201..300).for_each(|elapsed| assert!(window(elapsed, 9_000 + elapsed).expire_below <= 1_150));
+    assert_eq!(window(300, 1_300), at(1_300));
+    (301..460).for_each(|elapsed| _ = window(elapsed, 9_000 + elapsed));
+    assert_eq!(window(460, 9_460), at(9_460));
+}
+
+#[test]
+fn the_hosts_root_holds_the_tail() {
+    let source = TipSource::Host { tip: 1_000 };
+    let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+    tracker.set_root(500);
+    let later = Now { monotonic: SLOT_DURATION * 200, unix: Duration::ZERO };
+    assert_eq!(tracker.window(later), Window { first: 500, expire_below: 500, ..at(1_000) });
+}

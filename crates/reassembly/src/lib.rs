@@ -36,4 +36,5 @@ pub use sequencer::{
     SlotStatus, Store,
 };
 pub use slot_set::SlotSet;
+pub use strum::VariantArray;
 pub use window::{Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};

@@ -114,6 +114,7 @@ pub enum Event {
     Eq,
     BorshSerialize,
     BorshDeserialize,
+    strum::VariantArray,
     strum::IntoStaticStr,
     strum::Display,
 )]
@@ -136,6 +137,7 @@ pub enum AbandonReason {
     Eq,
     BorshSerialize,
     BorshDeserialize,
+    strum::VariantArray,
     strum::IntoStaticStr,
     strum::Display,
 )]

@@ -20,6 +20,8 @@ pub struct Now {
 pub struct Window {
     /// The oldest slot admitted.
     pub first: u64,
+    /// Slots from `first` up to this one are in the window only because of the host's root.
+    pub held_below: u64,
     /// The current slot.
     pub tip: u64,
     /// The newest slot admitted.
@@ -30,13 +32,14 @@ pub struct Window {
 
 impl Window {
     /// Admits every slot and expires none.
-    pub const EVERYTHING: Self = Self { first: 0, tip: 0, last: u64::MAX, expire_below: 0 };
+    pub const EVERYTHING: Self =
+        Self { first: 0, held_below: 0, tip: 0, last: u64::MAX, expire_below: 0 };
 }
 
 /// What moves the tip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TipSource {
-    /// The wall clock, until the host sets a tip.
+    /// The wall clock.
     Clock {
         /// When slot 0 starts.
         genesis_unix: Duration,
@@ -80,14 +83,14 @@ impl WindowTracker {
         Self { settings, source, root: None, started: now.monotonic, recent_tips: VecDeque::new() }
     }
 
-    /// From here on the tip is the host's, not the clock's.
-    pub fn set_tip(&mut self, tip: u64) {
-        self.source = TipSource::Host { tip };
+    /// Takes the host's new tip, or hands the tip back to the clock.
+    pub fn set_source(&mut self, source: TipSource) {
+        self.source = source;
     }
 
-    /// Holds the window's tail at the host's last rooted slot.
-    pub fn set_root(&mut self, root: u64) {
-        self.root = Some(root);
+    /// Holds the window's tail at the host's last rooted slot, or lets it go.
+    pub fn set_root(&mut self, root: Option<u64>) {
+        self.root = root;
     }
 
     /// The window at `now`.
@@ -99,9 +102,11 @@ impl WindowTracker {
                 (elapsed.as_millis() / SLOT_DURATION.as_millis()) as u64
             }
         };
-        let first = tip.saturating_sub(self.settings.behind.into()).min(self.root.unwrap_or(tip));
+        let held_below = tip.saturating_sub(self.settings.behind.into());
+        let first = held_below.min(self.root.unwrap_or(tip));
         Window {
             first,
+            held_below,
             tip,
             last: tip.saturating_add(self.settings.ahead.into()),
             expire_below: self.lowest_recent_tip(tip, now.monotonic).min(first),

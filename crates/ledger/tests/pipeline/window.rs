@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use keelway_reassembly::{
-    Event, Now, Outcome, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker,
+    Event, MemoryLimits, Now, Outcome, SLOT_DURATION, TipSource, Window, WindowSettings,
+    WindowTracker,
 };
 
 use crate::rig::*;
 
 fn at(tip: u64) -> Window {
-    Window { first: tip - 150, tip, last: tip + 16, expire_below: tip - 150 }
+    Window { first: tip - 150, held_below: tip - 150, tip, last: tip + 16, expire_below: tip - 150 }
 }
 
 fn gaps(rig: &Rig) -> Vec<Event> {
@@ -81,7 +82,19 @@ fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
 fn the_hosts_root_holds_the_tail() {
     let source = TipSource::Host { tip: 1_000 };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
-    tracker.set_root(500);
+    tracker.set_root(Some(500));
     let later = Now { monotonic: SLOT_DURATION * 200, unix: Duration::ZERO };
     assert_eq!(tracker.window(later), Window { first: 500, expire_below: 500, ..at(1_000) });
+}
+
+#[test]
+fn slots_that_only_the_root_holds_stay_within_the_spare_sets() {
+    let held = Window { first: 0, expire_below: 0, ..at(1_000) };
+    let memory = MemoryLimits { spare_sets: 40, ..MemoryLimits::default() };
+    let mut rig = Rig::with(Setup { window: held, memory, ..Setup::default() });
+    rig.send(&block(2, &[SMALL; 2])[0].fragments);
+    (2..20).for_each(|n| rig.send(&everything(&block(2 * n, &[SMALL; 4]))));
+    rig.move_window(held);
+    assert!(rig.pipeline.books.sequencer().tracked_sets() <= 20);
+    assert_eq!(rig.story(2), "r", "ended slots make way before open ones");
 }

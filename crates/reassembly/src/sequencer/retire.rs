@@ -18,7 +18,7 @@ impl Sequencer {
             Ending::Open => slot < window.expire_below,
             Ending::Complete | Ending::Abandoned => slot < window.first,
         });
-        self.free_spare_sets(turn);
+        self.free_spare_sets(window, turn);
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.
@@ -28,17 +28,23 @@ impl Sequencer {
         });
     }
 
-    /// Ended slots with very many sets make way for open ones, oldest first. All that is lost is
-    /// the chance to find one more conflict in them.
-    fn free_spare_sets(&mut self, turn: &mut Turn<'_>) {
-        let spare = |state: &Slot| state.sets.len().saturating_sub(SETS_RESERVED_PER_SLOT);
-        let used: usize = self.slots.values().map(spare).sum();
+    /// Slots that use spare sets make way, oldest first: ended ones, which lose only the chance of
+    /// one more conflict, and those that only the host's root holds, which have no reserve.
+    fn free_spare_sets(&mut self, window: Window, turn: &mut Turn<'_>) {
+        let is_held = |slot: u64| (window.first..window.held_below).contains(&slot);
+        let spare = |slot: u64, state: &Slot| {
+            state.sets.len().saturating_sub(if is_held(slot) { 0 } else { SETS_RESERVED_PER_SLOT })
+        };
+        let used: usize = self.slots.iter().map(|(&slot, state)| spare(slot, state)).sum();
         let mut to_free = used.saturating_sub(self.limits.spare_sets / 2);
-        self.close_all(turn, |_, state| {
-            let goes = to_free > 0 && state.ending != Ending::Open && spare(state) > 0;
-            to_free = to_free.saturating_sub(if goes { spare(state) } else { 0 });
-            goes
-        });
+        for ended_only in [true, false] {
+            self.close_all(turn, |slot, state| {
+                let may_go = state.ending != Ending::Open || (!ended_only && is_held(slot));
+                let freed = if may_go && to_free > 0 { spare(slot, state) } else { 0 };
+                to_free = to_free.saturating_sub(freed);
+                freed > 0
+            });
+        }
     }
 
     fn close_all(&mut self, turn: &mut Turn<'_>, mut is_due: impl FnMut(u64, &Slot) -> bool) {

@@ -21,7 +21,7 @@ tests:
       - {series: 'keelway_log_latency_seconds_bucket{le="0.1"}', values: 0+1000x80}
       - {series: 'keelway_log_latency_seconds_bucket{le="+Inf"}', values: 0+1000x80}
       - {series: 'keelway_packets_total{outcome="bad_signature"}', values: 0+750000x80}
-      - {series: 'keelway_packets_total{outcome="lost_at_socket"}', values: 0x42 900x38}
+      - {series: 'keelway_packets_total{outcome="socket_drop"}', values: 0x42 900x38}
       - {series: 'keelway_dropped_sets_total{reason="expired"}', values: 0+9x80}
       - {series: 'keelway_abandoned_slots_total{reason="expired"}', values: 0+1x80}
       - {series: 'keelway_conflicts_total{kind="chain"}', values: 0x80}

@@ -54,7 +54,7 @@ groups:
       - alert: KeelwayOverloaded
         expr: |
           sum without (outcome)
-            (rate(keelway_packets_total{outcome=~"lost_at_socket|turned_away"}[1m])) > 0
+            (rate(keelway_packets_total{outcome=~"socket_drop|turned_away"}[1m])) > 0
         for: 5m
         labels: {severity: warn}
         annotations:

@@ -2,20 +2,37 @@
 
 mod commands;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
+use keelway_kernels::CpuPath;
+
+const BAD_INPUT: u8 = 2;
+/// What a shell shows for a program that SIGPIPE ended, as in `keelway replay ... | head`.
+const OUTPUT_CLOSED: u8 = 141;
 
 #[derive(Parser)]
 #[command(name = "keelway", version, about)]
+#[command(after_help = "Exit codes: 0 success, 1 a check failed, 2 bad usage or input.")]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("keelway: {error:#}");
-        ExitCode::from(2)
+    run(Cli::parse()).unwrap_or_else(|error| {
+        // Any other broken pipe comes with the name of its file.
+        let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+        if outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            return ExitCode::from(OUTPUT_CLOSED);
+        }
+        let _ = writeln!(io::stderr(), "keelway: {error:#}");
+        ExitCode::from(BAD_INPUT)
     })
+}
+
+fn run(cli: Cli) -> anyhow::Result<ExitCode> {
+    CpuPath::from_env()?;
+    cli.command.run()
 }

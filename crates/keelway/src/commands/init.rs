@@ -1,10 +1,92 @@
-//! `keelway init`.
+//! `keelway init`: a folder with a commented config and an identity key. It replaces nothing.
 
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use anyhow::{Context, ensure};
+use keelway_node::{Settings, SettingsArgs};
+use keelway_signature::Keypair;
 
-pub fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("not built yet")
+use super::quoted;
+
+const CONFIG_NAME: &str = "keelway.toml";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Folder for keelway.toml, identity.json and schedules/; made if missing
+    #[arg(default_value = ".")]
+    folder: PathBuf,
+    #[command(flatten, next_help_heading = "Settings to write into the config")]
+    settings: SettingsArgs,
+}
+
+pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
+    let config = folder.join(CONFIG_NAME);
+    ensure!(
+        !config.exists(),
+        "{} already exists; edit it, or name another folder",
+        config.display()
+    );
+
+    let (mut settings, mut missing) = settings.load_partial()?;
+    make_paths_absolute(&mut settings)?;
+    // The paths chosen here are relative to the config, so the folder can be moved.
+    let mut new_folders = vec![folder.clone()];
+    if settings.schedule.is_empty() {
+        settings.schedule.push("schedules".into());
+        new_folders.push(folder.join("schedules"));
+    }
+    if settings.data_dir.as_os_str().is_empty() {
+        settings.data_dir = "data".into();
+    }
+    missing.retain(|name| !["schedule", "data-dir"].contains(name));
+    let identity = folder.join(settings.identity.get_or_insert_with(|| "identity.json".into()));
+    settings.validate()?;
+
+    for folder in new_folders {
+        fs::create_dir_all(&folder).with_context(|| format!("folder {}", folder.display()))?;
+    }
+    let kept_key = identity.exists();
+    if !kept_key {
+        Keypair::generate().write_new(&identity)?;
+    }
+    let public = Keypair::read(&identity)?.public();
+    write_new(&folder, &config, &settings.to_commented_toml(&missing))
+        .with_context(|| format!("config {}", config.display()))?;
+
+    let mut out = io::stdout().lock();
+    writeln!(out, "Wrote {}", config.display())?;
+    writeln!(out, "{} {}", if kept_key { "Kept " } else { "Wrote" }, identity.display())?;
+    writeln!(out, "\nIdentity, for peer lists: {public}\n\nNext:")?;
+    if !missing.is_empty() {
+        writeln!(out, "  set {} in the config", missing.join(" and "))?;
+    }
+    if settings.schedule[0].is_relative() {
+        let schedules = quoted(&folder.join("schedules/EPOCH.json"));
+        writeln!(out, "  solana leader-schedule --output json > {schedules}")?;
+    }
+    writeln!(out, "  keelway doctor --config {0}\n  keelway run --config {0}", quoted(&config))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A flag's path starts at the working folder, but the same text in the config would start there.
+fn make_paths_absolute(settings: &mut Settings) -> anyhow::Result<()> {
+    for path in settings.paths_mut() {
+        *path = path::absolute(&path)?;
+        ensure!(path.to_str().is_some(), "{path:?} is not UTF-8, so a config can't name it");
+    }
+    Ok(())
+}
+
+/// All or nothing, so that a failed run can be repeated.
+fn write_new(folder: &Path, path: &Path, text: &str) -> io::Result<()> {
+    let permissions = fs::Permissions::from_mode(0o666);
+    let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    Ok(())
 }

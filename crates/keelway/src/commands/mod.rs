@@ -1,13 +1,17 @@
 //! One module for each subcommand. An error means bad usage or input, and exit code 2.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 mod bench;
+mod chain;
 mod completions;
 mod doctor;
 mod fetch;
+mod findings;
 mod init;
 mod log;
+mod playback;
 mod proof;
 mod replay;
 mod run;
@@ -15,6 +19,7 @@ mod slot;
 mod status;
 mod tail;
 mod testnet;
+mod units;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,4 +69,15 @@ impl Command {
             Self::Completions(args) => completions::run(args),
         }
     }
+}
+
+/// Exit code 0 if a check passed, and 1 if not.
+fn verdict(passed: bool) -> ExitCode {
+    ExitCode::from(u8::from(!passed))
+}
+
+/// A path as one word of a command that the user is told to paste into a shell.
+fn quoted(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    shlex::try_quote(&text).map_or_else(|_| format!("{path:?}"), Into::into)
 }

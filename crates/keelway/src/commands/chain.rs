@@ -1,0 +1,21 @@
+//! The flags that name a chain, for the commands that check fragments without a node.
+
+use std::path::PathBuf;
+
+use keelway_fragment::Schedule;
+
+#[derive(clap::Args)]
+pub struct ChainArgs {
+    /// What `solana leader-schedule --output json` writes
+    #[arg(long, value_name = "FILE")]
+    schedule: PathBuf,
+    /// The chain version that fragments must carry
+    #[arg(long, value_name = "N")]
+    pub chain_version: u16,
+}
+
+impl ChainArgs {
+    pub fn load_schedule(&self) -> anyhow::Result<Schedule> {
+        Ok(Schedule::from_file(&self.schedule)?)
+    }
+}

@@ -1,0 +1,86 @@
+//! What `doctor` and `status` tell an operator: a named check, what was seen, and the fix.
+
+use std::fmt;
+
+use keelway_client::proto::ScheduleStatus;
+use serde::Serialize;
+
+use super::units;
+
+pub const SCHEDULE_FIX: &str = "save `solana leader-schedule --epoch EPOCH --output json` in the \
+    folder that the schedule setting names, and send a running node SIGHUP";
+/// Two hours, as in the alert rules.
+const FEW_SLOTS_LEFT: u64 = 18_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    Ok,
+    /// The node works, but not at full load or not for long.
+    Warn,
+    /// The node does not start, or delivers no blocks.
+    Fail,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    /// A fixed name for scripts.
+    pub name: &'static str,
+    pub level: Level,
+    pub detail: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fix: Option<String>,
+}
+
+impl Finding {
+    pub fn ok(name: &'static str, detail: impl ToString) -> Self {
+        Self { name, level: Level::Ok, detail: detail.to_string(), fix: None }
+    }
+
+    pub fn warn(name: &'static str, detail: impl ToString, fix: impl ToString) -> Self {
+        Self { level: Level::Warn, fix: Some(fix.to_string()), ..Self::ok(name, detail) }
+    }
+
+    pub fn fail(name: &'static str, detail: impl ToString, fix: impl ToString) -> Self {
+        Self { level: Level::Fail, ..Self::warn(name, detail, fix) }
+    }
+
+    pub fn passed(&self) -> bool {
+        self.level != Level::Fail
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let level = match self.level {
+            Level::Ok => "ok",
+            Level::Warn => "WARN",
+            Level::Fail => "FAIL",
+        };
+        write!(f, "{level:<5} {}: {}", self.name.replace('_', " "), self.detail)?;
+        self.fix.iter().try_for_each(|fix| write!(f, "\n      fix: {fix}"))
+    }
+}
+
+/// Whether the schedule covers the slot `tip`, and for how long.
+pub fn schedule(schedule: &ScheduleStatus, tip: u64) -> Finding {
+    let ScheduleStatus { first_slot, last_slot, slots_left } = *schedule;
+    let lasts = format!("{slots_left} slots left, or {}", units::span_of_slots(slots_left));
+    match slots_left {
+        0 if tip > last_slot => {
+            let ago = units::span_of_slots(tip - last_slot);
+            let detail = format!("ran out at slot {last_slot}, {ago} before the tip, slot {tip}");
+            Finding::fail("schedule", detail, SCHEDULE_FIX)
+        }
+        0 => {
+            let covers = format!("spans slots {first_slot} to {last_slot}");
+            Finding::fail(
+                "schedule",
+                format!("{covers} but lacks the tip, slot {tip}"),
+                SCHEDULE_FIX,
+            )
+        }
+        1..FEW_SLOTS_LEFT => Finding::warn("schedule", format!("only {lasts}"), SCHEDULE_FIX),
+        _ => Finding::ok("schedule", lasts),
+    }
+}

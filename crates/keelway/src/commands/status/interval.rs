@@ -1,0 +1,46 @@
+//! Two answers of one node, and what changed between them.
+
+use std::time::Duration;
+
+use keelway_client::NodeStatus;
+use keelway_reassembly::SLOT_DURATION;
+
+pub struct Interval {
+    pub before: NodeStatus,
+    pub after: NodeStatus,
+    /// Whether a datagram was sent to the node's port in between.
+    pub probed: bool,
+}
+
+impl Interval {
+    /// How much a counter rose.
+    pub fn rise(&self, counter: impl Fn(&NodeStatus) -> u64) -> u64 {
+        counter(&self.after).saturating_sub(counter(&self.before))
+    }
+
+    pub fn per_second(&self, counter: impl Fn(&NodeStatus) -> u64) -> f64 {
+        self.rise(counter) as f64 * 1e3 / self.rise(|status| status.uptime_ms).max(1) as f64
+    }
+}
+
+pub fn packets(status: &NodeStatus) -> u64 {
+    status.outcomes.values().sum()
+}
+
+pub fn outcome(status: &NodeStatus, name: &str) -> u64 {
+    status.outcomes.get(name).copied().unwrap_or(0)
+}
+
+pub fn repaired(status: &NodeStatus) -> u64 {
+    status.peers.as_ref().map_or(0, |peers| peers.repair_fragments_received)
+}
+
+/// How long ago that was, by the node's clock.
+pub fn age(status: &NodeStatus, unix_ms: Option<u64>) -> Option<Duration> {
+    unix_ms.map(|then| Duration::from_millis(status.unix_ms.saturating_sub(then)))
+}
+
+/// Whether the socket has had no datagram for a whole slot.
+pub fn is_silent(status: &NodeStatus) -> bool {
+    age(status, status.last_packet_unix_ms).is_none_or(|age| age >= SLOT_DURATION)
+}

@@ -1,0 +1,116 @@
+//! `keelway status`: what a running node is doing, and if it delivers nothing, why.
+//!
+//! It compares two answers of the node, a second apart. The exit code is 1 if the node does not
+//! answer or a finding is a failure.
+
+mod diagnose;
+mod interval;
+mod view;
+
+use std::io::{self, IsTerminal, Write};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use keelway_client::{Client, NodeStatus};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use super::findings::Finding;
+use super::tail::NodeArgs;
+use interval::Interval;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const ANSWER_TIME_LIMIT: Duration = Duration::from_secs(3);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: NodeArgs,
+    /// Keep the view up to date, once a second, until Ctrl-C
+    #[arg(long, short)]
+    watch: bool,
+    /// Print one JSON object for each view
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    findings: &'a [Finding],
+    #[serde(flatten)]
+    status: Option<&'a NodeStatus>,
+}
+
+pub fn run(Args { node, watch, json }: Args) -> anyhow::Result<ExitCode> {
+    let client = node.client()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut out = io::stdout().lock();
+    loop {
+        let (interval, findings) = match runtime.block_on(observe(&client)) {
+            Ok(interval) => {
+                let findings = diagnose::findings(&interval);
+                (Some(interval), findings)
+            }
+            Err(finding) => (None, vec![finding]),
+        };
+        if json {
+            let report =
+                Report { findings: &findings, status: interval.as_ref().map(|i| &i.after) };
+            writeln!(out, "{}", serde_json::to_string(&report)?)?;
+        } else {
+            let clear = if watch && out.is_terminal() { CLEAR_SCREEN } else { "" };
+            write!(out, "{clear}{}", view::render(interval.as_ref(), &findings))?;
+        }
+        if !watch {
+            return Ok(super::verdict(findings.iter().all(Finding::passed)));
+        }
+        if interval.is_none() {
+            std::thread::sleep(INTERVAL);
+        }
+    }
+}
+
+async fn observe(client: &Client) -> Result<Interval, Finding> {
+    loop {
+        let before = ask(client).await?;
+        let probed = interval::is_silent(&before) && send_probe(&before.listen).is_some();
+        sleep(INTERVAL).await;
+        let after = ask(client).await?;
+        // After a restart the counters can't be compared.
+        if after.uptime_ms >= before.uptime_ms + INTERVAL.as_millis() as u64 / 2 {
+            return Ok(Interval { before, after, probed });
+        }
+    }
+}
+
+async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
+    let Ok(answer) = timeout(ANSWER_TIME_LIMIT, client.status()).await else {
+        let detail = format!("no answer within {} s", ANSWER_TIME_LIMIT.as_secs());
+        return Err(Finding::fail("node", detail, "resume or restart the node; it may be frozen"));
+    };
+    answer.map_err(|error| {
+        let fix = match error.is_temporary() {
+            true => {
+                "start it with `keelway run`; `journalctl -u keelway` says why a service stopped"
+            }
+            false => "check the path, and run as the node's user or a member of its group",
+        };
+        Finding::fail("node", error, fix)
+    })
+}
+
+/// Sends one short datagram to the node's own port, to see whether this machine lets it in.
+fn send_probe(listen: &str) -> Option<()> {
+    let mut address: SocketAddr = listen.parse().ok()?;
+    // If the port is not taken here, the node is in another network namespace, out of reach.
+    UdpSocket::bind(address).err().filter(|error| error.kind() == io::ErrorKind::AddrInUse)?;
+    if address.ip().is_unspecified() {
+        address.set_ip(match address {
+            SocketAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+            SocketAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+        });
+    }
+    UdpSocket::bind((address.ip(), 0)).ok()?.send_to(b"keelway status", address).ok().map(drop)
+}

@@ -1,0 +1,100 @@
+//! The status as people read it: figures first, findings last.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keelway_client::NodeStatus;
+use keelway_client::proto::Latency;
+
+use super::interval::{Interval, age, outcome, packets, repaired};
+use crate::commands::findings::Finding;
+use crate::commands::units::{bytes, span};
+
+pub fn render(interval: Option<&Interval>, findings: &[Finding]) -> String {
+    let mut lines = interval.map(figures).unwrap_or_default();
+    lines.extend(findings.iter().map(Finding::to_string));
+    lines.join("\n") + "\n"
+}
+
+fn figures(interval: &Interval) -> Vec<String> {
+    let status = &interval.after;
+    let (window, log) = (status.window.unwrap_or_default(), status.log.unwrap_or_default());
+    let mut lines = Vec::new();
+    let mut row = |label: &str, text: String| lines.push(format!("{label:<10}{text}"));
+
+    let NodeStatus { version, chain_version, listen, cpu_path, subscribers, .. } = status;
+    let up = span(Duration::from_millis(status.uptime_ms));
+    row("node", format!("keelway {version} on {listen}, up {up}, {cpu_path} path"));
+    if !status.identity.is_empty() {
+        row("identity", status.identity.clone());
+    }
+    let (first, tip, last) = (window.first, window.tip, window.last);
+    let source = if window.tip_from_host { "host" } else { "clock" };
+    row(
+        "chain",
+        format!("version {chain_version}, slot {tip} by the {source}, window {first} to {last}"),
+    );
+
+    let newest = status.last_block_slot.zip(age(status, status.last_block_unix_ms));
+    let newest = newest.map(|(slot, age)| format!(", up to slot {slot}, last {} ago", span(age)));
+    let (blocks, newest) = (status.blocks, newest.unwrap_or_default());
+    row("blocks", format!("{blocks}{newest}; {subscribers} consumers"));
+    for (label, counts) in [
+        ("abandoned", &status.abandoned),
+        ("conflicts", &status.conflicts),
+        ("drops", &status.drops),
+    ] {
+        let counts = not_zero(counts).map(|(name, count)| format!("{count} {name}"));
+        if let counts @ [_, ..] = &counts.collect::<Vec<_>>()[..] {
+            row(label, counts.join(", "));
+        }
+    }
+    row(
+        "latency",
+        format!("log {}; sync {}", latency(status.log_latency), latency(status.sync_latency)),
+    );
+    let (held, limit) = (bytes(status.memory_bytes), bytes(status.memory_limit_bytes));
+    row("memory", format!("{held} in incomplete sets, limit {limit}"));
+    let kept = age(status, log.oldest_unix_ms).map(|age| format!(", reaches back {}", span(age)));
+    row(
+        "log",
+        format!("{} of {}{}", bytes(log.bytes), bytes(log.limit_bytes), kept.unwrap_or_default()),
+    );
+    if let Some(peers) = &status.peers {
+        let relayed =
+            interval.per_second(|s| s.peers.as_ref().map_or(0, |peers| peers.relay_packets));
+        let (connected, listed, repaired) =
+            (peers.connected, peers.listed, interval.per_second(repaired));
+        row(
+            "peers",
+            format!(
+                "{connected} of {listed} connected; {relayed:.0}/s relayed, {repaired:.0}/s repaired"
+            ),
+        );
+    }
+
+    let rate = |name: &str, per_second: f64, total: u64| {
+        format!("{name:<22}{per_second:>9.0}/s {total:>15}")
+    };
+    row("packets", rate("all", interval.per_second(packets), packets(status)));
+    for (name, total) in not_zero(&status.outcomes) {
+        row("", rate(name, interval.per_second(|status| outcome(status, name)), *total));
+    }
+    lines.push(String::new());
+    lines
+}
+
+/// In order of name, so that rows stay put in the live view.
+fn not_zero<'a>(
+    counts: impl IntoIterator<Item = (&'a String, &'a u64)>,
+) -> impl Iterator<Item = (&'a String, &'a u64)> {
+    counts.into_iter().filter(|(_, count)| **count > 0).collect::<BTreeMap<_, _>>().into_iter()
+}
+
+fn latency(latency: Option<Latency>) -> String {
+    let Some(latency) = latency.filter(|latency| latency.count > 0) else {
+        return "none yet".into();
+    };
+    let [p50, p99] = [latency.p50_us, latency.p99_us].map(|us| span(Duration::from_micros(us)));
+    format!("p50 {p50}, p99 {p99}")
+}

@@ -1,0 +1,27 @@
+//! Quantities as people read them.
+
+use std::time::Duration;
+
+pub const SLOT_MS: u64 = keelway_reassembly::SLOT_DURATION.as_millis() as u64;
+
+/// Such as `16.0 GiB`.
+pub fn bytes(count: u64) -> String {
+    bytesize::ByteSize(count).to_string()
+}
+
+/// Such as `0.35 ms`, `12 s` or `3.5 h`.
+pub fn span(duration: Duration) -> String {
+    match duration.as_secs_f64() {
+        seconds @ ..0.1 => format!("{:.2} ms", seconds * 1e3),
+        seconds @ ..10.0 => format!("{seconds:.1} s"),
+        seconds @ ..180.0 => format!("{seconds:.0} s"),
+        seconds @ ..7_200.0 => format!("{:.0} min", seconds / 60.0),
+        seconds @ ..172_800.0 => format!("{:.1} h", seconds / 3_600.0),
+        seconds => format!("{:.1} days", seconds / 86_400.0),
+    }
+}
+
+/// How long that many slots last.
+pub fn span_of_slots(slots: u64) -> String {
+    span(Duration::from_millis(slots.saturating_mul(SLOT_MS)))
+}

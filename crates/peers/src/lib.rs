@@ -1,7 +1,18 @@
-//! Relay, repair, catching up and fetch by id.
+//! What makes nodes a cluster: relay, repair, catching up and fetch by id.
+//!
+//! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`fetch`] do no I/O and read no clock, so a
+//! simulator can drive them. [`net`] runs them over TLS, and `relay` sends fragments over UDP.
 
+mod counters;
+pub mod fetch;
 mod list;
+mod message;
+pub mod net;
+pub mod repair;
+pub mod serve;
 mod tree;
 
+pub use counters::{Counter, Counters};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};
+pub use message::*;
 pub use tree::{FAN_OUT, FragmentId, Tree};

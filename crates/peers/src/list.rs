@@ -194,6 +194,11 @@ impl PeerList {
         Some(index as PeerIndex)
     }
 
+    /// The peer with `identity`.
+    pub fn find(&self, identity: &PublicKey) -> Option<&Peer> {
+        self.index_of(identity).map(|index| self.peer(index))
+    }
+
     /// The relay tree of `slot`.
     pub fn tree(&self, slot: u64) -> &Tree {
         &self.trees[self.trees.partition_point(|(first, _)| *first <= slot) - 1].1

@@ -1,0 +1,69 @@
+//! What the transport and the relay have done since the start.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+
+/// One count. Its name in metrics is the variant's, in snake case.
+#[derive(Clone, Copy, Debug, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    /// Datagrams sent down the tree or forwarded.
+    RelayPackets,
+    /// Their payload bytes.
+    RelayBytes,
+    /// Fragments not passed on because the queue was full or too slow.
+    RelayDropped,
+    /// Datagrams that the kernel refused.
+    RelayErrors,
+    /// Bytes of peer messages sent.
+    SentBytes,
+    /// Bytes of peer messages received.
+    ReceivedBytes,
+    /// Outgoing connections made.
+    Connections,
+    /// Incoming connections that failed the handshake or came from an unlisted key.
+    RefusedConnections,
+    /// Requests answered.
+    ServedRequests,
+    /// Requests that had to wait for the asker's rate limit.
+    ThrottledRequests,
+    /// Polls sent.
+    Polls,
+    /// Polls that a stalled slot caused.
+    StallPolls,
+    /// Requests sent for sets or proofs.
+    RepairRequests,
+    /// Fragments in their answers.
+    RepairFragments,
+    /// Partners replaced for silence.
+    SilentPartners,
+    /// Partners replaced for not giving what they offered.
+    FruitlessPartners,
+    /// Proofs passed on.
+    ProofsRelayed,
+}
+
+/// Every [`Counter`], shared between threads.
+#[derive(Debug, Default)]
+pub struct Counters([AtomicU64; Counter::COUNT]);
+
+impl Counters {
+    pub(crate) fn add(&self, counter: Counter, amount: usize) {
+        self.0[counter as usize].fetch_add(amount as u64, Relaxed);
+    }
+
+    pub(crate) fn set(&self, counter: Counter, value: u64) {
+        self.0[counter as usize].store(value, Relaxed);
+    }
+
+    /// One count.
+    pub fn get(&self, counter: Counter) -> u64 {
+        self.0[counter as usize].load(Relaxed)
+    }
+
+    /// All counts, with their names.
+    pub fn named(&self) -> Vec<(&'static str, u64)> {
+        Counter::VARIANTS.iter().map(|&counter| (counter.into(), self.get(counter))).collect()
+    }
+}

@@ -1,0 +1,214 @@
+//! The peer protocol's messages, and their encoding (borsh).
+//!
+//! The side that opened a connection sends [`Call`]s, and the other side sends one [`Reply`] for
+//! each, in order. Decoding never panics, and checks every limit that the rest of the crate relies
+//! on. Nothing in a message is trusted: fragments go through the same checks as any others.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_fragment::{Positions, Root};
+use sha2::{Digest, Sha256};
+
+/// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.
+pub const PROTOCOL_VERSION: u16 = 1;
+/// The largest encoded [`Call`]: a proof of 134 fragments fits.
+pub const MAX_CALL_BYTES: usize = 192 << 10;
+/// The largest encoded [`Reply`]: eight proofs fit, and so do the sets of one request.
+pub const MAX_REPLY_BYTES: usize = 1536 << 10;
+/// The most data indices, or sets, that one request may ask for.
+pub const MAX_REQUEST_INDICES: u32 = 512;
+/// The most slots that one poll may cover.
+pub const MAX_POLL_SLOTS: usize = 16_384;
+/// Data indices lie below this.
+const INDEX_LIMIT: u32 = 65_536;
+/// A set has at most this many fragments.
+pub(crate) const MAX_SET_FRAGMENTS: usize = 134;
+/// A reply's first and last set may each reach 66 indices beyond the range asked for.
+pub(crate) const MAX_REPLY_FRAGMENTS: usize = MAX_REQUEST_INDICES as usize + MAX_SET_FRAGMENTS;
+
+/// What a node's log holds of one slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    /// The data indices of its logged sets: in order, not empty, and not touching.
+    pub ranges: Vec<Range<u32>>,
+    /// The block's id, if the block is complete.
+    pub id: Option<Root>,
+    /// One bit for each kind of conflict whose proof it has.
+    pub proof_kinds: u8,
+}
+
+impl Holding {
+    /// Whether there is nothing to serve.
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty() && self.proof_kinds == 0
+    }
+
+    /// A short hash, 0 for nothing. The salt is new in each poll, so a collision can't be planned
+    /// and does not last.
+    pub fn fingerprint(&self, salt: u64) -> u32 {
+        if self.is_empty() {
+            return 0;
+        }
+        let hash = Sha256::digest(encode(&(salt, self)));
+        u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]) | 1
+    }
+
+    fn is_valid(&self) -> bool {
+        self.ranges.iter().all(is_index_range) && self.ranges.is_sorted_by(|a, b| a.end < b.start)
+    }
+}
+
+fn is_index_range(range: &Range<u32>) -> bool {
+    range.start < range.end && range.end <= INDEX_LIMIT
+}
+
+/// Signed fragments that show a conflict.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// The kind's bit number in [`Holding::proof_kinds`].
+    pub kind: u8,
+    /// The evidence.
+    pub fragments: Vec<Bytes>,
+}
+
+impl Proof {
+    fn is_valid(&self) -> bool {
+        self.kind < 8 && self.fragments.len() <= MAX_SET_FRAGMENTS
+    }
+}
+
+/// What one node asks of another.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// A poll: "in which of these slots do you hold something other than I do?"
+    Holdings {
+        /// The slot of the first fingerprint.
+        first_slot: u64,
+        /// For [`Holding::fingerprint`].
+        salt: u64,
+        /// The asker's own holdings, one for each slot in turn.
+        fingerprints: Vec<u32>,
+    },
+    /// Enough fragments to recover each logged set that meets `indices`.
+    Sets {
+        /// The slot.
+        slot: u64,
+        /// Data indices, at most [`MAX_REQUEST_INDICES`].
+        indices: Range<u32>,
+        /// The positions that the asker has already, by set index.
+        held: Vec<(u32, Positions)>,
+    },
+    /// A slot's proofs.
+    Proofs {
+        /// The slot.
+        slot: u64,
+        /// The kinds wanted, as in [`Holding::proof_kinds`].
+        kinds: u8,
+    },
+    /// The set with `root`, and the sets that it chains back to.
+    Chain {
+        /// The slot.
+        slot: u64,
+        /// The root of the last set wanted.
+        root: Root,
+        /// Stop once the sets cover this many data indices, at most [`MAX_REQUEST_INDICES`].
+        indices: u32,
+    },
+    /// Passes on a proof that the asker has just logged.
+    TakeProof(Proof),
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// The node is not ready, and counts as holding nothing.
+    CatchingUp,
+    /// The slots that differ, with what the node holds of each.
+    Holdings(Vec<(u64, Holding)>),
+    /// For [`Request::Sets`].
+    Fragments(Vec<Bytes>),
+    /// For [`Request::Proofs`].
+    Proofs(Vec<Proof>),
+    /// For [`Request::Chain`]: images of whole sets, last set first.
+    Chain(Vec<Bytes>),
+    /// For [`Request::TakeProof`].
+    Taken,
+}
+
+/// A request with the number that its reply will carry.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    /// Chosen by the asker.
+    pub id: u64,
+    /// What it asks.
+    pub request: Request,
+}
+
+/// An answer with the number of its call.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reply {
+    /// The call's number.
+    pub id: u64,
+    /// What the peer says.
+    pub answer: Answer,
+}
+
+/// Something that travels as one frame.
+pub trait Message: BorshSerialize + BorshDeserialize {
+    /// The largest frame.
+    const MAX_BYTES: usize;
+
+    /// Whether the message keeps to the protocol's limits.
+    fn is_valid(&self) -> bool;
+
+    /// The message's bytes.
+    fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    /// Reads a frame. `None` if it is malformed or past a limit.
+    fn decode(frame: &[u8]) -> Option<Self> {
+        (frame.len() <= Self::MAX_BYTES).then_some(())?;
+        borsh::from_slice(frame).ok().filter(Self::is_valid)
+    }
+}
+
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("lengths are far below 2^32, and a Vec takes every write")
+}
+
+impl Message for Call {
+    const MAX_BYTES: usize = MAX_CALL_BYTES;
+
+    fn is_valid(&self) -> bool {
+        match &self.request {
+            Request::Holdings { fingerprints, .. } => fingerprints.len() <= MAX_POLL_SLOTS,
+            Request::Sets { indices, held, .. } => {
+                is_index_range(indices)
+                    && indices.end - indices.start <= MAX_REQUEST_INDICES
+                    && held.len() <= MAX_REQUEST_INDICES as usize
+            }
+            Request::Proofs { .. } => true,
+            Request::Chain { indices, .. } => *indices <= MAX_REQUEST_INDICES,
+            Request::TakeProof(proof) => proof.is_valid(),
+        }
+    }
+}
+
+impl Message for Reply {
+    const MAX_BYTES: usize = MAX_REPLY_BYTES;
+
+    fn is_valid(&self) -> bool {
+        match &self.answer {
+            Answer::CatchingUp | Answer::Taken => true,
+            Answer::Holdings(slots) => {
+                slots.len() <= MAX_POLL_SLOTS && slots.iter().all(|(_, held)| held.is_valid())
+            }
+            Answer::Fragments(fragments) => fragments.len() <= MAX_REPLY_FRAGMENTS,
+            Answer::Proofs(proofs) => proofs.len() <= 8 && proofs.iter().all(Proof::is_valid),
+            Answer::Chain(sets) => sets.len() <= MAX_REQUEST_INDICES as usize,
+        }
+    }
+}

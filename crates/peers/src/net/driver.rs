@@ -1,0 +1,219 @@
+//! Runs the [`Repairer`] against real connections and a real clock.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
+use tokio::time::sleep_until;
+
+use super::{Host, Service};
+use crate::counters::Counter;
+use crate::message::{Call, Reply, Request};
+use crate::repair::{Action, MAX_OPEN_REQUESTS, Repairer};
+
+/// The least time between two steps that commits cause: while answers are being logged, and else.
+const FETCHING_STEP: Duration = Duration::from_millis(5);
+const QUIET_STEP: Duration = Duration::from_millis(100);
+/// Repair's own calls always fit; proofs to pass on may not, and are then left to polls.
+const CALLS_QUEUED: usize = 4 * MAX_OPEN_REQUESTS;
+const EVENTS_QUEUED: usize = 8;
+/// With this many answers waiting for the owners, nothing more is asked for.
+const ANSWERS_QUEUED: usize = 64;
+
+/// A reply or the end of a connection. `link` tells it from earlier connections to the same peer.
+struct Event {
+    peer: PublicKey,
+    link: tokio::task::Id,
+    what: io::Result<Reply>,
+}
+
+struct Link {
+    calls: mpsc::Sender<Call>,
+    task: AbortHandle,
+}
+
+struct Driver<H> {
+    service: Arc<Service<H>>,
+    repairer: Repairer,
+    actions: Vec<Action>,
+    links: HashMap<PublicKey, Link>,
+    link_tasks: JoinSet<()>,
+    ingests: JoinSet<()>,
+    events: mpsc::Sender<Event>,
+}
+
+pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
+    let (events, mut inbox) = mpsc::channel(EVENTS_QUEUED);
+    let (host, me) = (&service.parts.host, service.parts.endpoint.identity());
+    let (mut commits, mut lists) = (host.commits(), service.parts.list.clone());
+    let list = lists.borrow_and_update().clone();
+    let mut driver = Driver {
+        service: service.clone(),
+        repairer: Repairer::new(me, list, rand::random(), service.now()),
+        actions: Vec::new(),
+        links: HashMap::new(),
+        link_tasks: JoinSet::new(),
+        ingests: JoinSet::new(),
+        events,
+    };
+    loop {
+        commits.mark_unchanged();
+        let Some(mut view) = host.view().await else { return };
+        // The view can take as long as a sync. Replies that came meanwhile were in time.
+        while let Ok(event) = inbox.try_recv() {
+            driver.take(event);
+        }
+        while driver.ingests.try_join_next().is_some() {}
+        view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
+        let now = service.now();
+        let mut due = driver.repairer.step(&view, host, now, &mut driver.actions);
+        drop(view);
+        driver.act();
+        driver.publish();
+
+        let soon = now + if driver.repairer.is_fetching() { FETCHING_STEP } else { QUIET_STEP };
+        while service.now() < due {
+            tokio::select! {
+                Some(event) = inbox.recv() => {
+                    if driver.take(event) {
+                        due = due.min(now + FETCHING_STEP);
+                    }
+                    driver.act();
+                }
+                Ok(()) = commits.changed(), if soon < due => due = soon,
+                Ok(()) = lists.changed() => {
+                    driver.repairer.set_list(lists.borrow().clone(), &mut driver.actions);
+                    driver.act();
+                    break;
+                }
+                () = sleep_until(service.started + due) => {}
+            }
+        }
+    }
+}
+
+impl<H: Host> Driver<H> {
+    /// Returns whether a step should follow.
+    fn take(&mut self, Event { peer, link, what }: Event) -> bool {
+        if self.links.get(&peer).is_none_or(|current| current.task.id() != link) {
+            return false;
+        }
+        let (host, now) = (&self.service.parts.host, self.service.now());
+        match what {
+            Ok(reply) => self.repairer.on_reply(peer, reply, host, now, &mut self.actions),
+            Err(error) => {
+                self.links.remove(&peer);
+                self.repairer.on_failure(peer, &error.to_string(), now, &mut self.actions);
+            }
+        }
+        self.repairer.has_news()
+    }
+
+    fn act(&mut self) {
+        while self.link_tasks.try_join_next().is_some() {}
+        for action in std::mem::take(&mut self.actions) {
+            let service = self.service.clone();
+            match action {
+                // If the call is lost, the repairer's timeout replaces the partner.
+                Action::Call { peer, call } => drop(self.link(peer).try_send(call)),
+                Action::HangUp(peer) => {
+                    self.links.remove(&peer).iter().for_each(|l| l.task.abort())
+                }
+                Action::Ingest(fragments) => {
+                    self.ingests.spawn(async move { service.parts.host.ingest(fragments).await });
+                }
+                Action::RelayProofs { slot, kinds, peers } => {
+                    let links: Vec<_> =
+                        peers.into_iter().map(|peer| self.link(peer).clone()).collect();
+                    spawn_blocking(move || {
+                        let proofs = service.parts.host.proofs(slot).into_iter();
+                        for proof in proofs.filter(|proof| kinds >> proof.kind & 1 == 1) {
+                            let call = Call { id: 0, request: Request::TakeProof(proof) };
+                            let has_room =
+                                |link: &&mpsc::Sender<_>| link.capacity() > CALLS_QUEUED / 2;
+                            links
+                                .iter()
+                                .filter(has_room)
+                                .for_each(|l| drop(l.try_send(call.clone())));
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    fn link(&mut self, peer: PublicKey) -> &mpsc::Sender<Call> {
+        let link = self.links.entry(peer).or_insert_with(|| {
+            let (calls, queued) = mpsc::channel(CALLS_QUEUED);
+            let (service, events) = (self.service.clone(), self.events.clone());
+            let task = self.link_tasks.spawn(async move {
+                let Err(error) = carry(&service, peer, queued, &events).await;
+                let _ =
+                    events.send(Event { peer, link: tokio::task::id(), what: Err(error) }).await;
+            });
+            Link { calls, task }
+        });
+        &link.calls
+    }
+
+    fn publish(&self) {
+        let parts = &self.service.parts;
+        if *parts.readiness.borrow() != *self.repairer.readiness() {
+            parts.readiness.send_replace(self.repairer.readiness().clone());
+        }
+        *self.service.partners.lock() = self.repairer.partners().collect();
+        let counts = self.repairer.counters();
+        for (counter, value) in [
+            (Counter::Polls, counts.polls),
+            (Counter::StallPolls, counts.stall_polls),
+            (Counter::RepairRequests, counts.requests),
+            (Counter::RepairFragments, counts.fragments),
+            (Counter::SilentPartners, counts.silent_partners),
+            (Counter::FruitlessPartners, counts.fruitless_partners),
+            (Counter::ProofsRelayed, counts.proofs_relayed),
+        ] {
+            parts.counters.set(counter, value);
+        }
+    }
+}
+
+/// Carries calls to `peer` and replies back, until the connection fails.
+async fn carry<H: Host>(
+    service: &Service<H>,
+    peer: PublicKey,
+    mut calls: mpsc::Receiver<Call>,
+    events: &mpsc::Sender<Event>,
+) -> io::Result<Infallible> {
+    let (mut sender, mut receiver) = service.connect(peer).await?;
+    let hung_up = || io::Error::other("this node hung up");
+    // A reply that nobody asked for ends the connection, so a partner can't flood this node.
+    let unanswered = std::sync::atomic::AtomicI64::new(0);
+    let adjust = |by| unanswered.fetch_add(by, std::sync::atomic::Ordering::Relaxed);
+    let send = async {
+        loop {
+            let call = calls.recv().await.ok_or_else(hung_up)?;
+            adjust(1);
+            service.count(Counter::SentBytes, sender.send(&call).await?);
+        }
+    };
+    let receive = async {
+        loop {
+            let (reply, bytes) = receiver.receive().await?;
+            service.count(Counter::ReceivedBytes, bytes);
+            if adjust(-1) <= 0 {
+                return Err(io::Error::other("it answered what was not asked"));
+            }
+            let event = Event { peer, link: tokio::task::id(), what: Ok(reply) };
+            events.send(event).await.map_err(|_| hung_up())?;
+        }
+    };
+    tokio::select! {
+        failed = send => failed,
+        failed = receive => failed,
+    }
+}

@@ -1,0 +1,105 @@
+//! The peer protocol on real sockets, as tokio tasks around the core.
+
+mod driver;
+mod fetcher;
+mod seats;
+mod server;
+mod tls;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{Root, WholeSet};
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+
+pub use self::tls::{Endpoint, Receiver, Sender};
+use crate::counters::{Counter, Counters};
+use crate::list::PeerList;
+use crate::message::{Call, Reply};
+use crate::repair::{Leaders, Readiness, View};
+use crate::serve::Store;
+
+/// Blocks fetched by id at one time. Each is held in memory whole.
+const CONCURRENT_FETCHES: usize = 2;
+
+/// The node that a [`Service`] works for.
+pub trait Host: Store + Leaders + Send + Sync + 'static {
+    /// The window as it is now. `None` once the node has stopped.
+    fn view(&self) -> impl Future<Output = Option<View>> + Send;
+    /// Changes after each commit.
+    fn commits(&self) -> watch::Receiver<()>;
+    /// Feeds repaired packets to the owners, waiting for room.
+    fn ingest(&self, fragments: Vec<Bytes>) -> impl Future<Output = ()> + Send;
+}
+
+/// What a [`Service`] is made from.
+pub struct Parts<H> {
+    /// The node.
+    pub host: H,
+    /// Holds the node's identity.
+    pub endpoint: Endpoint,
+    /// The peer list, and its reloads.
+    pub list: watch::Receiver<Arc<PeerList>>,
+    /// Where readiness is published.
+    pub readiness: watch::Sender<Readiness>,
+    /// The most that one peer is served.
+    pub serve_bytes_per_s: u64,
+    /// Where counts go.
+    pub counters: Arc<Counters>,
+}
+
+/// One node's part in the peer protocol.
+pub struct Service<H> {
+    parts: Parts<H>,
+    started: Instant,
+    /// Peers known to answer, which a fetch tries first.
+    partners: Mutex<Vec<PublicKey>>,
+    fetches: Semaphore,
+}
+
+impl<H: Host> Service<H> {
+    /// Does nothing until [`Self::run`].
+    pub fn new(parts: Parts<H>) -> Arc<Self> {
+        let fetches = Semaphore::new(CONCURRENT_FETCHES);
+        Arc::new(Self { parts, started: Instant::now(), partners: Mutex::default(), fetches })
+    }
+
+    /// Serves peers, catches up and repairs, until the host stops or the future is dropped.
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::select! {
+            () = server::accept_peers(self.clone(), listener) => {}
+            () = driver::repair(self) => {}
+        }
+    }
+
+    /// The sets of the block with `id`, from index 0: from the log, from peers, or from both.
+    pub async fn fetch(self: Arc<Self>, slot: u64, id: Root) -> Option<Vec<WholeSet>> {
+        let _turn = self.fetches.acquire().await.ok()?;
+        fetcher::fetch(&self, slot, id).await
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn list(&self) -> Arc<PeerList> {
+        self.parts.list.borrow().clone()
+    }
+
+    fn count(&self, counter: Counter, amount: usize) {
+        self.parts.counters.add(counter, amount);
+    }
+
+    async fn connect(&self, peer: PublicKey) -> std::io::Result<(Sender<Call>, Receiver<Reply>)> {
+        let address = self.list().find(&peer).map(|peer| peer.address);
+        let address = address.ok_or_else(|| std::io::Error::other("it has left the list"))?;
+        let connection = self.parts.endpoint.connect(peer, address).await?;
+        self.count(Counter::Connections, 1);
+        Ok(connection)
+    }
+}

@@ -1,0 +1,168 @@
+//! Serves listed peers, one request at a time on each connection.
+//!
+//! A peer that is over its rate limit is not refused: its next request is read later, so TCP holds
+//! it back. Whatever reads the log or rebuilds fragments runs on the blocking pool.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, sleep_until, timeout};
+
+use super::seats::Seats;
+use super::{Host, Receiver, Sender, Service};
+use crate::counters::Counter;
+use crate::message::{Answer, Call, Reply, Request};
+use crate::repair::Readiness;
+use crate::serve::{RateLimit, answer};
+
+const HANDSHAKES: usize = 128;
+const CONNECTIONS: usize = 512;
+/// One for repair, and one for each fetch.
+const CONNECTIONS_PER_PEER: usize = 1 + super::CONCURRENT_FETCHES;
+/// Answers that wait in memory for a peer to read them.
+const UNSENT_ANSWERS: usize = 32;
+/// Threads that read the log and rebuild fragments.
+const WORKERS: usize = 2;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+/// Partners are polled every few seconds, so a connection this quiet is dead.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+/// Anyone can start a handshake, and it costs about 0.3 ms. This keeps them under a third of a core.
+const ACCEPTS_PER_PAUSE: u32 = 10;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+
+struct Server<H> {
+    service: Arc<Service<H>>,
+    connections: Mutex<Seats>,
+    unsent: Mutex<Seats>,
+    accounts: Mutex<HashMap<PublicKey, Account>>,
+    workers: Semaphore,
+}
+
+/// Kept by identity, so that more connections, or new ones, give a peer no more.
+struct Account {
+    connections: Seats,
+    limit: RateLimit,
+}
+
+pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: TcpListener) {
+    let server = Arc::new(Server {
+        service,
+        connections: Mutex::new(Seats::new(CONNECTIONS)),
+        unsent: Mutex::new(Seats::new(UNSENT_ANSWERS)),
+        accounts: Mutex::default(),
+        workers: Semaphore::new(WORKERS),
+    });
+    let mut handshakes = Seats::new(HANDSHAKES);
+    let mut tasks = JoinSet::new();
+    loop {
+        for _ in 0..ACCEPTS_PER_PAUSE {
+            // An error here means no descriptors, or a peer that has gone. Both pass.
+            let Ok((stream, _)) = listener.accept().await else { break };
+            while tasks.try_join_next().is_some() {}
+            let (server, seat) = (server.clone(), handshakes.take());
+            tasks.spawn(async move {
+                let admitted = tokio::select! {
+                    admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
+                    _ = seat => None,
+                };
+                match admitted {
+                    Some((peer, sender, receiver)) => server.attend(peer, sender, receiver).await,
+                    None => server.service.count(Counter::RefusedConnections, 1),
+                }
+            });
+        }
+        sleep(ACCEPT_PAUSE).await;
+    }
+}
+
+impl<H: Host> Server<H> {
+    async fn admit(&self, stream: TcpStream) -> Option<(PublicKey, Sender<Reply>, Receiver<Call>)> {
+        let admitted = self.service.parts.endpoint.accept(stream).await.ok()?;
+        self.service.list().index_of(&admitted.0).map(|_| admitted)
+    }
+
+    async fn attend(&self, peer: PublicKey, sender: Sender<Reply>, receiver: Receiver<Call>) {
+        let now = self.service.now();
+        let own_seat = {
+            let mut accounts = self.accounts.lock();
+            accounts.retain(|_, kept| !kept.connections.is_empty() || kept.limit.opens_at() > now);
+            let new = || Account {
+                connections: Seats::new(CONNECTIONS_PER_PEER),
+                limit: RateLimit::default(),
+            };
+            accounts.entry(peer).or_insert_with(new).connections.take()
+        };
+        let seat = self.connections.lock().take();
+        tokio::select! {
+            _ = self.serve(peer, sender, receiver) => {}
+            _ = own_seat => {}
+            _ = seat => {}
+        }
+    }
+
+    async fn serve(
+        &self,
+        peer: PublicKey,
+        mut sender: Sender<Reply>,
+        mut receiver: Receiver<Call>,
+    ) -> io::Result<()> {
+        let service = &self.service;
+        loop {
+            let (Call { id, request }, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
+            service.count(Counter::ReceivedBytes, bytes);
+            if service.list().index_of(&peer).is_none() {
+                return Ok(());
+            }
+            let opens_at = self.with_limit(&peer, |limit| limit.opens_at());
+            if opens_at > service.now() {
+                service.count(Counter::ThrottledRequests, 1);
+                sleep_until(service.started + opens_at).await;
+            }
+            let request = Arc::new(request);
+            let reply = Reply { id, answer: self.answer(&request).await? };
+            let frame = crate::Message::encode(&reply);
+            drop(reply);
+            // Charged before it is sent, or hanging up would make requests free.
+            let (bytes, rate) = (frame.len(), service.parts.serve_bytes_per_s);
+            self.with_limit(&peer, |limit| limit.charge(&request, bytes, rate, service.now()));
+            let seat = self.unsent.lock().take();
+            tokio::select! {
+                sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
+                _ = seat => return Ok(()),
+            }
+            service.count(Counter::SentBytes, bytes);
+            service.count(Counter::ServedRequests, 1);
+        }
+    }
+
+    fn with_limit<T: Default>(
+        &self,
+        peer: &PublicKey,
+        with: impl FnOnce(&mut RateLimit) -> T,
+    ) -> T {
+        self.accounts.lock().get_mut(peer).map(|kept| with(&mut kept.limit)).unwrap_or_default()
+    }
+
+    async fn answer(&self, request: &Arc<Request>) -> io::Result<Answer> {
+        let parts = &self.service.parts;
+        if let Request::TakeProof(proof) = &**request {
+            parts.host.ingest(proof.fragments.clone()).await;
+        }
+        if *parts.readiness.borrow() != Readiness::Ready {
+            return Ok(Answer::CatchingUp);
+        }
+        if matches!(**request, Request::Holdings { .. } | Request::TakeProof(_)) {
+            return Ok(answer(request, &parts.host));
+        }
+        let _worker = self.workers.acquire().await.map_err(io::Error::other)?;
+        let (service, request) = (self.service.clone(), request.clone());
+        Ok(spawn_blocking(move || answer(&request, &service.parts.host)).await?)
+    }
+}

@@ -1,0 +1,288 @@
+//! Connections on which both ends have proved their identity key: TLS 1.3 over TCP, with raw
+//! public keys (RFC 7250) and frames with a length in front.
+//!
+//! The identity key signs only TLS 1.3's `CertificateVerify` input: 64 spaces, a fixed context
+//! string and a hash. That can never pass as a set's 32-byte root. Sessions are not resumed, so
+//! each connection proves the keys afresh. TCP's handshake rules out amplification.
+
+use std::marker::PhantomData;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use bytes::{Buf, Bytes};
+use futures_util::StreamExt;
+use keelway_signature::{PublicKey, Signer, verify_strict};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::{CertifiedKey, SigningKey};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
+    SignatureAlgorithm, SignatureScheme,
+};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+
+use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
+
+/// The DER that comes before an Ed25519 key in a `SubjectPublicKeyInfo` (RFC 8410).
+const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
+/// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
+const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
+
+/// One node's end of all its connections.
+#[derive(Clone)]
+pub struct Endpoint {
+    identity: PublicKey,
+    source: Option<IpAddr>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Endpoint {
+    /// An endpoint that proves `signer`'s key, and talks only to nodes of the same chain.
+    pub fn new(signer: Arc<dyn Signer>, chain_version: u16) -> Self {
+        const SUPPORTED: &str = "ring has cipher suites for TLS 1.3";
+        let identity = signer.public();
+        let key = CertificateDer::from([&KEY_PREFIX[..], &identity.0].concat());
+        let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer))));
+        let protocol = format!("keelway/{PROTOCOL_VERSION}/chain/{chain_version}").into_bytes();
+        #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect(SUPPORTED)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(KeyProof))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                key.clone(),
+            )));
+        client.alpn_protocols = vec![protocol.clone()];
+        client.resumption = Resumption::disabled();
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect(SUPPORTED)
+            .with_client_cert_verifier(Arc::new(KeyProof))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+        server.alpn_protocols = vec![protocol];
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Self { identity, source: None, connector, acceptor }
+    }
+
+    /// Makes outgoing connections come from `ip`, if it is a specific address.
+    pub fn with_source(self, ip: IpAddr) -> Self {
+        Self { source: Some(ip).filter(|ip| !ip.is_unspecified()), ..self }
+    }
+
+    /// The key that it proves.
+    pub fn identity(&self) -> PublicKey {
+        self.identity
+    }
+
+    /// Connects to `address`, and fails unless the other end proves `identity`. Has no timeout.
+    pub async fn connect(
+        &self,
+        identity: PublicKey,
+        address: SocketAddr,
+    ) -> io::Result<(Sender<Call>, Receiver<Reply>)> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // Without this, the port that the kernel picks could keep another node from listening.
+        socket.set_reuseaddr(true)?;
+        if let Some(ip) = self.source.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+            socket.bind((ip, 0).into())?;
+        }
+        let stream = socket.connect(address).await?;
+        stream.set_nodelay(true)?;
+        let stream = self.connector.connect(ServerName::from(address.ip()), stream).await?.into();
+        match proven_key(&stream)? {
+            key if key == identity => Ok(split(stream)),
+            key => Err(io::Error::other(format!("it has the identity {key}, not {identity}"))),
+        }
+    }
+
+    /// Runs the handshake on an incoming connection. The caller decides whether to serve the key
+    /// that it returns. Has no timeout.
+    pub async fn accept(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(PublicKey, Sender<Reply>, Receiver<Call>)> {
+        stream.set_nodelay(true)?;
+        let stream = self.acceptor.accept(stream).await?.into();
+        let key = proven_key(&stream)?;
+        let (sender, receiver) = split(stream);
+        Ok((key, sender, receiver))
+    }
+}
+
+type Stream = TlsStream<TcpStream>;
+
+fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
+    let (_, state) = stream.get_ref();
+    state.alpn_protocol().ok_or_else(|| io::Error::other("it names no protocol version"))?;
+    let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
+    key.ok_or_else(|| io::Error::other("it proved no key"))
+}
+
+fn split<Out: Message, In: Message>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
+    let (read, write) = tokio::io::split(stream);
+    let read = LengthDelimitedCodec::builder().max_frame_length(In::MAX_BYTES).new_read(read);
+    (Sender(write, PhantomData), Receiver(read, PhantomData))
+}
+
+/// The writing half of a connection.
+pub struct Sender<M>(WriteHalf<Stream>, PhantomData<M>);
+
+impl<M: Message> Sender<M> {
+    /// Sends a message, and returns its size in bytes.
+    pub async fn send(&mut self, message: &M) -> io::Result<usize> {
+        let frame = message.encode();
+        let bytes = frame.len();
+        self.send_frame(frame).await?;
+        Ok(bytes)
+    }
+
+    /// Sends an encoded message. No buffer of its size stays behind, as one would in a codec.
+    pub async fn send_frame(&mut self, frame: Bytes) -> io::Result<()> {
+        let length = (frame.len() as u32).to_be_bytes();
+        self.0.write_all_buf(&mut Buf::chain(&length[..], frame)).await?;
+        self.0.flush().await
+    }
+}
+
+/// The reading half of a connection.
+pub struct Receiver<M>(FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>, PhantomData<M>);
+
+impl<M: Message> Receiver<M> {
+    /// The next message, with its size in bytes. A closed connection is an error. Safe to cancel.
+    pub async fn receive(&mut self) -> io::Result<(M, usize)> {
+        let closed = || io::Error::other("it closed the connection; is this node on its list?");
+        let frame = match self.0.next().await {
+            Some(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Err(closed()),
+            frame => frame.unwrap_or_else(|| Err(closed())),
+        }?;
+        let message = M::decode(&frame).ok_or_else(|| io::Error::other("it sent a bad message"))?;
+        Ok((message, frame.len()))
+    }
+}
+
+fn parse_key(der: &CertificateDer<'_>) -> Result<PublicKey, rustls::Error> {
+    let key = der.strip_prefix(&KEY_PREFIX).and_then(|key| key.try_into().ok());
+    Ok(PublicKey(key.ok_or(CertificateError::BadEncoding)?))
+}
+
+#[derive(Clone)]
+struct IdentitySigner(Arc<dyn Signer>);
+
+impl fmt::Debug for IdentitySigner {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.public().fmt(out)
+    }
+}
+
+impl SigningKey for IdentitySigner {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn rustls::sign::Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl rustls::sign::Signer for IdentitySigner {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
+        if !message.starts_with(&SIGNED_PREFIX) {
+            return Err(rustls::Error::General("refused to sign outside a handshake".into()));
+        }
+        Ok(self.0.sign(message).to_vec())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}
+
+/// Accepts any Ed25519 key whose owner signs the handshake. Which key it must be is checked after.
+#[derive(Debug)]
+struct KeyProof;
+
+type Verified = Result<HandshakeSignatureValid, rustls::Error>;
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Verified {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Verified {
+            let key = parse_key(key)?;
+            match signed.signature().try_into() {
+                Ok(signature) if verify_strict(&key, message, signature) => {
+                    Ok(HandshakeSignatureValid::assertion())
+                }
+                _ => Err(CertificateError::BadSignature.into()),
+            }
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for KeyProof {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        parse_key(key).map(|_| ServerCertVerified::assertion())
+    }
+
+    signature_checks!();
+}
+
+impl ClientCertVerifier for KeyProof {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        parse_key(key).map(|_| ClientCertVerified::assertion())
+    }
+
+    signature_checks!();
+}

@@ -1,0 +1,512 @@
+//! Repair and catching up, without I/O: time and replies go in, [`Action`]s come out.
+//!
+//! A node keeps a few changing partners and polls one of them at a time: "where does your window
+//! differ from mine?" It asks only for what a partner has offered and its own log lacks. Missing
+//! positions, sets, tails, slots never seen, rival versions and proofs are all found that way, so
+//! a block that nobody has costs no request, and a block that turns up late is still fetched.
+//!
+//! A partner is judged by the node's own log, never by its word: if what it was asked for is not
+//! durable soon after its answer, it is replaced. Each partner has its own allowance of bytes
+//! that are asked for and not yet durable, which is all the flow control there is.
+//!
+//! The driver calls [`Repairer::step`] after each reply or failure, when the view has changed, and
+//! at the time that `step` returns. Calls to one peer must arrive in order or not at all.
+
+mod ask;
+mod catch_up;
+mod partner;
+mod roster;
+mod slot_plan;
+mod view;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_signature::PublicKey;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::catch_up::CatchUp;
+pub use self::catch_up::Readiness;
+use self::partner::{Debt, Partner, Want};
+pub use self::partner::{MAX_OPEN_REQUESTS, PATIENCE};
+pub use self::roster::Fault;
+use self::roster::Roster;
+use self::slot_plan::SlotPlan;
+pub use self::slot_plan::{POLLS_PER_SLOT, TRIES_PER_PEER};
+pub use self::view::{SlotView, View};
+use crate::list::PeerList;
+use crate::message::{Answer, Call, MAX_POLL_SLOTS, Proof, Reply, Request};
+
+const PARTNERS: usize = 4;
+/// While catching up, each failure adds a partner up to this many, to find the live peers sooner.
+const MAX_PARTNERS: usize = 16;
+/// The pause in picking partners after a failure, so that refusals can't cause a busy loop.
+const PICK_PAUSE: Duration = Duration::from_millis(50);
+/// About this many nodes poll the leader of a stalled slot at each nudge.
+const LEADER_POLLERS: f64 = 8.0;
+
+/// How often a node polls, and how often it swaps a partner for a new one.
+struct Pace {
+    poll: Duration,
+    rotation: Duration,
+}
+
+/// While every past slot of the window has ended.
+const CALM: Pace = Pace { poll: Duration::from_secs(1), rotation: Duration::from_secs(15) };
+/// While one has not, be it skipped, unfinished or missed.
+const SEARCHING: Pace = Pace { poll: Duration::from_millis(500), rotation: Duration::from_secs(3) };
+
+/// What the driver must do.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Send a call, on a new connection if there is none.
+    Call {
+        /// To whom.
+        peer: PublicKey,
+        /// What.
+        call: Call,
+    },
+    /// Close the connection to a peer. Its later replies are ignored.
+    HangUp(PublicKey),
+    /// Feed these to the owners, as repaired packets.
+    Ingest(Vec<Bytes>),
+    /// Send each of these proofs from the log to each peer, as a [`Request::TakeProof`] with id 0.
+    /// Whoever misses one finds it by polling.
+    RelayProofs {
+        /// The slot.
+        slot: u64,
+        /// The kinds, as in [`crate::Holding::proof_kinds`].
+        kinds: u8,
+        /// To whom.
+        peers: Vec<PublicKey>,
+    },
+}
+
+/// What repair asks about slots' leaders.
+pub trait Leaders {
+    /// The slot's scheduled leader.
+    fn leader(&self, slot: u64) -> Option<PublicKey>;
+    /// Whether `proof` shows its kind of conflict in `slot`.
+    fn shows_conflict(&self, slot: u64, proof: &Proof) -> bool;
+}
+
+/// Counts since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RepairCounters {
+    /// Polls sent, for whatever reason.
+    pub polls: u64,
+    /// The polls among them that a stalled slot caused.
+    pub stall_polls: u64,
+    /// Requests for sets or proofs.
+    pub requests: u64,
+    /// Fragments in their answers.
+    pub fragments: u64,
+    /// Partners replaced for silence.
+    pub silent_partners: u64,
+    /// Partners replaced for not giving what they offered.
+    pub fruitless_partners: u64,
+    /// Proofs passed on.
+    pub proofs_relayed: u64,
+}
+
+/// One node's repair state.
+#[derive(Debug)]
+pub struct Repairer {
+    roster: Roster,
+    partners: Vec<Partner>,
+    /// For the slots of the window that are seen or offered.
+    plans: BTreeMap<u64, SlotPlan>,
+    /// `None` once the node is ready.
+    catch_up: Option<CatchUp>,
+    readiness: Readiness,
+    /// The kinds of proof that each slot had at the last step. `None` before the first.
+    known_proofs: Option<BTreeMap<u64, u8>>,
+    rng: ChaCha8Rng,
+    last_id: u64,
+    polled_at: Duration,
+    rotated_at: Duration,
+    next_pick: Duration,
+    counters: RepairCounters,
+}
+
+impl Repairer {
+    /// The state of a node that has just started. `now` is monotonic, from any origin.
+    pub fn new(me: PublicKey, list: Arc<PeerList>, seed: u64, now: Duration) -> Self {
+        Self {
+            roster: Roster::new(me, list),
+            partners: Vec::new(),
+            plans: BTreeMap::new(),
+            catch_up: Some(CatchUp::default()),
+            readiness: Readiness::NoPeerReached { last_error: None },
+            known_proofs: None,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            last_id: 0,
+            polled_at: now,
+            rotated_at: now,
+            next_pick: now,
+            counters: RepairCounters::default(),
+        }
+    }
+
+    /// As of the last step.
+    pub fn readiness(&self) -> &Readiness {
+        &self.readiness
+    }
+
+    /// Counts since the start.
+    pub fn counters(&self) -> RepairCounters {
+        self.counters
+    }
+
+    /// The partners that have answered.
+    pub fn partners(&self) -> impl Iterator<Item = PublicKey> {
+        self.partners.iter().filter(|p| p.has_answered()).map(|partner| partner.identity)
+    }
+
+    /// Whether the next change of the view should be followed by a step at once.
+    pub fn is_fetching(&self) -> bool {
+        self.partners.iter().any(|partner| !partner.requests.is_empty())
+    }
+
+    /// Whether a reply or a failure has left anything for a step to do. Most polls find nothing.
+    pub fn has_news(&self) -> bool {
+        self.catch_up.is_some()
+            || self.partners.len() < PARTNERS.min(self.roster.others())
+            || self.partners.iter().any(|partner| !partner.offers.is_empty())
+    }
+
+    /// Takes a reloaded list, and hangs up on partners that left it or moved.
+    pub fn set_list(&mut self, list: Arc<PeerList>, out: &mut Vec<Action>) {
+        let address = |list: &PeerList, peer| list.find(&peer).map(|peer| peer.address);
+        let moved =
+            |p: &mut Partner| address(&list, p.identity) != address(&self.roster.list, p.identity);
+        out.extend(self.partners.extract_if(.., moved).map(|p| Action::HangUp(p.identity)));
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.given_up.clear();
+            catch_up.matched.retain(|peer| list.index_of(peer).is_some());
+        }
+        self.roster.set_list(list);
+    }
+
+    /// The connection to `peer` could not be made, or broke.
+    pub fn on_failure(
+        &mut self,
+        peer: PublicKey,
+        error: &str,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        if let Some(at) = self.position(&peer) {
+            self.replace(at, Fault::Silent, error, now, out);
+        }
+    }
+
+    /// Takes a reply, which must have passed [`crate::Message::is_valid`].
+    pub fn on_reply(
+        &mut self,
+        peer: PublicKey,
+        reply: Reply,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(at) = self.position(&peer) else { return };
+        let partner = &mut self.partners[at];
+        if partner.open_poll == Some(reply.id) {
+            let offers = match reply.answer {
+                Answer::Holdings(offers) => offers.into_iter().collect(),
+                Answer::CatchingUp => BTreeMap::new(),
+                _ => return self.replace(at, Fault::Fruitless, "it sent a wrong answer", now, out),
+            };
+            partner.open_poll = None;
+            // Answers come in order, so one that overtakes an older request excuses nothing.
+            if partner.requests.iter().all(|open| open.answered_at.is_some() || open.id > reply.id)
+            {
+                partner.waiting_since = now;
+            }
+            partner.set_offers(offers);
+            self.catch_up.iter_mut().for_each(CatchUp::note_answer);
+            return;
+        }
+        let Some(open) = partner.requests.iter_mut().find(|open| open.answered_at.is_none()) else {
+            return;
+        };
+        if open.id != reply.id {
+            return;
+        }
+        let fragments = match (&open.want, reply.answer) {
+            (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments,
+            (&Want::Proofs(kinds), Answer::Proofs(proofs))
+                if proofs.iter().fold(0, |all, proof| all | 1 << proof.kind) == kinds
+                    && proofs.iter().all(|proof| leaders.shows_conflict(open.slot, proof)) =>
+            {
+                self.plans.entry(open.slot).and_modify(|plan| plan.note_proofs_fed(kinds));
+                proofs.into_iter().flat_map(|proof| proof.fragments).collect()
+            }
+            _ => Vec::new(),
+        };
+        if fragments.is_empty() {
+            return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+        }
+        open.answered_at = Some(now);
+        partner.waiting_since = now;
+        self.counters.fragments += fragments.len() as u64;
+        out.push(Action::Ingest(fragments));
+    }
+
+    /// Does all that is due, and returns when to step again at the latest.
+    pub fn step(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) -> Duration {
+        self.judge_partners(view, now, out);
+        self.update_plans(view, now);
+        self.relay_new_proofs(view, out);
+        self.judge_readiness();
+
+        let past = view.slots.range(..view.tip.saturating_sub(2));
+        let is_calm = self.catch_up.is_none() && past.into_iter().all(|(_, slot)| slot.ended);
+        let pace = if is_calm { CALM } else { SEARCHING };
+        self.rotate(pace.rotation, now, out);
+        self.pick_partners(view, now, out);
+        if now >= self.polled_at + pace.poll {
+            self.polled_at = now;
+            self.poll_next(view, now, out);
+        }
+        if !view.congested {
+            self.ask(view, now, out);
+            self.nudge(view, leaders, now, out);
+        }
+
+        let open_slots = self.plans.iter().filter(|(slot, _)| !view.slots[slot].ended);
+        let nudges = open_slots.filter_map(|(_, plan)| plan.next_nudge());
+        let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
+        let answers = self.partners.iter().filter_map(Partner::answer_deadline);
+        let recheck = (self.is_fetching() || view.congested).then_some(now + PICK_PAUSE);
+        let deadlines = nudges.chain(stalls).chain(answers).chain(recheck).chain([self.next_pick]);
+        deadlines.filter(|&at| at > now).fold(self.polled_at + pace.poll, Duration::min)
+    }
+
+    fn position(&self, peer: &PublicKey) -> Option<usize> {
+        self.partners.iter().position(|partner| partner.identity == *peer)
+    }
+
+    fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        for at in (0..self.partners.len()).rev() {
+            let partner = &mut self.partners[at];
+            if partner.settle(view, now) {
+                self.roster.forgive(&partner.identity);
+            }
+            if view.congested {
+                let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
+                answered.for_each(|answered_at| *answered_at = now);
+            }
+            let is_overdue =
+                |answered_at: Option<_>| answered_at.is_some_and(|at| now >= at + PATIENCE);
+            // A good proof that changes nothing here is nobody's fault.
+            partner
+                .requests
+                .retain(|r| !(matches!(r.want, Want::Proofs(_)) && is_overdue(r.answered_at)));
+            if partner.requests.iter().any(|open| is_overdue(open.answered_at)) {
+                self.replace(at, Fault::Fruitless, "its answer came to nothing", now, out);
+            } else if partner.answer_deadline().is_some_and(|deadline| now >= deadline) {
+                self.replace(at, Fault::Silent, "no answer within 2 s", now, out);
+            }
+        }
+    }
+
+    fn replace(
+        &mut self,
+        at: usize,
+        fault: Fault,
+        why: &str,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let Partner { identity, requests, .. } = self.partners.remove(at);
+        let mut slots: Vec<u64> = requests.iter().map(|open| open.slot).collect();
+        slots.sort_unstable();
+        slots.dedup();
+        for slot in slots {
+            self.plans.entry(slot).and_modify(|plan| plan.note_failure(identity));
+        }
+        match fault {
+            Fault::Silent => self.counters.silent_partners += 1,
+            Fault::Fruitless => self.counters.fruitless_partners += 1,
+        }
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.give_up_on(identity);
+            let peer = self.roster.list.find(&identity);
+            catch_up.last_error = peer.map(|peer| format!("{}: {why}", peer.address));
+        }
+        self.roster.bench(identity, fault, now);
+        if self.next_pick <= now {
+            self.next_pick = now + PICK_PAUSE;
+        }
+        out.push(Action::HangUp(identity));
+    }
+
+    fn update_plans(&mut self, view: &View, now: Duration) {
+        self.plans.retain(|slot, _| view.slots.contains_key(slot));
+        let seen = view.slots.iter().filter(|(_, slot)| !slot.ended && slot.is_seen());
+        let offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
+        for &slot in seen.map(|(slot, _)| slot).chain(offered) {
+            self.plans.entry(slot).or_insert_with(|| SlotPlan::new(now));
+        }
+        for (&slot, plan) in &mut self.plans {
+            plan.observe(&view.slots[&slot], now);
+            for partner in &mut self.partners {
+                if !plan.may_ask(&partner.identity) {
+                    partner.forget(slot, None);
+                } else if plan.spent_proofs() != 0 {
+                    partner.forget(slot, Some(plan.spent_proofs()));
+                }
+            }
+        }
+    }
+
+    fn relay_new_proofs(&mut self, view: &View, out: &mut Vec<Action>) {
+        let held = view.slots.iter().map(|(&slot, mine)| (slot, mine.holding.proof_kinds));
+        let held: BTreeMap<_, _> = held.filter(|&(_, kinds)| kinds != 0).collect();
+        // What the log had at the start was passed on by an earlier run.
+        let mut known = self.known_proofs.take().unwrap_or_else(|| held.clone());
+        for (slot, kinds) in held {
+            let known = known.entry(slot).or_default();
+            let new = kinds & !std::mem::replace(known, *known | kinds);
+            let is_old_news = self.catch_up.is_some()
+                && self.plans.get(&slot).is_some_and(SlotPlan::has_fetched_proofs);
+            if new != 0 && !is_old_news {
+                self.counters.proofs_relayed += u64::from(new.count_ones());
+                out.push(Action::RelayProofs {
+                    slot,
+                    kinds: new,
+                    peers: self.partners().collect(),
+                });
+            }
+        }
+        known.retain(|slot, _| view.slots.contains_key(slot));
+        self.known_proofs = Some(known);
+    }
+
+    fn judge_readiness(&mut self) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        let mut slots_behind = 0;
+        for partner in &self.partners {
+            let Debt::Owes(owed) = &partner.debt else { continue };
+            slots_behind = slots_behind.max(owed.len());
+            if owed.is_empty()
+                && partner.requests.iter().all(|r| !matches!(r.want, Want::Proofs(_)))
+            {
+                catch_up.given_up.remove(&partner.identity);
+                catch_up.matched.insert(partner.identity);
+            }
+        }
+        self.readiness = catch_up.judge(self.roster.others(), slots_behind);
+        if self.readiness == Readiness::Ready {
+            self.catch_up = None;
+        }
+    }
+
+    /// Lets the longest-serving idle partner go, when its time is up or there are too many.
+    fn rotate(&mut self, period: Duration, now: Duration, out: &mut Vec<Action>) {
+        if self.catch_up.is_some() || self.roster.others() <= PARTNERS {
+            return;
+        }
+        let is_due = now >= self.rotated_at + period && self.partners.len() >= PARTNERS;
+        let is_idle = |p: &Partner| p.requests.is_empty() && now >= p.since + PATIENCE;
+        if (is_due || self.partners.len() > PARTNERS)
+            && let Some(at) = self.partners.iter().position(is_idle)
+        {
+            self.rotated_at = now;
+            out.push(Action::HangUp(self.partners.remove(at).identity));
+        }
+    }
+
+    fn pick_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        let extra = self.catch_up.as_ref().map_or(0, |catch_up| catch_up.given_up.len());
+        while self.partners.len() < (PARTNERS + extra).min(MAX_PARTNERS) && now >= self.next_pick {
+            let suits = |peer: &PublicKey| {
+                self.partners.iter().all(|partner| partner.identity != *peer)
+                    && self.catch_up.as_ref().is_none_or(|catch_up| !catch_up.has_tried(peer))
+            };
+            let Some(peer) = self.roster.pick(view.tip, now, &mut self.rng, suits) else {
+                if self.catch_up.is_some() {
+                    self.next_pick = now + PICK_PAUSE * 2;
+                }
+                return;
+            };
+            self.partners.push(Partner::new(peer, now));
+            self.poll(self.partners.len() - 1, view, now, out);
+        }
+    }
+
+    /// Polls the partner whose last poll is the oldest. Returns whether there was one.
+    fn poll_next(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) -> bool {
+        let free = self.partners.iter().enumerate().filter(|(_, p)| p.open_poll.is_none());
+        let next = free.min_by_key(|(_, partner)| partner.polled_at).map(|(at, _)| at);
+        next.inspect(|&at| self.poll(at, view, now, out)).is_some()
+    }
+
+    fn poll(&mut self, at: usize, view: &View, now: Duration, out: &mut Vec<Action>) {
+        let last = view.slots.keys().next_back().copied().unwrap_or(0);
+        let first_slot = view.slots.keys().next().copied().unwrap_or(0);
+        let first_slot = first_slot.max(last.saturating_sub(MAX_POLL_SLOTS as u64 - 1));
+        let salt = self.rng.random();
+        let fingerprint = |slot| view.slots.get(&slot).map_or(0, |s| s.holding.fingerprint(salt));
+        let fingerprints = (first_slot..=last).map(fingerprint).collect();
+
+        self.last_id += 1;
+        self.counters.polls += 1;
+        let partner = &mut self.partners[at];
+        partner.start_waiting(now);
+        (partner.open_poll, partner.polled_at) = (Some(self.last_id), Some(now));
+        let request = Request::Holdings { first_slot, salt, fingerprints };
+        out.push(Action::Call { peer: partner.identity, call: Call { id: self.last_id, request } });
+    }
+
+    /// Polls ahead of time for slots that are stalled with nothing on its way.
+    fn nudge(&mut self, view: &View, leaders: &impl Leaders, now: Duration, out: &mut Vec<Action>) {
+        let mut is_due = false;
+        let mut leaders_to_poll = Vec::new();
+        let leader_chance = (LEADER_POLLERS / self.roster.list.peers().len() as f64).min(1.0);
+        for (&slot, plan) in &mut self.plans {
+            let mut open = self.partners.iter().flat_map(|partner| &partner.requests);
+            if plan.next_nudge().is_some_and(|at| at <= now)
+                && view.slots[&slot].is_seen()
+                && !view.slots[&slot].ended
+                && !open.any(|open| open.slot == slot && open.is_reserved(now))
+            {
+                is_due = true;
+                // When too little got into the tree, only the leader's node has the block.
+                if plan.spend_nudge(now) && self.rng.random_bool(leader_chance) {
+                    leaders_to_poll.extend(leaders.leader(slot));
+                }
+            }
+        }
+        let polls_before = self.counters.polls;
+        for leader in leaders_to_poll {
+            if self.position(&leader).is_none()
+                && self.partners.len() < PARTNERS * 2
+                && self.roster.list.index_of(&leader).is_some()
+                && self.roster.is_available(&leader, now)
+            {
+                self.partners.push(Partner::new(leader, now));
+            }
+            if let Some(at) = self.position(&leader)
+                && self.partners[at].open_poll.is_none()
+            {
+                self.poll(at, view, now, out);
+            }
+        }
+        if is_due && self.poll_next(view, now, out) {
+            self.polled_at = now;
+        }
+        self.counters.stall_polls += self.counters.polls - polls_before;
+    }
+}

@@ -1,0 +1,132 @@
+//! Answers peers' requests from the log, and says how fast each peer may ask.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{Positions, Root, WholeSet};
+
+use crate::message::{Answer, Holding, Proof, Request};
+
+/// The most ranges in one answer, and in one slot of it. The rest is offered at a later poll.
+const MAX_ANSWER_RANGES: usize = 65_536;
+const MAX_SLOT_RANGES: usize = 2048;
+
+/// A node's durable records. What is trimmed or damaged is left out.
+pub trait Store {
+    /// The slots among `slots` of which something is held, in order. Must not wait for the disk.
+    fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)>;
+    /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
+    fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet>;
+    /// The set of any version with this root.
+    fn set_with_root(&self, slot: u64, root: &Root) -> Option<WholeSet>;
+    /// The slot's proofs, one of each kind.
+    fn proofs(&self, slot: u64) -> Vec<Proof>;
+}
+
+/// The answer of a node that is ready. The caller feeds a [`Request::TakeProof`] to its owners.
+pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
+    match request {
+        Request::Holdings { first_slot, salt, fingerprints } => {
+            let slots = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
+            let mut ranges_left = MAX_ANSWER_RANGES;
+            let mut holdings = store.holdings(slots);
+            holdings.retain_mut(|(slot, held)| {
+                let differs =
+                    held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize];
+                if differs {
+                    let room = MAX_SLOT_RANGES.min(ranges_left);
+                    held.id = held.id.filter(|_| held.ranges.len() <= room);
+                    held.ranges.truncate(room);
+                    ranges_left -= held.ranges.len();
+                }
+                differs
+            });
+            Answer::Holdings(holdings)
+        }
+        Request::Sets { slot, indices, held } => {
+            let mut fragments = Vec::new();
+            for set in store.sets(*slot, indices.clone()) {
+                let held = held.iter().find(|(index, _)| *index == set.key().index);
+                fragments.extend(completing(&set, held.map(|held| held.1).unwrap_or_default()));
+            }
+            fragments.truncate(crate::message::MAX_REPLY_FRAGMENTS);
+            Answer::Fragments(fragments)
+        }
+        Request::Proofs { slot, kinds } => {
+            let mut proofs = store.proofs(*slot);
+            proofs.retain(|proof| kinds >> proof.kind & 1 == 1);
+            Answer::Proofs(proofs)
+        }
+        Request::Chain { slot, root, indices } => {
+            Answer::Chain(chain(store, *slot, root, *indices).iter().map(WholeSet::image).collect())
+        }
+        Request::TakeProof(_) => Answer::Taken,
+    }
+}
+
+/// The set with `root` and those before it, last first, until they cover `indices` indices.
+pub(crate) fn chain(
+    store: &(impl Store + ?Sized),
+    slot: u64,
+    root: &Root,
+    indices: u32,
+) -> Vec<WholeSet> {
+    let mut sets = Vec::new();
+    let (mut root, mut covered) = (*root, 0);
+    while let Some(set) = store.set_with_root(slot, &root) {
+        root = *set.chained_root();
+        covered += u32::from(set.coding().shape.k);
+        let is_first = set.key().index == 0;
+        sets.push(set);
+        if is_first || covered >= indices {
+            break;
+        }
+    }
+    sets
+}
+
+/// The fewest fragments that bring `held` to k positions. One is parity, so that the asker need not
+/// search for the shape; the rest are data, so that it has little to decode.
+fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
+    let shape = set.coding().shape;
+    let wanted = usize::from(shape.k).saturating_sub(held.len()).max(1);
+    let lacks = |position: &u8| !held.contains(*position);
+    let mut parity = (shape.k..shape.k + shape.m).filter(lacks);
+    let positions = parity.next().into_iter().chain((0..shape.k).filter(lacks)).chain(parity);
+    let chosen: Positions = positions.take(wanted).collect();
+    let fragments = (0..).zip(set.fragments()).filter(|(position, _)| chosen.contains(*position));
+    fragments.map(|(_, fragment)| Bytes::from_owner(fragment)).collect()
+}
+
+/// One peer's rate limit, as time: each answer uses some up, and the peer waits once it is ahead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RateLimit {
+    paid_until: Duration,
+}
+
+impl RateLimit {
+    /// How far ahead a peer may get.
+    const BURST: Duration = Duration::from_millis(200);
+
+    /// When the peer's next request may be served.
+    pub fn opens_at(&self) -> Duration {
+        self.paid_until.saturating_sub(Self::BURST)
+    }
+
+    /// Charges for `request`, whose answer took `bytes`.
+    pub fn charge(&mut self, request: &Request, bytes: usize, bytes_per_s: u64, now: Duration) {
+        // Small answers are not free: at most 50 polls or proofs, or 500 other requests, a second.
+        let least = match request {
+            Request::Holdings { fingerprints, .. } => {
+                Duration::from_micros(20_000 + 10 * fingerprints.len() as u64)
+            }
+            Request::TakeProof(_) => Duration::from_millis(20),
+            // Asking for one position costs the rebuilding of its whole set.
+            Request::Sets { held, .. } => Duration::from_micros(2000 + 200 * held.len() as u64),
+            _ => Duration::from_millis(2),
+        };
+        let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+        self.paid_until = self.paid_until.max(now) + least.max(by_size);
+    }
+}

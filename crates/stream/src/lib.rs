@@ -1,8 +1,9 @@
 //! Reading a node's log: subscriptions, cursors and look-ups by slot.
 //!
 //! A [`Subscription`] turns the log's records into one consumer's events. All of its state is in the
-//! [`Cursor`] that comes with each event. Nothing here uses a socket, a thread or a clock.
+//! [`Cursor`] that comes with each event. It uses no socket, thread or clock.
 
+pub mod archive;
 mod cursor;
 mod fault;
 mod runs;

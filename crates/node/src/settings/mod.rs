@@ -8,7 +8,9 @@ mod sources;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use keelway_reassembly::{self as reassembly, SLOT_DURATION, WindowSettings};
 use serde::{Deserialize, Serialize};
 
 pub use memory::MemoryPlan;
@@ -91,7 +93,7 @@ pub struct Settings {
 pub enum TipSource {
     /// The wall clock: one slot every 400 ms from genesis.
     Clock,
-    /// The host validator, through the library or the API.
+    /// The host validator, through the library or the API. Until it does, the tip is slot 0.
     Host,
 }
 
@@ -155,6 +157,27 @@ impl Settings {
     pub fn owner_count(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
         self.owners.unwrap_or_else(|| (cores() / 2).clamp(1, 4))
+    }
+
+    /// The slot that the clock is in, at `unix` after 1970.
+    pub fn slot_at(&self, unix: Duration) -> u64 {
+        let elapsed = unix.saturating_sub(Duration::from_millis(self.genesis_unix_ms));
+        (elapsed.as_millis() / SLOT_DURATION.as_millis()) as u64
+    }
+
+    pub(crate) fn window(&self) -> WindowSettings {
+        WindowSettings { behind: self.window_behind, ahead: self.window_ahead }
+    }
+
+    pub(crate) fn clock_tip(&self) -> reassembly::TipSource {
+        reassembly::TipSource::Clock { genesis_unix: Duration::from_millis(self.genesis_unix_ms) }
+    }
+
+    pub(crate) fn first_tip(&self) -> reassembly::TipSource {
+        match self.tip {
+            TipSource::Clock => self.clock_tip(),
+            TipSource::Host => reassembly::TipSource::Host { tip: 0 },
+        }
     }
 
     /// Refuses values that a node can't run with. It reads no file.

@@ -1,0 +1,44 @@
+//! Why a node could not start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+
+use keelway_fragment::ScheduleError;
+use keelway_ledger::LedgerError;
+use keelway_signature::KeypairError;
+
+use crate::SettingsError;
+
+/// Why a node could not start, or had to stop. Each message names the file or address at fault.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum NodeError {
+    /// A setting is missing or out of range.
+    #[error(transparent)]
+    Settings(#[from] SettingsError),
+    /// A schedule file can't be used.
+    #[error(transparent)]
+    Schedule(#[from] ScheduleError),
+    /// The identity file can't be used.
+    #[error(transparent)]
+    Identity(#[from] KeypairError),
+    /// The data folder can't be used, or a write to it failed.
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    /// A port can't be bound, most often because another process has it.
+    #[error("can't bind `{setting}` to {address}: {cause}")]
+    Bind {
+        /// The setting that names the address.
+        setting: &'static str,
+        /// The address.
+        address: SocketAddr,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The system refused a socket, a thread or a descriptor.
+    #[error(transparent)]
+    System(#[from] io::Error),
+    /// One of the node's threads panicked, which is a bug.
+    #[error("thread {0} panicked")]
+    Panic(String),
+}

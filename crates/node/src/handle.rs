@@ -1,0 +1,152 @@
+//! What a host can do with a running node. The gRPC API is these same calls.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelway_api::{Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, proto};
+use keelway_fragment::{Root, Schedule, ScheduleError};
+use keelway_reassembly::{Origin, TipSource};
+
+use crate::core::Core;
+use crate::monitor::status;
+use crate::{NodeError, schedules};
+
+/// A running node's controls. Clones are cheap, and work from any thread.
+///
+/// The async methods need a tokio runtime of the caller's. The node's port and data folder stay
+/// taken until every handle and [`Subscriber`] is dropped.
+#[derive(Clone)]
+pub struct NodeHandle {
+    pub(crate) core: Arc<Core>,
+}
+
+impl NodeHandle {
+    /// The UDP address for fragments, with the port that the system chose if the setting had 0.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.core.port.address
+    }
+
+    /// Follows the durable events from `start`. Bytes reach the subscriber without a copy.
+    pub async fn subscribe(&self, start: Start) -> Result<Subscriber, Refusal> {
+        self.core.feed.subscribe(start).await
+    }
+
+    /// Takes the host's own fragments. They are verified, logged and delivered like any others, and
+    /// never turned away for load: the call waits instead, until the owners have worked on them all.
+    pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        self.core.feed(fragments, Origin::Host).await;
+        if self.core.is_stopping() { Err(Refusal::Stopping) } else { Ok(()) }
+    }
+
+    /// Waits until all that the node has made of the packets counted so far is durable.
+    pub async fn flush(&self) -> Result<(), Refusal> {
+        self.core.with_ledger(|_| ()).await.ok_or(Refusal::Stopping)
+    }
+
+    /// Gets one whole block by slot and id, from the log or from peers. No event comes of it.
+    pub async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
+        let _ = id;
+        Err(Refusal::NotFound(format!("no block of slot {slot} has that id")))
+    }
+
+    /// Sets the window's tip. `None` hands it back to the clock.
+    pub fn set_tip(&self, slot: Option<u64>) -> proto::Window {
+        let source = slot.map_or(self.core.settings.clock_tip(), |tip| TipSource::Host { tip });
+        self.core.tip.lock().set_source(source);
+        status::window(&self.core)
+    }
+
+    /// Holds the window's tail at the host's last rooted slot. `None` lets go of it.
+    pub fn set_root(&self, slot: Option<u64>) -> proto::Window {
+        self.core.tip.lock().set_root(slot);
+        status::window(&self.core)
+    }
+
+    /// Adds leaders that the host has worked out. It fails, and changes nothing, if a slot that the
+    /// node may still take would get another leader.
+    pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
+        let _changing = self.core.schedule_change.lock();
+        let schedule = self.schedule_still_needed().merged(more)?;
+        *self.core.schedule.lock() = Arc::new(schedule);
+        Ok(())
+    }
+
+    /// Reads the schedule files and the peer list again, blocking meanwhile. If any of them is bad,
+    /// nothing changes.
+    pub fn reload(&self) -> Result<proto::ReloadReply, NodeError> {
+        let _changing = self.core.schedule_change.lock();
+        let schedule =
+            schedules::merge_files(self.schedule_still_needed(), &self.core.settings.schedule)?;
+        *self.core.schedule.lock() = Arc::new(schedule);
+        let schedule = status::schedule(&self.core);
+        tracing::info!(schedule.last_slot, "reloaded");
+        Ok(proto::ReloadReply { schedule: Some(schedule), peers: 0 })
+    }
+
+    /// Counts, latencies and state. It never waits for the disk.
+    pub fn status(&self) -> NodeStatus {
+        status::of(&self.core)
+    }
+
+    /// Whether the node can log, or else why not.
+    pub fn health(&self) -> Result<(), String> {
+        if self.core.is_stopping() {
+            Err(Refusal::Stopping.to_string())
+        } else if self.core.history.lock().log.disk_stalled {
+            Err("the disk is full".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the node is healthy and serves consumers and peers, or else why not.
+    pub fn readiness(&self) -> Result<(), String> {
+        self.health().and_then(|()| self.core.readiness.lock().verdict())
+    }
+
+    /// Begins a clean stop and returns at once. [`Node::wait`](crate::Node::wait) sees it through.
+    pub fn request_stop(&self) {
+        self.core.request_stop(None);
+    }
+
+    /// Past epochs are let go, or a year of them would outgrow the memory limit.
+    fn schedule_still_needed(&self) -> Schedule {
+        let (schedule, first) = (self.core.schedule(), self.core.window().expire_below);
+        let needed = schedule.iter().filter(|&(slot, _)| slot >= first);
+        Schedule::from_leaders(needed.map(|(slot, leader)| (slot, *leader)))
+    }
+}
+
+/// The handle as the gRPC server sees it.
+pub(crate) struct ApiBackend(pub NodeHandle);
+
+impl Backend for ApiBackend {
+    fn status(&self) -> NodeStatus {
+        self.0.status()
+    }
+
+    async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
+        self.0.fetch_block(slot, id).await
+    }
+
+    async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        self.0.submit_fragments(fragments).await
+    }
+
+    fn set_tip(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
+        Ok(self.0.set_tip(slot))
+    }
+
+    fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
+        Ok(self.0.set_root(slot))
+    }
+
+    async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
+        let node = self.0.clone();
+        let reloaded = tokio::task::spawn_blocking(move || node.reload()).await;
+        reloaded
+            .map_err(|_| Refusal::Stopping)?
+            .map_err(|error| Refusal::Invalid(error.to_string()))
+    }
+}

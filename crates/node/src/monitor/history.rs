@@ -1,0 +1,109 @@
+//! What this run has logged, counted once it is durable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keelway_api::proto::LogStatus;
+use keelway_ledger::{Ledger, LedgerError, Logged};
+use keelway_reassembly::{
+    AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray,
+};
+
+use super::Histogram;
+
+/// Counts by reason or kind. Every name is there from the start, so that a first count shows as a rise.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+#[derive(Clone)]
+pub struct History {
+    pub blocks: u64,
+    pub last_block_slot: Option<u64>,
+    pub last_block_unix_ms: Option<u64>,
+    pub abandoned: Tally,
+    pub conflicts: Tally,
+    pub drops: Tally,
+    pub log: LogStatus,
+    pub log_latency: Histogram,
+    pub delivery_latency: Histogram,
+    pub sync_latency: Histogram,
+}
+
+/// What others need to know of a commit.
+#[derive(Default)]
+pub struct Commit {
+    pub has_mark: bool,
+    pub has_events: bool,
+}
+
+impl History {
+    pub fn new(log_limit_bytes: u64) -> Self {
+        Self {
+            blocks: 0,
+            last_block_slot: None,
+            last_block_unix_ms: None,
+            abandoned: zeros(AbandonReason::VARIANTS),
+            conflicts: zeros(ConflictKind::VARIANTS),
+            drops: zeros(DropReason::VARIANTS),
+            log: LogStatus { limit_bytes: log_limit_bytes, ..LogStatus::default() },
+            log_latency: Histogram::default(),
+            delivery_latency: Histogram::default(),
+            sync_latency: Histogram::default(),
+        }
+    }
+
+    pub fn note_failure(&mut self, error: &LedgerError) {
+        self.log.disk_stalled = error.is_disk_full();
+    }
+
+    pub fn note_commit(
+        &mut self,
+        logged: &[Logged],
+        ledger: &Ledger,
+        sync_time: Duration,
+        now: Now,
+    ) -> Commit {
+        self.sync_latency.record(sync_time);
+        self.log.disk_stalled = false;
+        self.log.bytes = ledger.log().reserved_bytes();
+        self.log.next_seq = ledger.sequencer().next_seq();
+        let mut commit = Commit::default();
+        for Logged { record, .. } in logged {
+            match record {
+                Record::Started { .. } => commit.has_mark = true,
+                Record::Set(set) => self.log_latency.record(age(set.received_unix_us, now)),
+                Record::Event { event, .. } => {
+                    commit.has_events = true;
+                    self.note_event(event, now);
+                }
+                _ => {}
+            }
+        }
+        commit
+    }
+
+    fn note_event(&mut self, event: &Event, now: Now) {
+        let count = |tally: &mut Tally, name| *tally.entry(name).or_default() += 1;
+        match *event {
+            Event::Range { ready_unix_us, .. } => {
+                self.delivery_latency.record(age(ready_unix_us, now))
+            }
+            Event::Block { slot, .. } => {
+                self.blocks += 1;
+                self.last_block_slot = self.last_block_slot.max(Some(slot));
+                self.last_block_unix_ms = Some(now.unix.as_millis() as u64);
+            }
+            Event::Abandoned { reason, .. } => count(&mut self.abandoned, reason.into()),
+            Event::Conflict { kind, .. } => count(&mut self.conflicts, kind.into()),
+            Event::Drop { reason, .. } => count(&mut self.drops, reason.into()),
+            _ => {}
+        }
+    }
+}
+
+fn zeros(names: &[impl Copy + Into<&'static str>]) -> Tally {
+    names.iter().map(|&name| (name.into(), 0)).collect()
+}
+
+fn age(unix_us: u64, now: Now) -> Duration {
+    now.unix.saturating_sub(Duration::from_micros(unix_us))
+}

@@ -1,0 +1,63 @@
+//! Serves `/metrics`, `/health` and `/ready`. Connections are few and short, so that clients of
+//! this port can't take the node's memory or descriptors.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use super::metrics;
+use crate::NodeHandle;
+
+const MAX_CONNECTIONS: usize = 32;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const CONNECTION_TIME: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
+
+pub async fn serve(listener: TcpListener, node: NodeHandle) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = room.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let node = node.clone();
+        let service = service_fn(move |request: Request<_>| {
+            std::future::ready(Ok::<_, Infallible>(answer(request.uri().path(), &node)))
+        });
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(CONNECTION_TIME, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+fn answer(path: &str, node: &NodeHandle) -> Response<String> {
+    let verdict = |problem: Option<String>| match problem {
+        None => (StatusCode::OK, PLAIN_TEXT, "ok\n".into()),
+        Some(why) => (StatusCode::SERVICE_UNAVAILABLE, PLAIN_TEXT, why + "\n"),
+    };
+    let (status, content_type, body) = match path {
+        "/metrics" => (StatusCode::OK, OPEN_METRICS, metrics::render(node)),
+        "/health" => verdict(node.health().err()),
+        "/ready" => verdict(node.readiness().err()),
+        _ => (StatusCode::NOT_FOUND, PLAIN_TEXT, "try /metrics, /health or /ready\n".into()),
+    };
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}

@@ -1,0 +1,160 @@
+//! The status, as Prometheus metrics. Label values are fixed names, never text from outside.
+
+use std::fmt;
+
+use keelway_api::NodeStatus;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::registry::Registry;
+
+use super::Histogram;
+use crate::NodeHandle;
+
+pub fn render(node: &NodeHandle) -> String {
+    let history = node.core.history.lock().clone();
+    let mut registry = Registry::default();
+    registry.register_collector(Box::new(Snapshot {
+        status: node.status(),
+        queued_bytes: node.core.reports.unlogged_bytes() as u64,
+        log_latency: history.log_latency,
+        delivery_latency: history.delivery_latency,
+        sync_latency: history.sync_latency,
+    }));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("writing to a string can't fail");
+    page
+}
+
+#[derive(Debug)]
+struct Snapshot {
+    status: NodeStatus,
+    queued_bytes: u64,
+    log_latency: Histogram,
+    delivery_latency: Histogram,
+    sync_latency: Histogram,
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        self.traffic(&mut page)?;
+        self.chain(&mut page)?;
+        self.resources(&mut page)?;
+        self.peers(&mut page)
+    }
+}
+
+#[rustfmt::skip] // One metric a line reads as a table.
+impl Snapshot {
+    fn traffic(&self, page: &mut Page) -> fmt::Result {
+        let status = &self.status;
+        page.counters("packets", "Packets, each under one outcome.", "outcome", &status.outcomes)?;
+        page.counter("recoveries", "Sets recovered.", status.recoveries)?;
+        page.counter("blocks", "Blocks completed.", status.blocks)?;
+        page.counters("abandoned_slots", "Slots that will never complete.", "reason", &status.abandoned)?;
+        page.counters("conflicts", "Conflicts reported.", "kind", &status.conflicts)?;
+        page.counters("dropped_sets", "Incomplete sets let go.", "reason", &status.drops)?;
+        page.histogram("log_latency_seconds", "From a set's k-th position until it is durable.", &self.log_latency)?;
+        page.histogram("range_latency_seconds", "From a set and all before it being recoverable until its range is durable.", &self.delivery_latency)?;
+        page.histogram("sync_seconds", "One write and sync of the log.", &self.sync_latency)
+    }
+
+    fn chain(&self, page: &mut Page) -> fmt::Result {
+        let status = &self.status;
+        let tip = status.window.unwrap_or_default().tip;
+        page.gauge("ready", "1 if consumers and peers are served.", u64::from(status.ready))?;
+        page.gauge("tip_slot", "The window's tip.", tip)?;
+        page.gauge("last_block_slot", "The highest slot completed.", status.last_block_slot)?;
+        page.gauge("lag_slots", "The tip minus the highest slot completed.", status.last_block_slot.map(|slot| tip.saturating_sub(slot)))?;
+        page.gauge("schedule_slots_left", "Slots from the tip on whose leader is known.", status.schedule.unwrap_or_default().slots_left)?;
+        page.gauge("last_packet_age_seconds", "Time since a datagram last came.", self.seconds_since(status.last_packet_unix_ms))
+    }
+
+    fn resources(&self, page: &mut Page) -> fmt::Result {
+        let status = &self.status;
+        let log = status.log.unwrap_or_default();
+        page.gauge("uptime_seconds", "Time since the start.", status.uptime_ms / 1000)?;
+        page.gauge("subscribers", "Open subscriptions.", u64::from(status.subscribers))?;
+        page.gauge("incomplete_set_bytes", "Memory held by incomplete sets.", status.memory_bytes)?;
+        page.gauge("unlogged_bytes", "Recovered sets that are not durable yet.", self.queued_bytes)?;
+        page.gauge("resident_bytes", "The process's resident size.", resident_bytes())?;
+        page.gauge("memory_limit_bytes", "The limit on that size.", status.memory_limit_bytes)?;
+        page.gauge("socket_buffer_bytes", "Receive buffer of each socket.", status.socket_buffer_bytes)?;
+        page.gauge("disk_stalled", "1 while a full disk stops logging.", u64::from(log.disk_stalled))?;
+        page.gauge("log_bytes", "The log's size on disk.", log.bytes)?;
+        page.gauge("log_limit_bytes", "The limit on that size.", log.limit_bytes)?;
+        page.gauge("log_kept_seconds", "Age of the oldest part of the log.", self.seconds_since(log.oldest_unix_ms))
+    }
+
+    fn peers(&self, page: &mut Page) -> fmt::Result {
+        let Some(peers) = &self.status.peers else { return Ok(()) };
+        page.gauge("peers_listed", "Peers in the list.", u64::from(peers.listed))?;
+        page.gauge("peers_connected", "Peers with an open connection.", u64::from(peers.connected))?;
+        page.counter("relay_packets", "Fragments passed on.", peers.relay_packets)?;
+        page.counter("relay_bytes", "Their size.", peers.relay_bytes)?;
+        page.counter("repair_requests_sent", "Repair requests made.", peers.repair_requests_sent)?;
+        page.counter("repair_requests_served", "Repair requests answered.", peers.repair_requests_served)?;
+        page.counter("repair_requests_refused", "Repair requests refused.", peers.repair_requests_refused)?;
+        page.counter("repair_fragments_received", "Fragments got by repair.", peers.repair_fragments_received)?;
+        page.counter("repair_received_bytes", "Bytes got from peers, relay aside.", peers.repair_bytes_received)?;
+        page.counter("repair_sent_bytes", "Bytes sent to peers, relay aside.", peers.repair_bytes_sent)
+    }
+
+    fn seconds_since(&self, unix_ms: Option<u64>) -> Option<u64> {
+        unix_ms.map(|then| self.status.unix_ms.saturating_sub(then) / 1000)
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    /// A gauge with no value yet is left out.
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<Option<u64>>) -> fmt::Result {
+        let (name, Some(value)) = (full_name(name), value.into()) else { return Ok(()) };
+        let value = i64::try_from(value).unwrap_or(i64::MAX);
+        self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
+        let name = full_name(name);
+        ConstCounter::new(count).encode(self.0.encode_descriptor(
+            &name,
+            help,
+            None,
+            MetricType::Counter,
+        )?)
+    }
+
+    fn counters<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        counts: impl IntoIterator<Item = (&'a String, &'a u64)>,
+    ) -> fmt::Result {
+        let name = full_name(name);
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        counts.into_iter().try_for_each(|(value, &count)| {
+            ConstCounter::new(count).encode(family.encode_family(&[(label, value.as_str())])?)
+        })
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, samples: &Histogram) -> fmt::Result {
+        let (name, sum, count) = (full_name(name), samples.sum(), samples.quantiles().count);
+        self.0
+            .encode_descriptor(&name, help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(sum.as_secs_f64(), count, &samples.buckets(), None)
+    }
+}
+
+fn full_name(name: &str) -> String {
+    format!("keelway_{name}")
+}

@@ -1,0 +1,75 @@
+//! The node's state in the API's terms. Nothing here touches the disk.
+
+use std::collections::BTreeMap;
+
+use keelway_api::{NodeStatus, proto};
+use keelway_kernels::CpuPath;
+use keelway_reassembly::TipSource;
+
+use crate::core::Core;
+
+pub fn of(core: &Core) -> NodeStatus {
+    let (now, counters, history) = (core.now(), core.counters(), core.history.lock().clone());
+    let traffic: Vec<_> = core.traffic.iter().map(|traffic| *traffic.lock()).collect();
+    let last_datagram = traffic.iter().filter_map(|seen| seen.last_datagram_unix).max();
+    let other_chain = traffic.iter().filter_map(|seen| seen.other_chain_version).max();
+    let outside_window = traffic.iter().filter_map(|seen| seen.outside_window_slot).max();
+    let readiness = core.readiness.lock().verdict();
+    NodeStatus {
+        version: env!("CARGO_PKG_VERSION").into(),
+        ready: readiness.is_ok(),
+        not_ready_reason: readiness.err().unwrap_or_default(),
+        chain_version: core.settings.chain_version.into(),
+        identity: core.identity.map(|key| key.to_string()).unwrap_or_default(),
+        listen: core.port.address.to_string(),
+        cpu_path: CpuPath::active().name().into(),
+        uptime_ms: now.monotonic.as_millis() as u64,
+        unix_ms: now.unix.as_millis() as u64,
+        genesis_unix_ms: core.settings.genesis_unix_ms,
+        window: Some(window(core)),
+        schedule: Some(schedule(core)),
+        outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
+        recoveries: counters.recoveries,
+        blocks: history.blocks,
+        abandoned: owned(history.abandoned),
+        conflicts: owned(history.conflicts),
+        drops: owned(history.drops),
+        last_block_slot: history.last_block_slot,
+        last_block_unix_ms: history.last_block_unix_ms,
+        last_packet_unix_ms: last_datagram.map(|time| time.as_millis() as u64),
+        other_chain_version: other_chain.map(|(_, version)| version.into()),
+        outside_window_slot: outside_window.map(|(_, slot)| slot),
+        memory_bytes: core.memory.held_bytes() as u64,
+        memory_limit_bytes: core.settings.memory_limit.0,
+        socket_buffer_bytes: core.port.buffer_bytes.into(),
+        log: Some(history.log),
+        log_latency: Some(history.log_latency.quantiles()),
+        sync_latency: Some(history.sync_latency.quantiles()),
+        subscribers: core.feed.subscribers() as u32,
+        ..NodeStatus::default()
+    }
+}
+
+pub fn window(core: &Core) -> proto::Window {
+    let (window, tip) = (core.window(), core.tip.lock());
+    proto::Window {
+        first: window.first,
+        tip: window.tip,
+        last: window.last,
+        tip_from_host: matches!(tip.source, TipSource::Host { .. }),
+        root: tip.root,
+    }
+}
+
+pub fn schedule(core: &Core) -> proto::ScheduleStatus {
+    let schedule = core.schedule();
+    proto::ScheduleStatus {
+        first_slot: schedule.first_slot().unwrap_or_default(),
+        last_slot: schedule.last_slot().unwrap_or_default(),
+        slots_left: schedule.slots_left(core.window().tip),
+    }
+}
+
+fn owned(counts: impl IntoIterator<Item = (&'static str, u64)>) -> BTreeMap<String, u64> {
+    counts.into_iter().map(|(name, count)| (name.into(), count)).collect()
+}

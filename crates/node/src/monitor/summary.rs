@@ -1,0 +1,93 @@
+//! The slow round of a node: it logs what went wrong since the last round, and finds how far back
+//! the log reaches. Packets never write a log line themselves, so no flood can flood the log, and a
+//! blocked standard error can't hold up an owner or the ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_ledger::{Checkpoint, decode_record};
+use keelway_log::{LogReader, Position};
+use keelway_reassembly::{Outcome, Record};
+
+use crate::core::Core;
+
+const ROUND: Duration = Duration::from_secs(10);
+/// How many of the oldest records are searched for a time.
+const FIRST_RECORDS: usize = 16;
+
+pub async fn run(core: Arc<Core>) {
+    let (mut told, mut was_stalled, mut dated_segment) = (Troubles::default(), false, None);
+    loop {
+        let oldest = Some(core.reader.segments().start);
+        if dated_segment != oldest {
+            let core = core.clone();
+            let dated = tokio::task::spawn_blocking(move || note_log_start(&core)).await;
+            dated_segment = oldest.filter(|_| matches!(dated, Ok(Some(()))));
+        }
+        let troubles = Troubles::of(&core);
+        if troubles != told {
+            troubles.log_since(&std::mem::replace(&mut told, troubles));
+        }
+        let stalled = core.history.lock().log.disk_stalled;
+        match (std::mem::replace(&mut was_stalled, stalled), stalled) {
+            (false, true) => tracing::error!("the disk is full; logging waits until there is room"),
+            (true, false) => tracing::info!("the disk has room again"),
+            _ => {}
+        }
+        tokio::time::sleep(ROUND).await;
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Troubles {
+    socket_drops: u64,
+    turned_away: u64,
+    conflicts: u64,
+    abandoned_slots: u64,
+    dropped_sets: u64,
+}
+
+impl Troubles {
+    fn of(core: &Core) -> Self {
+        let (counters, history) = (core.counters(), core.history.lock());
+        Self {
+            socket_drops: counters[Outcome::SocketDrop],
+            turned_away: counters[Outcome::TurnedAway],
+            conflicts: history.conflicts.values().sum(),
+            abandoned_slots: history.abandoned.values().sum(),
+            dropped_sets: history.drops.values().sum(),
+        }
+    }
+
+    fn log_since(&self, before: &Self) {
+        tracing::warn!(
+            socket_drops = self.socket_drops - before.socket_drops,
+            turned_away = self.turned_away - before.turned_away,
+            conflicts = self.conflicts - before.conflicts,
+            abandoned_slots = self.abandoned_slots - before.abandoned_slots,
+            dropped_sets = self.dropped_sets - before.dropped_sets,
+            "in the last {} s",
+            ROUND.as_secs()
+        );
+    }
+}
+
+/// `None` if the log has no record with a time yet, or its start was trimmed meanwhile.
+fn note_log_start(core: &Core) -> Option<()> {
+    let segment = core.reader.segments().start;
+    let first_seq = Checkpoint::read(&core.reader, segment).ok()?.sequencer.next_seq;
+    let unix_us = first_time(&core.reader, segment);
+    let log = &mut core.history.lock().log;
+    log.oldest_seq = first_seq;
+    log.oldest_unix_ms = Some(unix_us? / 1000);
+    Some(())
+}
+
+fn first_time(reader: &LogReader, segment: u64) -> Option<u64> {
+    let page = reader.entries(Position::start_of(segment), FIRST_RECORDS).ok()?;
+    page.entries.iter().find_map(|entry| match decode_record(entry).ok()? {
+        Record::Event { unix_us, .. } => Some(unix_us),
+        Record::Set(set) => Some(set.received_unix_us),
+        _ => None,
+    })
+}

@@ -1,0 +1,277 @@
+//! Starts a node's threads, and stops them in order: owners, then the ledger, then the services.
+
+use std::net::{SocketAddr, TcpListener};
+use std::ops::Deref;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use keelway_api::{Feed, Server};
+use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
+use keelway_kernels::CpuPath;
+use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
+use keelway_log::{Disk, RealDisk};
+use keelway_reassembly::{MemoryBudget, Owner, OwnerSettings, Router, WindowTracker};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::core::{Clock, Core, MOST_PARCELS, Readiness, Tip};
+use crate::handle::ApiBackend;
+use crate::inbox::Inbox;
+use crate::ledger_queue::{LedgerQueue, Work};
+use crate::ledger_thread::LedgerThread;
+use crate::monitor::{self, History};
+use crate::owner_thread::OwnerThread;
+use crate::settings::MemoryPlan;
+use crate::udp::Port;
+use crate::{NodeError, NodeHandle, Settings, schedules};
+
+/// Threads that read the disk for consumers. They end when they have been idle for a while.
+const MOST_READING_THREADS: usize = 4;
+
+/// What a host can give a node in place of files.
+#[derive(Clone, Default)]
+pub struct Host {
+    /// Signs for the node's identity, in place of the `identity` file.
+    pub signer: Option<Arc<dyn Signer>>,
+    /// Leaders, besides those in the `schedule` files.
+    pub schedule: Option<Schedule>,
+    /// Holds the log, in place of the data folder.
+    pub disk: Option<Arc<dyn Disk>>,
+}
+
+/// A running node. It derefs to its [`NodeHandle`], and dropping it is a clean stop.
+pub struct Node {
+    handle: NodeHandle,
+    metrics_addr: Option<SocketAddr>,
+    owners: Vec<JoinHandle<()>>,
+    ledger: Option<JoinHandle<()>>,
+    services: Vec<JoinHandle<()>>,
+}
+
+impl Node {
+    /// Starts a node on threads of its own. On return it is listening, and its log is open.
+    pub fn start(settings: Settings) -> Result<Self, NodeError> {
+        Self::start_with(settings, Host::default())
+    }
+
+    /// Like [`start`](Self::start), with the host's own signer, schedule or disk.
+    pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
+        settings.validate()?;
+        let plan = MemoryPlan::new(&settings)?;
+        let signer = match (&host.signer, &settings.identity) {
+            (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
+            (signer, _) => signer.clone(),
+        };
+        let metrics = settings.metrics.map(bind_metrics).transpose()?;
+        let identity = signer.as_ref().map(|signer| signer.public());
+        let (core, ledger) = open(settings, plan, identity, host)?;
+        let server = Server::bind(&core.settings.api_socket_path())?;
+
+        // From here on, an early return drops the node, which stops what has started.
+        let mut node = Self {
+            handle: NodeHandle { core },
+            metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
+            owners: Vec::new(),
+            ledger: None,
+            services: Vec::new(),
+        };
+        node.start_ledger(ledger)?;
+        node.start_services(server, metrics)?;
+        node.start_owners(plan)?;
+        tracing::info!(
+            listen = %node.local_addr(),
+            owners = node.owners.len(),
+            cpu_path = CpuPath::active().name(),
+            socket_buffer_bytes = node.core.port.buffer_bytes,
+            tip = node.core.window().tip,
+            "listening"
+        );
+        Ok(node)
+    }
+
+    /// Controls for other threads and tasks.
+    pub fn handle(&self) -> NodeHandle {
+        self.handle.clone()
+    }
+
+    /// Where `/metrics` is served, if anywhere.
+    pub fn metrics_addr(&self) -> Option<SocketAddr> {
+        self.metrics_addr
+    }
+
+    /// Blocks until a handle [asks for a stop](NodeHandle::request_stop) or the node fails, as it
+    /// does when a sync fails. Then it [stops](Self::stop) the node.
+    pub fn wait(self) -> Result<(), NodeError> {
+        self.core.ending.wait();
+        self.stop()
+    }
+
+    /// Logs a `drop` for each incomplete set, marks the stop as clean and ends every thread.
+    /// Returns the failure, if there was one now or earlier.
+    pub fn stop(mut self) -> Result<(), NodeError> {
+        self.join();
+        self.core.ending.take_result()
+    }
+
+    fn join(&mut self) {
+        let core = &self.handle.core;
+        // A panic has already become the node's failure.
+        let join = |thread: JoinHandle<()>| drop(thread.join());
+        core.request_stop(None);
+        self.owners.drain(..).for_each(join);
+        core.inboxes.iter().for_each(Inbox::close);
+        core.reports.close();
+        self.ledger.take().map(join);
+        // After a failure, this releases those who wait for the ledger.
+        core.reports.take(&mut Work::default(), std::time::Duration::ZERO);
+        core.feed.close();
+        self.services.drain(..).for_each(join);
+    }
+
+    fn start_ledger(&mut self, ledger: Ledger) -> Result<(), NodeError> {
+        let thread = LedgerThread::new(self.core.clone(), ledger)?;
+        self.ledger = Some(self.spawn("kw-ledger".into(), move || Ok(thread.run()?))?);
+        Ok(())
+    }
+
+    fn start_owners(&mut self, plan: MemoryPlan) -> Result<(), NodeError> {
+        let verifier = Verifier::new(plan.signature_table_bytes);
+        for index in 0..self.core.inboxes.len() {
+            let owner = Owner::new(OwnerSettings {
+                index,
+                chain_version: self.core.settings.chain_version,
+                seed: rand::random(),
+                memory: self.core.memory.clone(),
+                verifier: verifier.clone(),
+                schedule: self.core.schedule(),
+                window: self.core.window(),
+                relay: None,
+            });
+            let thread = OwnerThread::new(self.core.clone(), index, owner);
+            self.owners.push(self.spawn(format!("kw-owner-{index}"), move || Ok(thread.run()?))?);
+        }
+        Ok(())
+    }
+
+    fn start_services(
+        &mut self,
+        server: Server,
+        metrics: Option<TcpListener>,
+    ) -> Result<(), NodeError> {
+        let node = self.handle();
+        let services = async move {
+            if let Some(listener) = metrics {
+                let listener = tokio::net::TcpListener::from_std(listener)?;
+                tokio::spawn(monitor::http::serve(listener, node.clone()));
+            }
+            tokio::spawn(monitor::summary::run(node.core.clone()));
+            let feed = node.core.feed.clone();
+            server.serve(Arc::new(ApiBackend(node)), feed).await
+        };
+        let run = move || Ok(new_runtime()?.block_on(services)?);
+        self.services.push(self.spawn("kw-api".into(), run)?);
+        Ok(())
+    }
+
+    /// A thread whose error or panic stops the node.
+    fn spawn(
+        &self,
+        name: String,
+        run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
+    ) -> std::io::Result<JoinHandle<()>> {
+        let core = self.core.clone();
+        std::thread::Builder::new().name(name.clone()).spawn(move || {
+            let outcome =
+                catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(NodeError::Panic(name)));
+            if let Err(failure) = outcome {
+                core.request_stop(Some(failure));
+            }
+        })
+    }
+}
+
+impl Deref for Node {
+    type Target = NodeHandle;
+
+    fn deref(&self) -> &NodeHandle {
+        &self.handle
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.join();
+    }
+}
+
+/// The port is bound before the log is read, so packets wait in the socket meanwhile.
+fn open(
+    settings: Settings,
+    plan: MemoryPlan,
+    identity: Option<PublicKey>,
+    host: Host,
+) -> Result<(Arc<Core>, Ledger), NodeError> {
+    let schedule = host.schedule.unwrap_or_else(|| Schedule::from_leaders([]));
+    let schedule = schedules::merge_files(schedule, &settings.schedule)?;
+    let disk = match host.disk {
+        Some(disk) => disk,
+        None => {
+            Arc::new(RealDisk::open(settings.data_dir.join(LOG_FOLDER)).map_err(LedgerError::from)?)
+        }
+    };
+    let owners = settings.owner_count();
+    let router = Router::new(rand::random(), owners);
+    let port = Port::bind(settings.listen, &router).map_err(|cause| NodeError::Bind {
+        setting: "listen",
+        address: settings.listen,
+        cause,
+    })?;
+
+    let clock = Clock::start();
+    let now = clock.now();
+    let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now);
+    let mut log = keelway_log::Options::new(settings.chain_version, settings.log_limit.0);
+    log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
+    let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
+    let ledger = Ledger::open(disk, ledger_settings, tracker.window(now), now)?;
+    let reader = ledger.log().reader();
+
+    let core = Core {
+        identity,
+        clock,
+        tip: Mutex::new(Tip { tracker, source: settings.first_tip(), root: None }),
+        schedule: Mutex::new(Arc::new(schedule)),
+        schedule_change: Mutex::new(()),
+        port,
+        router,
+        inboxes: (0..owners).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
+        parcel_room: Arc::new(Semaphore::new(MOST_PARCELS)),
+        memory: Arc::new(MemoryBudget::new(plan.sets, owners)),
+        traffic: (0..owners).map(|_| Mutex::default()).collect(),
+        reports: LedgerQueue::new(plan.ledger_queue_bytes),
+        history: Mutex::new(History::new(settings.log_limit.0)),
+        commits: watch::Sender::new(()),
+        feed: Feed::new(reader.clone()),
+        reader,
+        readiness: Mutex::new(Readiness { mark_is_logged: false, peers: Ok(()) }),
+        ending: Default::default(),
+        settings,
+    };
+    core.change_readiness(|_| {});
+    Ok((Arc::new(core), ledger))
+}
+
+fn bind_metrics(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    TcpListener::bind(address)
+        .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+        .map_err(|cause| NodeError::Bind { setting: "metrics", address, cause })
+}
+
+fn new_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MOST_READING_THREADS)
+        .thread_name("kw-read")
+        .build()
+}

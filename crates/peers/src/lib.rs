@@ -1,13 +1,14 @@
 //! What makes nodes a cluster: relay, repair, catching up and fetch by id.
 //!
 //! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`fetch`] do no I/O and read no clock, so a
-//! simulator can drive them. [`net`] runs them over TLS, and `relay` sends fragments over UDP.
+//! simulator can drive them. [`net`] runs them over TLS, and [`relay`] sends fragments over UDP.
 
 mod counters;
 pub mod fetch;
 mod list;
 mod message;
 pub mod net;
+pub mod relay;
 pub mod repair;
 pub mod serve;
 mod tree;

@@ -18,7 +18,7 @@ use tonic::{Request, Response, Status};
 use crate::{Backend, Feed};
 
 /// Each fetch holds a whole block in memory until its caller has read it.
-const MOST_FETCHES: usize = 2;
+const MOST_FETCHES: usize = 4;
 const LARGEST_PART_BYTES: usize = 1 << 20;
 
 type Reply<T> = Result<Response<T>, Status>;

@@ -1,0 +1,312 @@
+//! The server and the Rust client, over a real socket.
+
+#[path = "../../stream/tests/subscription/rig.rs"]
+mod rig;
+
+use std::{
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    thread::JoinHandle,
+};
+
+use bytes::Bytes;
+use keelway_api::{
+    Backend, Feed, FetchedBlock, MOST_SUBSCRIBERS, NodeStatus, Refusal, Server, Start, proto,
+};
+use keelway_client::{Client, Error, Events};
+use keelway_log::{Options, SimDisk};
+use rig::*;
+use tokio::sync::{mpsc, oneshot};
+use tonic_health::pb::{
+    HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
+};
+use tonic_reflection::pb::v1 as reflection;
+
+const BIG_SLOT: u64 = 77;
+
+#[derive(Default)]
+struct FakeHost {
+    submitted: Mutex<Vec<Bytes>>,
+}
+
+fn big_block() -> FetchedBlock {
+    let pieces = vec![vec![1; 9 << 20].into(), Bytes::new(), vec![2; 5].into()];
+    let block = proto::Block {
+        slot: BIG_SLOT,
+        parent_slot: 70,
+        bytes: (9 << 20) + 5,
+        ..proto::Block::default()
+    };
+    FetchedBlock { block, batch_ends: vec![3, 8], pieces }
+}
+
+impl Backend for FakeHost {
+    fn status(&self) -> NodeStatus {
+        NodeStatus { recoveries: 3, ..NodeStatus::default() }
+    }
+
+    async fn fetch_block(&self, slot: u64, _: [u8; 32]) -> Result<FetchedBlock, Refusal> {
+        (slot == BIG_SLOT).then(big_block).ok_or(Refusal::NotFound("no such block".into()))
+    }
+
+    async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        self.submitted.lock().unwrap().extend(fragments);
+        Ok(())
+    }
+
+    fn set_tip(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
+        Ok(proto::Window { tip: slot.unwrap_or(1), ..proto::Window::default() })
+    }
+
+    fn set_root(&self, root: Option<u64>) -> Result<proto::Window, Refusal> {
+        Ok(proto::Window { root, ..proto::Window::default() })
+    }
+
+    async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
+        Err(Refusal::Invalid("épocha.json: not a schedule".into()))
+    }
+}
+
+/// A server on its own thread. Dropping it breaks every connection, as a kill does.
+struct Running {
+    feed: Feed,
+    host: Arc<FakeHost>,
+    stop: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Running {
+    fn unready(socket: &Path, node: &TestNode) -> Self {
+        let (server, feed, host) =
+            (Server::bind(socket).unwrap(), Feed::new(node.log()), Arc::<FakeHost>::default());
+        let (kill, killed) = oneshot::channel();
+        let serving = server.serve(host.clone(), feed.clone());
+        let thread = std::thread::spawn(|| {
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(async {
+                tokio::select! { served = serving => served.unwrap(), _ = killed => {} }
+            })
+        });
+        Self { feed, host, stop: Some((kill, thread)) }
+    }
+
+    fn ready(socket: &Path, node: &TestNode) -> Self {
+        let running = Self::unready(socket, node);
+        running.feed.set_readiness(Ok(()));
+        running
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some((kill, thread)) = self.stop.take() {
+            drop(kill);
+            thread.join().unwrap();
+        }
+    }
+}
+
+fn socket() -> (tempfile::TempDir, PathBuf, Client) {
+    let folder = tempfile::tempdir().unwrap();
+    let (socket, client) = (folder.path().join(proto::SOCKET_NAME), Client::for_data_dir(&folder));
+    (folder, socket, client)
+}
+
+async fn read_until_end_of(slot: u64, events: &mut Events, consumer: &mut Consumer) {
+    while !consumer.ended.contains_key(&slot) {
+        consumer.take(&events.next().await.unwrap());
+    }
+}
+
+fn refusal<T>(result: Result<T, Error>) -> Refusal {
+    match result.err() {
+        Some(Error::Refused(refusal)) => refusal,
+        other => panic!("not a refusal: {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn the_client_waits_for_the_node_and_resumes_across_a_kill_and_a_wipe() {
+    let (_folder, socket, client) = socket();
+    let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+    let (report, mut waits) = mpsc::unbounded_channel();
+    let mut events =
+        client.subscribe(Start::Oldest).on_wait(move |why| report.send(why.to_string()).unwrap());
+    let mut expect_wait = async |events: &mut Events, cause: &str| {
+        tokio::select! {
+            event = events.next() => panic!("{event:?}"),
+            () = async { while !waits.recv().await.unwrap().contains(cause) {} } => {}
+        }
+    };
+    node.send(&block(2).sets[..1]);
+    node.send_blocks([1]);
+    expect_wait(&mut events, "can't reach a node").await;
+    let running = Running::unready(&socket, &node);
+    running.feed.set_readiness(Err("no peer answers".into()));
+    expect_wait(&mut events, "catching up: no peer answers").await;
+    running.feed.set_readiness(Ok(()));
+    read_until_end_of(1, &mut events, &mut consumer).await;
+
+    drop(running);
+    node.restart(|_| {});
+    let running = Running::ready(&socket, &node);
+    node.send(&block(2).sets[1..2]);
+    node.send(&block(4).sets[..1]);
+    node.send_blocks([3]);
+    running.feed.committed();
+    read_until_end_of(3, &mut events, &mut consumer).await;
+
+    drop(running);
+    node.restart(SimDisk::wipe);
+    node.send_blocks([1, 3, 2]);
+    let running = Running::ready(&socket, &node);
+    read_until_end_of(2, &mut events, &mut consumer).await;
+    consumer.assert_has_blocks(1..=3);
+    running.feed.expire_below(5);
+    read_until_end_of(4, &mut events, &mut consumer).await;
+    assert_eq!(consumer.ended[&4], Err("lost".into()));
+}
+
+#[tokio::test]
+async fn a_stalled_consumer_holds_up_no_one_and_misses_nothing() {
+    let (_folder, socket, client) = socket();
+    let mut node =
+        TestNode::with(Options { cache_bytes: 1 << 20, ..Options::new(CHAIN, ROOMY_BYTES) });
+    let running = Running::ready(&socket, &node);
+    let (mut stalled, mut brisk) =
+        (client.subscribe(Start::Oldest), client.subscribe(Start::Oldest));
+    assert!(stalled.next_batch().await.unwrap().events.is_empty());
+    let (mut early, mut late) = (Consumer::default(), Consumer::default());
+    // 20 MB, which is more than all the buffers on the way.
+    for slot in 1..=10 {
+        node.send(&block_of(slot, &[(64, 0); 32]).sets);
+        running.feed.committed();
+        read_until_end_of(slot, &mut brisk, &mut early).await;
+    }
+    read_until_end_of(10, &mut stalled, &mut late).await;
+    assert!(early.ended.len() == 10 && early.ended == late.ended);
+}
+
+#[tokio::test]
+async fn a_clean_stop_sends_the_last_events_and_removes_the_socket() {
+    let (_folder, socket, client) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let mut running = Running::ready(&socket, &node);
+    let mut stub = proto::keelway_client::KeelwayClient::new(client.channel().await.unwrap());
+    let mut batches =
+        stub.subscribe(proto::SubscribeRequest::default()).await.unwrap().into_inner();
+    batches.message().await.unwrap();
+    node.send_blocks([1]);
+    running.feed.close();
+    let mut events = 0;
+    let ending = loop {
+        match batches.message().await {
+            Ok(batch) => events += batch.unwrap().events.len(),
+            Err(status) => break Refusal::from_status(&status),
+        }
+    };
+    assert_eq!((events, ending), (5, Some(Refusal::Stopping)));
+    let (_kill, thread) = running.stop.take().unwrap();
+    thread.join().unwrap();
+    assert!(!socket.exists());
+}
+
+#[tokio::test]
+async fn subscribers_are_bounded_and_a_seat_comes_back() {
+    let (_folder, socket, client) = socket();
+    let node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let mut seated = Vec::new();
+    for _ in 0..MOST_SUBSCRIBERS {
+        seated.push(client.subscribe(Start::Live));
+        seated.last_mut().unwrap().next_batch().await.unwrap();
+    }
+    assert_eq!(client.status().await.unwrap().subscribers as usize, MOST_SUBSCRIBERS);
+    assert!(matches!(running.feed.subscribe(Start::Live).await, Err(Refusal::Busy(_))));
+    seated.pop();
+    client.subscribe(Start::Live).next_batch().await.unwrap();
+}
+
+#[tokio::test]
+async fn calls_reach_the_node_and_refusals_come_back() {
+    let (_folder, socket, client) = socket();
+    let running = Running::unready(&socket, &TestNode::new(ROOMY_BYTES));
+    assert_eq!(client.status().await.unwrap().recoveries, 3);
+    assert!(matches!(refusal(client.fetch_block(BIG_SLOT, [0; 32]).await), Refusal::CatchingUp(_)));
+    running.feed.set_readiness(Ok(()));
+
+    for _ in 0..10 {
+        let (fetched, sent) = (client.fetch_block(BIG_SLOT, [0; 32]).await.unwrap(), big_block());
+        assert!(fetched.pieces.concat() == sent.pieces.concat());
+        assert_eq!((fetched.block, fetched.batch_ends), (sent.block, sent.batch_ends));
+    }
+    assert!(matches!(refusal(client.fetch_block(1, [0; 32]).await), Refusal::NotFound(_)));
+
+    let fragments: Vec<Bytes> = (0..5000).map(|nth| vec![nth as u8; 1228].into()).collect();
+    client.submit_fragments(&fragments).await.unwrap();
+    assert!(*running.host.submitted.lock().unwrap() == fragments);
+    assert_eq!(client.set_tip(Some(0)).await.unwrap().tip, 0);
+    assert_eq!(client.set_root(Some(4)).await.unwrap().root, Some(4));
+    assert_eq!(
+        refusal(client.reload().await),
+        Refusal::Invalid("épocha.json: not a schedule".into())
+    );
+    let bad_cursor = Start::Cursor("k1.nonsense".into());
+    assert!(matches!(refusal(client.subscribe(bad_cursor).next().await), Refusal::BadCursor(_)));
+}
+
+#[tokio::test]
+async fn health_follows_readiness_and_reflection_lists_the_service() {
+    let (_folder, socket, client) = socket();
+    let running = Running::unready(&socket, &TestNode::new(ROOMY_BYTES));
+    let channel = client.channel().await.unwrap();
+    let mut health = HealthClient::new(channel.clone())
+        .watch(HealthCheckRequest::default())
+        .await
+        .unwrap()
+        .into_inner();
+    assert_eq!(health.message().await.unwrap().unwrap().status(), ServingStatus::NotServing);
+    running.feed.set_readiness(Ok(()));
+    assert_eq!(health.message().await.unwrap().unwrap().status(), ServingStatus::Serving);
+
+    let list = reflection::server_reflection_request::MessageRequest::ListServices(String::new());
+    let request =
+        reflection::ServerReflectionRequest { host: String::new(), message_request: Some(list) };
+    let mut stub = reflection::server_reflection_client::ServerReflectionClient::new(channel);
+    let mut answers = stub
+        .server_reflection_info(futures_util::stream::iter([request]))
+        .await
+        .unwrap()
+        .into_inner();
+    assert!(format!("{:?}", answers.message().await).contains("keelway.v1.Keelway"));
+}
+
+#[tokio::test]
+async fn the_socket_is_private_and_works_in_a_deep_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let deep = folder.path().join("a".repeat(100)).join("b".repeat(100));
+    std::fs::create_dir_all(&deep).unwrap();
+    let socket = deep.join(proto::SOCKET_NAME);
+    let _running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    assert_eq!(socket.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    Client::for_data_dir(deep).status().await.unwrap();
+}
+
+#[test]
+fn binding_replaces_a_dead_socket_and_nothing_else() {
+    let (_folder, socket, _) = socket();
+    drop(std::os::unix::net::UnixListener::bind(&socket).unwrap());
+    let server = Server::bind(&socket).unwrap();
+    assert!(Server::bind(&socket).err().unwrap().to_string().contains("another process"));
+    drop(server);
+    std::fs::write(&socket, "precious").unwrap();
+    assert!(
+        Server::bind(&socket)
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("api.sock: it exists and is not a socket")
+    );
+    assert_eq!(std::fs::read(&socket).unwrap(), b"precious");
+}

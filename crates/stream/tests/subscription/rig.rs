@@ -1,0 +1,219 @@
+//! The production pipeline on a simulated disk, and a consumer that checks what it is given.
+
+#![allow(dead_code, reason = "the server's tests share this file")]
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use keelway_fragment::{
+    BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Keypair, Schedule, Shape, Verifier,
+};
+use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
+use keelway_log::{LogReader, Options, SimDisk};
+use keelway_reassembly::{Load, MemoryLimits, Now, Origin, Packet, Window};
+use keelway_stream::{Event, Kind, Refusal, Start, Subscription};
+
+pub const CHAIN: u16 = 7;
+pub const ROOMY_BYTES: u64 = 256 << 20;
+/// Segments of 64 KiB, so that a few small blocks span many.
+pub const SEGMENT_BYTES: u64 = 64 << 10;
+const SLOTS: u64 = 1000;
+
+fn leader() -> Keypair {
+    Keypair::from_seed([1; 32])
+}
+
+/// One version of a slot.
+pub struct TestBlock {
+    pub sets: Vec<EncodedSet>,
+    pub bytes: Vec<u8>,
+}
+
+/// A block with one set of `k` data fragments for each `(k, filling)`. Equal prefixes give equal sets.
+pub fn block_of(slot: u64, sets: &[(u8, u8)]) -> TestBlock {
+    // Parents are in no test, so that no block is held against another.
+    let plan =
+        BlockPlan { chain_version: CHAIN, slot, parent_offset: slot as u16, parent_id: [9; 32] };
+    let (mut encoder, leader) = (BlockEncoder::new(plan), leader());
+    let mut block = TestBlock { sets: Vec::new(), bytes: Vec::new() };
+    for (nth, &(k, filling)) in sets.iter().enumerate() {
+        let shape = Shape { k, m: 1 };
+        let payload: Vec<u8> = (0..shape.capacity(true))
+            .map(|at| filling ^ (at + nth + slot as usize) as u8)
+            .collect();
+        let plan = encoder.plan(shape, if nth + 1 == sets.len() { END_OF_BLOCK } else { 0 });
+        block.sets.push(encoder.encode(&leader, &plan, &payload));
+        block.bytes.extend(payload);
+    }
+    block
+}
+
+/// The usual version of a slot: four sets of about 4 KB.
+pub fn block(slot: u64) -> TestBlock {
+    block_of(slot, &[(4, 0); 4])
+}
+
+pub struct TestNode {
+    pub disk: SimDisk,
+    pipeline: Option<Pipeline>,
+    options: Options,
+    now: Now,
+    starts: u64,
+}
+
+impl TestNode {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self::with(Options {
+            segment_bytes: SEGMENT_BYTES,
+            cache_bytes: 32 << 10,
+            ..Options::new(CHAIN, limit_bytes)
+        })
+    }
+
+    pub fn with(options: Options) -> Self {
+        let mut node =
+            Self { disk: SimDisk::new(1), pipeline: None, options, now: Now::default(), starts: 0 };
+        node.restart(|_| {});
+        node
+    }
+
+    /// Kills the node, does `harm` to its disk and starts it again.
+    pub fn restart(&mut self, harm: impl FnOnce(&SimDisk)) {
+        self.pipeline = None;
+        self.disk.kill();
+        harm(&self.disk);
+        self.starts += 1;
+        self.now.unix += Duration::from_secs(1);
+        let (window, memory) = (Window::EVERYTHING, MemoryLimits::default());
+        let settings = LedgerSettings { log: self.options, memory, mark: self.starts };
+        let ledger = Ledger::open(Arc::new(self.disk.clone()), settings, window, self.now).unwrap();
+        let key = leader().public();
+        let settings = PipelineSettings {
+            chain_version: CHAIN,
+            schedule: Arc::new(Schedule::from_leaders((1..SLOTS).map(|slot| (slot, key)))),
+            window,
+            owners: 1,
+            seed: 1,
+            memory,
+            verifier: Verifier::new(0),
+            relay: None,
+        };
+        self.pipeline = Some(Pipeline::new(settings, ledger));
+        self.commit();
+    }
+
+    /// Sends each set whole, and commits after each.
+    pub fn send<'a>(&mut self, sets: impl IntoIterator<Item = &'a EncodedSet>) {
+        for set in sets {
+            self.now.unix += Duration::from_millis(1);
+            let packet = |bytes: &'a Vec<u8>| Packet {
+                bytes,
+                origin: Origin::Host,
+                received_unix: self.now.unix,
+            };
+            let packets: Vec<_> = set.fragments.iter().map(packet).collect();
+            let pipeline = self.pipeline.as_mut().unwrap();
+            pipeline.ingest(&packets, self.now, Load::Normal);
+            while pipeline.run_next_timer(&mut self.now) {}
+            self.commit();
+        }
+    }
+
+    pub fn send_blocks(&mut self, slots: impl IntoIterator<Item = u64>) {
+        slots.into_iter().for_each(|slot| self.send(&block(slot).sets));
+    }
+
+    pub fn expire_below(&mut self, slot: u64) {
+        let window = Window { expire_below: slot, ..Window::EVERYTHING };
+        self.pipeline.as_mut().unwrap().books.tick(window, self.now);
+        self.commit();
+    }
+
+    fn commit(&mut self) {
+        self.pipeline.as_mut().unwrap().books.commit(self.now).unwrap();
+    }
+
+    pub fn log(&self) -> LogReader {
+        self.pipeline.as_ref().unwrap().books.log().reader()
+    }
+
+    /// Everything from `start` to the end of the log.
+    pub fn read(&self, start: &Start) -> Result<Vec<Event>, Refusal> {
+        drain(&mut Subscription::open(self.log(), start)?)
+    }
+}
+
+pub fn drain(subscription: &mut Subscription) -> Result<Vec<Event>, Refusal> {
+    let mut events = Vec::new();
+    while let Some(batch) = subscription.poll()? {
+        events.extend(batch.events);
+    }
+    Ok(events)
+}
+
+/// Panics on a repeat, a hole, a splice or a second ending.
+#[derive(Default)]
+pub struct Consumer {
+    pub start: Start,
+    /// The next index, last root and bytes of each open slot.
+    pub open: BTreeMap<u64, (u32, Vec<u8>, Vec<u8>)>,
+    /// A block's bytes, or why the slot was abandoned.
+    pub ended: BTreeMap<u64, Result<Vec<u8>, String>>,
+    pub conflicts: Vec<(u64, String)>,
+    pub restarts: usize,
+}
+
+impl Consumer {
+    pub fn take(&mut self, event: &Event) {
+        self.start = Start::Cursor(event.cursor.clone());
+        match event.kind.as_ref().unwrap() {
+            Kind::Range(range) => {
+                assert!(
+                    !self.ended.contains_key(&range.slot),
+                    "a range after the end of slot {}",
+                    range.slot
+                );
+                let (next, root, bytes) = self.open.entry(range.slot).or_default();
+                assert_eq!(range.start, *next, "a repeat or a hole in slot {}", range.slot);
+                assert!(
+                    *next == 0 || range.chained_root == *root,
+                    "a splice in slot {}",
+                    range.slot
+                );
+                (*next, *root) = (range.end, range.root.to_vec());
+                bytes.extend(&range.data);
+            }
+            Kind::Block(block) => {
+                let (_, root, bytes) =
+                    self.open.remove(&block.slot).expect("a block without ranges");
+                assert_eq!((&block.id[..], block.bytes), (&root[..], bytes.len() as u64));
+                self.end(block.slot, Ok(bytes));
+            }
+            Kind::Abandoned(abandoned) => {
+                self.open.remove(&abandoned.slot);
+                self.end(abandoned.slot, Err(abandoned.reason.clone()));
+            }
+            Kind::Conflict(conflict) => self.conflicts.push((conflict.slot, conflict.kind.clone())),
+            Kind::Restart(_) => self.restarts += 1,
+            _ => {}
+        }
+    }
+
+    fn end(&mut self, slot: u64, ending: Result<Vec<u8>, String>) {
+        assert!(self.ended.insert(slot, ending).is_none(), "slot {slot} ended twice");
+    }
+
+    /// Subscribes from the last cursor and reads to the end.
+    pub fn catch_up(&mut self, node: &TestNode) {
+        node.read(&self.start).unwrap().iter().for_each(|event| self.take(event));
+    }
+
+    /// Asserts that exactly these slots have ended, each as its usual block.
+    #[track_caller]
+    pub fn assert_has_blocks(&self, slots: impl IntoIterator<Item = u64>) {
+        let slots: Vec<u64> = slots.into_iter().collect();
+        assert_eq!(self.ended.keys().copied().collect::<Vec<_>>(), slots);
+        for slot in slots {
+            assert!(self.ended[&slot] == Ok(block(slot).bytes), "slot {slot} is wrong");
+        }
+    }
+}

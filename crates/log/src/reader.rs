@@ -83,7 +83,7 @@ impl LogReader {
         // Listing a folder while its oldest file is renamed can give a row with a gap.
         let found = recover(&folder, Access::Read).or_else(|_| recover(&folder, Access::Read))?;
         let newest = found.newest.map(|newest| (newest.file.at(newest.end), newest.index));
-        Ok(Self::new(folder, 4 * MOST_READ_BYTES, Access::Read, found.oldest, newest))
+        Ok(Self::new(folder, MOST_CHUNKS * MOST_READ_BYTES, Access::Read, found.oldest, newest))
     }
 
     pub(crate) fn new(

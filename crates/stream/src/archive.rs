@@ -6,6 +6,7 @@
 //!
 //! Every method but [`Archive::holdings`] may wait for the disk.
 
+mod audit;
 mod slots;
 mod summary;
 mod summary_store;
@@ -20,6 +21,7 @@ use keelway_log::{LogError, LogReader, Position};
 use keelway_reassembly::{ConflictKind, decode_fragments};
 use parking_lot::Mutex;
 
+pub use self::audit::{Audit, audit_checksums, audit_segment};
 pub use self::slots::{ArchivedSet, Ending};
 use self::slots::{SlotIndex, Slots, merged_ranges};
 pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};

@@ -1,0 +1,59 @@
+//! The flags that name a data folder, for the commands that read one without asking its node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use keelway_fragment::Schedule;
+use keelway_log::{LogError, LogReader, RealDisk};
+use keelway_node::Settings;
+
+#[derive(clap::Args)]
+pub struct FolderArgs {
+    /// The node's config file, for its data folder and schedule; flags win
+    #[arg(long, value_name = "FILE", required_unless_present = "data_dir")]
+    config: Option<PathBuf>,
+    /// The node's data folder
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// A leader schedule; may be given several times
+    #[arg(long, value_name = "FILE")]
+    schedule: Vec<PathBuf>,
+}
+
+pub struct Folder {
+    pub data_dir: PathBuf,
+    /// Known only from a config file.
+    pub genesis_unix_ms: Option<u64>,
+    schedule_files: Vec<PathBuf>,
+}
+
+impl FolderArgs {
+    pub fn load(self) -> anyhow::Result<Folder> {
+        let settings =
+            self.config.as_deref().map(Settings::from_file).transpose()?.unwrap_or_default();
+        Ok(Folder {
+            data_dir: self.data_dir.unwrap_or(settings.data_dir),
+            genesis_unix_ms: Some(settings.genesis_unix_ms).filter(|&genesis| genesis > 0),
+            schedule_files: if self.schedule.is_empty() {
+                settings.schedule
+            } else {
+                self.schedule
+            },
+        })
+    }
+}
+
+impl Folder {
+    /// Empty if no file was named.
+    pub fn schedule(&self) -> anyhow::Result<Schedule> {
+        let mut schedule = Schedule::from_leaders([]);
+        for file in &self.schedule_files {
+            schedule = schedule.merged(&Schedule::from_file(file)?)?;
+        }
+        Ok(schedule)
+    }
+
+    pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {
+        LogReader::open(Arc::new(RealDisk::open_read_only(self.data_dir.join(subfolder))?))
+    }
+}

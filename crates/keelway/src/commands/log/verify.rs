@@ -1,0 +1,96 @@
+//! `keelway log verify`: reads a whole data folder, and names what is wrong in it.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use keelway_ledger::LOG_FOLDER;
+use keelway_log::{LogError, LogReader};
+use keelway_stream::archive::{Audit, SUMMARY_FOLDER, audit_checksums, audit_segment};
+
+use super::folder::Folder;
+use crate::commands::{units, verdict};
+
+const MOST_THREADS: usize = 16;
+const MOST_FAULTS_SHOWN: usize = 100;
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
+    let schedule = folder.schedule()?;
+    let mut log = audit(folder.read(LOG_FOLDER), |reader, segment| {
+        audit_segment(reader, segment, &schedule)
+    })?;
+    match folder.read(SUMMARY_FOLDER) {
+        Err(LogError::NoLog { .. }) => {}
+        opened => log.faults.extend(audit(opened, audit_checksums)?.faults),
+    }
+
+    let mut out = io::stdout().lock();
+    log.faults.sort();
+    log.faults.dedup();
+    for fault in log.faults.iter().take(MOST_FAULTS_SHOWN) {
+        writeln!(out, "{fault}")?;
+    }
+    let Audit { records, blob_bytes, sets, proofs, unscheduled, ref faults } = log;
+    let bytes = units::bytes(blob_bytes);
+    writeln!(
+        out,
+        "Read {records} records, {bytes}. Signatures are good on {sets} sets and {proofs} proofs."
+    )?;
+    if unscheduled > 0 {
+        writeln!(
+            out,
+            "{unscheduled} more have only had their checksums checked: give their leaders with --schedule."
+        )?;
+    }
+    match faults.len() {
+        0 => writeln!(out, "No damage found.")?,
+        count => writeln!(
+            out,
+            "Faults found: {count}. To start again with an empty log, run `keelway log reset`."
+        )?,
+    }
+    Ok(verdict(faults.is_empty()))
+}
+
+/// Checks all segments, several at a time.
+fn audit(
+    opened: Result<LogReader, LogError>,
+    check: impl Fn(&LogReader, u64) -> Audit + Sync,
+) -> anyhow::Result<Audit> {
+    let reader = match opened {
+        Err(damage @ LogError::Damaged { .. }) => {
+            return Ok(Audit { faults: vec![damage.to_string()], ..Audit::default() });
+        }
+        opened => opened?,
+    };
+    let segments = reader.segments();
+    let next = AtomicU64::new(segments.start);
+    let take =
+        || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|segment| segments.contains(segment));
+    let (mut total, mut last_shown) = (Audit::default(), Instant::now());
+    std::thread::scope(|scope| {
+        let (sender, results) = mpsc::channel();
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS) {
+            let (sender, reader, check) = (sender.clone(), &reader, &check);
+            scope.spawn(move || {
+                std::iter::from_fn(take).try_for_each(|segment| sender.send(check(reader, segment)))
+            });
+        }
+        drop(sender);
+        for (done, audit) in (1..).zip(results) {
+            total += audit;
+            if last_shown.elapsed() > PROGRESS_EVERY {
+                last_shown = Instant::now();
+                _ = writeln!(
+                    io::stderr(),
+                    "keelway: {done} of {} segments",
+                    segments.end - segments.start
+                );
+            }
+        }
+    });
+    Ok(total)
+}

@@ -1,18 +1,114 @@
 //! Polynomial interpolation over GF(2^8) modulo `0x11d`, which both encodes and decodes.
+//!
+//! With `p(x)` the product of `x - j` over the known points `j` other than `x`, Lagrange's formula is
+//!
+//! ```text
+//! shard(x) = p(x) * sum over known i of (shard(i) / p(i)) / (x - i)
+//! ```
+//!
+//! So no matrix is inverted and nothing is cached: every loss pattern costs the same.
+
+#[cfg(target_arch = "x86_64")]
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
 use reed_solomon_erasure::galois_8::{div, mul, mul_slice_xor};
 
-/// Fills each `wanted` shard with the values, at its point, of the polynomials through the `known` ones.
+use crate::CpuPath;
+
+/// The most known shards.
+pub const MAX_KNOWN: usize = 67;
+
+/// Fills each `wanted` shard with the values, at its point, of the polynomials through the `known`
+/// shards, byte by byte. No wanted point may be a known one, and no known point may come twice.
+///
+/// # Panics
+/// If the shards differ in length, or there are more than [`MAX_KNOWN`] known ones.
 pub fn interpolate(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])]) {
-    let distances = |x: u8| {
+    interpolate_on(CpuPath::active(), known, wanted);
+}
+
+/// `path` must be supported.
+#[allow(unsafe_code)]
+fn interpolate_on(path: CpuPath, known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])]) {
+    let Some(len) = wanted.first().map(|(_, shard)| shard.len()) else { return };
+    assert!(known.len() <= MAX_KNOWN);
+    assert!(
+        known.iter().all(|(_, shard)| shard.len() == len)
+            && wanted.iter().all(|(_, shard)| shard.len() == len)
+    );
+    match path {
+        // SAFETY: the path is supported, and the sizes were checked.
+        #[cfg(target_arch = "x86_64")]
+        CpuPath::Avx512 if len >= vector::MIN_SHARD_BYTES => unsafe {
+            vector::with_gfni(known, wanted, len)
+        },
+        // SAFETY: as above.
+        #[cfg(target_arch = "x86_64")]
+        CpuPath::Avx2 if len >= vector::MIN_SHARD_BYTES => unsafe {
+            vector::with_avx2(known, wanted, len)
+        },
+        _ => with_tables(known, wanted),
+    }
+}
+
+fn with_tables(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])]) {
+    let product = |x: u8| {
         known.iter().filter(|(j, _)| *j != x).fold(1, |product, (j, _)| mul(product, x ^ j))
     };
-    let weights: Vec<u8> = known.iter().map(|(i, _)| distances(*i)).collect();
+    let weights: Vec<u8> = known.iter().map(|(i, _)| product(*i)).collect();
     for (x, output) in wanted {
-        let scale = distances(*x);
+        let scale = product(*x);
         output.fill(0);
         for ((i, shard), weight) in known.iter().zip(&weights) {
             mul_slice_xor(div(scale, mul(*x ^ i, *weight)), shard, output);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use reed_solomon_erasure::galois_8::ReedSolomon;
+
+    use super::*;
+
+    /// Encodes with the library's matrix, then rebuilds `m` random shards from the others on every path.
+    fn assert_matches_the_library(k: usize, m: usize, len: usize, rng: &mut ChaCha8Rng) {
+        let mut shards: Vec<Vec<u8>> =
+            (0..k + m).map(|_| rng.random_iter().take(len).collect()).collect();
+        ReedSolomon::new(k, m).unwrap().encode(&mut shards).unwrap();
+        let mut points: Vec<(u8, &[u8])> =
+            (0..=255).zip(shards.iter().map(Vec::as_slice)).collect();
+        points.shuffle(rng);
+        let (known, lost) = points.split_at(k);
+        for path in CpuPath::supported() {
+            let mut rebuilt = vec![vec![0xEE; len]; m];
+            let mut wanted: Vec<_> =
+                lost.iter().zip(&mut rebuilt).map(|(lost, out)| (lost.0, &mut out[..])).collect();
+            interpolate_on(path, known, &mut wanted);
+            assert!(lost.iter().map(|lost| lost.1).eq(&rebuilt), "{path}: {k}:{m}, {len} bytes");
+        }
+    }
+
+    #[test]
+    fn every_count_of_known_and_wanted_shards() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for count in 1..=MAX_KNOWN {
+            for (k, m) in [(count, 1), (count, count), (1, count), (count, 256 - count)] {
+                assert_matches_the_library(k, m, rng.random_range(883..=1087), &mut rng);
+            }
+        }
+    }
+
+    #[test]
+    fn every_shard_length() {
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        for len in 1..=1100 {
+            assert_matches_the_library(3, 7, len, &mut rng);
         }
     }
 }

@@ -1,0 +1,197 @@
+//! Interpolation in vector registers, one column of the shards at a time. Each known column is divided
+//! by its product once, into aligned memory. The sums then need only the fixed divisors `x - i`.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::MaybeUninit;
+
+use super::MAX_KNOWN;
+use super::field::{Products, divide};
+
+const COLUMN_VECTORS: usize = 4;
+/// The widest column.
+pub const MIN_SHARD_BYTES: usize = COLUMN_VECTORS * size_of::<__m512i>();
+
+/// # Safety
+/// Every shard is `len` bytes, and `len` is at least [`MIN_SHARD_BYTES`].
+#[target_feature(enable = "avx512f,avx512bw,gfni")]
+pub unsafe fn with_gfni(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])], len: usize) {
+    // SAFETY: the features are enabled, and the caller vouches for the lengths.
+    unsafe { interpolate::<__m512i, 4>(known, wanted, len) }
+}
+
+/// # Safety
+/// As for [`with_gfni`].
+#[target_feature(enable = "avx2")]
+pub unsafe fn with_avx2(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])], len: usize) {
+    // SAFETY: the features are enabled, and the caller vouches for the lengths.
+    unsafe { interpolate::<__m256i, 2>(known, wanted, len) }
+}
+
+/// A vector of field elements. Its methods need the instructions of the entry point that picks it.
+trait Vector: Copy {
+    /// The vector in the form that is quickest to divide.
+    type Dividend: Copy;
+
+    unsafe fn zero() -> Self;
+    unsafe fn prepare(self) -> Self::Dividend;
+    /// `self + dividend / divisor`.
+    unsafe fn add_quotient(self, dividend: Self::Dividend, divisor: u8) -> Self;
+
+    #[inline(always)]
+    unsafe fn divided_by(self, divisor: u8) -> Self {
+        // SAFETY: the caller has the instructions.
+        unsafe { Self::zero().add_quotient(self.prepare(), divisor) }
+    }
+}
+
+type Column<V> = [<V as Vector>::Dividend; COLUMN_VECTORS];
+
+/// `ROWS` wanted shards are summed together: as many as leave their columns in registers.
+#[inline(always)]
+unsafe fn interpolate<V: Vector, const ROWS: usize>(
+    known: &[(u8, &[u8])],
+    wanted: &mut [(u8, &mut [u8])],
+    len: usize,
+) {
+    let points = known.iter().map(|(i, _)| *i).chain(wanted.iter().map(|(x, _)| *x));
+    let products = Products::new(known, points.max().unwrap_or_default());
+    let mut columns = [MaybeUninit::<Column<V>>::uninit(); MAX_KNOWN];
+    let (columns, width) = (&mut columns[..known.len()], COLUMN_VECTORS * size_of::<V>());
+    // The last column overlaps the one before it, and writes the same bytes again.
+    for start in (0..len).step_by(width).map(|start| start.min(len - width)) {
+        // SAFETY: each shard has `width` bytes from `start`, and each column is written before it is read.
+        unsafe {
+            for (column, (i, shard)) in columns.iter_mut().zip(known) {
+                let (source, product) = (shard.as_ptr().add(start).cast::<V>(), products.at(*i));
+                let column = column.as_mut_ptr().cast::<V::Dividend>();
+                for at in 0..COLUMN_VECTORS {
+                    column
+                        .add(at)
+                        .write(source.add(at).read_unaligned().divided_by(product).prepare());
+                }
+            }
+            let (columns, (groups, rest)) =
+                (columns.assume_init_ref(), wanted.as_chunks_mut::<ROWS>());
+            for group in groups {
+                sum_columns::<V, ROWS>(known, columns, &products, group, start);
+            }
+            for single in rest.as_chunks_mut::<1>().0 {
+                sum_columns::<V, 1>(known, columns, &products, single, start);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+unsafe fn sum_columns<V: Vector, const ROWS: usize>(
+    known: &[(u8, &[u8])],
+    columns: &[Column<V>],
+    products: &Products,
+    wanted: &mut [(u8, &mut [u8]); ROWS],
+    start: usize,
+) {
+    let points: [u8; ROWS] = std::array::from_fn(|row| wanted[row].0);
+    // SAFETY: the caller has the instructions, and each shard has a whole column from `start`.
+    unsafe {
+        let mut sums = [[V::zero(); COLUMN_VECTORS]; ROWS];
+        for (column, (i, _)) in columns.iter().zip(known) {
+            for (at, dividend) in column.iter().enumerate() {
+                for row in 0..ROWS {
+                    sums[row][at] = sums[row][at].add_quotient(*dividend, points[row] ^ i);
+                }
+            }
+        }
+        for row in 0..ROWS {
+            let target = wanted[row].1.as_mut_ptr().add(start).cast::<V>();
+            let inverse = divide(1, products.at(points[row]));
+            for (at, sum) in sums[row].into_iter().enumerate() {
+                target.add(at).write_unaligned(sum.divided_by(inverse));
+            }
+        }
+    }
+}
+
+/// Division by each element as a matrix of bits. GFNI's own multiplication is for another modulus.
+static BIT_MATRICES: [u64; 256] = {
+    let (mut matrices, mut at) = ([0; 256], 0);
+    while at < 256 * 64 {
+        let (divisor, from, to) = (at / 64, at / 8 % 8, at % 8);
+        let bit = divide(1 << from, divisor as u8) >> to & 1;
+        matrices[divisor] |= (bit as u64) << (8 * (7 - to) + from);
+        at += 1;
+    }
+    matrices
+};
+
+impl Vector for __m512i {
+    type Dividend = Self;
+
+    #[inline(always)]
+    unsafe fn zero() -> Self {
+        // SAFETY: the caller has the instructions.
+        unsafe { _mm512_setzero_si512() }
+    }
+
+    #[inline(always)]
+    unsafe fn prepare(self) -> Self {
+        self
+    }
+
+    #[inline(always)]
+    unsafe fn add_quotient(self, dividend: Self, divisor: u8) -> Self {
+        let matrix = BIT_MATRICES[usize::from(divisor)].cast_signed();
+        // SAFETY: the caller has the instructions.
+        unsafe {
+            _mm512_xor_si512(
+                self,
+                _mm512_gf2p8affine_epi64_epi8::<0>(dividend, _mm512_set1_epi64(matrix)),
+            )
+        }
+    }
+}
+
+/// For each divisor, the quotient of every low half of a byte, then of every high half.
+static NIBBLE_QUOTIENTS: [[[u8; 16]; 2]; 256] = {
+    let (mut quotients, mut at) = ([[[0; 16]; 2]; 256], 0);
+    while at < 256 * 32 {
+        let (divisor, half, nibble) = (at / 32, at / 16 % 2, at % 16);
+        quotients[divisor][half][nibble] = divide((nibble << (4 * half)) as u8, divisor as u8);
+        at += 1;
+    }
+    quotients
+};
+
+impl Vector for __m256i {
+    /// The low and the high half of each byte.
+    type Dividend = [Self; 2];
+
+    #[inline(always)]
+    unsafe fn zero() -> Self {
+        // SAFETY: the caller has the instructions.
+        unsafe { _mm256_setzero_si256() }
+    }
+
+    #[inline(always)]
+    unsafe fn prepare(self) -> [Self; 2] {
+        // SAFETY: the caller has the instructions.
+        unsafe {
+            let nibble = _mm256_set1_epi8(0x0F);
+            [_mm256_and_si256(self, nibble), _mm256_and_si256(_mm256_srli_epi16::<4>(self), nibble)]
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn add_quotient(mut self, dividend: [Self; 2], divisor: u8) -> Self {
+        for (nibbles, quotients) in
+            dividend.into_iter().zip(&NIBBLE_QUOTIENTS[usize::from(divisor)])
+        {
+            // SAFETY: the caller has the instructions, and the table is 16 bytes.
+            self = unsafe {
+                let table = _mm256_broadcastsi128_si256(_mm_loadu_si128(quotients.as_ptr().cast()));
+                _mm256_xor_si256(self, _mm256_shuffle_epi8(table, nibbles))
+            };
+        }
+        self
+    }
+}

@@ -24,7 +24,9 @@ pub enum Cause {
     #[error("the file is empty")]
     Empty,
     /// The file is something else.
-    #[error("not a pcap or pcapng file; record one with `tcpdump -w FILE`")]
+    #[error(
+        "not a pcap or pcapng file; record one with `tcpdump -w`, or convert it with `editcap`"
+    )]
     NotACapture,
     /// The file is packed by the named program.
     #[error("the file is compressed with {0}; unpack it first (gzip is read directly)")]
@@ -35,6 +37,12 @@ pub enum Cause {
     /// The frames are of a kind that can't be taken apart.
     #[error("link type {0} is not supported; use Ethernet, loopback, raw IP or `tcpdump -i any`")]
     LinkType(String),
+    /// A second file's header stands where a record should.
+    #[error("another pcap file starts after frame {frames}; join captures with `mergecap -a`")]
+    Joined {
+        /// How many frames the first file holds.
+        frames: u64,
+    },
     /// A record makes no sense, so the next one can't be found.
     #[error("damaged after frame {frames}: {detail}")]
     Damaged {

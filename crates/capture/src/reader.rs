@@ -17,6 +17,9 @@ use crate::{Batch, Cause, Datagram, Error};
 
 /// The bits of a pcap header's link type above these describe the frames' checksums.
 const LINK_TYPE_MASK: u32 = 0xffff;
+/// Just holds libpcap's longest record, so that a wrong length is not taken for a cut-off file.
+const PCAP_BUFFER_BYTES: usize = 257 << 10;
+const PCAP_MAGICS: [u32; 2] = [0xa1b2_c3d4, 0xa1b2_3c4d];
 
 /// What a capture has held so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -104,7 +107,8 @@ impl Reader {
         };
         let records = match format {
             Format::Pcap => {
-                let reader = PcapReader::new(source).map_err(|error| bad_header(&error))?;
+                let reader = PcapReader::with_capacity(source, PCAP_BUFFER_BYTES)
+                    .map_err(|error| bad_header(&error))?;
                 let link_type = u32::from(reader.header().datalink) & LINK_TYPE_MASK;
                 let link_type = DataLink::from(link_type);
                 let link =
@@ -132,7 +136,7 @@ impl Reader {
                 Some(Err(_)) if self.source_ended.load(Ordering::Relaxed) => {
                     self.tally.cut_off = true;
                 }
-                Some(Err(error)) => self.failure = Some(cause_of(&*error, self.tally.frames)),
+                Some(Err(cause)) => self.failure = Some(cause),
                 None => {}
             }
             self.records = None;
@@ -158,11 +162,8 @@ impl Reader {
 
 impl Records {
     /// Reads one record, or gives `None` at a clean end.
-    fn next(
-        &mut self,
-        tally: &mut Tally,
-        batch: &mut Batch,
-    ) -> Option<Result<(), Box<dyn std::error::Error>>> {
+    fn next(&mut self, tally: &mut Tally, batch: &mut Batch) -> Option<Result<(), Cause>> {
+        let frames = tally.frames;
         match self {
             Self::Pcap { reader, link } => {
                 let tick_ns = match reader.header().ts_resolution {
@@ -171,12 +172,16 @@ impl Records {
                 };
                 // Raw, because the checked form refuses what libpcap accepts, such as a frame
                 // longer than the header's snap length.
-                let result = reader.next_raw_packet()?.map(|record| {
+                let record = reader.next_raw_packet()?.map_err(|error| cause_of(&error, frames));
+                Some(record.and_then(|record| {
+                    if record.data.is_empty() && PCAP_MAGICS.contains(&record.ts_sec) {
+                        return Err(Cause::Joined { frames });
+                    }
                     let unix_time = Duration::from_secs(record.ts_sec.into())
                         + Duration::from_nanos(u64::from(record.ts_frac) * tick_ns);
                     tally.sort(Some(*link), unix_time, &record.data, batch);
-                });
-                Some(result.map_err(Into::into))
+                    Ok(())
+                }))
             }
             Self::PcapNg { reader, last_unix_time } => {
                 let result = reader.next_block()?.map(|(block, state)| {
@@ -191,19 +196,19 @@ impl Records {
                     let link = interface.and_then(|interface| Link::of(interface.linktype));
                     tally.sort(link, unix_time, frame, batch);
                 });
-                Some(result.map_err(Into::into))
+                Some(result.map_err(|error| cause_of(&error, frames)))
             }
         }
     }
 }
 
-/// Names a parser's error, given that the file's bytes have not run out.
+/// Names a parser's error, on the assumption that the file's bytes have not run out.
 fn cause_of(mut error: &dyn std::error::Error, frames: u64) -> Cause {
     let mut detail = error.to_string();
     while let Some(source) = error.source() {
         detail = match source.downcast_ref::<io::Error>() {
             Some(io) if io.kind() == io::ErrorKind::UnexpectedEof => {
-                "a record claims to be megabytes long".into()
+                "a record claims to be longer than any frame".into()
             }
             _ => source.to_string(),
         };

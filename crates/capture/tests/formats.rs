@@ -207,7 +207,7 @@ fn a_file_cut_anywhere_in_its_last_frame_gives_the_others_and_says_so() {
 #[test]
 fn damage_comes_after_what_precedes_it() {
     let mut file = pcap(RAW_IP, &[ipv4(b"a")]);
-    file.resize(9 << 20, 0xff);
+    file.resize(300 << 10, 0xff);
     let outcome = read(&file);
     assert_eq!(outcome.payloads(), [b"a"]);
     assert!(matches!(outcome.failure, Some(Cause::Damaged { frames: 1, .. })));
@@ -221,6 +221,8 @@ fn other_files_are_named() {
     assert!(matches!(cause(&gzip(b"text")), Cause::NotACapture));
     assert!(matches!(cause(&[0x28, 0xb5, 0x2f, 0xfd, 0]), Cause::Compressed("zstd")));
     assert!(matches!(cause(&pcap(ETHERNET, &[])[..20]), Cause::HeaderCutOff));
+    let joined = pcap(RAW_IP, &[ipv4(b"a")]).repeat(2);
+    assert!(matches!(cause(&joined), Cause::Joined { frames: 1 }));
     assert!(matches!(cause(&pcap(WIFI, &[])), Cause::LinkType(name) if name == "IEEE802_11"));
 }
 

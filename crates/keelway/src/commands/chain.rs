@@ -6,9 +6,9 @@ use keelway_fragment::Schedule;
 
 #[derive(clap::Args)]
 pub struct ChainArgs {
-    /// What `solana leader-schedule --output json` writes
-    #[arg(long, value_name = "FILE")]
-    schedule: PathBuf,
+    /// What `solana leader-schedule --output json` writes, or a folder of such files; repeatable
+    #[arg(long, value_name = "FILE", required = true)]
+    schedule: Vec<PathBuf>,
     /// The chain version that fragments must carry
     #[arg(long, value_name = "N")]
     pub chain_version: u16,
@@ -16,6 +16,6 @@ pub struct ChainArgs {
 
 impl ChainArgs {
     pub fn load_schedule(&self) -> anyhow::Result<Schedule> {
-        Ok(Schedule::from_file(&self.schedule)?)
+        Ok(keelway_node::load_schedule(&self.schedule)?)
     }
 }

@@ -206,3 +206,6 @@ fn authentic(status: &NodeStatus) -> u64 {
 fn sum(status: &NodeStatus, kinds: &[Outcome]) -> u64 {
     kinds.iter().map(|kind| outcome(status, kind.name())).sum()
 }
+
+#[cfg(test)]
+mod tests;

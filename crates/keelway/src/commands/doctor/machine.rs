@@ -1,0 +1,101 @@
+//! Checks of the kernel and the processor.
+
+use std::num::NonZero;
+use std::time::Duration;
+use std::{io, thread};
+
+use keelway_kernels::CpuPath;
+use keelway_node::SOCKET_BUFFER_BYTES;
+use socket2::{Domain, Socket, Type};
+
+use crate::commands::findings::Finding;
+use crate::commands::units;
+
+/// A quarter of the default window's reach into the future.
+const MAX_CLOCK_ERROR: Duration = Duration::from_millis(1_600);
+const FULL_LOAD_CORES: usize = 4;
+
+pub fn clock() -> Finding {
+    let fix = "sudo timedatectl set-ntp true, or sudo apt install chrony";
+    match clock_error_bound() {
+        Ok(Some(error)) if error <= MAX_CLOCK_ERROR => {
+            Finding::ok("clock", format!("synchronised, within {}", units::span(error)))
+        }
+        Ok(Some(error)) => {
+            Finding::warn("clock", format!("may be off by {}", units::span(error)), fix)
+        }
+        Ok(None) => Finding::warn("clock", "no time service keeps it in step", fix),
+        Err(error) => Finding::warn("clock", format!("its state can't be read: {error}"), fix),
+    }
+}
+
+/// The kernel's bound on the clock's error, if a time service maintains one.
+#[allow(unsafe_code)]
+fn clock_error_bound() -> io::Result<Option<Duration>> {
+    // SAFETY: `timex` is plain integers, for which zero is valid.
+    let mut state: libc::timex = unsafe { std::mem::zeroed() };
+    // SAFETY: the pointer is valid for the call, and `modes` of zero only reads.
+    if unsafe { libc::adjtimex(&mut state) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // chrony without `rtcsync` leaves STA_UNSYNC set, but any service holds this under its 16 s cap.
+    let bound = Duration::from_micros(state.maxerror.unsigned_abs());
+    Ok((bound < Duration::from_secs(16)).then_some(bound))
+}
+
+pub fn socket_buffers() -> Finding {
+    let granted = Socket::new(Domain::IPV4, Type::DGRAM, None).and_then(|socket| {
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        // Linux reports twice what it granted.
+        Ok(socket.recv_buffer_size()? / 2)
+    });
+    match granted {
+        Ok(bytes) => judge_socket_buffer(bytes),
+        Err(error) => Finding::fail("socket_buffers", error, "allow this user UDP sockets"),
+    }
+}
+
+fn judge_socket_buffer(granted_bytes: usize) -> Finding {
+    let (granted, wanted) = (granted_bytes as u64, SOCKET_BUFFER_BYTES as u64);
+    if granted >= wanted {
+        return Finding::ok("socket_buffers", format!("{} each", units::bytes(granted)));
+    }
+    let (granted, size) = (units::bytes(granted), units::bytes(wanted));
+    Finding::warn(
+        "socket_buffers",
+        format!("the kernel grants {granted} of the {size} asked for, so bursts will lose packets"),
+        format!(
+            "echo net.core.rmem_max={wanted} | sudo tee /etc/sysctl.d/60-keelway.conf \
+             && sudo sysctl -p /etc/sysctl.d/60-keelway.conf"
+        ),
+    )
+}
+
+pub fn cpu() -> Finding {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let (active, best) = (CpuPath::active(), CpuPath::best());
+    let detail = format!("{cores} cores, {active} path");
+    if active < best {
+        Finding::warn("cpu", format!("{detail}, though it can run {best}"), "unset KEELWAY_CPU")
+    } else if best == CpuPath::Portable {
+        let fix = "use a CPU with AVX2 or AVX-512; in a VM, pass the host's CPU model through";
+        Finding::warn("cpu", format!("{detail}, which needs the most CPU at full load"), fix)
+    } else if cores < FULL_LOAD_CORES {
+        let fix = format!("give the node {FULL_LOAD_CORES} cores");
+        Finding::warn("cpu", format!("{detail}, which leaves no margin at full load"), fix)
+    } else {
+        Finding::ok("cpu", detail)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_buffer_gets_the_sysctl_that_cures_it() {
+        let fix = judge_socket_buffer(212_992).fix.unwrap();
+        assert!(fix.contains(&format!("net.core.rmem_max={SOCKET_BUFFER_BYTES}")), "{fix}");
+        assert_eq!(judge_socket_buffer(SOCKET_BUFFER_BYTES).fix, None);
+    }
+}

@@ -1,0 +1,54 @@
+//! `keelway doctor`: checks a machine and a config, and gives the fix for each problem.
+//!
+//! It changes nothing and may run beside a node. A check that needs a setting which was not given
+//! is left out. The exit code is 1 if any check fails; warnings don't count.
+
+mod disk;
+mod machine;
+mod setup;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use keelway_node::SettingsArgs;
+
+use super::findings::Finding;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print one JSON object for each check
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Settings, as for `keelway run`")]
+    settings: SettingsArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (settings, missing) = args.settings.load_partial()?;
+    let given = |name| !missing.contains(&name);
+    let mut passed = true;
+    let mut report = |finding: Finding| -> io::Result<()> {
+        passed &= finding.passed();
+        match args.json {
+            true => writeln!(io::stdout(), "{}", serde_json::json!(finding)),
+            false => writeln!(io::stdout(), "{finding}"),
+        }
+    };
+
+    report(setup::config(&args.settings, &missing))?;
+    if given("schedule") && given("genesis-unix-ms") {
+        report(setup::schedule(&settings))?;
+    }
+    setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
+    if given("data-dir") {
+        report(setup::ports(&settings))?;
+    }
+    report(machine::clock())?;
+    report(machine::socket_buffers())?;
+    report(machine::cpu())?;
+    if given("data-dir") {
+        report(disk::room(&settings))?;
+        report(disk::sync_latency(&settings.data_dir))?;
+    }
+    Ok(super::verdict(passed))
+}

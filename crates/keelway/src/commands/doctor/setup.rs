@@ -1,0 +1,137 @@
+//! Checks of the config and of the files and ports that it names.
+
+use std::fs;
+use std::io;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use keelway_client::proto::{ScheduleStatus, with_short_path};
+use keelway_node::{Settings, SettingsArgs, load_schedule, settings::TipSource};
+use keelway_peers::PeerList;
+use keelway_signature::{Keypair, PublicKey};
+
+use crate::commands::findings::{self, Finding};
+use crate::commands::{quoted, units};
+
+pub fn config(args: &SettingsArgs, missing: &[&str]) -> Finding {
+    let file = args.config().map(|path| path.display().to_string());
+    match (args.load(), file) {
+        (Ok(_), file) => Finding::ok("config", file.unwrap_or("from flags".into())),
+        (Err(error), _) if missing.is_empty() => Finding::fail("config", error, "change it"),
+        (Err(_), Some(file)) => {
+            let names = missing.join(", ");
+            Finding::fail("config", format!("not set: {names}"), format!("set {names} in {file}"))
+        }
+        (Err(_), None) => Finding::warn(
+            "config",
+            format!("not set: {}; checks that need them are left out", missing.join(", ")),
+            "pass --config FILE; `keelway init` writes one",
+        ),
+    }
+}
+
+pub fn schedule(settings: &Settings) -> Finding {
+    let schedule = match load_schedule(&settings.schedule) {
+        Ok(schedule) => schedule,
+        Err(error) => return Finding::fail("schedule", error, findings::SCHEDULE_FIX),
+    };
+    let (Some(first_slot), Some(last_slot)) = (schedule.first_slot(), schedule.last_slot()) else {
+        return Finding::fail("schedule", "it names no leader", findings::SCHEDULE_FIX);
+    };
+    if settings.tip == TipSource::Host {
+        return Finding::ok("schedule", format!("slots {first_slot} to {last_slot}"));
+    }
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    if let Some(wait) = Duration::from_millis(settings.genesis_unix_ms).checked_sub(now) {
+        let detail = format!("by this clock, slot 0 starts in {}", units::span(wait));
+        let fix = "unless the chain is yet to start, correct genesis-unix-ms or the clock";
+        return Finding::warn("schedule", detail, fix);
+    }
+    let tip = settings.slot_at(now);
+    let slots_left = schedule.slots_left(tip);
+    findings::schedule(&ScheduleStatus { first_slot, last_slot, slots_left }, tip)
+}
+
+pub fn identity_and_peers(settings: &Settings) -> Vec<Finding> {
+    let (identity, public) = settings.identity.as_deref().map(identity).unzip();
+    let peers = settings.peers.as_deref().map(|path| peers(path, public.flatten(), settings));
+    identity.into_iter().chain(peers).collect()
+}
+
+fn identity(path: &Path) -> (Finding, Option<PublicKey>) {
+    let public = match Keypair::read(path) {
+        Ok(keypair) => keypair.public(),
+        Err(error) => {
+            let fix = "run as the node's user, and set identity to a Solana keypair file";
+            return (Finding::fail("identity", error, fix), None);
+        }
+    };
+    let finding = match fs::metadata(path) {
+        Ok(file) if file.permissions().mode() & 0o077 != 0 => Finding::warn(
+            "identity",
+            format!("other users have access to {}", path.display()),
+            format!("chmod 600 {}", quoted(path)),
+        ),
+        _ => Finding::ok("identity", public),
+    };
+    (finding, Some(public))
+}
+
+fn peers(path: &Path, identity: Option<PublicKey>, settings: &Settings) -> Finding {
+    let list = match PeerList::from_file(path) {
+        Ok(list) => list,
+        Err(error) => {
+            return Finding::fail("peers", error, "write one peer a line: IDENTITY IP:PORT STAKE");
+        }
+    };
+    let Some(identity) = identity else {
+        let fix = "set identity to a keypair file; `keelway init` makes one";
+        return Finding::fail("peers", "a peer list needs an identity", fix);
+    };
+    let address = settings.advertise.unwrap_or(settings.listen);
+    let Some(listed) = list.index_of(&identity).map(|index| list.peer(index).address) else {
+        let host =
+            if address.ip().is_unspecified() { "IP".into() } else { address.ip().to_string() };
+        let line = format!("{identity} {host}:{} STAKE", address.port());
+        let fix = format!("add `{line}` to {} on every node", path.display());
+        return Finding::fail("peers", "this node is not in the list, so no peer serves it", fix);
+    };
+    if listed != address && !(address.ip().is_unspecified() && listed.port() == address.port()) {
+        let detail = format!("the list has this node at {listed}, but it is at {address}");
+        let fix = format!("correct the list or, behind a NAT, set advertise = \"{listed}\"");
+        return Finding::warn("peers", detail, fix);
+    }
+    Finding::ok("peers", format!("{} listed, this node at {listed}", list.peers().len()))
+}
+
+pub fn ports(settings: &Settings) -> Finding {
+    let socket = settings.api_socket_path();
+    if with_short_path(&socket, |path| UnixStream::connect(path)).is_ok() {
+        return Finding::ok("ports", "the node is running; see `keelway status`");
+    }
+    let peer_listen =
+        settings.peers.as_ref().map(|_| settings.peer_listen.unwrap_or(settings.listen));
+    let tcp = [("peer-listen", peer_listen), ("metrics", settings.metrics)];
+    let tcp = tcp.into_iter().filter_map(|(setting, address)| {
+        Some(unbindable(setting, address?, TcpListener::bind(address?).err()?))
+    });
+    let udp = UdpSocket::bind(settings.listen).err();
+    let problem =
+        udp.map(|error| unbindable("listen", settings.listen, error)).into_iter().chain(tcp).next();
+    problem.unwrap_or_else(|| Finding::ok("ports", format!("{} is free", settings.listen)))
+}
+
+fn unbindable(setting: &str, address: SocketAddr, error: io::Error) -> Finding {
+    let fix = match error.kind() {
+        io::ErrorKind::AddrInUse => {
+            let port = address.port();
+            format!("change {setting}, or stop what `sudo ss -lnptu sport = :{port}` shows")
+        }
+        io::ErrorKind::PermissionDenied => format!("set {setting} to a port above 1023"),
+        _ => format!("set {setting} to an address of this machine; `ip address` lists them"),
+    };
+    Finding::fail("ports", format!("can't bind {address}: {error}"), fix)
+}

@@ -1,0 +1,93 @@
+use keelway_client::proto::{LogStatus, PeerStatus, ScheduleStatus, Window};
+
+use super::*;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+const TIP: u64 = 5_000;
+
+/// A node with peers whose last packet and block came a minute ago.
+fn quiet() -> NodeStatus {
+    NodeStatus {
+        ready: true,
+        unix_ms: NOW_MS,
+        window: Some(Window { tip: TIP, ..Window::default() }),
+        schedule: Some(ScheduleStatus { first_slot: 0, last_slot: 99_999, slots_left: 95_000 }),
+        peers: Some(PeerStatus { listed: 5, connected: 3, ..PeerStatus::default() }),
+        outcomes: [("accepted".into(), 64), ("wrong_chain_version".into(), 9)].into(),
+        other_chain_version: Some(7),
+        outside_window_slot: Some(TIP + 100),
+        last_packet_unix_ms: Some(NOW_MS - 60_000),
+        last_block_unix_ms: Some(NOW_MS - 60_000),
+        last_block_slot: Some(TIP - 150),
+        ..NodeStatus::default()
+    }
+}
+
+/// The names of the findings after these packets and this change, a sound schedule left out.
+fn names(packets: &[(Outcome, u64)], change: impl Fn(&mut NodeStatus)) -> Vec<&'static str> {
+    let mut after = quiet();
+    for (kind, count) in packets {
+        *after.outcomes.entry(kind.name().into()).or_default() += count;
+    }
+    change(&mut after);
+    let findings = findings(&Interval { before: quiet(), after, probed: true });
+    let telling = findings.iter().filter(|finding| finding.name != "schedule" || !finding.passed());
+    telling.map(|finding| finding.name).collect()
+}
+
+fn block_of(slot: u64) -> impl Fn(&mut NodeStatus) {
+    move |status| (status.last_block_slot, status.last_block_unix_ms) = (Some(slot), Some(NOW_MS))
+}
+
+fn repaired_block(status: &mut NodeStatus) {
+    block_of(TIP - 3)(status);
+    status.peers.as_mut().unwrap().repair_fragments_received += 500;
+}
+
+const PROBE: (Outcome, u64) = (Outcome::Malformed, 1);
+const HONEST: (Outcome, u64) = (Outcome::Accepted, 500);
+
+#[test]
+fn each_cause_of_silence_has_its_own_name() {
+    assert_eq!(names(&[PROBE], |_| {}), ["idle_chain"]);
+    assert_eq!(names(&[], |_| {}), ["closed_firewall"]);
+    assert_eq!(names(&[PROBE, HONEST], repaired_block), ["closed_firewall"]);
+    assert_eq!(names(&[PROBE], |status| status.peers.as_mut().unwrap().connected = 0), ["cut_off"]);
+    assert_eq!(names(&[PROBE], |status| status.peers = None), ["no_senders"]);
+}
+
+#[test]
+fn each_cause_of_refusals_has_its_own_name() {
+    let refused = |kind| names(&[(kind, 500), (Outcome::BadSignature, 100)], |_| {});
+    assert_eq!(refused(Outcome::WrongChainVersion), ["wrong_chain_version"]);
+    assert_eq!(refused(Outcome::TooNew), ["wrong_clock"]);
+    assert_eq!(refused(Outcome::TooOld), ["wrong_clock"]);
+    assert_eq!(refused(Outcome::BadSignature), ["wrong_leaders"]);
+    let run_out = |status: &mut NodeStatus| status.schedule = Some(ScheduleStatus::default());
+    assert_eq!(names(&[(Outcome::Unscheduled, 500)], run_out), ["schedule"]);
+    let from_host = |status: &mut NodeStatus| status.window.as_mut().unwrap().tip_from_host = true;
+    assert_eq!(names(&[(Outcome::TooNew, 500)], from_host), ["wrong_tip"]);
+}
+
+#[test]
+fn a_wrong_clock_shows_even_while_blocks_complete() {
+    assert_eq!(names(&[HONEST], block_of(TIP - 75)), ["wrong_clock"]);
+    assert_eq!(names(&[HONEST], block_of(TIP + 10)), ["wrong_clock"]);
+    assert_eq!(names(&[HONEST, (Outcome::TooNew, 900)], repaired_block), ["wrong_clock"]);
+}
+
+#[test]
+fn a_flood_beside_honest_traffic_blames_no_setting() {
+    for kind in [Outcome::WrongChainVersion, Outcome::TooOld, Outcome::BadSignature] {
+        assert_eq!(names(&[HONEST, (kind, 90_000)], block_of(TIP - 1)), ["receiving"]);
+    }
+}
+
+#[test]
+fn the_nodes_own_troubles_are_added() {
+    let stalled = |status: &mut NodeStatus| {
+        status.log = Some(LogStatus { disk_stalled: true, ..LogStatus::default() });
+    };
+    let packets = [HONEST, (Outcome::TurnedAway, 5)];
+    assert_eq!(names(&packets, stalled), ["no_blocks", "disk_full", "overloaded"]);
+}

@@ -1,0 +1,175 @@
+//! `init`, `doctor` and `status`, against real files and a real node.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const CONFIG: [&str; 2] = ["--config", "my node/keelway.toml"];
+const START_SLOT: u64 = 10_000;
+/// Only a broken program takes this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn keelway(folder: &Path, words: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
+    command.current_dir(folder).args(words);
+    command
+}
+
+fn run(folder: &Path, words: &[&str]) -> Output {
+    keelway(folder, words).output().unwrap()
+}
+
+fn leader() -> Keypair {
+    Keypair::from_seed([1; 32])
+}
+
+/// A config for chain version 0, now in `START_SLOT`, with leaders for the slots below `end_slot`.
+fn set_up(end_slot: u64) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let genesis = format!("--genesis-unix-ms={}", now_ms - START_SLOT * 400);
+    let flags = ["--chain-version=0", &genesis, "--listen=127.0.0.1:0", "--log-limit=1MiB"];
+    let output = run(folder.path(), &[&["init", "my node"], &flags[..]].concat());
+    assert!(output.status.success(), "{output:?}");
+    let leader = leader().public();
+    let schedule = Schedule::from_leaders((0..end_slot).map(|slot| (slot, leader)));
+    schedule.write_file(folder.path().join("my node/schedules/0.json")).unwrap();
+    folder
+}
+
+/// The exit code, and the finding of this name.
+fn doctor(folder: &TempDir, flags: &[&str], name: &str) -> (i32, Value) {
+    let output = run(folder.path(), &[&["doctor", "--json"], &CONFIG[..], flags].concat());
+    let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let finding = lines.map(Result::unwrap).find(|finding| finding["name"] == name);
+    (output.status.code().unwrap(), finding.unwrap())
+}
+
+#[test]
+fn init_writes_a_private_key_and_replaces_nothing() {
+    let folder = set_up(1);
+    let path = |name: &str| folder.path().join("my node").join(name);
+    assert_eq!(fs::metadata(path("identity.json")).unwrap().permissions().mode() & 0o777, 0o600);
+    let files = || ["identity.json", "keelway.toml"].map(|name| fs::read(path(name)).unwrap());
+    let before = files();
+    assert_eq!(run(folder.path(), &["init", "my node"]).status.code(), Some(2));
+    assert_eq!(files(), before);
+
+    fs::remove_file(path("keelway.toml")).unwrap();
+    let output = run(folder.path(), &["init", "my node", "--data-dir", "elsewhere"]);
+    let advice = String::from_utf8(output.stdout).unwrap();
+    assert!(advice.contains("set chain-version and genesis-unix-ms"), "{advice}");
+    assert!(advice.contains("keelway run --config 'my node/keelway.toml'"), "{advice}");
+    assert_eq!(files()[0], before[0]);
+    let settings = keelway_node::Settings::from_file(&path("keelway.toml")).unwrap();
+    assert_eq!(settings.data_dir, folder.path().canonicalize().unwrap().join("elsewhere"));
+}
+
+#[test]
+fn doctor_passes_a_sound_setup_and_fails_a_schedule_that_ran_out() {
+    let (code, finding) = doctor(&set_up(50_000), &[], "schedule");
+    assert_eq!((code, &finding["level"]), (0, &"ok".into()));
+    let (code, finding) = doctor(&set_up(100), &[], "schedule");
+    assert_eq!(code, 1);
+    assert!(finding["detail"].as_str().unwrap().contains("ran out at slot 99"), "{finding}");
+}
+
+#[test]
+fn doctor_gives_the_fix_for_each_mistake() {
+    let folder = set_up(50_000);
+    let taken = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let listen = format!("--listen={}", taken.local_addr().unwrap());
+    fs::write(folder.path().join("peers"), format!("{} 192.0.2.1:1 5", leader().public())).unwrap();
+    let key = folder.path().join("my node/identity.json");
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    let identity = Keypair::read(key).unwrap().public().to_string();
+    for (flag, name, fix) in [
+        (listen.as_str(), "ports", "change listen"),
+        ("--peers=peers", "peers", &identity),
+        ("--log-limit=900TiB", "disk_room", "set log-limit"),
+        ("--data-dir=peers/data", "sync_latency", "set data-dir"),
+        ("--owners=1", "identity", "chmod 600 'my node/identity.json'"),
+    ] {
+        let (_, finding) = doctor(&folder, &[flag], name);
+        assert!(finding["fix"].as_str().is_some_and(|text| text.contains(fix)), "{finding}");
+    }
+}
+
+struct Node(Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn status(folder: &TempDir) -> Value {
+    let output = run(folder.path(), &[&["status", "--json"], &CONFIG[..]].concat());
+    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let failed = status["findings"].as_array().unwrap().iter().any(|one| one["level"] == "fail");
+    assert_eq!(output.status.code(), Some(failed.into()));
+    status
+}
+
+/// Starts a node, sends it one block of this chain version this far from its tip, and gives the
+/// names of the findings once it has counted that. A sound schedule is left out.
+fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
+    let folder = set_up(end_slot);
+    assert_eq!(status(&folder)["findings"][0]["name"], "node");
+    let mut command = keelway(folder.path(), &[&["run"], &CONFIG[..]].concat());
+    let _node = Node(command.stderr(Stdio::null()).spawn().unwrap());
+    let started = Instant::now();
+    let mut answers = std::iter::repeat_with(|| status(&folder))
+        .take_while(|_| started.elapsed() < PATIENCE)
+        .filter(|status| status["ready"] == true);
+
+    let mut answer = answers.next().unwrap();
+    if let Some((chain_version, slots_ahead)) = block {
+        let slot = answer["window"]["tip"].as_u64().unwrap() + slots_ahead;
+        let plan = BlockPlan { chain_version, slot, parent_offset: 1, parent_id: [0; 32] };
+        let set = BlockEncoder::new(plan).finish(&leader(), Shape { k: 1, m: 1 }, b"block").next();
+        let (socket, listen) = (UdpSocket::bind("127.0.0.1:0").unwrap(), &answer["listen"]);
+        socket.send_to(&set.unwrap().fragments[1], listen.as_str().unwrap()).unwrap();
+        let refusals = ["wrong_chain_version", "too_new", "unscheduled"];
+        let is_counted = |status: &Value| {
+            status["blocks"] == 1 || refusals.iter().any(|name| status["outcomes"][name] == 1)
+        };
+        answer = answers.find(is_counted).unwrap();
+    }
+    let findings = answer["findings"].as_array().unwrap().iter();
+    let telling = findings.filter(|one| one["name"] != "schedule" || one["level"] != "ok");
+    telling.map(|one| one["name"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn status_shows_a_node_that_receives() {
+    assert_eq!(findings_after(50_000, Some((0, 0))), ["receiving"]);
+}
+
+#[test]
+fn status_shows_silence() {
+    assert_eq!(findings_after(50_000, None), ["no_senders"]);
+}
+
+#[test]
+fn status_shows_a_wrong_chain_version() {
+    assert_eq!(findings_after(50_000, Some((9, 0))), ["wrong_chain_version"]);
+}
+
+#[test]
+fn status_shows_a_wrong_clock() {
+    assert_eq!(findings_after(50_000, Some((0, 9_000))), ["wrong_clock"]);
+}
+
+#[test]
+fn status_shows_a_schedule_that_ran_out() {
+    assert_eq!(findings_after(100, Some((0, 0))), ["schedule"]);
+}

@@ -1,0 +1,210 @@
+//! `replay`, `proof verify` and `bench core`, run as a user runs them.
+
+use std::fs;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use keelway_capture::Writer;
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+
+const CHAIN: [&str; 4] = ["--schedule", "schedule.json", "--chain-version", "7"];
+const REPLAY: [&str; 7] = ["replay", "in.pcap", "--data-dir", "data", "--out", "out", "--json"];
+const FRAGMENTS_PER_SET: usize = 8;
+
+struct Folder(tempfile::TempDir);
+
+fn leader() -> Keypair {
+    Keypair::from_seed([1; 32])
+}
+
+fn payload(seed: u8, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|at| (at % 251) as u8 ^ seed).collect()
+}
+
+/// In sets of 4:4, about 4 KB each.
+fn fragments(slot: u64, payload: &[u8]) -> Vec<Vec<u8>> {
+    let plan = BlockPlan { chain_version: 7, slot, parent_offset: 500, parent_id: [0; 32] };
+    let leader = leader();
+    let sets = BlockEncoder::new(plan).finish(&leader, Shape { k: 4, m: 4 }, payload);
+    sets.flat_map(|set| set.fragments).collect()
+}
+
+impl Folder {
+    fn new() -> Self {
+        let folder = Self(tempfile::tempdir().unwrap());
+        let schedule = Schedule::from_leaders((1000..1100).map(|slot| (slot, leader().public())));
+        schedule.write_file(folder.path("schedule.json")).unwrap();
+        folder
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn capture(&self, packets: &[Vec<u8>]) {
+        let mut writer = Writer::create(self.path("in.pcap")).unwrap();
+        for (packet, micros) in packets.iter().zip(0..) {
+            let source = "192.0.2.1:1".parse().unwrap();
+            writer.write(Duration::from_micros(micros), source, packet).unwrap();
+        }
+        writer.finish().unwrap();
+    }
+
+    fn command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
+        command.current_dir(self.0.path()).args(words).args(CHAIN);
+        command
+    }
+
+    fn run(&self, words: &[&str]) -> Output {
+        self.command(words).output().unwrap()
+    }
+
+    fn lines(&self, words: &[&str]) -> Vec<Value> {
+        let output = self.run(words);
+        assert!(output.status.success(), "{output:?}");
+        serde_json::Deserializer::from_slice(&output.stdout)
+            .into_iter()
+            .map(Result::unwrap)
+            .collect()
+    }
+
+    fn out(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.path("out")).unwrap();
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, words: &[&str], wanted: &[&str]) {
+        let output = self.run(words);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(2), "{message}");
+        assert!(wanted.iter().all(|part| message.contains(part)), "{message}");
+    }
+}
+
+fn kinds(lines: &[Value]) -> Vec<&str> {
+    lines.iter().map(|line| line["event"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn a_block_split_over_two_runs_is_printed_once_and_written_whole() {
+    let (folder, block) = (Folder::new(), payload(1, 10_000));
+    let packets = fragments(1000, &block);
+    folder.capture(&packets[..FRAGMENTS_PER_SET + 1]);
+    assert_eq!(kinds(&folder.lines(&REPLAY)), ["range", "drop", "summary"]);
+    assert!(folder.out().is_empty());
+
+    folder.capture(&packets);
+    let lines = folder.lines(&REPLAY);
+    assert_eq!(kinds(&lines), ["range", "range", "block", "summary"]);
+    assert_eq!((&lines[0]["seq"], &lines[3]["blocks"]), (&3.into(), &1.into()));
+    assert_eq!(lines[2]["sha256"], hex::encode(Sha256::digest(&block)));
+    assert_eq!(folder.out(), ["1000.block"]);
+    assert_eq!(fs::read(folder.path("out/1000.block")).unwrap(), block);
+}
+
+#[test]
+fn a_logged_block_that_could_not_be_written_is_written_by_the_next_run() {
+    let (folder, block) = (Folder::new(), payload(1, 10_000));
+    folder.capture(&fragments(1000, &block));
+    fs::create_dir_all(folder.path("out/1000.block")).unwrap();
+    folder.assert_refused(&REPLAY, &["out/1000.block", "directory"]);
+
+    fs::remove_dir(folder.path("out/1000.block")).unwrap();
+    assert_eq!(kinds(&folder.lines(&REPLAY)), ["restart", "summary"]);
+    assert_eq!(fs::read(folder.path("out/1000.block")).unwrap(), block);
+}
+
+#[test]
+fn a_log_smaller_than_the_capture_loses_no_block() {
+    let folder = Folder::new();
+    let blocks: Vec<_> = (0..40).map(|seed| payload(seed, 100_000)).collect();
+    let packets = (1000..).zip(&blocks).flat_map(|(slot, block)| fragments(slot, block));
+    folder.capture(&packets.collect::<Vec<_>>());
+    folder.lines(&[&REPLAY[..], &["--log-limit", "2MiB"]].concat());
+    for (slot, block) in (1000..).zip(&blocks) {
+        assert!(fs::read(folder.path(&format!("out/{slot}.block"))).unwrap() == *block);
+    }
+}
+
+#[test]
+fn a_cut_off_capture_gives_its_blocks_and_says_so() {
+    let folder = Folder::new();
+    folder.capture(&fragments(1000, b"block"));
+    let whole = fs::read(folder.path("in.pcap")).unwrap();
+    fs::write(folder.path("in.pcap"), &whole[..whole.len() - 9]).unwrap();
+    let output = folder.run(&REPLAY);
+    assert!(output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("in.pcap: cut off after frame 7"));
+    assert_eq!(fs::read(folder.path("out/1000.block")).unwrap(), b"block");
+}
+
+#[test]
+fn bad_inputs_are_named_and_leave_no_log() {
+    let folder = Folder::new();
+    folder.assert_refused(&REPLAY, &["in.pcap", "No such file"]);
+    fs::write(folder.path("in.pcap"), "some text").unwrap();
+    folder.assert_refused(&REPLAY, &["in.pcap", "not a pcap"]);
+    folder.capture(&[]);
+    let schedule = fs::read(folder.path("schedule.json")).unwrap();
+    fs::write(folder.path("schedule.json"), &schedule[..40]).unwrap();
+    folder.assert_refused(&REPLAY, &["schedule.json"]);
+    assert!(!folder.path("data").exists());
+
+    fs::write(folder.path("schedule.json"), schedule).unwrap();
+    fs::write(folder.path("data"), "").unwrap();
+    folder.assert_refused(&REPLAY, &["data", "Not a directory"]);
+}
+
+#[test]
+fn a_closed_pipe_ends_the_run_quietly() {
+    let folder = Folder::new();
+    folder.capture(&fragments(1000, b"block"));
+    for words in [&REPLAY[..], &["bench", "core", "in.pcap"]] {
+        // A real pipe stays open while another test's child holds a copy between fork and exec.
+        let (closed, _) = UnixStream::pair().unwrap();
+        closed.shutdown(Shutdown::Write).unwrap();
+        let output = folder.command(words).stdout(OwnedFd::from(closed)).output().unwrap();
+        assert_eq!((output.status.code(), &output.stderr[..]), (Some(141), &[][..]));
+    }
+}
+
+#[test]
+fn a_printed_proof_convinces_only_of_what_it_shows() {
+    let folder = Folder::new();
+    folder.capture(&[fragments(1000, b"one").remove(0), fragments(1000, b"two").remove(0)]);
+    let line = folder.lines(&REPLAY).remove(0).to_string();
+    let verify = ["proof", "verify", "proof.json"];
+    let code = |text: &str| {
+        fs::write(folder.path("proof.json"), text).unwrap();
+        folder.run(&verify).status.code().unwrap()
+    };
+    assert_eq!(code(&line), 0);
+    assert_eq!(code(&format!("\u{feff}{line}\r\n")), 0);
+    assert_eq!(code(&line.replace("equivocation", "chain")), 1);
+    assert_eq!(code(&line.replace(r#""slot":1000"#, r#""slot":1001"#)), 1);
+    assert_eq!(code(&line.replace("equivocation", "lying")), 2);
+    assert_eq!(code(&format!("{line}\n{line}")), 2);
+    folder.assert_refused(&verify, &["proof.json", "exactly one"]);
+}
+
+#[test]
+fn bench_does_the_same_work_as_replay_in_every_run() {
+    let folder = Folder::new();
+    folder.capture(&[fragments(1000, &payload(1, 10_000)), vec![b"noise".into()]].concat());
+    let summary = folder.lines(&REPLAY).pop().unwrap();
+    let runs = folder.lines(&["bench", "core", "in.pcap", "--runs", "2", "--json"]);
+    assert_eq!(runs.len(), 2);
+    for run in runs {
+        assert_eq!((&run["packets"], &run["sets"]), (&25.into(), &3.into()));
+        assert_eq!(run["outcomes"], summary["outcomes"]);
+        assert!(run["ns_per_packet"].as_f64().unwrap() > 0.0);
+    }
+}

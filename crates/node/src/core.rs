@@ -12,6 +12,7 @@ use keelway_log::LogReader;
 use keelway_reassembly::{
     Command, Counters, MemoryBudget, Now, Origin, Outcome, Router, TipSource, Window, WindowTracker,
 };
+use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -43,6 +44,7 @@ pub struct Core {
 
     pub reports: LedgerQueue,
     pub reader: LogReader,
+    pub archive: Archive,
     pub history: Mutex<History>,
     /// Changes after each commit.
     pub commits: watch::Sender<()>,

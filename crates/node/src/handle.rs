@@ -10,7 +10,7 @@ use keelway_reassembly::{Origin, TipSource};
 
 use crate::core::Core;
 use crate::monitor::status;
-use crate::{NodeError, schedules};
+use crate::{NodeError, fetch, schedules};
 
 /// A running node's controls. Clones are cheap, and work from any thread.
 ///
@@ -46,8 +46,11 @@ impl NodeHandle {
 
     /// Gets one whole block by slot and id, from the log or from peers. No event comes of it.
     pub async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
-        let _ = id;
-        Err(Refusal::NotFound(format!("no block of slot {slot} has that id")))
+        self.core.readiness.lock().verdict().map_err(Refusal::CatchingUp)?;
+        let sets = fetch::from_log(self.core.clone(), slot, id).await?;
+        let not_found =
+            || Refusal::NotFound(format!("no block of slot {slot} with that id was found"));
+        sets.and_then(|sets| fetch::assemble(&sets)).ok_or_else(not_found)
     }
 
     /// Sets the window's tip. `None` hands it back to the clock.
@@ -105,7 +108,7 @@ impl NodeHandle {
         self.health().and_then(|()| self.core.readiness.lock().verdict())
     }
 
-    /// Begins a clean stop and returns at once. [`Node::wait`](crate::Node::wait) sees it through.
+    /// Begins a clean stop and returns at once. [`Node::wait`](crate::Node::wait) says when it is done.
     pub fn request_stop(&self) {
         self.core.request_stop(None);
     }

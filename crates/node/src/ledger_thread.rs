@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keelway_ledger::{Ledger, LedgerError};
 use keelway_reassembly::{Outcome, SLOT_DURATION};
+use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
 use crate::ledger_queue::Work;
@@ -18,6 +19,7 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 pub struct LedgerThread {
     core: Arc<Core>,
     ledger: Ledger,
+    summaries: SummaryWriter,
     /// The size of the reports applied since the last commit.
     applied_bytes: usize,
     next_tick: Duration,
@@ -28,10 +30,21 @@ pub struct LedgerThread {
 
 impl LedgerThread {
     /// Gives the owners what earlier runs knew, and logs this start unless the disk is full.
-    pub fn new(core: Arc<Core>, ledger: Ledger) -> Result<Self, LedgerError> {
+    pub fn new(
+        core: Arc<Core>,
+        ledger: Ledger,
+        summaries: SummaryWriter,
+    ) -> Result<Self, LedgerError> {
         let (applied_bytes, next_tick, next_overload_event, reported_losses) = Default::default();
-        let mut this =
-            Self { core, ledger, applied_bytes, next_tick, next_overload_event, reported_losses };
+        let mut this = Self {
+            core,
+            ledger,
+            summaries,
+            applied_bytes,
+            next_tick,
+            next_overload_event,
+            reported_losses,
+        };
         this.send_commands();
         match this.try_commit() {
             Err(error) if !error.is_disk_full() => Err(error),
@@ -116,6 +129,7 @@ impl LedgerThread {
             if commit.has_events {
                 self.core.feed.committed();
             }
+            self.summaries.note_commit();
             self.core.commits.send_replace(());
         }
         if self.core.reports.release(std::mem::take(&mut self.applied_bytes)) {
@@ -127,5 +141,14 @@ impl LedgerThread {
 
     fn send_commands(&mut self) {
         self.ledger.take_commands().into_iter().for_each(|command| self.core.send_command(command));
+    }
+}
+
+/// However the thread ends, no one is left waiting for it.
+impl Drop for LedgerThread {
+    fn drop(&mut self) {
+        self.core.reports.close();
+        self.core.reports.take(&mut Work::default(), Duration::ZERO);
+        self.core.feed.close();
     }
 }

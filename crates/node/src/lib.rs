@@ -4,12 +4,57 @@
 //! process, and returns its failures as [`NodeError`]s. Its [`NodeHandle`] subscribes to events,
 //! takes the host's own fragments, moves the window and reloads schedules.
 //!
+//! ```
+//! use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
+//! use keelway_node::proto::Kind;
+//! use keelway_node::{Host, Keypair, Node, Schedule, Settings, Start};
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let folder = tempfile::tempdir()?;
+//! let leader = Keypair::generate();
+//! let settings = Settings {
+//!     listen: "127.0.0.1:0".parse()?,
+//!     chain_version: 7,
+//!     data_dir: folder.path().into(),
+//!     ..Settings::default()
+//! };
+//! let schedule = Schedule::from_leaders([(100, leader.public())]);
+//! let node = Node::start_with(settings, Host { schedule: Some(schedule), ..Host::default() })?;
+//! node.set_tip(Some(100));
+//!
+//! // This host leads slot 100.
+//! let plan = BlockPlan { chain_version: 7, slot: 100, parent_offset: 1, parent_id: [0; 32] };
+//! let sets = BlockEncoder::new(plan).finish(&leader, Shape { k: 32, m: 32 }, b"transactions");
+//! node.submit_fragments(sets.flat_map(|set| set.fragments).map(Into::into).collect()).await?;
+//!
+//! let mut events = node.subscribe(Start::Slot(100)).await?;
+//! let mut block = Vec::new();
+//! 'reading: loop {
+//!     for event in events.next_batch().await?.events {
+//!         match event.kind {
+//!             Some(Kind::Range(range)) => block.extend_from_slice(&range.data),
+//!             Some(Kind::Block(_)) => break 'reading,
+//!             _ => {}
+//!         }
+//!     }
+//! }
+//! assert_eq!(block, b"transactions");
+//! node.stop()?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Inside, each owner thread reads its own socket and holds a share of the sets. One ledger thread
+//! orders and logs what they recover, and subscribers read the log.
+//!
 //! ```text
 //! sockets ──► owner threads ──► ledger thread ──► log ──► subscribers, gRPC
 //! ```
 
 mod core;
 mod error;
+mod fetch;
 mod handle;
 mod inbox;
 mod ledger_queue;

@@ -1,4 +1,5 @@
-//! Starts a node's threads, and stops them in order: owners, then the ledger, then the services.
+//! Starts a node's threads. A stop or a failure ends them in order, with no help from the host: the
+//! last owner closes the ledger's queue, and the ledger closes the feed, which ends the services.
 
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Deref;
@@ -12,13 +13,14 @@ use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
 use keelway_log::{Disk, RealDisk};
 use keelway_reassembly::{MemoryBudget, Owner, OwnerSettings, Router, WindowTracker};
+use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::core::{Clock, Core, MOST_PARCELS, Readiness, Tip};
 use crate::handle::ApiBackend;
 use crate::inbox::Inbox;
-use crate::ledger_queue::{LedgerQueue, Work};
+use crate::ledger_queue::LedgerQueue;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
 use crate::owner_thread::OwnerThread;
@@ -36,7 +38,7 @@ pub struct Host {
     pub signer: Option<Arc<dyn Signer>>,
     /// Leaders, besides those in the `schedule` files.
     pub schedule: Option<Schedule>,
-    /// Holds the log, in place of the data folder.
+    /// Holds the log, in place of the data folder, which must exist for the node's other files.
     pub disk: Option<Arc<dyn Disk>>,
 }
 
@@ -44,9 +46,7 @@ pub struct Host {
 pub struct Node {
     handle: NodeHandle,
     metrics_addr: Option<SocketAddr>,
-    owners: Vec<JoinHandle<()>>,
-    ledger: Option<JoinHandle<()>>,
-    services: Vec<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Node {
@@ -72,16 +72,15 @@ impl Node {
         let mut node = Self {
             handle: NodeHandle { core },
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
-            owners: Vec::new(),
-            ledger: None,
-            services: Vec::new(),
+            threads: Vec::new(),
         };
+        let reporters = Arc::new(Reporters(node.core.clone()));
         node.start_ledger(ledger)?;
         node.start_services(server, metrics)?;
-        node.start_owners(plan)?;
+        node.start_owners(plan, reporters)?;
         tracing::info!(
             listen = %node.local_addr(),
-            owners = node.owners.len(),
+            owners = node.core.inboxes.len(),
             cpu_path = CpuPath::active().name(),
             socket_buffer_bytes = node.core.port.buffer_bytes,
             tip = node.core.window().tip,
@@ -115,27 +114,28 @@ impl Node {
     }
 
     fn join(&mut self) {
-        let core = &self.handle.core;
+        self.request_stop();
         // A panic has already become the node's failure.
-        let join = |thread: JoinHandle<()>| drop(thread.join());
-        core.request_stop(None);
-        self.owners.drain(..).for_each(join);
-        core.inboxes.iter().for_each(Inbox::close);
-        core.reports.close();
-        self.ledger.take().map(join);
-        // After a failure, this releases those who wait for the ledger.
-        core.reports.take(&mut Work::default(), std::time::Duration::ZERO);
-        core.feed.close();
-        self.services.drain(..).for_each(join);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 
     fn start_ledger(&mut self, ledger: Ledger) -> Result<(), NodeError> {
-        let thread = LedgerThread::new(self.core.clone(), ledger)?;
-        self.ledger = Some(self.spawn("kw-ledger".into(), move || Ok(thread.run()?))?);
-        Ok(())
+        let (core, settings) = (self.core.clone(), &self.core.settings);
+        let summaries = SummaryWriter::start(
+            &settings.data_dir,
+            summary_limit_bytes(settings.log_limit.0),
+            core.reader.clone(),
+            move |slot| core.schedule().leader(slot).copied(),
+        )?;
+        let thread = LedgerThread::new(self.core.clone(), ledger, summaries)?;
+        self.spawn("kw-ledger".into(), move || Ok(thread.run()?))
     }
 
-    fn start_owners(&mut self, plan: MemoryPlan) -> Result<(), NodeError> {
+    fn start_owners(
+        &mut self,
+        plan: MemoryPlan,
+        reporters: Arc<Reporters>,
+    ) -> Result<(), NodeError> {
         let verifier = Verifier::new(plan.signature_table_bytes);
         for index in 0..self.core.inboxes.len() {
             let owner = Owner::new(OwnerSettings {
@@ -149,7 +149,11 @@ impl Node {
                 relay: None,
             });
             let thread = OwnerThread::new(self.core.clone(), index, owner);
-            self.owners.push(self.spawn(format!("kw-owner-{index}"), move || Ok(thread.run()?))?);
+            let reporters = reporters.clone();
+            self.spawn(format!("kw-owner-{index}"), move || {
+                let _until_the_last_report = reporters;
+                Ok(thread.run()?)
+            })?;
         }
         Ok(())
     }
@@ -169,25 +173,25 @@ impl Node {
             let feed = node.core.feed.clone();
             server.serve(Arc::new(ApiBackend(node)), feed).await
         };
-        let run = move || Ok(new_runtime()?.block_on(services)?);
-        self.services.push(self.spawn("kw-api".into(), run)?);
-        Ok(())
+        self.spawn("kw-api".into(), move || Ok(new_runtime()?.block_on(services)?))
     }
 
     /// A thread whose error or panic stops the node.
     fn spawn(
-        &self,
+        &mut self,
         name: String,
         run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
-    ) -> std::io::Result<JoinHandle<()>> {
+    ) -> Result<(), NodeError> {
         let core = self.core.clone();
-        std::thread::Builder::new().name(name.clone()).spawn(move || {
+        let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
             let outcome =
                 catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(NodeError::Panic(name)));
             if let Err(failure) = outcome {
                 core.request_stop(Some(failure));
             }
-        })
+        })?;
+        self.threads.push(thread);
+        Ok(())
     }
 }
 
@@ -202,6 +206,15 @@ impl Deref for Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.join();
+    }
+}
+
+/// Shared by the owner threads. The last one to end lets the ledger finish.
+struct Reporters(Arc<Core>);
+
+impl Drop for Reporters {
+    fn drop(&mut self) {
+        self.0.reports.close();
     }
 }
 
@@ -231,7 +244,8 @@ fn open(
     let clock = Clock::start();
     let now = clock.now();
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now);
-    let mut log = keelway_log::Options::new(settings.chain_version, settings.log_limit.0);
+    let log_limit = settings.log_limit.0 - summary_limit_bytes(settings.log_limit.0);
+    let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
     let ledger = Ledger::open(disk, ledger_settings, tracker.window(now), now)?;
@@ -253,6 +267,7 @@ fn open(
         history: Mutex::new(History::new(settings.log_limit.0)),
         commits: watch::Sender::new(()),
         feed: Feed::new(reader.clone()),
+        archive: Archive::new(reader.clone()),
         reader,
         readiness: Mutex::new(Readiness { mark_is_logged: false, peers: Ok(()) }),
         ending: Default::default(),

@@ -184,6 +184,12 @@ impl OwnerThread {
     }
 }
 
+impl Drop for OwnerThread {
+    fn drop(&mut self) {
+        self.core.inboxes[self.index].close();
+    }
+}
+
 /// A burst that starts with a nap may fill a quarter of the sockets' buffers.
 fn nap_length(buffer_bytes: u32, sockets: usize) -> Duration {
     let micros = u64::from(buffer_bytes / 4 / BURST_BYTES_PER_US) * sockets as u64;

@@ -1,0 +1,116 @@
+//! What operators and hosts do to a node.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use keelway_node::{Keypair, Node, Refusal, Schedule, Settings};
+
+use crate::rig::{Rig, TIP, events_until, is_block};
+
+#[test]
+fn a_second_node_on_the_same_folder_or_port_is_refused() {
+    for owners in [1, 4] {
+        let rig = Rig::new(owners);
+        let node = rig.start();
+        let refusal = |settings| Node::start(settings).err().unwrap().to_string();
+        assert!(refusal(rig.settings.clone()).contains("another process is using"));
+        let (listen, data_dir) = (node.local_addr(), rig.folder.path().join("other"));
+        let same_port = refusal(Settings { listen, data_dir, ..rig.settings.clone() });
+        assert!(same_port.contains(&listen.to_string()) && same_port.contains("in use"));
+        assert!(rig.settings.api_socket_path().exists());
+    }
+}
+
+#[tokio::test]
+async fn a_reload_adds_an_epoch_and_a_bad_file_changes_nothing() {
+    let rig = Rig::new(2);
+    let (node, slot) = (rig.start(), TIP + 11);
+    let file = |name| rig.settings.schedule[0].join(name);
+    let last_slot = || node.status().schedule.unwrap().last_slot;
+    Schedule::from_leaders([(slot, rig.leader.public())]).write_file(file("1.json")).unwrap();
+
+    std::fs::write(file("2.json"), "{").unwrap();
+    assert!(node.reload().unwrap_err().to_string().contains("2.json"));
+    let usurper = Schedule::from_leaders([(TIP, Keypair::from_seed([2; 32]).public())]);
+    usurper.write_file(file("2.json")).unwrap();
+    assert!(node.reload().unwrap_err().to_string().contains("two leaders"));
+    assert!(node.add_schedule(&usurper).is_err());
+    assert_eq!(last_slot(), TIP + 10);
+
+    std::fs::remove_file(file("2.json")).unwrap();
+    std::fs::remove_file(file("0.json")).unwrap();
+    node.reload().unwrap();
+    assert_eq!(last_slot(), slot);
+    for slot in [TIP, slot] {
+        rig.send(&node, &rig.block(slot, 1).fragments());
+        events_until(&node, is_block(slot)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_root_holds_the_tail_of_the_window() {
+    let rig = Rig::new(1);
+    let (node, slot) = (rig.start(), TIP - 200);
+    let fragments = rig.block(slot, 1).fragments();
+    node.submit_fragments(fragments.clone()).await.unwrap();
+    assert_eq!(node.status().outcomes["too_old"], 64);
+    assert_eq!(node.set_root(Some(slot)).first, slot);
+    node.submit_fragments(fragments).await.unwrap();
+    node.flush().await.unwrap();
+    let status = node.status();
+    assert_eq!((status.last_block_slot, status.last_packet_unix_ms), (Some(slot), None));
+    assert_eq!(node.set_root(None).first, TIP - 150);
+    assert!(!node.set_tip(None).tip_from_host);
+}
+
+#[tokio::test]
+async fn a_logged_block_is_fetched_by_its_id_only() {
+    let rig = Rig::new(2);
+    let (node, block) = (rig.start(), rig.block(TIP, 3));
+    node.submit_fragments(block.fragments()).await.unwrap();
+    node.flush().await.unwrap();
+    let fetched = node.fetch_block(TIP, block.sets[2].root).await.unwrap();
+    assert!(fetched.pieces.concat() == block.bytes);
+    assert_eq!(
+        (fetched.block.parent_slot, &fetched.block.parent_id[..]),
+        (TIP - 500, &[9; 32][..])
+    );
+    assert_eq!(fetched.batch_ends, [block.bytes.len() as u32]);
+    assert!(matches!(node.fetch_block(TIP, block.sets[1].root).await, Err(Refusal::NotFound(_))));
+}
+
+#[tokio::test]
+async fn the_metrics_port_answers_and_its_names_are_documented() {
+    let mut rig = Rig::new(1);
+    rig.settings.metrics = Some("127.0.0.1:0".parse().unwrap());
+    let node = rig.start();
+    rig.send(&node, &rig.block(TIP, 2).fragments());
+    node.flush().await.unwrap();
+    let get = |path| {
+        let (mut stream, mut page) =
+            (TcpStream::connect(node.metrics_addr().unwrap()).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+        stream.read_to_string(&mut page).unwrap();
+        page
+    };
+    for (path, code) in [("/health", 200), ("/ready", 200), ("/other", 404)] {
+        assert!(get(path).starts_with(&format!("HTTP/1.1 {code}")));
+    }
+    let page = get("/metrics");
+    for line in [
+        "keelway_blocks_total 1",
+        "keelway_conflicts_total{kind=\"chain\"} 0",
+        "keelway_log_latency_seconds_bucket{le=\"+Inf\"} 2",
+        "keelway_schedule_slots_left 11",
+    ] {
+        assert!(page.lines().any(|found| found == line), "no {line} in {page}");
+    }
+    for name in
+        page.lines().filter_map(|line| line.strip_prefix("# TYPE keelway_")?.split(' ').next())
+    {
+        assert!(
+            include_str!("../../../../docs/metrics.md").contains(&format!("`{name}")),
+            "{name}"
+        );
+    }
+}

@@ -1,0 +1,78 @@
+//! Disks that fill up and fail.
+
+use keelway_log::SimDisk;
+use keelway_node::proto::Kind;
+use keelway_node::settings::{MemoryPlan, Size};
+use keelway_node::{NodeError, Refusal, Start};
+
+use crate::rig::{Rig, TIP, delivered, events_until, is_block, read_until, wait_for};
+
+fn rig_with_disk() -> (Rig, SimDisk) {
+    let (mut rig, disk) = (Rig::new(2), SimDisk::new(1));
+    std::fs::create_dir(&rig.settings.data_dir).unwrap();
+    rig.disk = Some(disk.clone());
+    (rig, disk)
+}
+
+#[tokio::test]
+async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itself() {
+    let (mut rig, disk) = rig_with_disk();
+    rig.settings.memory_limit = Size::mib(176);
+    let queue_bytes = MemoryPlan::new(&rig.settings).unwrap().ledger_queue_bytes;
+    let (node, block) = (rig.start(), rig.block(TIP, 2 * queue_bytes / 30_000));
+    disk.set_capacity(Some(disk.used_bytes()));
+    rig.send(&node, &block.fragments());
+    let stalled = wait_for(&node, |status| status.log.unwrap().disk_stalled);
+    assert!(node.health().is_err() && node.readiness().is_err());
+    assert!(stalled.recoveries as usize * 30_000 < queue_bytes + 200_000, "{stalled:?}");
+    assert!(stalled.outcomes["turned_away"] > 0);
+
+    // The host's fragments wait for room. They also stand in for repair here.
+    let (handle, fragments) = (node.handle(), block.fragments());
+    let submitting = tokio::spawn(async move { handle.submit_fragments(fragments).await });
+    tokio::task::yield_now().await;
+    disk.set_capacity(None);
+    submitting.await.unwrap().unwrap();
+    assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
+    assert_eq!(node.status().recoveries as usize, block.sets.len());
+    assert_eq!(node.readiness(), Ok(()));
+
+    let events = events_until(&node, |event| matches!(event, Kind::Overload(_))).await;
+    let reported = |event: &Kind| matches!(event, Kind::Overload(overload) if overload.turned_away == stalled.outcomes["turned_away"]);
+    assert!(events.iter().any(reported));
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_full_disk() {
+    let (rig, disk) = rig_with_disk();
+    let node = rig.start();
+    disk.set_capacity(Some(disk.used_bytes()));
+    rig.send(&node, &rig.block(TIP, 40).fragments());
+    wait_for(&node, |status| status.log.unwrap().disk_stalled);
+    assert!(node.stop().unwrap_err().to_string().contains("is full"));
+}
+
+#[tokio::test]
+async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
+    let (rig, disk) = rig_with_disk();
+    let (node, block) = (rig.start(), rig.block(TIP, 1));
+    let (handle, mut subscriber) = (node.handle(), node.subscribe(Start::Oldest).await.unwrap());
+    disk.fail_sync_after(0);
+    _ = node.submit_fragments(block.fragments()).await;
+    assert!(subscriber.next_batch().await.unwrap().events.is_empty());
+    assert_eq!(subscriber.next_batch().await, Err(Refusal::Stopping));
+    assert!(matches!(node.wait(), Err(NodeError::Ledger(_))));
+    assert_eq!(handle.submit_fragments(block.fragments()).await, Err(Refusal::Stopping));
+    assert_eq!(handle.flush().await, Err(Refusal::Stopping));
+
+    drop((handle, subscriber));
+    disk.power_loss();
+    let node = rig.start();
+    node.submit_fragments(block.fragments()).await.unwrap();
+    let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
+    let mut events = read_until(&mut subscriber, |event| matches!(event, Kind::Restart(_))).await;
+    if !events.iter().any(is_block(TIP)) {
+        events.extend(read_until(&mut subscriber, is_block(TIP)).await);
+    }
+    assert!(delivered(&events, TIP) == block.bytes);
+}

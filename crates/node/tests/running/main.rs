@@ -1,0 +1,6 @@
+//! Nodes in this process, with real threads and sockets.
+
+mod controls;
+mod disks;
+mod packets;
+mod rig;

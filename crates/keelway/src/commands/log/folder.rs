@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, LogReader, RealDisk};
-use keelway_node::Settings;
+use keelway_node::{Settings, load_schedule};
 
 #[derive(clap::Args)]
 pub struct FolderArgs {
@@ -15,7 +15,7 @@ pub struct FolderArgs {
     /// The node's data folder
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// A leader schedule; may be given several times
+    /// A leader schedule, or a folder of them; may be given several times
     #[arg(long, value_name = "FILE")]
     schedule: Vec<PathBuf>,
 }
@@ -31,8 +31,10 @@ impl FolderArgs {
     pub fn load(self) -> anyhow::Result<Folder> {
         let settings =
             self.config.as_deref().map(Settings::from_file).transpose()?.unwrap_or_default();
+        let data_dir = self.data_dir.unwrap_or(settings.data_dir);
+        anyhow::ensure!(data_dir != PathBuf::new(), "the config names no data-dir; give --data-dir");
         Ok(Folder {
-            data_dir: self.data_dir.unwrap_or(settings.data_dir),
+            data_dir,
             genesis_unix_ms: Some(settings.genesis_unix_ms).filter(|&genesis| genesis > 0),
             schedule_files: if self.schedule.is_empty() {
                 settings.schedule
@@ -46,11 +48,7 @@ impl FolderArgs {
 impl Folder {
     /// Empty if no file was named.
     pub fn schedule(&self) -> anyhow::Result<Schedule> {
-        let mut schedule = Schedule::from_leaders([]);
-        for file in &self.schedule_files {
-            schedule = schedule.merged(&Schedule::from_file(file)?)?;
-        }
-        Ok(schedule)
+        Ok(load_schedule(&self.schedule_files)?)
     }
 
     pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {

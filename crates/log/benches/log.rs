@@ -33,9 +33,6 @@ struct Args {
     /// Go through the page cache
     #[arg(long)]
     buffered: bool,
-    /// Write to raft-engine instead
-    #[arg(long)]
-    raft_engine: bool,
     /// Read the backlog meanwhile, as fast as possible
     #[arg(long)]
     backlog: bool,
@@ -54,10 +51,6 @@ enum Task {
 
 fn main() -> Result<(), LogError> {
     let args = Args::parse();
-    if args.raft_engine {
-        raft_engine(&args);
-        return Ok(());
-    }
     let started = Instant::now();
     let disk = RealDisk::open(&args.folder)?;
     let options = Options::new(1, args.limit_mib << 20);
@@ -84,38 +77,6 @@ fn main() -> Result<(), LogError> {
         done.store(true, Ordering::Relaxed);
     });
     Ok(())
-}
-
-fn raft_engine(args: &Args) {
-    use raft_engine::{Config, Engine, LogBatch, ReadableSize};
-    let config = Config {
-        dir: args.folder.to_string_lossy().into(),
-        batch_compression_threshold: ReadableSize(0),
-        target_file_size: ReadableSize::mb(32),
-        purge_threshold: ReadableSize::mb(args.limit_mib),
-        enable_log_recycle: true,
-        prefill_for_recycle: true,
-        ..Config::default()
-    };
-    let engine = Engine::open(config).expect("raft-engine opens");
-    let (mut batch, done) = (LogBatch::default(), AtomicBool::new(false));
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !done.load(Ordering::Relaxed) {
-                engine.purge_expired_files().expect("raft-engine purges");
-                std::thread::sleep(Duration::from_millis(300));
-            }
-        });
-        // One key is overwritten, so that it holds no blobs in memory and old files are free to go.
-        write(args, |sets, blob| {
-            for _ in 0..sets {
-                batch.put(1, SET_META.to_vec(), blob.to_vec()).expect("room in the batch");
-                batch.put(1, RANGE_META.to_vec(), Vec::new()).expect("room in the batch");
-            }
-            engine.write(&mut batch, true).expect("the disk works");
-        });
-        done.store(true, Ordering::Relaxed);
-    });
 }
 
 fn commit(log: &mut Log, sets: u32, blob: &Bytes) -> Result<(), LogError> {

@@ -66,21 +66,16 @@ impl fmt::Display for Finding {
 pub fn schedule(schedule: &ScheduleStatus, tip: u64) -> Finding {
     let ScheduleStatus { first_slot, last_slot, slots_left } = *schedule;
     let lasts = format!("{slots_left} slots left, or {}", units::span_of_slots(slots_left));
-    match slots_left {
+    let lacks = match slots_left {
+        FEW_SLOTS_LEFT.. => return Finding::ok("schedule", lasts),
+        1.. => return Finding::warn("schedule", format!("only {lasts}"), SCHEDULE_FIX),
         0 if tip > last_slot => {
-            let ago = units::span_of_slots(tip - last_slot);
-            let detail = format!("ran out at slot {last_slot}, {ago} before the tip, slot {tip}");
-            Finding::fail("schedule", detail, SCHEDULE_FIX)
+            format!("ran out at slot {last_slot}, {} before", units::span_of_slots(tip - last_slot))
         }
-        0 => {
-            let covers = format!("spans slots {first_slot} to {last_slot}");
-            Finding::fail(
-                "schedule",
-                format!("{covers} but lacks the tip, slot {tip}"),
-                SCHEDULE_FIX,
-            )
-        }
-        1..FEW_SLOTS_LEFT => Finding::warn("schedule", format!("only {lasts}"), SCHEDULE_FIX),
-        _ => Finding::ok("schedule", lasts),
-    }
+        0 => format!("spans slots {first_slot} to {last_slot}, but lacks"),
+    };
+    let fix = format!(
+        "{SCHEDULE_FIX}; if the chain is not at slot {tip}, check the clock and genesis-unix-ms"
+    );
+    Finding::fail("schedule", format!("{lacks} the tip, slot {tip}"), fix)
 }

@@ -98,4 +98,10 @@ mod tests {
         assert!(fix.contains(&format!("net.core.rmem_max={SOCKET_BUFFER_BYTES}")), "{fix}");
         assert_eq!(judge_socket_buffer(SOCKET_BUFFER_BYTES).fix, None);
     }
+
+    #[test]
+    fn the_package_allows_what_the_node_asks_for() {
+        let sysctl = include_str!("../../../../../packaging/deb/sysctl.conf");
+        assert!(sysctl.contains(&format!("net.core.rmem_max = {SOCKET_BUFFER_BYTES}\n")));
+    }
 }

@@ -69,6 +69,7 @@ fn time_receiving(name: &str, pick_shape: fn(&mut ChaCha8Rng) -> Shape, arrival:
         for ((packets, first_parity), first) in sets.iter().zip(&firsts) {
             fragments.clear();
             hashed.clear();
+            packets.iter().for_each(|packet| prefetch_header(packet));
             fragments.extend(packets.iter().map(|packet| parse(packet)));
             hash_leaves(&fragments, &mut hashed);
             lap(0);
@@ -133,5 +134,6 @@ fn main() {
     time_receiving("any shape, any k", mixed, any_k);
     time_receiving("any shape, data alone", mixed, data_alone);
     time_encoding();
+
     [432_000, 4_320_000].into_iter().for_each(time_loading);
 }

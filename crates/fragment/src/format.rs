@@ -68,6 +68,13 @@ pub fn peek_key(packet: &[u8]) -> Option<SetKey> {
     (packet.len() >= offset::SET_INDEX + 4).then(|| read_key(packet))
 }
 
+/// Starts to load a packet's header into the cache. Doing so for a whole batch before parsing any
+/// of it lets the waits for memory overlap.
+#[inline]
+pub fn prefetch_header(packet: &[u8]) {
+    keelway_kernels::prefetch(&packet[..packet.len().min(offset::PARITY_SHARD)]);
+}
+
 /// Why a packet is not a fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]

@@ -22,7 +22,7 @@ pub use encoder::{
 };
 pub use format::{
     DATA_BYTES, END_OF_BATCH, END_OF_BLOCK, Fragment, FragmentBuf, MAX_DATA_INDICES,
-    MAX_PARITY_INDICES, Malformed, PARITY_BYTES, SetKey, offset, peek_key,
+    MAX_PARITY_INDICES, Malformed, PARITY_BYTES, SetKey, offset, peek_key, prefetch_header,
 };
 pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;

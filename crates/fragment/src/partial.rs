@@ -139,7 +139,13 @@ impl PartialSet {
 
     /// Whether the shape is known and `k` positions are held.
     pub fn is_recoverable(&self) -> bool {
-        self.coding().is_some_and(|coding| self.held.len() >= coding.shape.k.into())
+        self.missing() == Some(0)
+    }
+
+    /// How many more positions make the set recoverable, once its shape is known.
+    /// Offering more than this wastes a copy of each.
+    pub fn missing(&self) -> Option<usize> {
+        self.coding().map(|coding| usize::from(coding.shape.k).saturating_sub(self.held.len()))
     }
 
     /// `n`, if the set holds exactly the data positions `0..n` and no parity.

@@ -7,10 +7,13 @@ use std::arch::x86_64::*;
 
 use super::constants::*;
 use super::{Digest, Pair, Prefix};
+use crate::cache::prefetch_line;
 
 const LANES: usize = 16;
 /// Fewer messages than this are quicker with SHA-NI.
 const MIN_LANES: usize = 7;
+/// Sixteen short streams are too many for the CPU to foresee, so each is fetched this many blocks ahead.
+const BLOCKS_AHEAD: usize = 6;
 
 type State = [__m512i; 8];
 /// Either a block for each lane, or each word of the block across the lanes.
@@ -25,7 +28,16 @@ pub fn share_of(count: usize) -> usize {
 #[target_feature(enable = "avx512f,avx512bw")]
 pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
     let prefix = load_start(prefix);
-    for (group, digests) in bodies.chunks(LANES).zip(digests.chunks_mut(LANES)) {
+    let mut groups = bodies.chunks(LANES).peekable();
+    let prefetch = |group: &[&[u8]], block: usize| {
+        group.iter().for_each(|body| prefetch_line(body, block * BLOCK_BYTES))
+    };
+    (0..BLOCKS_AHEAD).for_each(|block| prefetch(groups.peek().unwrap_or(&&[][..]), block));
+    for digests in digests.chunks_mut(LANES) {
+        let (Some(group), next_group) = (groups.next(), groups.peek().copied().unwrap_or_default())
+        else {
+            break;
+        };
         let mut lanes = [group[0]; LANES];
         lanes[..group.len()].copy_from_slice(group);
         let (mut inner_end, mut blocks) = (usize::MAX, 0);
@@ -35,6 +47,10 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
         }
         let mut state = initial_state();
         for block in 0..blocks {
+            match (block + BLOCKS_AHEAD).checked_sub(blocks) {
+                None => prefetch(&lanes, block + BLOCKS_AHEAD),
+                Some(early_block) => prefetch(next_group, early_block),
+            }
             let (mut rows, mut unfinished) = ([_mm512_setzero_si512(); LANES], u16::MAX);
             if (1..inner_end).contains(&block) {
                 for (row, body) in rows.iter_mut().zip(lanes) {

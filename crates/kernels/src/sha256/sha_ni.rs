@@ -8,6 +8,7 @@ use std::arch::x86_64::*;
 
 use super::constants::*;
 use super::{Digest, Pair, Prefix};
+use crate::prefetch;
 
 /// The words `abef` and `cdgh`, as the instructions want them.
 type State = [__m128i; 2];
@@ -55,7 +56,10 @@ impl<'a> Message<'a> {
 
 #[target_feature(enable = "sha,sse4.1")]
 pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
+    let mut upcoming = bodies.iter().copied();
+    upcoming.by_ref().take(2).for_each(prefetch);
     for (bodies, digests) in bodies.chunks(2).zip(digests.chunks_mut(2)) {
+        upcoming.by_ref().take(2).for_each(prefetch);
         let mut states = [initial_state(); 2];
         let first = Message::new(prefix, bodies[0]);
         let second = bodies.get(1).map(|body| Message::new(prefix, body));

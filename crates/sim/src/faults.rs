@@ -1,0 +1,121 @@
+//! What can happen to one node.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use keelway_reassembly::SLOT_DURATION;
+use rand::Rng;
+
+use crate::history::History;
+use crate::node::Node;
+use crate::scenario::pick;
+use crate::world::Moment;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
+pub(crate) enum Fault {
+    Stop,
+    Kill,
+    PowerLoss,
+    /// At one of the next few writes or syncs, those of a restart included.
+    CrashAtAStep,
+    /// The power goes soon after the restart, while the killed run's writes may still be unsynced.
+    KillThenPowerLoss,
+    FailedSync,
+    FullDisk,
+    SlowDisk,
+    /// Takes a snapshot the first time, and goes back to it the next.
+    Rollback,
+    Wipe,
+    BitRot,
+    ClockJump,
+    Pause,
+    FallBehind,
+    StallConsumer,
+}
+
+impl Node {
+    pub fn suffer(&mut self, fault: Fault, at: &mut Moment<'_>) -> Result<()> {
+        at.tally.note(format_args!("fault: {fault:?}"));
+        let slots = pick(at.rng, &[0.1, 1.0, 3.0, 12.0]);
+        let until = at.now + SLOT_DURATION.mul_f64(slots * at.rng.random::<f64>());
+        match fault {
+            Fault::Stop => self.stop(until, at)?,
+            Fault::Kill => self.kill(until),
+            Fault::PowerLoss => self.cut_power(until),
+            Fault::CrashAtAStep => self.disk.crash_after(at.rng.random_range(0..12)),
+            Fault::KillThenPowerLoss => {
+                self.disk.crash_after(at.rng.random_range(0..4));
+                self.ailments.power_goes_after_restart = true;
+            }
+            Fault::FailedSync => {
+                self.disk.fail_sync_after(at.rng.random_range(0..6));
+                self.ailments.sync_may_fail = true;
+            }
+            Fault::FullDisk => {
+                self.disk
+                    .set_capacity(Some(self.disk.used_bytes() + at.rng.random_range(0..50_000)));
+                self.ailments.full_until = until;
+            }
+            Fault::SlowDisk => self.ailments.slow_until = until,
+            Fault::Rollback => match self.snapshot.take() {
+                None => self.snapshot = Some((self.disk.snapshot(), self.history.clone())),
+                Some((disk, history)) => {
+                    self.kill(until);
+                    self.disk.rollback(&disk);
+                    let lineage = self.history.lineage + 1;
+                    self.history = history;
+                    self.history.lineage = lineage;
+                }
+            },
+            Fault::Wipe => self.wipe(until),
+            Fault::BitRot => {
+                self.disk.rot();
+                self.history.lineage += 1;
+                self.history.has_rotted = true;
+            }
+            Fault::ClockJump => {
+                let jump_ms: i64 = pick(at.rng, &[1_000, 30_000, 300_000]);
+                self.ailments.clock_error_ms = if at.rng.random() { jump_ms } else { -jump_ms };
+                self.ailments.clock_wrong_until = until;
+            }
+            Fault::Pause => self.ailments.paused_until = until,
+            Fault::FallBehind => self.ailments.behind_until = until,
+            Fault::StallConsumer => self.consumers[1].stalled_until = until + (until - at.now),
+        }
+        Ok(())
+    }
+
+    pub fn wipe(&mut self, until: Duration) {
+        self.kill(until);
+        self.disk.wipe();
+        self.history = History::fresh(self.history.lineage + 1, false);
+    }
+
+    /// Ends every fault that is in force. A disk with rot is replaced.
+    pub fn heal(&mut self, now: Duration) {
+        if self.history.has_rotted {
+            self.wipe(now);
+        }
+        // Neither of these can be called off, so they are put out of reach.
+        self.disk.crash_after(u64::MAX / 2);
+        self.disk.fail_sync_after(u64::MAX / 2);
+        // A sync that has already failed in the background stops the node at its next commit.
+        self.ailments =
+            Ailments { sync_may_fail: self.ailments.sync_may_fail, ..Ailments::default() };
+        self.consumers.iter_mut().for_each(|consumer| consumer.stalled_until = now);
+    }
+}
+
+/// The faults in force on a node, each until a time of the world's clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ailments {
+    pub down_until: Duration,
+    pub paused_until: Duration,
+    pub full_until: Duration,
+    pub slow_until: Duration,
+    pub behind_until: Duration,
+    pub clock_wrong_until: Duration,
+    pub clock_error_ms: i64,
+    pub sync_may_fail: bool,
+    pub power_goes_after_restart: bool,
+}

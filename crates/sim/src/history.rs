@@ -1,0 +1,136 @@
+//! What one disk has been seen to hold, through crashes and trimming. A consumer's cursor hides
+//! repeats, so the promises about the log itself are checked here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use keelway_fragment::SetKey;
+use keelway_log::LogReader;
+use keelway_reassembly::{ConflictKind, Event, Record};
+use keelway_stream::Kind;
+
+use crate::Tally;
+
+#[derive(Clone, Default)]
+pub(crate) struct History {
+    /// Changes whenever the disk may have lost what it had made durable.
+    pub lineage: u64,
+    pub has_rotted: bool,
+    sets: BTreeSet<SetKey>,
+    next_index: BTreeMap<u64, u32>,
+    ended: BTreeSet<u64>,
+    conflicts: BTreeSet<(u64, ConflictKind)>,
+    first_of_their_kind: BTreeSet<u64>,
+    /// Each event as a consumer first got it.
+    given: BTreeMap<u64, Option<Kind>>,
+    last_seq: Option<u64>,
+    /// The records before this one are accounted for.
+    read_to: keelway_log::Position,
+}
+
+impl History {
+    /// For a disk of which nothing is known any more.
+    pub fn fresh(lineage: u64, has_rotted: bool) -> Self {
+        Self { lineage, has_rotted, ..Self::default() }
+    }
+
+    /// Takes the records that a commit says are durable.
+    pub fn note(
+        &mut self,
+        position: keelway_log::Position,
+        record: Record,
+        tally: &mut Tally,
+    ) -> Result<()> {
+        ensure!(position >= self.read_to, "position {position} was used twice");
+        self.read_to = position.after();
+        match record {
+            Record::Set(set) => {
+                ensure!(self.sets.insert(set.claim.key), "{:?} was logged twice", set.claim.key)
+            }
+            Record::Event { seq, event, .. } => {
+                ensure!(
+                    self.last_seq.is_none_or(|last| seq == last + 1),
+                    "seq {seq} after {:?}",
+                    self.last_seq
+                );
+                self.last_seq = Some(seq);
+                self.note_event(seq, event, tally)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Takes what an opened log holds beyond the commits that returned: the one cut off by a crash.
+    pub fn catch_up(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
+        if self.has_rotted {
+            *self = Self::fresh(self.lineage, true);
+            return Ok(());
+        }
+        ensure!(log.end() >= self.read_to, "a commit that had returned was lost");
+        let oldest = keelway_log::Position::start_of(log.segments().start);
+        for entry in log.entries(self.read_to.max(oldest), usize::MAX).map(|page| page.entries)? {
+            self.note(entry.position, keelway_ledger::decode_record(&entry)?, tally)?;
+        }
+        let is_done = log.entries(self.read_to.max(oldest), 1)?.entries.is_empty();
+        if is_done { Ok(()) } else { self.catch_up(log, tally) }
+    }
+
+    fn note_event(&mut self, seq: u64, event: Event, tally: &mut Tally) -> Result<()> {
+        match event {
+            Event::Range { slot, start, end, .. } => {
+                let expected = self.next_index.insert(slot, end);
+                ensure!(!self.ended.contains(&slot), "slot {slot} has a range after its end");
+                ensure!(
+                    expected.unwrap_or(0) == start || self.has_rotted,
+                    "slot {slot} repeats or skips"
+                );
+            }
+            Event::Block { slot, .. } => {
+                ensure!(self.ended.insert(slot), "slot {slot} ended twice");
+                let abandons = |&(of, kind): &(u64, ConflictKind)| of == slot && kind.abandons();
+                ensure!(
+                    !self.conflicts.iter().any(abandons),
+                    "slot {slot} completed after a conflict"
+                );
+                tally.note("block");
+            }
+            Event::Abandoned { slot, reason } => {
+                ensure!(self.ended.insert(slot), "slot {slot} ended twice");
+                tally.note(format_args!("abandoned: {reason}"));
+            }
+            Event::Conflict { slot, kind, .. } => {
+                if self.conflicts.insert((slot, kind)) && !self.has_rotted {
+                    self.first_of_their_kind.insert(seq);
+                }
+                tally.note(format_args!("conflict: {kind}"));
+            }
+            Event::Drop { reason, .. } => tally.note(format_args!("drop: {reason}")),
+            Event::Gap { .. } => tally.note("gap"),
+            Event::Restart => tally.note("restart"),
+            Event::Overload { .. } => {}
+        }
+        Ok(())
+    }
+
+    pub fn owes_proof(&self, seq: u64) -> bool {
+        self.first_of_their_kind.contains(&seq) && !self.has_rotted
+    }
+
+    pub fn has_conflict(&self, slot: u64) -> bool {
+        self.conflicts.iter().any(|&(of, _)| of == slot)
+    }
+
+    /// The stream reads the same for every consumer, before and after any crash.
+    pub fn check_unchanged(&mut self, event: &keelway_stream::Event) -> Result<()> {
+        let first = self.given.entry(event.seq).or_insert_with(|| event.kind.clone());
+        ensure!(*first == event.kind, "another event had this number before");
+        Ok(())
+    }
+
+    /// Slots with a logged set and no ending.
+    pub fn unended_slots(&self) -> BTreeSet<u64> {
+        let slots = self.sets.iter().map(|key| key.slot);
+        slots.filter(|slot| !self.ended.contains(slot) && !self.has_rotted).collect()
+    }
+}

@@ -1,0 +1,37 @@
+//! Runs a batch of seeds on all cores.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use keelway_sim::{Scenario, Tally};
+use rayon::prelude::*;
+
+/// Runs the production core and log through seeded faults, and checks every promise.
+#[derive(Parser)]
+struct Args {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+}
+
+fn main() -> ExitCode {
+    let Args { first, seeds } = Args::parse();
+    if seeds == 1 {
+        println!("{:#?}", Scenario::new(first));
+    }
+    let outcomes = (first..first + seeds).into_par_iter().map(|seed| {
+        keelway_sim::run(seed).map_or_else(
+            |error| {
+                eprintln!("seed {seed} failed: {error:#}");
+                (Tally::default(), 1)
+            },
+            |tally| (tally, 0),
+        )
+    });
+    let (tally, failed) = outcomes.reduce(Default::default, |a, b| (a.0 + b.0, a.1 + b.1));
+    println!("{tally}{} passed, {failed} failed", seeds - failed);
+    ExitCode::from(u8::from(failed > 0))
+}

@@ -1,0 +1,303 @@
+//! One simulated machine: a disk, the production pipeline while it runs, and two consumers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keelway_fragment::{SetKey, Verifier};
+use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSettings};
+use keelway_log::{LogError, Options, SimDisk, Snapshot};
+use keelway_reassembly::{
+    DropReason, Event, Load, Now, Packet, Record, TipSource, Window, WindowTracker,
+};
+use keelway_stream::Start;
+use rand::Rng;
+
+use crate::consumer::{Consumer, Surroundings};
+use crate::faults::Ailments;
+use crate::history::History;
+use crate::scenario::CHAIN_VERSION;
+use crate::world::{Moment, STEP};
+
+const LARGEST_BATCH: usize = 96;
+
+pub(crate) struct Node {
+    pub disk: SimDisk,
+    pub history: History,
+    pub snapshot: Option<(Snapshot, History)>,
+    pub ailments: Ailments,
+    /// The second one may stall.
+    pub consumers: [Consumer; 2],
+    pub run: Option<Run>,
+    largest_commit_bytes: u64,
+}
+
+/// What dies with the process.
+pub(crate) struct Run {
+    pub pipeline: Pipeline,
+    tracker: WindowTracker,
+    pub window: Window,
+    /// Consumers are served from the run's first commit on.
+    has_committed: bool,
+    packets_fed: u64,
+    /// For each incomplete set of an open slot, `packets_fed` when it was first seen.
+    ages: BTreeMap<SetKey, u64>,
+    unreported_drops: BTreeSet<SetKey>,
+}
+
+impl Node {
+    pub fn new(disk_seed: u64) -> Self {
+        Self {
+            disk: SimDisk::new(disk_seed),
+            history: History::default(),
+            snapshot: None,
+            ailments: Ailments::default(),
+            consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, 0)),
+            run: None,
+            largest_commit_bytes: 0,
+        }
+    }
+
+    /// Whether the process runs and is not paused.
+    pub fn is_awake(&self, now: Duration) -> bool {
+        self.run.is_some() && now >= self.ailments.paused_until
+    }
+
+    /// Does one step's work on the packets that have arrived. A node that is not awake loses them.
+    pub fn step(&mut self, packets: &[Packet<'_>], at: &mut Moment<'_>) -> Result<()> {
+        if at.now >= self.ailments.full_until {
+            self.disk.set_capacity(None);
+        }
+        let just_started = self.run.is_none() && at.now >= self.ailments.down_until;
+        if just_started {
+            self.start(at)?;
+        }
+        let (now, is_awake) = (self.clock(at.now), self.is_awake(at.now));
+        let Some(run) = self.run.as_mut().filter(|_| is_awake) else { return Ok(()) };
+        run.window = run.tracker.window(now);
+        run.pipeline.set_window(run.window);
+        run.pipeline.books.tick(run.window, now);
+        // Timers fire when they are due, which is often between two steps.
+        let mut then = Now { monotonic: at.now.saturating_sub(STEP), ..now };
+        while run.pipeline.next_deadline().is_some_and(|due| due <= at.now) {
+            run.pipeline.run_next_timer(&mut then);
+        }
+
+        let mut rest = packets;
+        while let Some(run) = &mut self.run
+            && let Some(batch) =
+                rest.split_off(..at.rng.random_range(1..=LARGEST_BATCH).min(rest.len()))
+        {
+            let disk_is_stuck = at.now < self.ailments.slow_until.max(self.ailments.full_until);
+            let load = match disk_is_stuck && run.pipeline.books.commit_is_due() {
+                true => Load::Saturated,
+                false if at.now < self.ailments.behind_until => Load::Behind,
+                false => Load::Normal,
+            };
+            run.feed(batch, now, load, at)?;
+            // Consumers look before the commit too, when they must find nothing new.
+            self.serve_consumers(at)?;
+            if at.now >= self.ailments.slow_until {
+                self.commit(at)?;
+            }
+            if rest.is_empty() {
+                break;
+            }
+        }
+        self.serve_consumers(at)?;
+        if just_started && std::mem::take(&mut self.ailments.power_goes_after_restart) {
+            self.cut_power(at.now);
+        }
+        Ok(())
+    }
+
+    /// How a slot stands here, for a failure's message.
+    pub fn describe(&self, slot: u64) -> String {
+        let Some(run) = &self.run else { return "the node is down".into() };
+        let sequencer = run.pipeline.books.sequencer();
+        let needs = sequencer.needs(Window { first: slot, last: slot, ..run.window });
+        format!("{:?}, {needs:?}, {:?}", sequencer.status(slot), run.pipeline.counters())
+    }
+
+    pub fn kill(&mut self, until: Duration) {
+        self.disk.kill();
+        self.go_down(until);
+    }
+
+    pub fn cut_power(&mut self, until: Duration) {
+        self.disk.power_loss();
+        self.go_down(until);
+    }
+
+    pub fn stop(&mut self, until: Duration, at: &mut Moment<'_>) -> Result<()> {
+        let now = self.clock(at.now);
+        if let Some(run) = &mut self.run {
+            run.pipeline.shut_down(now);
+            ensure!(run.pipeline.held_bytes() == 0, "a clean stop left sets unreported");
+            run.pipeline.books.stop();
+            self.commit(at)?;
+        }
+        self.kill(until);
+        Ok(())
+    }
+
+    fn go_down(&mut self, until: Duration) {
+        self.run = None;
+        self.ailments.down_until = until;
+        self.consumers.iter_mut().for_each(Consumer::disconnect);
+    }
+
+    pub fn clock(&self, now: Duration) -> Now {
+        let error_ms =
+            if now < self.ailments.clock_wrong_until { self.ailments.clock_error_ms } else { 0 };
+        let unix = Duration::from_millis((now.as_millis() as u64).saturating_add_signed(error_ms));
+        Now { monotonic: now, unix }
+    }
+
+    fn start(&mut self, at: &mut Moment<'_>) -> Result<()> {
+        let (scenario, now) = (at.scenario, self.clock(at.now));
+        let source = TipSource::Clock { genesis_unix: Duration::ZERO };
+        let mut tracker = WindowTracker::new(scenario.window, source, now);
+        let window = tracker.window(now);
+        let log = Options::new(CHAIN_VERSION, scenario.log_bytes);
+        let settings = LedgerSettings { log, memory: scenario.memory, mark: at.rng.random() };
+        let ledger = match Ledger::open(Arc::new(self.disk.clone()), settings, window, now) {
+            Ok(ledger) => ledger,
+            Err(error) => return self.fail(error, at).context("opening the log"),
+        };
+        self.history.catch_up(&ledger.log().reader(), at.tally)?;
+        let settings = PipelineSettings {
+            chain_version: CHAIN_VERSION,
+            schedule: at.truth.schedule.clone(),
+            window,
+            owners: scenario.owners,
+            seed: at.rng.random(),
+            memory: scenario.memory,
+            verifier: Verifier::new(0),
+            relay: None,
+        };
+        self.run = Some(Run {
+            pipeline: Pipeline::new(settings, ledger),
+            tracker,
+            window,
+            has_committed: false,
+            packets_fed: 0,
+            ages: BTreeMap::new(),
+            unreported_drops: BTreeSet::new(),
+        });
+        Ok(())
+    }
+
+    fn commit(&mut self, at: &mut Moment<'_>) -> Result<()> {
+        let now = self.clock(at.now);
+        let Some(run) = &mut self.run else { return Ok(()) };
+        let pending_bytes = run.pipeline.books.log().pending_bytes() as u64;
+        self.largest_commit_bytes = self.largest_commit_bytes.max(pending_bytes);
+        let durable = match run.pipeline.books.commit(now) {
+            Ok(durable) => durable,
+            Err(error) if error.is_disk_full() && at.now < self.ailments.full_until => {
+                at.tally.note("commit stalled by a full disk");
+                return Ok(());
+            }
+            Err(error) => return self.fail(error, at).context("committing"),
+        };
+        run.has_committed = true;
+        for logged in durable {
+            self.history.note(logged.position, logged.record, at.tally)?;
+            if let Record::Event { event, .. } = logged.record
+                && let Event::Drop { slot, set, reason: DropReason::Pressure, .. } = event
+            {
+                run.unreported_drops.remove(&SetKey { slot, index: set });
+            }
+        }
+        ensure!(run.unreported_drops.is_empty(), "unreported drops: {:?}", run.unreported_drops);
+        let (used, limit) = (self.disk.used_bytes(), at.scenario.log_bytes);
+        ensure!(
+            used <= limit + 2 * self.largest_commit_bytes,
+            "the log takes {used} of {limit} bytes"
+        );
+        Ok(())
+    }
+
+    /// An error stops the node. It is a violation unless a fault explains it.
+    fn fail(&mut self, error: LedgerError, at: &mut Moment<'_>) -> Result<()> {
+        let until = at.now + Duration::from_millis(at.rng.random_range(0..500));
+        if self.disk.has_crashed() {
+            at.tally.note("crash at a write or sync");
+            if self.ailments.power_goes_after_restart || at.rng.random() {
+                self.kill(until);
+            } else {
+                self.cut_power(until);
+            }
+        } else if error.is_disk_full() && at.now < self.ailments.full_until {
+            self.kill(until);
+        } else if self.ailments.sync_may_fail
+            && matches!(error, LedgerError::Log(LogError::Io { .. }))
+        {
+            at.tally.note("stop after a failed sync");
+            self.kill(until);
+        } else if self.history.has_rotted {
+            at.tally.note("damage named, disk replaced");
+            self.wipe(until);
+        } else {
+            bail!(error);
+        }
+        Ok(())
+    }
+
+    fn serve_consumers(&mut self, at: &mut Moment<'_>) -> Result<()> {
+        let Some(run) = self.run.as_ref().filter(|run| run.has_committed) else { return Ok(()) };
+        if self.disk.has_crashed() {
+            return Ok(());
+        }
+        let log = run.pipeline.books.log().reader();
+        let mut surroundings = Surroundings {
+            truth: at.truth,
+            history: &mut self.history,
+            expire_below: run.window.expire_below,
+            tally: at.tally,
+        };
+        let mut awake =
+            self.consumers.iter_mut().filter(|consumer| at.now >= consumer.stalled_until);
+        awake.try_for_each(|consumer| consumer.read(&log, &mut surroundings, at.rng))
+    }
+}
+
+impl Run {
+    fn feed(&mut self, batch: &[Packet<'_>], now: Now, load: Load, at: &Moment<'_>) -> Result<()> {
+        self.pipeline.ingest(batch, now, load);
+        self.packets_fed += batch.len() as u64;
+        ensure!(
+            self.pipeline.counters().packets() == self.packets_fed,
+            "a packet has no outcome, or two"
+        );
+        let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.incomplete_bytes);
+        ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");
+        self.check_drop_order()
+    }
+
+    /// A set whose positions are gone was dropped, and no set that is kept may be older.
+    fn check_drop_order(&mut self) -> Result<()> {
+        let (mut ages, mut youngest_dropped) = (BTreeMap::new(), None);
+        for needs in self.pipeline.books.sequencer().needs(Window::EVERYTHING) {
+            for set in needs.incomplete {
+                let key = SetKey { slot: needs.slot, index: set.index };
+                let age = self.ages.get(&key).copied();
+                if !set.held.is_empty() {
+                    ages.insert(key, age.unwrap_or(self.packets_fed));
+                } else if age.is_some() {
+                    youngest_dropped = youngest_dropped.max(age);
+                    self.unreported_drops.insert(key);
+                }
+            }
+        }
+        let oldest_kept = ages.values().min().copied().unwrap_or(u64::MAX);
+        ensure!(
+            youngest_dropped.unwrap_or(0) <= oldest_kept,
+            "a set was dropped before an older one"
+        );
+        self.ages = ages;
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Everything that a seed decides before a run starts.
+
+use std::ops::Range;
+
+use keelway_reassembly::{MemoryLimits, VariantArray, WindowSettings};
+use keelway_testnet::traffic::{Chain, Lie, Seed, Shapes, Weather};
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::faults::Fault;
+
+pub(crate) const CHAIN_VERSION: u16 = 7;
+const FIRST_SLOT: u64 = 1000;
+/// After the storm, for restarts and stalls to end before any block must complete.
+const SETTLING_SLOTS: u64 = 2;
+const CALM_SLOTS: u64 = 4;
+
+/// One run's sizes, leaders and faults.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub(crate) seed: Seed,
+    pub(crate) chain: Chain,
+    /// Slots from this one on have no faults and no loss.
+    pub(crate) storm_ends: u64,
+    pub(crate) weather: Weather,
+    /// The share of sets of which too little arrives at first.
+    pub(crate) starved_sets: f64,
+    pub(crate) owners: usize,
+    pub(crate) window: WindowSettings,
+    pub(crate) memory: MemoryLimits,
+    pub(crate) log_bytes: u64,
+    /// Each run has only some kinds, so that the rare ones get to go deep.
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) faults_per_slot: f64,
+}
+
+impl Scenario {
+    /// The scenario of this seed.
+    pub fn new(seed: u64) -> Self {
+        let seed = Seed(seed);
+        let rng = &mut seed.rng("scenario", 0);
+        let storm_ends = FIRST_SLOT + rng.random_range(8..32);
+        let slots = FIRST_SLOT..storm_ends + SETTLING_SLOTS + CALM_SLOTS;
+        let mut chain = Chain::honest(seed, CHAIN_VERSION, slots, rng.random_range(0..120_000));
+        chain.shapes = pick(rng, &[Shapes::Even, Shapes::Mixed, Shapes::Mixed, Shapes::DataOnly]);
+        chain.lies = [&Lie::CONFLICTS[..], &[Lie::Split]].concat();
+        chain.lies.shuffle(rng);
+        chain.lie_every = rng.random_range(2..8);
+        let incomplete_bytes = pick(rng, &[512 << 10, 1 << 20, 64 << 20]);
+        Self {
+            seed,
+            chain,
+            storm_ends,
+            weather: Weather {
+                loss: pick(rng, &[0.0, 0.1, 0.5]),
+                longest_delay_us: pick(rng, &[1_000, 100_000, 2_000_000]),
+                ..Weather::FULL
+            },
+            starved_sets: pick(rng, &[0.0, 0.1, 0.6]),
+            owners: pick(rng, &[1, 2, 5, 16]),
+            window: WindowSettings {
+                behind: pick(rng, &[4, 10, 40]),
+                ahead: rng.random_range(1..5),
+            },
+            memory: MemoryLimits { incomplete_bytes, ..MemoryLimits::default() },
+            log_bytes: pick(rng, &[768 << 10, 2 << 20, 64 << 20]),
+            faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
+            faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
+        }
+    }
+
+    /// The slots whose honest blocks every node must deliver.
+    pub(crate) fn calm_slots(&self) -> Range<u64> {
+        self.storm_ends + SETTLING_SLOTS..self.chain.slots.end
+    }
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}

@@ -4,6 +4,8 @@
 
 mod keypair;
 mod public_key;
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_vector.rs")]
+mod vector;
 mod verifier;
 
 pub use keypair::{Keypair, KeypairError, Signer};

@@ -1,5 +1,13 @@
 //! Checks batches of signatures over 32-byte messages.
+//!
+//! A verdict depends only on its own check: not on the CPU path, the rest of the batch or the tables.
 
+use std::fmt;
+use std::sync::Arc;
+
+use keelway_kernels::CpuPath;
+
+use crate::vector::Engine;
 use crate::{PublicKey, Signature, verify_strict};
 
 /// One signature to check.
@@ -13,24 +21,55 @@ pub struct Check<'a> {
     pub signature: &'a Signature,
 }
 
+impl Check<'_> {
+    pub(crate) fn verify_alone(&self) -> bool {
+        verify_strict(self.key, self.message, self.signature)
+    }
+}
+
 /// Checks signatures in batches. Clones share their tables and the budget for them.
-#[derive(Clone, Debug)]
+///
+/// Keys that are checked often get a table of 222 KiB, which makes their checks several times as
+/// cheap. Nothing is allocated for tables until traffic calls for it. 41 MiB holds the tables of
+/// 167 leaders.
+#[derive(Clone)]
 pub struct Verifier {
+    engine: Option<Arc<Engine>>,
     verdicts: Vec<bool>,
 }
 
 impl Verifier {
-    /// A verifier whose tables take at most `table_budget_bytes`.
-    pub fn new(_table_budget_bytes: usize) -> Self {
-        Self { verdicts: Vec::new() }
+    /// A verifier on the process's CPU path, whose tables take at most `table_budget_bytes`.
+    pub fn new(table_budget_bytes: usize) -> Self {
+        Self::with_path(CpuPath::active(), table_budget_bytes)
+    }
+
+    /// A verifier on `path`, or on the best path below it that this CPU can run.
+    pub fn with_path(path: CpuPath, table_budget_bytes: usize) -> Self {
+        Self { engine: Engine::new(path, table_budget_bytes).map(Arc::new), verdicts: Vec::new() }
     }
 
     /// One verdict for each check, in order, each the same as [`verify_strict`] gives.
     pub fn verify(&mut self, checks: &[Check]) -> &[bool] {
         self.verdicts.clear();
-        self.verdicts.extend(
-            checks.iter().map(|check| verify_strict(check.key, check.message, check.signature)),
-        );
+        match &self.engine {
+            Some(engine) => {
+                self.verdicts.resize(checks.len(), false);
+                engine.verify(checks, &mut self.verdicts);
+            }
+            None => self.verdicts.extend(checks.iter().map(Check::verify_alone)),
+        }
         &self.verdicts
+    }
+
+    /// The bytes of the tables that this verifier and its clones have now.
+    pub fn table_bytes(&self) -> usize {
+        self.engine.as_ref().map_or(0, |engine| engine.table_bytes())
+    }
+}
+
+impl fmt::Debug for Verifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Verifier").field("table_bytes", &self.table_bytes()).finish_non_exhaustive()
     }
 }

@@ -1,0 +1,91 @@
+//! The entry points into vector code. A [`Backend`] exists only on a CPU that can run it.
+
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+use std::ops::Range;
+
+use keelway_kernels::CpuPath;
+use sha2::{Digest, Sha512};
+
+use super::avx2::Avx2;
+use super::equation::{self, Equation};
+use super::field::{Lanes, MAX_LANES};
+use super::ifma::Ifma;
+use super::sha512::{self, Message};
+use super::table::{self, Entry, Radix, Table};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Backend {
+    has_ifma: bool,
+}
+
+/// Runs a generic function, inlined into one that may use the backend's instructions.
+macro_rules! dispatch {
+    ($backend:expr, $module:ident::$function:ident($($argument:ident: $type:ty),*) -> $output:ty) => {{
+        #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512ifma,avx512vbmi2,bmi1,bmi2")]
+        fn on_ifma($($argument: $type),*) -> $output {
+            $module::$function::<Ifma>($($argument),*)
+        }
+        #[target_feature(enable = "avx2")]
+        fn on_avx2($($argument: $type),*) -> $output {
+            $module::$function::<Avx2>($($argument),*)
+        }
+        // SAFETY: `Backend::new` detected these instructions.
+        unsafe { if $backend.has_ifma { on_ifma($($argument),*) } else { on_avx2($($argument),*) } }
+    }};
+}
+
+impl Backend {
+    /// The best backend that both `path` and this CPU allow.
+    pub fn new(path: CpuPath) -> Option<Self> {
+        let has_ifma = path >= CpuPath::Avx512
+            && is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512vl")
+            && is_x86_feature_detected!("avx512ifma")
+            && is_x86_feature_detected!("avx512vbmi2")
+            && is_x86_feature_detected!("bmi1")
+            && is_x86_feature_detected!("bmi2");
+        (path >= CpuPath::Avx2 && is_x86_feature_detected!("avx2")).then_some(Self { has_ifma })
+    }
+
+    pub fn lanes(self) -> usize {
+        if self.has_ifma { Ifma::LANES } else { Avx2::LANES }
+    }
+
+    /// The SHA-512 digests of the first `count` messages.
+    pub fn hash(self, messages: &[Message; MAX_LANES], count: usize) -> [[u8; 64]; MAX_LANES] {
+        if self.has_ifma && count > 1 {
+            // SAFETY: `new` detected AVX-512 F and BW.
+            return unsafe { sha512::hash_eight(messages) };
+        }
+        let mut digests = [[0; 64]; MAX_LANES];
+        for (digest, message) in digests.iter_mut().zip(&messages[..count]) {
+            *digest = Sha512::digest(message.as_flattened()).into();
+        }
+        digests
+    }
+
+    /// See [`table::fill`].
+    pub fn fill(self, point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut [Entry]) -> bool {
+        dispatch!(self, table::fill(point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut [Entry]) -> bool)
+    }
+
+    /// See [`equation::solve_with_tables`].
+    pub fn solve_with_tables(self, equations: &[Equation], base: Table, verdicts: &mut [bool]) {
+        dispatch!(self, equation::solve_with_tables(equations: &[Equation], base: Table, verdicts: &mut [bool]) -> ())
+    }
+
+    /// See [`equation::solve_by_doubling`].
+    pub fn solve_by_doubling(self, group: &[Equation], base: Table, verdicts: &mut [bool]) {
+        dispatch!(self, equation::solve_by_doubling(group: &[Equation], base: Table, verdicts: &mut [bool]) -> ())
+    }
+}
+
+#[inline(always)]
+pub fn prefetch<T>(target: &T) {
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch changes nothing.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(target).cast()) }
+}

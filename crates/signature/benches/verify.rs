@@ -31,7 +31,8 @@ fn main() {
 
     let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     for path in [CpuPath::Portable, CpuPath::Avx2, CpuPath::Avx512] {
-        if wanted.as_ref().is_some_and(|wanted| !wanted.eq_ignore_ascii_case(&format!("{path:?}"))) {
+        if wanted.as_ref().is_some_and(|wanted| !wanted.eq_ignore_ascii_case(&format!("{path:?}")))
+        {
             continue;
         }
         println!("{path:?}, or the best path below it that this CPU has");
@@ -54,7 +55,8 @@ fn main() {
 }
 
 fn time(name: &str, verifier: &mut Verifier, signed: &[Signed], batch: usize, expected: bool) {
-    let checks: Vec<_> = signed.iter().map(|(key, message, signature)| Check { key, message, signature }).collect();
+    let checks: Vec<_> =
+        signed.iter().map(|(key, message, signature)| Check { key, message, signature }).collect();
     let mut calls = Vec::with_capacity(checks.len());
     for checks in checks.chunks(batch) {
         let started = Instant::now();

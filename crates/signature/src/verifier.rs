@@ -70,6 +70,9 @@ impl Verifier {
 
 impl fmt::Debug for Verifier {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Verifier").field("table_bytes", &self.table_bytes()).finish_non_exhaustive()
+        formatter
+            .debug_struct("Verifier")
+            .field("table_bytes", &self.table_bytes())
+            .finish_non_exhaustive()
     }
 }

@@ -35,7 +35,11 @@ impl Arena {
         {
             // Only speed depends on this advice, and a kernel without huge pages refuses it.
             let _ = mapping.advise(memmap2::Advice::HugePage);
-            let _ = mapping.advise_range(memmap2::Advice::NoHugePage, 0, slot_bytes * small_slots.min(slots));
+            let _ = mapping.advise_range(
+                memmap2::Advice::NoHugePage,
+                0,
+                slot_bytes * small_slots.min(slots),
+            );
         }
         let free_slots = Mutex::new((0..slots).collect());
         Ok(Arc::new(Self { mapping, slot_entries: slot_bytes / size_of::<Entry>(), free_slots }))
@@ -48,7 +52,11 @@ impl Arena {
 
 impl Slot {
     fn start(&self) -> *mut Entry {
-        self.arena.mapping.as_mut_ptr().cast::<Entry>().wrapping_add(self.index * self.arena.slot_entries)
+        self.arena
+            .mapping
+            .as_mut_ptr()
+            .cast::<Entry>()
+            .wrapping_add(self.index * self.arena.slot_entries)
     }
 }
 

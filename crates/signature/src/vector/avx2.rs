@@ -88,13 +88,15 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn permute(self, flip: usize, set: usize) -> Self {
-        let sources: [u32; 8] = std::array::from_fn(|half| ((half ^ (2 * flip)) | (2 * set)) as u32);
+        let sources: [u32; 8] =
+            std::array::from_fn(|half| ((half ^ (2 * flip)) | (2 * set)) as u32);
         vector!(_mm256_permutevar8x32_epi32(self.0, bytemuck::cast(sources)))
     }
 
     #[inline(always)]
     fn transpose(numbers: [&Words; MAX_LANES]) -> [Self; 4] {
-        let [a, b, c, d]: [__m256i; 4] = bytemuck::cast([*numbers[0], *numbers[1], *numbers[2], *numbers[3]]);
+        let [a, b, c, d]: [__m256i; 4] =
+            bytemuck::cast([*numbers[0], *numbers[1], *numbers[2], *numbers[3]]);
         let even = [vector!(_mm256_unpacklo_epi64(a, b)), vector!(_mm256_unpacklo_epi64(c, d))];
         let odd = [vector!(_mm256_unpackhi_epi64(a, b)), vector!(_mm256_unpackhi_epi64(c, d))];
         [

@@ -2,7 +2,7 @@
 
 #![allow(unsafe_code)]
 
-use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::ops::Range;
 
 use keelway_kernels::CpuPath;
@@ -40,19 +40,20 @@ impl Backend {
     /// The best backend that both `path` and this CPU allow.
     pub fn new(path: CpuPath) -> Option<Self> {
         let has_ifma = path >= CpuPath::Avx512
-            && is_x86_feature_detected!("avx512f")
-            && is_x86_feature_detected!("avx512bw")
-            && is_x86_feature_detected!("avx512dq")
-            && is_x86_feature_detected!("avx512vl")
-            && is_x86_feature_detected!("avx512ifma")
+            && CpuPath::Avx512.is_supported()
             && is_x86_feature_detected!("avx512vbmi2")
             && is_x86_feature_detected!("bmi1")
             && is_x86_feature_detected!("bmi2");
-        (path >= CpuPath::Avx2 && is_x86_feature_detected!("avx2")).then_some(Self { has_ifma })
+        (path >= CpuPath::Avx2 && CpuPath::Avx2.is_supported()).then_some(Self { has_ifma })
     }
 
     pub fn lanes(self) -> usize {
         if self.has_ifma { Ifma::LANES } else { Avx2::LANES }
+    }
+
+    /// Doubling costs the same for one lane as for all. Fewer checks than this go to the library.
+    pub fn fewest_checks_for_doubling(self) -> usize {
+        if self.has_ifma { 2 } else { 3 }
     }
 
     /// The SHA-512 digests of the first `count` messages.
@@ -69,7 +70,13 @@ impl Backend {
     }
 
     /// See [`table::fill`].
-    pub fn fill(self, point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut [Entry]) -> bool {
+    pub fn fill(
+        self,
+        point: &[u8; 32],
+        radix: Radix,
+        rows: Range<usize>,
+        entries: &mut [Entry],
+    ) -> bool {
         dispatch!(self, table::fill(point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut [Entry]) -> bool)
     }
 
@@ -87,5 +94,5 @@ impl Backend {
 #[inline(always)]
 pub fn prefetch<T>(target: &T) {
     // SAFETY: every x86-64 CPU has SSE, and a prefetch changes nothing.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(target).cast()) }
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(target).cast()) }
 }

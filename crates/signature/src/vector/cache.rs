@@ -22,9 +22,9 @@ use super::table::{Entry, IDENTITY, Radix, Table};
 /// 222 KiB a key, so 36 MiB for the 167 leaders of a window.
 pub const KEY_RADIX: Radix = Radix::new(7);
 /// 129 KiB.
-const SMALL_BASE_RADIX: Radix = Radix::new(6);
+pub const SMALL_BASE_RADIX: Radix = Radix::new(6);
 /// 4.1 MiB, for half the additions.
-const LARGE_BASE_RADIX: Radix = Radix::new(12);
+pub const LARGE_BASE_RADIX: Radix = Radix::new(12);
 
 /// With less than this, key tables are the better use of the budget.
 const BUDGET_FOR_LARGE_BASE_BYTES: usize = 40 << 20;
@@ -111,8 +111,14 @@ impl Cache {
             BUDGET_FOR_LARGE_BASE_BYTES.. => (LargeBase::Allowed, LARGE_BASE_RADIX.table_bytes()),
             _ => (LargeBase::Settled, 0),
         };
-        let key_bytes = budget_bytes.checked_sub(SMALL_BASE_RADIX.table_bytes() + large_base_bytes)?;
-        let builder = Builder { arena: None, uses: HashMap::default(), period_start: Duration::ZERO, large_base };
+        let key_bytes =
+            budget_bytes.checked_sub(SMALL_BASE_RADIX.table_bytes() + large_base_bytes)?;
+        let builder = Builder {
+            arena: None,
+            uses: HashMap::default(),
+            period_start: Duration::ZERO,
+            large_base,
+        };
         Some(Self {
             backend,
             key_capacity: (key_bytes / KEY_RADIX.table_bytes()).min(MAX_TABLES),
@@ -135,7 +141,12 @@ impl Cache {
         let radix = SMALL_BASE_RADIX;
         let entries = self.small_base.get_or_init(|| {
             let mut entries = vec![IDENTITY; radix.row_start(radix.rows())];
-            self.backend.fill(ED25519_BASEPOINT_COMPRESSED.as_bytes(), radix, 0..radix.rows(), &mut entries);
+            self.backend.fill(
+                ED25519_BASEPOINT_COMPRESSED.as_bytes(),
+                radix,
+                0..radix.rows(),
+                &mut entries,
+            );
             entries
         });
         Table { radix, entries }
@@ -150,12 +161,15 @@ impl Cache {
 
     /// Counts checks that had no table, and builds what has been earned. No key may have small order.
     pub fn note_misses(&self, keys: &[&Key], now: Duration) {
-        let wants_large_base = self.large_base.get().is_none() && self.tables.read().0.len() >= TABLES_FOR_LARGE_BASE;
+        let wants_large_base =
+            self.large_base.get().is_none() && self.tables.read().0.len() >= TABLES_FOR_LARGE_BASE;
         if keys.is_empty() && !wants_large_base {
             return;
         }
         let Some(mut builder) = self.builder.try_lock() else { return };
-        if now.saturating_sub(builder.period_start) >= COUNTING_PERIOD || builder.uses.len() >= MAX_COUNTED_KEYS {
+        if now.saturating_sub(builder.period_start) >= COUNTING_PERIOD
+            || builder.uses.len() >= MAX_COUNTED_KEYS
+        {
             builder.uses.clear();
             builder.period_start = now;
         }
@@ -189,7 +203,8 @@ impl Cache {
         let Some((oldest, last_used)) = tables.least_recently_used() else {
             return has_room && uses >= USES_FOR_FIRST_TABLE;
         };
-        let evicts = now.saturating_sub(last_used) >= IDLE_AFTER || (!has_room && uses >= USES_TO_DISPLACE);
+        let evicts =
+            now.saturating_sub(last_used) >= IDLE_AFTER || (!has_room && uses >= USES_TO_DISPLACE);
         if evicts {
             self.publish(|tables| tables.remove(&oldest));
         }
@@ -198,7 +213,8 @@ impl Cache {
 
     fn build_key_table(&self, builder: &mut Builder, key: &Key, now: Duration) {
         if builder.arena.is_none() {
-            builder.arena = Arena::new(KEY_RADIX.table_bytes(), self.key_capacity, TABLES_ON_SMALL_PAGES).ok();
+            builder.arena =
+                Arena::new(KEY_RADIX.table_bytes(), self.key_capacity, TABLES_ON_SMALL_PAGES).ok();
         }
         // Another thread may still be reading the evicted table. The key's next check tries again.
         let Some(mut entries) = builder.arena.as_ref().and_then(Arena::take) else { return };
@@ -221,16 +237,23 @@ impl Cache {
     fn extend_large_base(&self, builder: &mut Builder) {
         let radix = LARGE_BASE_RADIX;
         builder.large_base = match std::mem::replace(&mut builder.large_base, LargeBase::Settled) {
-            LargeBase::Allowed => match Arena::new(radix.table_bytes(), 1, 0).ok().and_then(|arena| arena.take()) {
-                Some(entries) => LargeBase::Filling { entries, next_row: 0 },
-                None => LargeBase::Settled,
-            },
+            LargeBase::Allowed => {
+                match Arena::new(radix.table_bytes(), 1, 0).ok().and_then(|arena| arena.take()) {
+                    Some(entries) => LargeBase::Filling { entries, next_row: 0 },
+                    None => LargeBase::Settled,
+                }
+            }
             LargeBase::Filling { entries, next_row } if next_row == radix.rows() => {
                 self.large_base.get_or_init(|| entries);
                 LargeBase::Settled
             }
             LargeBase::Filling { mut entries, next_row } => {
-                self.backend.fill(ED25519_BASEPOINT_COMPRESSED.as_bytes(), radix, next_row..next_row + 1, &mut entries);
+                self.backend.fill(
+                    ED25519_BASEPOINT_COMPRESSED.as_bytes(),
+                    radix,
+                    next_row..next_row + 1,
+                    &mut entries,
+                );
                 LargeBase::Filling { entries, next_row: next_row + 1 }
             }
             LargeBase::Settled => LargeBase::Settled,

@@ -13,8 +13,8 @@ use super::point::{Point, has_small_order};
 use super::table::{self, Entry, IDENTITY, Radix, Table};
 use super::words::Words;
 
-/// How far memory is asked for ahead of its use. A step takes about 70 ns.
-const PREFETCH_STEPS: usize = 6;
+/// How far memory is asked for ahead of its use. A miss also walks the page tables, which is slow in a VM.
+const PREFETCH_STEPS: usize = 20;
 
 const LADDER_RADIX: Radix = Radix::new(4);
 
@@ -55,23 +55,20 @@ pub fn solve_with_tables<V: Lanes>(equations: &[Equation], base: Table, verdicts
     let mut steps = vec![EMPTY_STEP; groups(equations, V::LANES).map(steps_of).sum()];
     let mut start = 0;
     for group in groups(equations, V::LANES) {
-        let steps = &mut steps[start..];
         for (lane, equation) in group.iter().enumerate() {
-            plan::<V>(steps, lane, group.len(), base, equation.s);
-        }
-        if start == 0 {
-            steps.iter().take(PREFETCH_STEPS).for_each(prefetch_step::<V>);
+            plan::<V>(&mut steps, start * V::LANES + lane, group.len(), base, equation.s);
         }
         for (lane, equation) in group.iter().enumerate() {
             let key = Table { radix: KEY_RADIX, entries: equation.key_entries.unwrap_or_default() };
-            plan::<V>(steps, lane + base.radix.rows() * group.len(), group.len(), key, equation.k);
+            let first_lane = start * V::LANES + base.radix.rows() * group.len() + lane;
+            plan::<V>(&mut steps, first_lane, group.len(), key, equation.k);
         }
         start += steps_of(group);
     }
 
     let mut steps = &steps[..];
     for group in groups(equations, V::LANES) {
-        steps.get(PREFETCH_STEPS).into_iter().for_each(prefetch_step::<V>);
+        prefetch_ahead::<V>(steps);
         let first = Point::<V>::from_addend(&table::load(steps[0].entries), steps[0].negative);
         let mut sum = add_steps(first, &steps[1..], steps_of(group) - 1);
         for level in group.len().ilog2()..V::LANES.ilog2() {
@@ -113,27 +110,49 @@ pub fn solve_by_doubling<V: Lanes>(group: &[Equation], base: Table, verdicts: &m
 }
 
 /// Full groups, then the rest in groups whose sizes are powers of two.
-fn groups<'a, 'b>(mut equations: &'a [Equation<'b>], lanes: usize) -> impl Iterator<Item = &'a [Equation<'b>]> {
-    std::iter::from_fn(move || equations.split_off(..1 << equations.len().min(lanes).checked_ilog2()?))
+fn groups<'a, 'b>(
+    mut equations: &'a [Equation<'b>],
+    lanes: usize,
+) -> impl Iterator<Item = &'a [Equation<'b>]> {
+    std::iter::from_fn(move || {
+        equations.split_off(..1 << equations.len().min(lanes).checked_ilog2()?)
+    })
 }
 
 /// Writes the terms of a multiplication into every `stride`th lane, counted on through the steps.
+/// Prefetches for the first steps, which no earlier step will do it for.
 #[inline(always)]
-fn plan<'a, V: Lanes>(steps: &mut [Step<'a>], first_lane: usize, stride: usize, table: Table<'a>, scalar: Words) {
+fn plan<'a, V: Lanes>(
+    steps: &mut [Step<'a>],
+    first_lane: usize,
+    stride: usize,
+    table: Table<'a>,
+    scalar: Words,
+) {
     let digits = table.radix.digits(scalar);
     for row in 0..table.radix.rows() {
         let (digit, place) = (digits.at(row), first_lane + row * stride);
         let step = &mut steps[place / V::LANES];
-        step.entries[place % V::LANES] = table.entry(row, digit);
+        let entry = table.entry(row, digit);
+        if place / V::LANES < PREFETCH_STEPS {
+            prefetch_entry(entry);
+        }
+        step.entries[place % V::LANES] = entry;
         step.negative |= Mask::from(digit < 0) << (place % V::LANES);
     }
 }
 
 #[inline(always)]
-fn prefetch_step<V: Lanes>(step: &Step) {
-    for [first, _, last] in &step.entries[..V::LANES] {
-        prefetch(first);
-        prefetch(last);
+fn prefetch_entry([first, _, last]: &Entry) {
+    prefetch(&first[0]);
+    prefetch(&last[3]);
+}
+
+/// Prefetches for the step that comes `PREFETCH_STEPS` after the first of `steps`.
+#[inline(always)]
+fn prefetch_ahead<V: Lanes>(steps: &[Step]) {
+    if let Some(step) = steps.get(PREFETCH_STEPS) {
+        step.entries[..V::LANES].iter().copied().for_each(prefetch_entry);
     }
 }
 
@@ -141,16 +160,19 @@ fn prefetch_step<V: Lanes>(step: &Step) {
 #[inline(always)]
 fn add_steps<V: Lanes>(mut sum: Point<V>, steps: &[Step], count: usize) -> Point<V> {
     for (index, step) in steps[..count].iter().enumerate() {
-        if let Some(ahead) = steps.get(index + PREFETCH_STEPS) {
-            prefetch_step::<V>(ahead);
-        }
+        prefetch_ahead::<V>(&steps[index..]);
         sum = sum.add_affine(&table::load(step.entries), step.negative);
     }
     sum
 }
 
 #[inline(always)]
-fn conclude<V: Lanes>(sums: &Point<V>, group: &[Equation], valid_keys: Mask, verdicts: &mut [bool]) {
+fn conclude<V: Lanes>(
+    sums: &Point<V>,
+    group: &[Equation],
+    valid_keys: Mask,
+    verdicts: &mut [bool],
+) {
     let expected = array::from_fn(|lane| group.get(lane).map_or([0; 32], |equation| *equation.r));
     let equal = sums.compresses_to(&expected, valid_keys & Mask::MAX >> (MAX_LANES - group.len()));
     for (lane, equation) in group.iter().enumerate() {

@@ -94,7 +94,12 @@ impl<V: Lanes> Element<V> {
 
     #[inline(always)]
     pub fn splat(number: Words) -> Self {
-        Self::from_word_vectors([V::splat(number[0]), V::splat(number[1]), V::splat(number[2]), V::splat(number[3])])
+        Self::from_word_vectors([
+            V::splat(number[0]),
+            V::splat(number[1]),
+            V::splat(number[2]),
+            V::splat(number[3]),
+        ])
     }
 
     #[inline(always)]
@@ -128,7 +133,8 @@ impl<V: Lanes> Element<V> {
                 words[word + 1] = limbs[limb].shr(64 - shift);
             }
         }
-        let words = [words[0].to_array(), words[1].to_array(), words[2].to_array(), words[3].to_array()];
+        let words =
+            [words[0].to_array(), words[1].to_array(), words[2].to_array(), words[3].to_array()];
         std::array::from_fn(|lane| [words[0][lane], words[1][lane], words[2][lane], words[3][lane]])
     }
 
@@ -136,7 +142,8 @@ impl<V: Lanes> Element<V> {
     #[inline(always)]
     pub fn lanes_where(self, test: impl Fn(Words) -> bool) -> Mask {
         let numbers = self.to_words();
-        (0..V::LANES).fold(0, |mask, lane| mask | Mask::from(test(words::canonical(numbers[lane]))) << lane)
+        (0..V::LANES)
+            .fold(0, |mask, lane| mask | Mask::from(test(words::canonical(numbers[lane]))) << lane)
     }
 
     #[inline(always)]

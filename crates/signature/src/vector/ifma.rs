@@ -32,7 +32,10 @@ impl Ifma {
 
     #[inline(always)]
     fn pair(low: &Words, high: &Words) -> Self {
-        vector!(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(bytemuck::cast(*low)), bytemuck::cast(*high)))
+        vector!(_mm512_inserti64x4::<1>(
+            _mm512_castsi256_si512(bytemuck::cast(*low)),
+            bytemuck::cast(*high)
+        ))
     }
 
     /// Folds ten columns into five, as 2^255 = 19.
@@ -107,8 +110,10 @@ impl Lanes for Ifma {
     fn transpose(numbers: [&Words; MAX_LANES]) -> [Self; 4] {
         let (a, b) = (Self::pair(numbers[0], numbers[2]), Self::pair(numbers[1], numbers[3]));
         let (c, d) = (Self::pair(numbers[4], numbers[6]), Self::pair(numbers[5], numbers[7]));
-        let even = [vector!(_mm512_unpacklo_epi64(a.0, b.0)), vector!(_mm512_unpacklo_epi64(c.0, d.0))];
-        let odd = [vector!(_mm512_unpackhi_epi64(a.0, b.0)), vector!(_mm512_unpackhi_epi64(c.0, d.0))];
+        let even =
+            [vector!(_mm512_unpacklo_epi64(a.0, b.0)), vector!(_mm512_unpacklo_epi64(c.0, d.0))];
+        let odd =
+            [vector!(_mm512_unpackhi_epi64(a.0, b.0)), vector!(_mm512_unpackhi_epi64(c.0, d.0))];
         [
             vector!(_mm512_shuffle_i64x2::<0b10_00_10_00>(even[0].0, even[1].0)),
             vector!(_mm512_shuffle_i64x2::<0b10_00_10_00>(odd[0].0, odd[1].0)),

@@ -51,7 +51,8 @@ impl Engine {
 
     /// Sets the verdicts of valid signatures. All must start as false.
     pub fn verify(&self, checks: &[Check], verdicts: &mut [bool]) {
-        for (checks, verdicts) in checks.chunks(CHUNK_CHECKS).zip(verdicts.chunks_mut(CHUNK_CHECKS)) {
+        for (checks, verdicts) in checks.chunks(CHUNK_CHECKS).zip(verdicts.chunks_mut(CHUNK_CHECKS))
+        {
             self.verify_chunk(checks, verdicts, cache::now());
         }
     }
@@ -82,14 +83,17 @@ impl Engine {
             self.backend.solve_with_tables(&with_table, self.cache.base(), verdicts);
         }
         for group in without_table.chunks(self.backend.lanes()) {
-            match group {
-                // Doubling costs the same for one lane as for all, and needs the base point's table.
-                [only] => verdicts[only.index] = checks[only.index].verify_alone(),
-                _ => self.backend.solve_by_doubling(group, self.cache.base(), verdicts),
+            if group.len() >= self.backend.fewest_checks_for_doubling() {
+                self.backend.solve_by_doubling(group, self.cache.base(), verdicts);
+            } else {
+                group.iter().for_each(|equation| {
+                    verdicts[equation.index] = checks[equation.index].verify_alone()
+                });
             }
         }
 
-        let missed: Vec<_> = without_table.iter().map(|equation| &checks[equation.index].key.0).collect();
+        let missed: Vec<_> =
+            without_table.iter().map(|equation| &checks[equation.index].key.0).collect();
         drop(tables);
         self.cache.note_misses(&missed, now);
     }

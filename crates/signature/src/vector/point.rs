@@ -35,8 +35,9 @@ pub struct Scaled<V: Lanes> {
 
 /// Whether the y of a compressed point, canonical or not, is that of a point of small order.
 pub fn has_small_order(point: &[u8; 32]) -> bool {
-    static SMALL: LazyLock<[Words; 8]> =
-        LazyLock::new(|| EIGHT_TORSION.map(|point| words::split_point(point.compress().as_bytes()).0));
+    static SMALL: LazyLock<[Words; 8]> = LazyLock::new(|| {
+        EIGHT_TORSION.map(|point| words::split_point(point.compress().as_bytes()).0)
+    });
     SMALL.contains(&words::canonical(words::split_point(point).0))
 }
 
@@ -55,7 +56,10 @@ impl<V: Lanes> Point<V> {
     #[inline(always)]
     pub fn from_addend(addend: &Addend<V>, negative: Mask) -> Self {
         let (sum, difference) = addend.signed(negative);
-        Self::from_affine((sum.loose() - difference.loose()).carry(), (sum.loose() + difference.loose()).carry())
+        Self::from_affine(
+            (sum.loose() - difference.loose()).carry(),
+            (sum.loose() + difference.loose()).carry(),
+        )
     }
 
     /// Decompresses as dalek does, taking y modulo p. Also gives the lanes that hold a curve point.
@@ -74,7 +78,8 @@ impl<V: Lanes> Point<V> {
         let (exact, turned) = ((found - u.loose()).zero_lanes(), (found + u.loose()).zero_lanes());
         let x = x.blend(turned, (x * Element::splat(words::ROOT_OF_MINUS_ONE)).carry());
 
-        let should_be_odd = parts.iter().rev().fold(0, |mask, (_, odd)| mask << 1 | Mask::from(*odd));
+        let should_be_odd =
+            parts.iter().rev().fold(0, |mask, (_, odd)| mask << 1 | Mask::from(*odd));
         let wrong_sign = x.lanes_where(|x| x[0] & 1 == 1) ^ should_be_odd;
         (Self::from_affine(x.blend(wrong_sign, x.negated()), y), exact | turned)
     }
@@ -85,7 +90,8 @@ impl<V: Lanes> Point<V> {
         let parts = points.each_ref().map(words::split_point);
         let z = self.z.carry();
         // No forgery gets past this, so only true signatures pay for an inversion.
-        let mut equal = lanes & (self.y - z * Element::load(parts.each_ref().map(|(y, _)| y))).zero_lanes();
+        let mut equal =
+            lanes & (self.y - z * Element::load(parts.each_ref().map(|(y, _)| y))).zero_lanes();
         if equal != 0 {
             let inverse = Element::splat(words::ONE).blend(equal, z).inverse();
             let odd = (self.x.carry() * inverse).carry().lanes_where(|x| x[0] & 1 == 1);
@@ -101,7 +107,11 @@ impl<V: Lanes> Point<V> {
     #[inline(always)]
     pub fn scaled(&self) -> Scaled<V> {
         let product = (self.t.carry() * Element::splat(words::TWICE_D)).carry();
-        let addend = Addend { sum: (self.y + self.x).carry(), difference: (self.y - self.x).carry(), product };
+        let addend = Addend {
+            sum: (self.y + self.x).carry(),
+            difference: (self.y - self.x).carry(),
+            product,
+        };
         Scaled { addend, twice_z: (self.z + self.z).carry() }
     }
 
@@ -109,7 +119,12 @@ impl<V: Lanes> Point<V> {
     #[inline(always)]
     pub fn permute(&self, flip: usize, set: usize) -> Self {
         let Self { x, y, z, t } = self;
-        Self { x: x.permute(flip, set), y: y.permute(flip, set), z: z.permute(flip, set), t: t.permute(flip, set) }
+        Self {
+            x: x.permute(flip, set),
+            y: y.permute(flip, set),
+            z: z.permute(flip, set),
+            t: t.permute(flip, set),
+        }
     }
 
     /// Adds an addend with 2 z = 1, or subtracts it in the lanes of `negative`.
@@ -131,7 +146,12 @@ impl<V: Lanes> Point<V> {
         let a = (self.y - self.x).carry() * difference;
         let b = (self.y + self.x).carry() * sum;
         let (f, g) = ((d - c).carry(), (d + c).carry());
-        Self::from_ratios((b - a).carry(), g.blend(negative, f), (b + a).carry(), f.blend(negative, g))
+        Self::from_ratios(
+            (b - a).carry(),
+            g.blend(negative, f),
+            (b + a).carry(),
+            f.blend(negative, g),
+        )
     }
 
     /// Doubles `times` times, at least once.
@@ -141,7 +161,12 @@ impl<V: Lanes> Point<V> {
         let mut times_left = times;
         loop {
             let (xx, yy, zz, xy) = (x.square(), y.square(), z.square(), x * y);
-            let (e, g, h, f) = ((xy + xy).carry(), (yy - xx).carry(), (yy + xx).carry(), (zz + zz + xx - yy).carry());
+            let (e, g, h, f) = (
+                (xy + xy).carry(),
+                (yy - xx).carry(),
+                (yy + xx).carry(),
+                (zz + zz + xx - yy).carry(),
+            );
             times_left -= 1;
             if times_left == 0 {
                 return Self::from_ratios(e, g, h, f);

@@ -2,7 +2,8 @@
 
 use super::words::{self, Words};
 
-const ORDER: Words = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0x0000000000000000, 0x1000000000000000];
+const ORDER: Words =
+    [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0x0000000000000000, 0x1000000000000000];
 
 /// The scalar, if it is below L.
 pub fn parse(bytes: &[u8; 32]) -> Option<Words> {
@@ -27,7 +28,8 @@ fn fold<const HIGH_WORDS: usize>(number: [u64; 8]) -> (Words, [u64; 8]) {
         let high = number[word + 3] >> 60 | number.get(word + 4).map_or(0, |next| next << 4);
         let carry;
         (product[word], carry) = high.carrying_mul(ORDER[0], product[word]);
-        (product[word + 1], product[word + 2]) = high.carrying_mul_add(ORDER[1], product[word + 1], carry);
+        (product[word + 1], product[word + 2]) =
+            high.carrying_mul_add(ORDER[1], product[word + 1], carry);
     }
     ([number[0], number[1], number[2], number[3] & (u64::MAX >> 4)], product)
 }

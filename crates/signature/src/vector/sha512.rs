@@ -48,7 +48,9 @@ pub fn hash_eight(messages: &[Message; 8]) -> [[u8; 64]; 8] {
     let add = |a, b| _mm512_add_epi64(a, b);
     let splat = |word: u64| _mm512_set1_epi64(word as i64);
     let rotate = |x, bits| _mm512_rorv_epi64(x, splat(bits));
-    let mix = |x, [a, b, c]: [u64; 3]| _mm512_ternarylogic_epi64::<XOR>(rotate(x, a), rotate(x, b), rotate(x, c));
+    let mix = |x, [a, b, c]: [u64; 3]| {
+        _mm512_ternarylogic_epi64::<XOR>(rotate(x, a), rotate(x, b), rotate(x, c))
+    };
     let spread = |x, [a, b, c]: [u64; 3]| {
         _mm512_ternarylogic_epi64::<XOR>(rotate(x, a), rotate(x, b), _mm512_srlv_epi64(x, splat(c)))
     };
@@ -56,7 +58,9 @@ pub fn hash_eight(messages: &[Message; 8]) -> [[u8; 64]; 8] {
     let words: [[u64; 12]; 8] = bytemuck::cast(*messages);
     let mut schedule = [splat(0); 16];
     for (index, column) in schedule[..12].iter_mut().enumerate() {
-        *column = bytemuck::cast::<[u64; 8], _>(std::array::from_fn(|lane| words[lane][index].swap_bytes()));
+        *column = bytemuck::cast::<[u64; 8], _>(std::array::from_fn(|lane| {
+            words[lane][index].swap_bytes()
+        }));
     }
     schedule[12] = splat(1 << 63);
     schedule[15] = splat(8 * size_of::<Message>() as u64);
@@ -80,7 +84,9 @@ pub fn hash_eight(messages: &[Message; 8]) -> [[u8; 64]; 8] {
 
     let state: [[u64; 8]; 8] = bytemuck::cast(state);
     let digests: [[u64; 8]; 8] = std::array::from_fn(|lane| {
-        std::array::from_fn(|index| state[index][lane].wrapping_add(INITIAL_STATE[index]).swap_bytes())
+        std::array::from_fn(|index| {
+            state[index][lane].wrapping_add(INITIAL_STATE[index]).swap_bytes()
+        })
     });
     bytemuck::cast(digests)
 }

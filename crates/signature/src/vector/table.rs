@@ -76,8 +76,13 @@ impl Digits {
     pub fn at(&self, row: usize) -> isize {
         let bits = self.radix.bits;
         let (byte, shift) = (row * bits / 8 % 32, row * bits % 8);
-        let window = (bytemuck::pod_read_unaligned::<u32>(&self.bytes[byte..byte + 4]) >> shift) as isize;
-        if (row + 1) * bits == 252 { window } else { (window & ((1 << bits) - 1)) - (1 << (bits - 1)) }
+        let window =
+            (bytemuck::pod_read_unaligned::<u32>(&self.bytes[byte..byte + 4]) >> shift) as isize;
+        if (row + 1) * bits == 252 {
+            window
+        } else {
+            (window & ((1 << bits) - 1)) - (1 << (bits - 1))
+        }
     }
 }
 
@@ -95,13 +100,23 @@ impl<'a> Table<'a> {
 /// Loads one entry for each lane.
 #[inline(always)]
 pub fn load<V: Lanes>(entries: [&Entry; MAX_LANES]) -> Addend<V> {
-    let part = |part: usize| -> [&Words; MAX_LANES] { std::array::from_fn(|lane| &entries[lane][part]) };
-    Addend { sum: Element::load(part(0)), difference: Element::load(part(1)), product: Element::load(part(2)) }
+    let part =
+        |part: usize| -> [&Words; MAX_LANES] { std::array::from_fn(|lane| &entries[lane][part]) };
+    Addend {
+        sum: Element::load(part(0)),
+        difference: Element::load(part(1)),
+        product: Element::load(part(2)),
+    }
 }
 
 /// Fills some rows of the table of a compressed point. False if it is not a curve point.
 #[inline(always)]
-pub fn fill<V: Lanes>(point: &[u8; 32], radix: Radix, rows: Range<usize>, table: &mut [Entry]) -> bool {
+pub fn fill<V: Lanes>(
+    point: &[u8; 32],
+    radix: Radix,
+    rows: Range<usize>,
+    table: &mut [Entry],
+) -> bool {
     let (point, on_curve) = Point::<V>::decompress(&[*point; MAX_LANES]);
     if on_curve == 0 {
         return false;
@@ -124,7 +139,9 @@ pub fn fill<V: Lanes>(point: &[u8; 32], radix: Radix, rows: Range<usize>, table:
                     multiples = multiples.add(&stride, 0);
                 }
                 pending.push(multiples.scaled());
-                if pending.len() == VECTORS_PER_INVERSION || pending.len() * V::LANES == unwritten.len() {
+                if pending.len() == VECTORS_PER_INVERSION
+                    || pending.len() * V::LANES == unwritten.len()
+                {
                     let entries;
                     (entries, unwritten) = unwritten.split_at_mut(pending.len() * V::LANES);
                     write_entries(&pending, entries);

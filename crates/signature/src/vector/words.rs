@@ -5,11 +5,15 @@ use std::array;
 pub type Words = [u64; 4];
 
 pub const ONE: Words = [1, 0, 0, 0];
-pub const HALF: Words = [0xfffffffffffffff7, 0xffffffffffffffff, 0xffffffffffffffff, 0x3fffffffffffffff];
+pub const HALF: Words =
+    [0xfffffffffffffff7, 0xffffffffffffffff, 0xffffffffffffffff, 0x3fffffffffffffff];
 /// The curve's constant, -121665 / 121666.
-pub const D: Words = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
-pub const TWICE_D: Words = [0xebd69b9426b2f159, 0x00e0149a8283b156, 0x198e80f2eef3d130, 0x2406d9dc56dffce7];
-pub const ROOT_OF_MINUS_ONE: Words = [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
+pub const D: Words =
+    [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
+pub const TWICE_D: Words =
+    [0xebd69b9426b2f159, 0x00e0149a8283b156, 0x198e80f2eef3d130, 0x2406d9dc56dffce7];
+pub const ROOT_OF_MINUS_ONE: Words =
+    [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 const P: Words = [u64::MAX - 18, u64::MAX, u64::MAX, u64::MAX >> 1];
 
 /// Division steps taken on the low words before the whole numbers are updated.
@@ -94,7 +98,8 @@ fn division_steps(balance: &mut i64, mut f: i64, mut g: i64) -> [[i64; 2]; 2] {
         }
         // f (f^2 - 2) = -1 / f modulo 64, so one addition clears up to six bits of g.
         let bits = (*balance + 1).min(steps_left.into()).min(6);
-        let multiple = f.wrapping_mul(f).wrapping_sub(2).wrapping_mul(f.wrapping_mul(g)) & ((1 << bits) - 1);
+        let multiple =
+            f.wrapping_mul(f).wrapping_sub(2).wrapping_mul(f.wrapping_mul(g)) & ((1 << bits) - 1);
         g = g.wrapping_add(f.wrapping_mul(multiple));
         lower = [lower[0] + upper[0] * multiple, lower[1] + upper[1] * multiple];
     }
@@ -104,7 +109,8 @@ fn division_steps(balance: &mut i64, mut f: i64, mut g: i64) -> [[i64; 2]; 2] {
 /// For f and g that multiple is zero. d and e grow by at most p in a round.
 #[inline(always)]
 fn combine([u, v]: [i64; 2], a: &Signed, b: &Signed) -> Signed {
-    let column = |limb: usize| i128::from(u) * i128::from(a[limb]) + i128::from(v) * i128::from(b[limb]);
+    let column =
+        |limb: usize| i128::from(u) * i128::from(a[limb]) + i128::from(v) * i128::from(b[limb]);
     let multiple = i128::from((column(0) as i64).wrapping_mul(INVERSE_OF_19) & ROUND_MASK);
     let mut sum = (column(0) - 19 * multiple) >> ROUND_BITS;
     let mut result = [0; 5];
@@ -118,7 +124,8 @@ fn combine([u, v]: [i64; 2], a: &Signed, b: &Signed) -> Signed {
 }
 
 fn to_signed([a, b, c, d]: Words) -> Signed {
-    [a, a >> 62 | b << 2, b >> 60 | c << 4, c >> 58 | d << 6, d >> 56].map(|limb| limb as i64 & ROUND_MASK)
+    [a, a >> 62 | b << 2, b >> 60 | c << 4, c >> 58 | d << 6, d >> 56]
+        .map(|limb| limb as i64 & ROUND_MASK)
 }
 
 /// `sign * number`, below p.

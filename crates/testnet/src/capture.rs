@@ -82,7 +82,7 @@ pub fn write(options: &Options) -> anyhow::Result<Written> {
     let out = &options.out;
     std::fs::create_dir_all(out).with_context(|| format!("can't make {}", out.display()))?;
     let schedule = chain.schedule(FIRST_SLOT - WINDOW_SLOTS..=chain.slots.end - 1);
-    schedule.write_file(&out.join("schedule.json"))?;
+    schedule.write_file(out.join("schedule.json"))?;
     let path = out.join("fragments.pcap");
     keelway_capture::Writer::create(&path)
         .and_then(|writer| write_packets(writer, &chain, weather, options.traffic))

@@ -1,0 +1,106 @@
+//! What one process knows of recent slots, shared by its leader, its forgers and its checker.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use keelway_fragment::Root;
+use parking_lot::Mutex;
+
+use crate::traffic::{BlockPlan, Chain, SignedBlock};
+
+/// More than a window. Any other slot is worked out again from the seed.
+const SLOTS_KEPT: usize = 256;
+const SAMPLES_PER_BLOCK: usize = 128;
+
+pub(crate) struct KnownSlot {
+    pub plan: BlockPlan,
+    /// For each set, when this process sent its k-th position.
+    ready_us: Vec<AtomicU64>,
+    signed: OnceLock<Signed>,
+}
+
+/// What is kept of a block's fragments.
+pub(crate) struct Signed {
+    /// Each set's root and chained root.
+    pub roots: Vec<(Root, Root)>,
+    /// Fragments from all over an honest block, in order, and too few to recover a set.
+    pub samples: Vec<Vec<u8>>,
+}
+
+impl Signed {
+    fn of(block: &SignedBlock) -> Self {
+        let fragments = block.sets.iter().flat_map(|set| &set.fragments);
+        let step = (fragments.clone().count() / SAMPLES_PER_BLOCK).max(4) | 1;
+        let samples =
+            fragments.step_by(step).filter(|_| block.plan.lie.is_none()).cloned().collect();
+        let roots = block.sets.iter().map(|set| set.root).zip(block.chained_roots.iter().copied());
+        Self { roots: roots.collect(), samples }
+    }
+}
+
+impl KnownSlot {
+    pub fn keep(&self, block: &SignedBlock) {
+        self.signed.get_or_init(|| Signed::of(block));
+    }
+
+    pub fn if_signed(&self) -> Option<&Signed> {
+        self.signed.get()
+    }
+
+    /// Signs the block first if this process has not, which takes long.
+    pub fn signed(&self, chain: &Chain) -> &Signed {
+        self.signed.get_or_init(|| {
+            Signed::of(&chain.signer().sign(self.plan.slot).expect("it has a plan"))
+        })
+    }
+
+    pub fn note_ready(&self, set: usize, at_us: u64) {
+        self.ready_us[set].store(at_us, Ordering::Release);
+    }
+
+    pub fn ready_us(&self, set: usize) -> u64 {
+        self.ready_us[set].load(Ordering::Acquire)
+    }
+
+    /// When the last set became ready.
+    pub fn all_ready_us(&self) -> u64 {
+        (0..self.ready_us.len()).map(|set| self.ready_us(set)).max().unwrap_or(0)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Blocks {
+    kept: Mutex<Kept>,
+}
+
+#[derive(Default)]
+struct Kept {
+    by_slot: HashMap<u64, Arc<KnownSlot>>,
+    oldest_first: VecDeque<u64>,
+}
+
+impl Blocks {
+    /// The slot, if it is at hand.
+    pub fn peek(&self, slot: u64) -> Option<Arc<KnownSlot>> {
+        self.kept.lock().by_slot.get(&slot).cloned()
+    }
+
+    /// The slot, unless its leader signs nothing.
+    pub fn get(&self, chain: &Chain, slot: u64) -> Option<Arc<KnownSlot>> {
+        self.peek(slot).or_else(|| {
+            let plan = chain.plan(slot)?;
+            let ready_us = plan.sets.iter().map(|_| AtomicU64::new(0)).collect();
+            let known = Arc::new(KnownSlot { plan, ready_us, signed: OnceLock::new() });
+            let Kept { by_slot, oldest_first } = &mut *self.kept.lock();
+            if oldest_first.len() == SLOTS_KEPT {
+                by_slot.remove(&oldest_first.pop_front()?);
+            }
+            let entry = by_slot.entry(slot).or_insert_with(|| {
+                oldest_first.push_back(slot);
+                known
+            });
+            Some(entry.clone())
+        })
+    }
+}

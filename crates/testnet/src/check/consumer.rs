@@ -1,0 +1,208 @@
+//! Reads one node's events, times them and puts them through the rules.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_client::{EventBatch, Kind, Start};
+use serde::{Deserialize, Serialize};
+
+use super::{Note, StreamRules};
+use crate::clock::{micros, unix_now};
+use crate::plan::Feed;
+use crate::record::{Record, Seen};
+use crate::run::Run;
+
+/// A checker that starts late answers for the slots that have 20 s left in the window.
+const SLOTS_OWED_AT_START: u64 = 100;
+const STALL: Duration = Duration::from_secs(60);
+
+/// All that a consumer needs in order to go on after a crash.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Bookmark {
+    cursor: Option<String>,
+    rules: StreamRules,
+    pub at_us: u64,
+}
+
+struct Consumer<'a> {
+    run: &'a Run,
+    node: usize,
+    bookmark: Bookmark,
+    interval: u32,
+    seen: Seen,
+    /// For each open honest slot, when its delivered sets all had k positions.
+    ready_us: HashMap<u64, u64>,
+}
+
+/// The node's own consumer, which runs until the test stops.
+pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>) {
+    let (plan, now_us) = (&run.plan, run.clock.now_us());
+    if now_us > 0 {
+        let from_us = resumed.as_ref().map_or(0, |bookmark| bookmark.at_us);
+        run.record(Record::Disturbed { node, kind: None, from_us, to_us: now_us });
+    }
+    if resumed.is_none() {
+        let from_slot = plan.slot_at(run.clock.now()) - SLOTS_OWED_AT_START;
+        run.record(Record::Watching { node, from_slot });
+    }
+    let bookmark = resumed.unwrap_or_default();
+    let mut events =
+        run.client(node).subscribe(bookmark.cursor.clone().map_or(Start::Oldest, Start::Cursor));
+    let mut consumer = Consumer {
+        run: &run,
+        node,
+        bookmark,
+        interval: 0,
+        seen: Seen::default(),
+        ready_us: HashMap::new(),
+    };
+    while let Some(batch) = run.stop.run_until_cancelled(events.next_batch()).await {
+        match batch {
+            Ok(batch) => consumer.take(batch),
+            Err(error) => {
+                run.violation(node, format!("the subscription failed: {error}"));
+                break;
+            }
+        }
+    }
+    consumer.close_interval();
+}
+
+impl Consumer<'_> {
+    fn take(&mut self, batch: EventBatch) {
+        let (run, node, plan) = (self.run, self.node, &self.run.plan);
+        let at_us = run.clock.now_us();
+        // Only a leader in this process, that sends straight to the node, knows when a set was ready there.
+        let times_sends = plan.is_local() && plan.feed == Feed::Direct;
+        let arrival_us = if times_sends { at_us } else { micros(unix_now()) };
+        let interval = (at_us / micros(plan.interval)) as u32;
+        if interval != self.interval {
+            self.close_interval();
+            self.interval = interval;
+        }
+        if batch.log_changed {
+            self.bookmark.rules.log_changed();
+            run.record(Record::LogChanged { node });
+        }
+
+        let mut ranges = Vec::new();
+        for event in batch.events {
+            let known = event.kind.as_ref().and_then(Kind::slot).and_then(|slot| run.slot(slot));
+            let set = match self.bookmark.rules.check(
+                &plan.chain,
+                &event,
+                known.as_ref().map(|known| &known.plan),
+            ) {
+                Ok(set) => set.zip(known),
+                Err(what) => {
+                    run.violation(node, what);
+                    continue;
+                }
+            };
+            match (event.kind, set) {
+                (Some(Kind::Range(range)), Some((set, known))) => {
+                    if known.plan.lie.is_none() {
+                        let own_us =
+                            if times_sends { known.ready_us(set) } else { range.ready_unix_us };
+                        let ready_us = self.ready_us.entry(range.slot).or_default();
+                        *ready_us = own_us.max(*ready_us);
+                        self.seen.sets.add(arrival_us.saturating_sub(*ready_us), 1);
+                    }
+                    // Copied, because a slice of the message would keep all of it in memory.
+                    ranges.push((known, set, [&range.root[..], &range.chained_root].concat()));
+                }
+                (Some(Kind::Block(block)), Some((last_set, _))) => {
+                    if let Some(ready_us) = self.ready_us.remove(&block.slot) {
+                        self.seen.blocks.add(arrival_us.saturating_sub(ready_us), 1);
+                    }
+                    // Machines' clocks agree to a millisecond at best, and round numbers compress better.
+                    let at_us = if plan.is_local() { at_us } else { at_us.next_multiple_of(1000) };
+                    run.record(Record::Block(node, block.slot, at_us, last_set));
+                }
+                (Some(Kind::Abandoned(abandoned)), _) => {
+                    self.ready_us.remove(&abandoned.slot);
+                    run.record(Record::Abandoned {
+                        node,
+                        slot: abandoned.slot,
+                        reason: abandoned.reason,
+                    });
+                }
+                (Some(Kind::Conflict(conflict)), _) if !conflict.proof.is_empty() => {
+                    run.note(Note::Proof { node, conflict });
+                }
+                (Some(Kind::Drop(drop)), _) => {
+                    let whose = if plan.chain.is_honest(drop.slot) { "honest" } else { "lying" };
+                    self.count(&format!("drop_{}_{whose}", drop.reason), 1);
+                }
+                (Some(Kind::Overload(overload)), _) => {
+                    self.count("overload", 1);
+                    self.count("overload_lost_at_socket", overload.lost_at_socket);
+                    self.count("overload_turned_away", overload.turned_away);
+                }
+                (Some(Kind::Restart(_)), _) => self.count("restart", 1),
+                (Some(Kind::Gap(_)), _) => self.count("gap", 1),
+                _ => {}
+            }
+        }
+        (self.bookmark.cursor, self.bookmark.at_us) = (Some(batch.cursor), at_us);
+        let bookmark = (!plan.is_local()).then(|| Box::new(self.bookmark.clone()));
+        run.note(Note::Batch { node, ranges, bookmark });
+    }
+
+    fn count(&mut self, name: &str, count: u64) {
+        *self.seen.events.entry(name.into()).or_default() += count;
+    }
+
+    fn close_interval(&mut self) {
+        let seen = std::mem::take(&mut self.seen);
+        if seen != Seen::default() {
+            self.run.record(Record::Interval { node: self.node, number: self.interval, seen });
+        }
+    }
+}
+
+/// A second consumer of node 0 that falls behind, by stalling or by starting late. It must then get
+/// every event that it missed.
+pub(crate) async fn fall_behind(run: Arc<Run>, stalls: bool) {
+    let (plan, mut rules) = (&run.plan, StreamRules::default());
+    let mut events = run.client(0).subscribe(Start::Oldest);
+    let wakes = if stalls { STALL.min(plan.end() * 3 / 4) } else { plan.end() / 2 };
+    let (mut bytes, mut has_slept) = (0, false);
+    loop {
+        if !has_slept && (bytes > 0 || !stalls) {
+            run.clock.wait_until(wakes).await;
+            (bytes, has_slept) = (0, true);
+        }
+        let batch = match events.next_batch().await {
+            Ok(batch) => batch,
+            Err(error) => {
+                return run
+                    .violation(0, format!("the second consumer's subscription failed: {error}"));
+            }
+        };
+        if batch.log_changed {
+            rules.log_changed();
+        }
+        for event in &batch.events {
+            let slot = event.kind.as_ref().and_then(Kind::slot);
+            let known = slot.and_then(|slot| run.slot(slot));
+            if let Err(what) =
+                rules.check(&plan.chain, event, known.as_ref().map(|known| &known.plan))
+            {
+                run.violation(0, format!("second consumer: {what}"));
+            }
+            let Some(Kind::Range(range)) = &event.kind else { continue };
+            bytes += range.data.len() as u64;
+            if has_slept
+                && range.slot >= plan.slot_at(run.clock.now().min(plan.end())) - 1
+                && plan.chain.is_honest(range.slot)
+            {
+                return run.record(Record::ReadBacklog {
+                    bytes,
+                    elapsed_us: run.clock.now_us() - micros(wakes),
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! The checker: one consumer for each node, which holds every event against what the leader signed.
+
+pub(crate) mod consumer;
+pub(crate) mod fetch;
+pub(crate) mod judge;
+mod rules;
+
+pub(crate) use judge::Note;
+pub use rules::StreamRules;

@@ -1,0 +1,203 @@
+//! The rules of one consumer's event stream, without I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keelway_client::proto::{Block, Range};
+use keelway_client::{Event, Kind};
+use serde::{Deserialize, Serialize};
+
+use crate::traffic::{BlockPlan, Chain, Lie, Link, SetSpec};
+
+/// Follows a stream that began at the oldest event. It checks every byte, but not that roots are the
+/// leader's own or that proofs hold: those need the block signed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StreamRules {
+    last_seq: Option<u64>,
+    /// Events may be left out: those of slots that were trimmed, or that the consumer had from another log.
+    may_skip: bool,
+    open: BTreeMap<u64, OpenSlot>,
+    /// One bit for each slot, by words.
+    ended: BTreeMap<u64, u64>,
+    /// Slots with a conflict that have not ended yet.
+    doomed: BTreeSet<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct OpenSlot {
+    last_set: usize,
+    last_root: Vec<u8>,
+    parent_id: Vec<u8>,
+    bytes: u64,
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+impl StreamRules {
+    /// The node has another log, whose events are numbered afresh.
+    pub fn log_changed(&mut self) {
+        (self.last_seq, self.may_skip) = (None, true);
+        self.doomed.clear();
+    }
+
+    /// Takes the next event, with the plan of its slot if it has one. For a `range` it gives the
+    /// number of the set in the plan, and for a `block` that of its last set. An error says what rule broke.
+    pub fn check(
+        &mut self,
+        chain: &Chain,
+        event: &Event,
+        plan: Option<&BlockPlan>,
+    ) -> Result<Option<usize>, String> {
+        let numbered = self.check_seq(event);
+        let Some((kind, slot)) = event.kind.as_ref().and_then(|kind| Some((kind, kind.slot()?)))
+        else {
+            return numbered.map(|()| None);
+        };
+        let set = plan
+            .ok_or_else(|| "an event, though its leader signed nothing".to_owned())
+            .and_then(|plan| self.check_slot(chain, kind, plan))
+            .map_err(|what| format!("slot {slot}, event {}: {what}", event.seq));
+        numbered.and(set)
+    }
+
+    fn check_seq(&mut self, event: &Event) -> Result<(), String> {
+        if event.seq == 0 && self.may_skip && matches!(event.kind, Some(Kind::Abandoned(_))) {
+            return Ok(());
+        }
+        match self.last_seq.replace(event.seq) {
+            None => self.may_skip |= event.seq > 1,
+            Some(last) if event.seq == last + 1 || (self.may_skip && event.seq > last) => {}
+            Some(last) => return Err(format!("event {} follows event {last}", event.seq)),
+        }
+        Ok(())
+    }
+
+    fn check_slot(
+        &mut self,
+        chain: &Chain,
+        kind: &Kind,
+        plan: &BlockPlan,
+    ) -> Result<Option<usize>, String> {
+        let slot = plan.slot;
+        let has_ended =
+            self.ended.get(&(slot / 64)).is_some_and(|word| word >> (slot % 64) & 1 == 1);
+        if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Abandoned(_)) {
+            require(!has_ended, "the slot has already ended")?;
+        }
+        if matches!(kind, Kind::Range(_) | Kind::Block(_)) {
+            require(!self.doomed.contains(&slot), "delivery goes on after a conflict")?;
+        }
+        match kind {
+            Kind::Range(range) => self.check_range(range, plan).map(Some),
+            Kind::Block(block) => {
+                let open = self.end(slot).ok_or("a block without ranges")?;
+                check_block(block, &open, plan).map(|()| Some(open.last_set))
+            }
+            Kind::Abandoned(abandoned) => {
+                let was_doomed = self.doomed.contains(&slot);
+                self.end(slot);
+                let is_due = match abandoned.reason.as_str() {
+                    "conflict" => was_doomed || (self.may_skip && plan.lie.is_some()),
+                    "too_many_sets" => plan.lie == Some(Lie::TooManySets),
+                    "diverged" => plan.lie.is_some(),
+                    _ => true,
+                };
+                require(is_due, &format!("abandoned as {:?} without cause", abandoned.reason))
+                    .map(|()| None)
+            }
+            Kind::Conflict(conflict) if conflict.kind == "parent_root" => {
+                let parent_lied = chain.parent(slot).and_then(|parent| chain.lie(parent)).is_some();
+                require(parent_lied || plan.lie == Some(Lie::ParentRoot), "accused of parent_root")
+                    .map(|()| None)
+            }
+            Kind::Conflict(conflict) => {
+                if !has_ended {
+                    self.doomed.insert(slot);
+                }
+                let told = plan.lie.and_then(Lie::conflict_kind);
+                // Between two versions, a set can also fail to chain to its rival's neighbour.
+                let fits = told == Some(&conflict.kind)
+                    || (plan.lie == Some(Lie::Split) && conflict.kind == "chain");
+                require(
+                    fits,
+                    &format!("accused of {:?}, but the lie is {:?}", conflict.kind, plan.lie),
+                )
+                .map(|()| None)
+            }
+            Kind::Drop(drop) => {
+                let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
+                require(was_signed, "a drop of a set that no leader signed").map(|()| None)
+            }
+            Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => Ok(None),
+        }
+    }
+
+    fn end(&mut self, slot: u64) -> Option<OpenSlot> {
+        *self.ended.entry(slot / 64).or_default() |= 1 << (slot % 64);
+        self.doomed.remove(&slot);
+        self.open.remove(&slot)
+    }
+
+    fn check_range(&mut self, range: &Range, plan: &BlockPlan) -> Result<usize, String> {
+        let open = self.open.get(&range.slot);
+        let last_set = open.map(|open| open.last_set);
+        let next_index = last_set.map_or(0, |last| plan.sets[last].end());
+        if range.start != next_index {
+            return Err(format!("a range starts at {}, not at {next_index}", range.start));
+        }
+        let mut later_sets = plan.sets.iter().enumerate().skip(last_set.map_or(0, |last| last + 1));
+        let (set, spec) = later_sets
+            .find(|(_, spec)| {
+                spec.index == range.start
+                    && may_follow(plan, last_set, spec)
+                    && spec.bytes == range.data.len()
+                    && spec.content.starts_with(&range.data)
+            })
+            .ok_or_else(|| format!("the bytes at index {next_index} are not a valid set that the leader signed there"))?;
+        let chains = open.is_none_or(|open| open.last_root == range.chained_root);
+
+        let open = self.open.entry(range.slot).or_insert_with(|| OpenSlot {
+            last_set: set,
+            last_root: Vec::new(),
+            parent_id: range.chained_root.to_vec(),
+            bytes: 0,
+        });
+        (open.last_set, open.last_root) = (set, range.root.to_vec());
+        open.bytes += spec.bytes as u64;
+
+        require(chains, "a range does not chain to the one before it")?;
+        require(range.end == spec.end(), "a range has the wrong end")?;
+        require(range.parent_slot == parent_slot(plan, spec), "a range has the wrong parent slot")?;
+        let batch_end = spec.ends_batch().then_some(spec.bytes as u32);
+        require(range.batch_ends == batch_end.as_slice(), "a range has the wrong batch ends")?;
+        Ok(set)
+    }
+}
+
+fn parent_slot(plan: &BlockPlan, spec: &SetSpec) -> u64 {
+    plan.slot - u64::from(spec.parent_offset)
+}
+
+/// Whether a node may deliver `next` straight after set number `last`.
+fn may_follow(plan: &BlockPlan, last: Option<usize>, next: &SetSpec) -> bool {
+    let agrees_with = |number: usize| {
+        let last = &plan.sets[number];
+        next.link == Link::Set(number)
+            && !last.ends_block()
+            && next.parent_offset == last.parent_offset
+            && next.coding.first_parity >= last.coding.parity_end()
+    };
+    next.damage.is_none() && last.is_none_or(agrees_with)
+}
+
+fn check_block(block: &Block, open: &OpenSlot, plan: &BlockPlan) -> Result<(), String> {
+    let last = &plan.sets[open.last_set];
+    require(last.ends_block(), "a block before its end marker")?;
+    require(block.id == open.last_root, "a block's id is not its last root")?;
+    require(block.bytes == open.bytes, "a block has the wrong size")?;
+    require(
+        block.parent_slot == parent_slot(plan, last) && block.parent_id == open.parent_id,
+        "a block has the wrong parent",
+    )
+}

@@ -1,0 +1,305 @@
+//! Runs one machine's part of a test, from start to end.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::check::judge::{Files, judge};
+use crate::check::{Note, consumer, fetch};
+use crate::clock::{Clock, micros};
+use crate::nodes::{Group, OwnNetwork};
+use crate::plan::{Machines, Plan};
+use crate::record::Record;
+use crate::report::Tally;
+use crate::run::Run;
+use crate::send::{hostile, leader};
+use crate::traffic::SLOT;
+
+const STEP: Duration = Duration::from_millis(10);
+/// A machine that stands still for this long was frozen from outside.
+const FROZEN: Duration = Duration::from_secs(2);
+const STATUS_PATIENCE: Duration = Duration::from_secs(10);
+/// Seconds of notes at any load. Past it, consumers wait for the judge.
+const NOTES_QUEUED: usize = 1 << 16;
+
+/// A part that a process can play.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Role {
+    /// Run this machine's nodes, honest and hostile, and cause the plan's faults
+    Nodes,
+    /// Send the blocks: with the submit feed those of this machine's nodes, else all
+    Leader,
+    /// Send hostile packets
+    Hostile,
+    /// Consume from this machine's nodes
+    Check,
+}
+
+/// What this process is to do.
+pub struct Part {
+    /// The `keelway` binary that nodes run.
+    pub program: PathBuf,
+    /// Its number among the plan's hosts, unless it only sends.
+    pub host: Option<usize>,
+    /// The parts that it plays.
+    pub roles: Vec<Role>,
+    /// The folder that holds the nodes' folders.
+    pub dir: PathBuf,
+    /// The folder for its records.
+    pub records: Option<PathBuf>,
+}
+
+/// Plays the part, and returns what it recorded, or `None` if a signal cut it short. No process that it
+/// started outlives it. Call it on the main thread, before any other starts.
+pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
+    ensure!(
+        part.host.is_none_or(|host| host < plan.hosts()),
+        "the plan has only {} hosts",
+        plan.hosts()
+    );
+    let network = match plan.machines {
+        Machines::Loopback(first) if plan.needs_own_network() => {
+            Some(OwnNetwork::enter(first, plan.loss_percent)?)
+        }
+        _ => None,
+    };
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    let cores = set_cores_aside(&plan.pin)?;
+    let roles: Vec<_> = part.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
+    let name = part.host.map_or("sender".into(), |host| format!("host{host}"));
+    let files = part.records.as_ref().map(|dir| {
+        let name = if part.roles.contains(&Role::Check) {
+            name
+        } else {
+            format!("{name}-{}", roles.join("-"))
+        };
+        Files::open(dir, &plan, &name).with_context(|| format!("records {}", dir.display()))
+    });
+    let files = files.transpose()?;
+    let bookmarks = files.as_ref().map(|files| files.bookmarks.clone()).unwrap_or_default();
+
+    let (notes, noted) = mpsc::sync_channel(NOTES_QUEUED);
+    let addresses = plan.addresses()?;
+    let run = Arc::new(Run {
+        host: part.host,
+        dir: part.dir.clone(),
+        peers: plan.peers(&addresses)?,
+        addresses,
+        clock: Clock::starting_at(plan.start_unix_ms),
+        blocks: Default::default(),
+        notes,
+        stop: CancellationToken::new(),
+        plan,
+    });
+    ensure!(run.clock.now() < run.plan.end() + run.plan.settle, "the plan's test is already over");
+    let tally = Mutex::new(Tally::new(run.plan.clone()));
+    let workers = std::thread::available_parallelism()?.get().min(2 + run.own_nodes().len()).min(8);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let finished = std::thread::scope(|scope| {
+        let judging = scope.spawn(|| judge(&run, noted, &tally, files));
+        let host = Host { run: &run, runtime: &runtime, part, tally: &tally };
+        let finished = host.run(network, cores, bookmarks);
+        run.stop.cancel();
+        run.note(Note::End);
+        judging.join().expect("a panic ends the process").context("can't write the records")?;
+        finished
+    })?;
+    Ok(finished.then(|| tally.into_inner()))
+}
+
+/// Moves this process off the nodes' cores, if that leaves it any.
+fn set_cores_aside(pin: &[usize]) -> anyhow::Result<Option<CpuSet>> {
+    let (mut own, mut nodes) = (sched_getaffinity(None)?, CpuSet::new());
+    for &core in pin {
+        ensure!(
+            core < CpuSet::MAX_CPU && (own.is_set(core) || nodes.is_set(core)),
+            "--pin: there is no core {core}"
+        );
+        own.unset(core);
+        nodes.set(core);
+    }
+    if own.count() > 0 {
+        sched_setaffinity(None, &own)?;
+    }
+    Ok((!pin.is_empty()).then_some(nodes))
+}
+
+struct Host<'a> {
+    run: &'a Arc<Run>,
+    runtime: &'a Runtime,
+    part: &'a Part,
+    tally: &'a Mutex<Tally>,
+}
+
+impl Host<'_> {
+    fn run(
+        &self,
+        network: Option<OwnNetwork>,
+        cores: Option<CpuSet>,
+        mut bookmarks: std::collections::BTreeMap<usize, consumer::Bookmark>,
+    ) -> anyhow::Result<bool> {
+        let (run, plan, plays) = (self.run, &self.run.plan, |role| self.part.roles.contains(&role));
+        let _in_runtime = self.runtime.enter();
+        self.stop_on_signals()?;
+        let group =
+            plays(Role::Nodes).then(|| Group::start(run, &self.part.program, network, cores));
+        let mut group = group.transpose()?;
+        let mut senders = Vec::new();
+        if self.part.roles != [Role::Nodes] {
+            senders.extend(leader::start(
+                run,
+                plays(Role::Leader).then(|| self.runtime.handle().clone()),
+            )?);
+        }
+        if plays(Role::Hostile) {
+            senders.extend(hostile::start(run)?);
+        }
+        if let Some(group) = group.as_mut().filter(|_| plan.is_local()) {
+            self.await_ready(group)?;
+        }
+        let watched = if plays(Role::Check) { run.own_nodes() } else { Vec::new() };
+        let consumers: JoinSet<_> = watched
+            .iter()
+            .map(|&node| consumer::watch(run.clone(), node, bookmarks.remove(&node)))
+            .collect();
+        for (is_wanted, stalls) in [(plan.stalled_consumer, true), (plan.backlog_reader, false)] {
+            if is_wanted && watched.contains(&0) {
+                tokio::spawn(consumer::fall_behind(run.clone(), stalls));
+            }
+        }
+
+        // Other machines may still need these nodes, so only a lone machine stops as soon as all is in.
+        let has_nodes = group.is_some() || !watched.is_empty();
+        let deadline = plan.end() + if has_nodes { plan.settle } else { SLOT };
+        self.step_until(group.as_mut(), || {
+            let is_sent =
+                run.clock.now() > plan.end() && senders.iter().all(|sender| sender.is_finished());
+            run.clock.now() > deadline
+                || (plan.is_local() && is_sent && self.tally.lock().is_settled())
+        })?;
+        let last_calls = tokio::spawn(last_calls(run.clone(), watched.clone()));
+        self.step_until(group.as_mut(), || last_calls.is_finished())?;
+        if !plan.is_local() && group.is_some() {
+            self.step_until(group.as_mut(), || run.clock.now() > deadline + STATUS_PATIENCE)?;
+        }
+        group.iter_mut().for_each(Group::sample);
+
+        let finished = !run.stop.is_cancelled();
+        run.stop.cancel();
+        self.runtime.block_on(consumers.join_all());
+        senders.into_iter().for_each(|sender| sender.join().expect("a panic ends the process"));
+        watched.iter().filter(|_| finished).for_each(|&node| run.record(Record::Watched { node }));
+        Ok(finished)
+    }
+
+    fn stop_on_signals(&self) -> std::io::Result<()> {
+        // Between machines, a hang-up is left alone for `nohup`.
+        let hangup = self.run.plan.is_local().then(SignalKind::hangup);
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup) {
+            let (mut signal, stop) = (signal(kind)?, self.run.stop.clone());
+            tokio::spawn(async move {
+                signal.recv().await;
+                stop.cancel();
+            });
+        }
+        Ok(())
+    }
+
+    fn await_ready(&self, group: &mut Group) -> anyhow::Result<()> {
+        let (run, began) = (self.run, Instant::now());
+        eprintln!("Starting {} node(s).", run.plan.honest);
+        for node in run.own_nodes() {
+            while !run.stop.is_cancelled() {
+                let (client, patience) =
+                    (run.client(node), run.clock.until(Duration::ZERO).min(SLOT * 2));
+                let why = match self
+                    .runtime
+                    .block_on(tokio::time::timeout(patience + SLOT, client.status()))
+                {
+                    Ok(Ok(status)) if status.ready => break,
+                    Ok(Ok(status)) => status.not_ready_reason,
+                    Ok(Err(error)) => error.to_string(),
+                    Err(_) => "it does not answer".into(),
+                };
+                if let Some((node, ending)) = group.take_ended() {
+                    bail!("node {node} did not start: {ending}");
+                }
+                ensure!(
+                    run.clock.now().is_zero(),
+                    "node {node} was not ready in time ({why}); --start-in gives it longer"
+                );
+                std::thread::sleep(STEP * 5);
+            }
+        }
+        let (took, left) =
+            (began.elapsed().as_secs_f64(), run.clock.until(Duration::ZERO).as_secs_f64());
+        eprintln!("Ready after {took:.1} s. The first slot begins in {left:.1} s.");
+        Ok(())
+    }
+
+    fn step_until(
+        &self,
+        mut group: Option<&mut Group>,
+        is_done: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let run = self.run;
+        let every = if std::io::stderr().is_terminal() { 1 } else { 5 };
+        let every = Duration::from_secs(every).max(run.plan.end() / 60).max(run.plan.interval);
+        let mut shown = run.clock.now();
+        while !run.stop.is_cancelled() && !is_done() {
+            group.iter_mut().try_for_each(|group| group.step())?;
+            let before = run.clock.now();
+            std::thread::sleep(STEP);
+            let now = run.clock.now();
+            if now > before + FROZEN && !run.plan.is_local() {
+                for node in run.own_nodes() {
+                    run.record(Record::Disturbed {
+                        node,
+                        kind: None,
+                        from_us: micros(before),
+                        to_us: micros(now),
+                    });
+                }
+            }
+            if now >= shown + every {
+                shown += every;
+                let progress = self.tally.lock().progress(now);
+                eprintln!("{progress}");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Asks each node for its own figures, and then for the versions of a split block.
+async fn last_calls(run: Arc<Run>, nodes: Vec<usize>) {
+    let status = async |run: Arc<Run>, node| match tokio::time::timeout(
+        STATUS_PATIENCE,
+        run.client(node).status(),
+    )
+    .await
+    {
+        Ok(Ok(status)) => run.record(Record::Status { node, status: Box::new(status.into()) }),
+        Ok(Err(error)) => run.violation(node, format!("no status at the end: {error}")),
+        Err(_) => run.violation(node, format!("no status within {STATUS_PATIENCE:?} at the end")),
+    };
+    nodes.iter().map(|&node| status(run.clone(), node)).collect::<JoinSet<_>>().join_all().await;
+    nodes
+        .iter()
+        .map(|&node| fetch::both_versions(run.clone(), node))
+        .collect::<JoinSet<_>>()
+        .join_all()
+        .await;
+}

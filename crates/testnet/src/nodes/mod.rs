@@ -1,0 +1,273 @@
+//! The node processes of one machine: starts them, samples them, and causes the plan's faults.
+
+mod network;
+mod process;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Context;
+use keelway_client::{NodeStatus, proto::Latency};
+use rustix::process::Signal;
+use rustix::thread::CpuSet;
+
+pub(crate) use network::OwnNetwork;
+use process::Process;
+
+use crate::clock::micros;
+use crate::plan::{Fault, FaultKind};
+use crate::record::{Record, Status};
+use crate::run::Run;
+
+const SCHEDULE_FILE: &str = "schedule.json";
+const PEERS_FILE: &str = "peers.txt";
+const CONFIG_FILE: &str = "node.toml";
+
+pub(crate) struct Group<'a> {
+    run: &'a Run,
+    program: PathBuf,
+    network: Option<OwnNetwork>,
+    cores: Option<CpuSet>,
+    running: BTreeMap<usize, Process>,
+    /// Each fault has two steps: its beginning and its end.
+    fault_steps_done: usize,
+    next_sample: Duration,
+}
+
+impl<'a> Group<'a> {
+    /// Starts this machine's nodes from `program`. They die with the calling thread.
+    pub fn start(
+        run: &'a Run,
+        program: &Path,
+        network: Option<OwnNetwork>,
+        cores: Option<CpuSet>,
+    ) -> anyhow::Result<Self> {
+        write_shared_files(run).with_context(|| format!("can't write to {}", run.dir.display()))?;
+        let now = run.clock.now();
+        let mut group = Self {
+            run,
+            program: program.into(),
+            network,
+            cores,
+            running: BTreeMap::new(),
+            fault_steps_done: 2 * run.plan.faults.iter().filter(|fault| fault.from < now).count(),
+            next_sample: now,
+        };
+        for node in run.own_nodes().into_iter().take_while(|_| !run.stop.is_cancelled()) {
+            if !now.is_zero() && !run.data_dir(node).exists() {
+                let now_us = micros(now);
+                run.record(Record::Disturbed {
+                    node,
+                    kind: Some(FaultKind::Wipe),
+                    from_us: now_us,
+                    to_us: now_us,
+                });
+            }
+            group.start_node(node)?;
+        }
+        Ok(group)
+    }
+
+    fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
+        let (run, plan) = (self.run, &self.run.plan);
+        let mut listen = run.addresses[node];
+        if !plan.is_local() && !listen.ip().is_loopback() {
+            listen = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, listen.port());
+        }
+        let mut command = Command::new(&self.program);
+        command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
+        command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
+        command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));
+        if plan.is_cluster() {
+            let identity = run.data_dir(node).with_extension("key");
+            // A power cut may have left half of one.
+            let _ = std::fs::remove_file(&identity);
+            plan.chain.seed.identity(node).write_new(&identity)?;
+            command.arg("--identity").arg(identity).arg("--peers").arg(run.dir.join(PEERS_FILE));
+        }
+        if let Some(port) = plan.metrics_port {
+            command.arg(format!("--metrics=127.0.0.1:{}", usize::from(port) + node / plan.hosts()));
+        }
+        command.args(&plan.node_args);
+        let output = run.data_dir(node).with_extension("log");
+        let process = Process::start(command, output, self.cores, run.clock.now());
+        self.running.insert(node, process.with_context(|| format!("can't start node {node}"))?);
+        Ok(())
+    }
+
+    /// The first node that has ended by itself, and how.
+    pub fn take_ended(&mut self) -> Option<(usize, String)> {
+        let ended =
+            self.running.iter_mut().find_map(|(&node, process)| Some((node, process.ending()?)))?;
+        self.running.remove(&ended.0);
+        Some(ended)
+    }
+
+    /// Does what is due.
+    pub fn step(&mut self) -> anyhow::Result<()> {
+        let (run, now) = (self.run, self.run.clock.now());
+        if let Some(fault) = run.plan.faults.get(self.fault_steps_done / 2) {
+            match self.fault_steps_done % 2 {
+                0 if now >= fault.from => self.begin(fault)?,
+                1 if now >= fault.to => self.end(fault)?,
+                _ => {}
+            }
+        }
+        if !now.is_zero() && now >= self.next_sample {
+            self.sample();
+            let intervals = (micros(now) / micros(run.plan.interval)) as u32 + 1;
+            self.next_sample = run.plan.interval * intervals;
+            if now < run.plan.end() {
+                self.next_sample = self.next_sample.min(run.plan.end());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn sample(&mut self) {
+        while let Some((node, ending)) = self.take_ended() {
+            self.run.violation(node, format!("the process ended by itself: {ending}"));
+        }
+        for (&node, process) in &mut self.running {
+            if let Some(usage) = process.usage(self.run.clock.now()) {
+                self.run.record(Record::Usage { node, usage });
+            }
+        }
+    }
+
+    fn hit_by(&self, fault: &Fault) -> Vec<usize> {
+        let plan = &self.run.plan;
+        fault
+            .nodes
+            .iter()
+            .copied()
+            .filter(|node| Some(node % plan.hosts()) == self.run.host)
+            .collect()
+    }
+
+    fn signal(&mut self, nodes: &[usize], signal: Signal) {
+        for node in nodes {
+            self.running.entry(*node).and_modify(|process| process.signal(signal));
+        }
+    }
+
+    fn kill(&mut self, nodes: &[usize]) {
+        // For their peak memory, and to tell a crash from this kill.
+        self.sample();
+        self.signal(nodes, Signal::KILL);
+        self.running.retain(|node, _| !nodes.contains(node));
+    }
+
+    fn begin(&mut self, fault: &Fault) -> anyhow::Result<()> {
+        self.fault_steps_done += 1;
+        let nodes = self.hit_by(fault);
+        match fault.kind {
+            FaultKind::Kill | FaultKind::KillAll | FaultKind::Wipe => self.kill(&nodes),
+            FaultKind::Pause => self.signal(&nodes, Signal::STOP),
+            FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::partition)?,
+            FaultKind::Snapshot => {
+                self.signal(&nodes, Signal::STOP);
+                for dir in nodes.iter().map(|&node| self.run.data_dir(node)) {
+                    copy_files(&dir, &dir.with_extension("old"))
+                        .context("can't take a snapshot")?;
+                }
+                self.signal(&nodes, Signal::CONT);
+            }
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, fault: &Fault) -> anyhow::Result<()> {
+        self.fault_steps_done += 1;
+        let nodes = self.hit_by(fault);
+        match fault.kind {
+            FaultKind::Pause => self.signal(&nodes, Signal::CONT),
+            FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::heal)?,
+            FaultKind::Snapshot => self.kill(&nodes),
+            FaultKind::Kill | FaultKind::KillAll | FaultKind::Wipe => {}
+        }
+        for node in nodes {
+            let dir = self.run.data_dir(node);
+            if matches!(fault.kind, FaultKind::Wipe | FaultKind::Snapshot) {
+                std::fs::remove_dir_all(&dir)
+                    .with_context(|| format!("can't wipe {}", dir.display()))?;
+            }
+            if fault.kind == FaultKind::Snapshot {
+                std::fs::rename(dir.with_extension("old"), &dir)
+                    .context("can't restore a snapshot")?;
+            }
+            if !matches!(fault.kind, FaultKind::Pause | FaultKind::Partition) {
+                self.start_node(node)?;
+            }
+            let (from_us, to_us) = (micros(fault.from), self.run.clock.now_us());
+            self.run.record(Record::Disturbed { node, kind: Some(fault.kind), from_us, to_us });
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Group<'_> {
+    /// Kills all before it waits for any.
+    fn drop(&mut self) {
+        self.running.values_mut().for_each(|process| process.signal(Signal::KILL));
+    }
+}
+
+fn write_shared_files(run: &Run) -> anyhow::Result<()> {
+    let (plan, chain) = (&run.plan, &run.plan.chain);
+    std::fs::create_dir_all(&run.dir)?;
+    plan.schedule().write_file(run.dir.join(SCHEDULE_FILE))?;
+    run.peers.write_file(&run.dir.join(PEERS_FILE))?;
+    // In a file, so that flags from the user win.
+    let mut config = format!(
+        "chain-version = {}\ngenesis-unix-ms = {}\n",
+        chain.chain_version,
+        plan.genesis_unix_ms()
+    );
+    if plan.nodes > 1 && !chain.lies.iter().any(|lie| lie.is_flood()) {
+        // Many nodes share a disk, so each gets room for the run or for two windows, and half as much again.
+        let slots = (chain.slots.end - chain.slots.start).min(340);
+        config += &format!(
+            "log-limit = {}\n",
+            slots * (chain.block_bytes as u64 + 20_000) * 3 / 2 + (4 << 20)
+        );
+    }
+    if run.own_nodes().len() > 1 && chain.block_bytes < 10_000_000 {
+        config += "owners = 1\n";
+    }
+    Ok(std::fs::write(run.dir.join(CONFIG_FILE), config)?)
+}
+
+fn copy_files(from: &Path, to: &Path) -> anyhow::Result<()> {
+    for entry in walkdir::WalkDir::new(from) {
+        let entry = entry?;
+        let copy = to.join(entry.path().strip_prefix(from)?);
+        if entry.file_type().is_dir() {
+            std::fs::create_dir_all(copy)?;
+        } else if entry.file_type().is_file() {
+            std::fs::copy(entry.path(), copy)?;
+        }
+    }
+    Ok(())
+}
+
+impl From<NodeStatus> for Status {
+    fn from(status: NodeStatus) -> Self {
+        let quantiles = |latency: Option<Latency>| {
+            latency.filter(|l| l.count > 0).map(|l| [l.p50_us, l.p99_us, l.p999_us, l.max_us])
+        };
+        let peers = status.peers.unwrap_or_default();
+        Self {
+            outcomes: status.outcomes.into_iter().filter(|(_, count)| *count > 0).collect(),
+            log_us: quantiles(status.log_latency),
+            sync_us: quantiles(status.sync_latency),
+            relay_bytes: peers.relay_bytes,
+            repair_requests: peers.repair_requests_sent,
+            repair_bytes_sent: peers.repair_bytes_sent,
+            repair_bytes_received: peers.repair_bytes_received,
+        }
+    }
+}

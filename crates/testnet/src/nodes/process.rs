@@ -1,0 +1,81 @@
+//! One node process.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use procfs::process::Process as Proc;
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::thread::{CpuSet, sched_setaffinity};
+
+use crate::record::Usage;
+
+/// Killed when dropped, and by the kernel if the thread that started it dies.
+pub(super) struct Process {
+    child: Child,
+    output: PathBuf,
+    sampled_at: Duration,
+    cpu_ms: u64,
+}
+
+impl Process {
+    #[allow(unsafe_code)]
+    pub fn start(
+        mut command: Command,
+        output: PathBuf,
+        cores: Option<CpuSet>,
+        now: Duration,
+    ) -> io::Result<Self> {
+        let file = File::options().create(true).append(true).open(&output)?;
+        // In a group of its own, so that Ctrl-C reaches only the testnet.
+        command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).process_group(0);
+        let before_exec = move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            Ok(cores.iter().try_for_each(|cores| sched_setaffinity(None, cores))?)
+        };
+        // SAFETY: the closure only makes system calls. It takes no lock and allocates nothing.
+        unsafe { command.pre_exec(before_exec) };
+        Ok(Self { child: command.spawn()?, output, sampled_at: now, cpu_ms: 0 })
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        // A process that has been waited for may have passed its id on.
+        if matches!(self.child.try_wait(), Ok(None)) {
+            let _ = kill_process(Pid::from_child(&self.child), signal);
+        }
+    }
+
+    /// How it ended and its last words, if it has ended.
+    pub fn ending(&mut self) -> Option<String> {
+        let status = self.child.try_wait().ok()??;
+        let output = std::fs::read(&self.output).unwrap_or_default();
+        let output = String::from_utf8_lossy(&output);
+        let lines: Vec<_> = output.lines().collect();
+        Some(format!("{status}: {}", lines[lines.len().saturating_sub(4)..].join(" | ")))
+    }
+
+    /// Its use of the machine, with CPU time since the last call.
+    pub fn usage(&mut self, now: Duration) -> Option<Usage> {
+        let proc = Proc::new(self.child.id() as i32).ok()?;
+        let (stat, status) = (proc.stat().ok()?, proc.status().ok()?);
+        let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
+        Some(Usage {
+            at_ms: now.as_millis() as u64,
+            wall_ms: (now - std::mem::replace(&mut self.sampled_at, now)).as_millis() as u64,
+            cpu_ms: cpu_ms.saturating_sub(std::mem::replace(&mut self.cpu_ms, cpu_ms)),
+            rss_kib: status.vmrss?,
+            peak_rss_kib: status.vmhwm?,
+            descriptors: proc.fd_count().ok()? as u64,
+        })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}

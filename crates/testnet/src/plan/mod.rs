@@ -1,0 +1,392 @@
+//! Everything about one test, fixed before it starts. Machines that have the same plan derive the same
+//! keys, blocks and faults, so they need not talk to each other.
+
+mod faults;
+mod options;
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use keelway_fragment::Schedule;
+use keelway_peers::{Peer, PeerList};
+use serde::{Deserialize, Serialize};
+
+pub use faults::{Fault, FaultKind};
+pub use options::{Attack, Feed, Load, Options, seconds};
+
+use crate::CHAIN_VERSION;
+use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Lie, SLOT, Seed, Shapes, Weather};
+
+/// Far enough from slot 0 for a whole window of bogus keys.
+const FIRST_SLOT: u64 = 1000;
+/// 2,048 sets of 32:32 use up a slot's indices.
+const LARGEST_BLOCK_BYTES: usize = 63_000_000;
+/// Sets of mixed shapes use more parity indices and longer proofs.
+const LARGEST_MIXED_BLOCK_BYTES: usize = 55_000_000;
+/// 313 sets, which are 20,032 fragments.
+const BURST_BYTES: usize = 313 * 30_816;
+
+/// Hostile packets a second for each node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Noise {
+    /// Bogus keys over the whole window.
+    pub bogus: f64,
+    /// Bogus fragments with the key of one real set.
+    pub one_set: f64,
+    /// Real fragments with one part changed.
+    pub tampered: f64,
+    /// Real fragments of earlier slots.
+    pub replays: f64,
+    /// Malformed packets.
+    pub garbage: f64,
+}
+
+/// The machines of a test.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Machines {
+    /// One machine. Each node has its own address, from this one up, and the same port.
+    Loopback(Ipv4Addr),
+    /// Node n runs on host n modulo their number. A host's nodes have consecutive ports.
+    Hosts(Vec<String>),
+}
+
+/// One test. Times are from the start of the first slot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// What the leaders sign.
+    pub chain: Chain,
+    /// When the first slot starts.
+    pub start_unix_ms: u64,
+    /// The longest wait for blocks after the last slot.
+    pub settle: Duration,
+    /// The time between samples.
+    pub interval: Duration,
+    /// Listed nodes: first the honest ones, then the hostile, then the dead.
+    pub nodes: usize,
+    /// Nodes that run the product.
+    pub honest: usize,
+    /// Nodes that misbehave.
+    pub hostile: usize,
+    /// Where they run.
+    pub machines: Machines,
+    /// The first node's port.
+    pub port: u16,
+    /// How blocks get to them.
+    pub feed: Feed,
+    /// What happens to honest packets on the way.
+    pub weather: Weather,
+    /// The time over which a block is sent.
+    pub block_span: Duration,
+    /// Hostile packets.
+    pub noise: Noise,
+    /// In order of time.
+    pub faults: Vec<Fault>,
+    /// Packets lost on every hop.
+    pub loss_percent: u8,
+    /// Whether node 0 has a consumer that stops reading.
+    pub stalled_consumer: bool,
+    /// Whether node 0 has a consumer that starts late.
+    pub backlog_reader: bool,
+    /// Flags for every node.
+    pub node_args: Vec<String>,
+    /// The cores for nodes, or none for all.
+    pub pin: Vec<usize>,
+    /// The first node's metrics port.
+    pub metrics_port: Option<u16>,
+}
+
+impl Plan {
+    /// The plan of a test whose first slot starts at `start_unix_ms`.
+    pub fn new(
+        options: &Options,
+        machines: Machines,
+        port: u16,
+        start_unix_ms: u64,
+    ) -> anyhow::Result<Self> {
+        let nodes = usize::from(options.nodes);
+        let honest = nodes.saturating_sub(options.dead.saturating_add(options.hostile));
+        ensure!(honest > 0, "--dead and --hostile leave no honest node");
+        let feed = options.feed.unwrap_or(if nodes == 1 { Feed::Direct } else { Feed::Submit });
+        let is_cluster = feed != Feed::Direct;
+        let needed = faults::time_needed(options);
+        ensure!(
+            options.faults.is_empty() || options.seconds >= needed,
+            "these faults need --seconds {}, or a shorter --fault-seconds or --fault-gap",
+            needed.as_secs_f64()
+        );
+        let (chain, weather) = traffic(options, is_cluster)?;
+        let hosts = match &machines {
+            Machines::Loopback(_) => 1,
+            Machines::Hosts(hosts) => hosts.len().max(1),
+        };
+        let mut plan = Self {
+            chain,
+            start_unix_ms,
+            settle: options.settle.unwrap_or(Duration::from_secs(if is_cluster { 30 } else { 5 })),
+            interval: Duration::from_secs(options.interval.unwrap_or(if nodes > 100 {
+                10
+            } else {
+                1
+            })),
+            nodes,
+            honest,
+            hostile: options.hostile,
+            machines,
+            port,
+            feed,
+            weather,
+            block_span: if options.load == Load::Burst { Duration::from_millis(40) } else { SLOT },
+            noise: noise(options, nodes.div_ceil(hosts)),
+            faults: faults::draw(options, honest)?,
+            loss_percent: options.loss,
+            stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
+            backlog_reader: options.attack.contains(&Attack::BacklogReader),
+            node_args: options.node_arg.clone(),
+            pin: options.pin.clone(),
+            metrics_port: options.metrics_port,
+        };
+        if is_cluster {
+            plan.chain.leaders =
+                plan.chain.slots.clone().map(|slot| plan.choose_leader(slot)).collect();
+        }
+        plan.validate()?;
+        Ok(plan)
+    }
+
+    /// Reads what `keelway testnet plan` wrote.
+    pub fn from_file(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let text = std::fs::read_to_string(path)?;
+            let plan: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+            plan.validate().map(|()| plan)
+        };
+        read().with_context(|| format!("plan {}", path.display()))
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        let Chain { slots, lies, lie_every, block_every, .. } = &self.chain;
+        ensure!(
+            slots.start == FIRST_SLOT && !slots.is_empty(),
+            "a run needs at least one slot, 0.4 s"
+        );
+        ensure!(
+            *lie_every >= 2 && *block_every >= 1 && !self.interval.is_zero(),
+            "a period is too short"
+        );
+        ensure!(self.hosts() > 0, "there are no hosts");
+        ensure!(
+            self.honest > 0 && self.honest + self.hostile <= self.nodes,
+            "the node counts don't add up"
+        );
+        let ports = if self.is_local() { 1 } else { self.nodes.div_ceil(self.hosts()) };
+        ensure!(usize::from(self.port) + ports <= 1 << 16, "the nodes' ports would pass 65535");
+        let last_metrics_port =
+            self.metrics_port.map_or(0, usize::from) + self.nodes.div_ceil(self.hosts());
+        ensure!(last_metrics_port <= 1 << 16, "the metrics ports would pass 65535");
+        ensure!(
+            self.is_cluster()
+                || !(self.nodes > self.honest
+                    || self.has_partition()
+                    || lies.contains(&Lie::Split)),
+            "dead and hostile nodes, partitions and split blocks need a cluster"
+        );
+        ensure!(
+            self.is_local() || !self.needs_own_network(),
+            "--loss and partitions work on one machine only; between hosts, cause them in the network"
+        );
+        Ok(())
+    }
+
+    /// Honest nodes lead in turn. One that is about to go down, or has just come up, misses its turn.
+    fn choose_leader(&self, slot: u64) -> usize {
+        let (at, margin) = (self.slot_start(slot), SLOT * 2);
+        let is_down = |node: &usize| {
+            let hits =
+                |fault: &Fault| fault.kind != FaultKind::Partition && fault.nodes.contains(node);
+            self.faults.iter().filter(|f| f.from < at + margin && at < f.to + margin).any(hits)
+        };
+        let turn = (slot - self.chain.slots.start) as usize;
+        let mut in_turn = (turn..turn + self.honest).map(|node| node % self.honest);
+        in_turn.find(|node| !is_down(node)).unwrap_or(turn % self.honest)
+    }
+
+    /// Whether the nodes have peers.
+    pub fn is_cluster(&self) -> bool {
+        self.feed != Feed::Direct
+    }
+
+    /// Whether one machine runs everything.
+    pub fn is_local(&self) -> bool {
+        matches!(self.machines, Machines::Loopback(_))
+    }
+
+    fn has_partition(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::Partition)
+    }
+
+    /// Whether packets are to be dropped by firewall rules.
+    pub fn needs_own_network(&self) -> bool {
+        self.loss_percent > 0 || self.has_partition()
+    }
+
+    /// How many machines run nodes.
+    pub fn hosts(&self) -> usize {
+        match &self.machines {
+            Machines::Loopback(_) => 1,
+            Machines::Hosts(hosts) => hosts.len(),
+        }
+    }
+
+    /// The honest nodes of one machine.
+    pub fn nodes_on(&self, host: usize) -> impl Iterator<Item = usize> + use<> {
+        (host..self.honest).step_by(self.hosts())
+    }
+
+    /// Every node's address. This looks up host names.
+    pub fn addresses(&self) -> anyhow::Result<Vec<SocketAddrV4>> {
+        let resolve = |host: &String| {
+            let found = (host.as_str(), 0).to_socket_addrs()?.find_map(|address| match address {
+                SocketAddr::V4(address) => Some(*address.ip()),
+                SocketAddr::V6(_) => None,
+            });
+            found.context("it has no IPv4 address")
+        };
+        let nodes = 0..self.nodes;
+        Ok(match &self.machines {
+            Machines::Loopback(first) => nodes
+                .map(|node| SocketAddrV4::new((first.to_bits() + node as u32).into(), self.port))
+                .collect(),
+            Machines::Hosts(hosts) => {
+                let ips = hosts
+                    .iter()
+                    .map(|host| resolve(host).with_context(|| format!("host {host:?}")));
+                let ips = ips.collect::<anyhow::Result<Vec<_>>>()?;
+                nodes
+                    .map(|n| {
+                        SocketAddrV4::new(ips[n % ips.len()], self.port + (n / ips.len()) as u16)
+                    })
+                    .collect()
+            }
+        })
+    }
+
+    /// The peer list, in which stakes differ by up to four times.
+    pub fn peers(&self, addresses: &[SocketAddrV4]) -> anyhow::Result<PeerList> {
+        let peer = |(node, &address): (usize, &SocketAddrV4)| {
+            Peer::new(
+                self.chain.seed.identity(node).public(),
+                address.into(),
+                1000 * (1 + node as u64 / 2 % 4),
+            )
+        };
+        Ok(PeerList::new(addresses.iter().enumerate().map(peer).collect())?)
+    }
+
+    /// The leaders of every slot that is ever in a node's window.
+    pub fn schedule(&self) -> Schedule {
+        self.chain
+            .schedule(self.chain.slots.start - 400..=self.slot_at(self.end() + self.settle) + 100)
+    }
+
+    /// When slot 0 started.
+    pub fn genesis_unix_ms(&self) -> u64 {
+        self.start_unix_ms.saturating_sub(self.chain.slots.start * SLOT.as_millis() as u64)
+    }
+
+    /// When `slot` starts.
+    pub fn slot_start(&self, slot: u64) -> Duration {
+        SLOT * slot.saturating_sub(self.chain.slots.start) as u32
+    }
+
+    /// The slot that is current at `time`.
+    pub fn slot_at(&self, time: Duration) -> u64 {
+        self.chain.slots.start + (time.as_micros() / SLOT.as_micros()) as u64
+    }
+
+    /// When the last slot ends.
+    pub fn end(&self) -> Duration {
+        self.slot_start(self.chain.slots.end)
+    }
+
+    /// When the packets of `slot` start, and the time over which they are spread. A flood comes ahead
+    /// of its slot, beside the honest blocks before it.
+    pub fn sending(&self, slot: u64) -> (Duration, Duration) {
+        if self.chain.is_flood(slot) {
+            let ahead = (self.chain.lie_every - 1).min(14);
+            (self.slot_start(slot - ahead), SLOT * (ahead as u32 + 1))
+        } else {
+            (self.slot_start(slot), self.block_span)
+        }
+    }
+}
+
+fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weather)> {
+    let usual_bytes = match options.load {
+        Load::Light if options.nodes > 100 => 30_000,
+        Load::Light => 200_000,
+        Load::Full => FULL_BLOCK_BYTES,
+        Load::Burst => BURST_BYTES,
+    };
+    let largest = if options.shapes == Shapes::Mixed {
+        LARGEST_MIXED_BLOCK_BYTES
+    } else {
+        LARGEST_BLOCK_BYTES
+    };
+    let unscaled = options.block_bytes.map_or(usual_bytes, |size| size.0 as usize);
+    ensure!(unscaled <= largest, "--block-bytes can be at most {largest}");
+    let wanted = unscaled as f64 * options.scale;
+    let mut weather = Weather::FULL;
+    weather.packets_per_fragment *= (wanted / largest as f64).max(1.0);
+    if is_cluster || options.load == Load::Burst || options.shapes == Shapes::DataOnly {
+        weather = Weather::CALM;
+    }
+
+    let mut usual_lies = Vec::new();
+    if options.load == Load::Light {
+        usual_lies.extend(Lie::CONFLICTS);
+        usual_lies.extend((is_cluster && options.nodes > 1).then_some(Lie::Split));
+    }
+    let lies = options.lies.clone().unwrap_or(usual_lies);
+    let slots = FIRST_SLOT..FIRST_SLOT + (options.seconds.as_micros() / SLOT.as_micros()) as u64;
+    let chain = Chain {
+        shapes: options.shapes,
+        block_every: if options.load == Load::Burst { 13 } else { 1 },
+        lie_every: options.lie_every.unwrap_or(if lies.iter().any(|lie| lie.is_flood()) {
+            8
+        } else {
+            3
+        }),
+        lies,
+        ..Chain::honest(Seed(options.seed), CHAIN_VERSION, slots, largest.min(wanted as usize))
+    };
+    Ok((chain, weather))
+}
+
+fn noise(options: &Options, nodes_per_host: usize) -> Noise {
+    // At light load a machine gets at most 3,500 hostile packets a second, however many nodes it has.
+    let light = options.scale * (10.0 / nodes_per_host as f64).min(1.0);
+    let mut rates = match options.load {
+        Load::Light => [200.0, 0.0, 50.0, 50.0, 50.0].map(|rate| rate * light),
+        Load::Full => [f64::from(FULL_BOGUS_PER_S) * options.scale, 0.0, 0.0, 0.0, 0.0],
+        Load::Burst => [0.0; 5],
+    };
+    let [bogus, one_set, tampered, replays, _] = &mut rates;
+    for attack in &options.attack {
+        match attack {
+            Attack::BogusWide => *bogus = bogus.max(500_000.0),
+            Attack::BogusOneSet => *one_set += 500_000.0,
+            Attack::Replays => *replays += 100_000.0,
+            Attack::Flood => {
+                *bogus += 400_000.0;
+                *tampered += 200_000.0;
+                *replays += 100_000.0;
+            }
+            Attack::StalledConsumer | Attack::BacklogReader => {}
+        }
+    }
+    let [bogus, one_set, tampered, replays, garbage] = rates.map(|rate| rate * options.noise);
+    Noise { bogus, one_set, tampered, replays, garbage }
+}

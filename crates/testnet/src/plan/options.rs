@@ -1,0 +1,144 @@
+//! The flags that describe a test.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::{ValueEnum, value_parser};
+use serde::{Deserialize, Serialize};
+
+use super::FaultKind;
+use crate::traffic::{Lie, Shapes};
+
+/// How much honest traffic there is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Load {
+    /// Small blocks, lying leaders and a little of every kind of hostile packet
+    Light,
+    /// 40 MB blocks and 50,000 bogus keys a second: 300,000 packets a second
+    Full,
+    /// Five idle seconds, then 500,000 packets a second for 40 ms
+    Burst,
+}
+
+/// How blocks get to the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Feed {
+    /// Nodes have no peers, and each is sent everything, with loss, duplicates and delay
+    Direct,
+    /// Nodes lead in turn: each block is submitted to one node, which sends it into the tree
+    Submit,
+    /// The testnet sends each fragment into the tree, and to the leader's node
+    Tree,
+}
+
+/// Something to add to the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Attack {
+    /// 500,000 bogus keys a second, over the whole window
+    BogusWide,
+    /// 500,000 bogus fragments a second, all for the last set of the current slot
+    BogusOneSet,
+    /// 100,000 old fragments a second
+    Replays,
+    /// 700,000 more packets a second: 400,000 bogus keys, 200,000 forgeries of real sets, 100,000 replays
+    Flood,
+    /// A second consumer of node 0 stops reading for a minute, or for most of a shorter run
+    StalledConsumer,
+    /// A second consumer of node 0 reads the whole log, starting halfway through the run
+    BacklogReader,
+}
+
+/// What to test.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Node processes; more than one form a cluster
+    #[arg(long, default_value_t = 4, value_name = "N", value_parser = value_parser!(u16).range(1..=10_000))]
+    pub nodes: u16,
+    /// How long leaders send
+    #[arg(long, default_value = "14", value_name = "S", value_parser = seconds)]
+    pub seconds: Duration,
+    /// How much traffic
+    #[arg(long, default_value = "light")]
+    pub load: Load,
+    /// Gives the keys, the bytes, the losses and the faults
+    #[arg(long, default_value_t = 1, value_name = "X")]
+    pub seed: u64,
+
+    /// Multiplies the load; past 63 MB a block, the rest is duplicates
+    #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
+    pub scale: f64,
+    /// Size of each block, in place of the load's
+    #[arg(long, value_name = "SIZE", help_heading = "Traffic")]
+    pub block_bytes: Option<ByteSize>,
+    /// Sets of honest blocks
+    #[arg(long, default_value = "even", help_heading = "Traffic")]
+    pub shapes: Shapes,
+    /// How blocks get to the nodes [default: direct for one node, submit for more]
+    #[arg(long, help_heading = "Traffic")]
+    pub feed: Option<Feed>,
+    /// Lies that leaders tell in turn; with no value, none [default: at light load, every conflict]
+    #[arg(long, value_delimiter = ',', num_args = 0..=1, help_heading = "Traffic")]
+    pub lies: Option<Vec<Lie>>,
+    /// One slot in this many has a lie [default: 3, or 8 with floods]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(2..), help_heading = "Traffic")]
+    pub lie_every: Option<u64>,
+    /// Attacks to add
+    #[arg(long, value_delimiter = ',', help_heading = "Traffic")]
+    pub attack: Vec<Attack>,
+    /// Multiplies all hostile packet rates
+    #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
+    pub noise: f64,
+
+    /// Faults to cause, one after another in turn
+    #[arg(long, value_delimiter = ',', help_heading = "Faults")]
+    pub faults: Vec<FaultKind>,
+    /// How long each fault lasts
+    #[arg(long, default_value = "2", value_name = "S", value_parser = seconds, help_heading = "Faults")]
+    pub fault_seconds: Duration,
+    /// Calm time before, between and after faults
+    #[arg(long, default_value = "2", value_name = "S", value_parser = seconds, help_heading = "Faults")]
+    pub fault_gap: Duration,
+    /// Nodes that each fault hits [default: a tenth]
+    #[arg(long, value_name = "N", help_heading = "Faults")]
+    pub fault_nodes: Option<usize>,
+    /// Listed nodes that never start
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Faults")]
+    pub dead: usize,
+    /// Listed nodes that withhold, forge, echo, claim what they lack, answer slowly or flood requests
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Faults")]
+    pub hostile: usize,
+    /// Percentage of all UDP and TCP packets lost on every hop; needs nft
+    #[arg(long, default_value_t = 0, value_name = "PERCENT", value_parser = value_parser!(u8).range(..100), help_heading = "Faults")]
+    pub loss: u8,
+
+    /// A flag for every `keelway run`, such as --node-arg=--memory-limit=256MiB; repeatable
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, help_heading = "Nodes")]
+    pub node_arg: Vec<String>,
+    /// Run nodes only on these cores, and the testnet only on the others
+    #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Nodes")]
+    pub pin: Vec<usize>,
+    /// Each machine's nodes serve /metrics on 127.0.0.1, from this port up
+    #[arg(long, value_name = "PORT", help_heading = "Nodes")]
+    pub metrics_port: Option<u16>,
+    /// Time for the nodes to start [default: 3, and more for many nodes]
+    #[arg(long, value_name = "S", value_parser = seconds, help_heading = "Nodes")]
+    pub start_in: Option<Duration>,
+    /// Longest wait for blocks after the last slot [default: 30 in a cluster, else 5]
+    #[arg(long, value_name = "S", value_parser = seconds, help_heading = "Nodes")]
+    pub settle: Option<Duration>,
+    /// Time between samples of latency, CPU and memory [default: 1, or 10 above 100 nodes]
+    #[arg(long, value_name = "S", value_parser = value_parser!(u64).range(1..=3600), help_heading = "Nodes")]
+    pub interval: Option<u64>,
+}
+
+/// Reads a time of up to a day.
+pub fn seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=86_400.0).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| "must be seconds, from 0 to 86400".into())
+}
+
+fn factor(text: &str) -> Result<f64, String> {
+    let factor = text.parse().ok().filter(|factor| (0.0..=20.0).contains(factor));
+    factor.ok_or_else(|| "must be a number from 0 to 20".into())
+}

@@ -1,0 +1,332 @@
+//! From records to figures and a verdict.
+
+mod csv;
+mod node;
+mod tally;
+mod text;
+
+use std::collections::BTreeMap;
+
+use keelway_reassembly::Outcome;
+use serde::Serialize;
+
+use node::NodeFigures;
+pub use tally::Tally;
+use tally::Violations;
+
+use crate::clock::micros;
+use crate::histogram::{Histogram, NEVER};
+use crate::record::Status;
+
+const SHARES: [f64; 4] = [0.5, 0.99, 0.999, 1.0];
+
+/// Milliseconds. In JSON, `null` means that there was no sample, or that the value is infinite.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Quantiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+/// The middle and the largest of some values.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Spread {
+    pub median: f64,
+    pub max: f64,
+}
+
+/// The result of a test. Blocks and conflicts are counted for each node, and other figures are the worst
+/// node's. docs/testnet.md defines each.
+#[derive(Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Summary {
+    pub nodes: usize,
+    pub packets_per_s: u64,
+    pub violations: u64,
+    pub blocks_expected: usize,
+    pub blocks_complete: usize,
+    pub delivery_ms: Quantiles,
+    pub log_ms: Quantiles,
+    pub node_cores: f64,
+    pub node_rss_mib: f64,
+    pub passed: bool,
+    pub blocks_excused: usize,
+    pub conflicts_expected: usize,
+    pub conflicts_reported: usize,
+    pub block_ms: Quantiles,
+    pub sync_ms: Quantiles,
+    pub socket_drops: u64,
+    pub packets_uncounted: Option<i64>,
+    pub sender_lag_ms: f64,
+    pub sets_topped_up: usize,
+    pub quietest_cores: f64,
+    pub descriptors: u64,
+    pub faults: usize,
+    pub catch_up_ms: Option<Spread>,
+    pub backlog_mb_per_s: Option<f64>,
+    pub cluster: Option<ClusterSummary>,
+    pub events: BTreeMap<String, u64>,
+    pub outcomes: BTreeMap<String, u64>,
+    pub problems: Vec<String>,
+}
+
+/// Times are over all honest blocks, and rates over the nodes that no fault hit.
+#[derive(Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct ClusterSummary {
+    pub to_half_ms: Spread,
+    pub to_99_percent_ms: Spread,
+    pub to_all_ms: Spread,
+    pub packets_in_per_s: Spread,
+    pub relay_out_kb_per_s: Spread,
+    pub repair_in_kb_per_s: Spread,
+    pub repair_out_kb_per_s: Spread,
+    pub repair_requests_per_s: Spread,
+    pub cores: Spread,
+    pub rss_mib: Spread,
+    pub fetches_expected: usize,
+    pub fetches_complete: usize,
+}
+
+fn ms(us: u64) -> f64 {
+    if us == NEVER { f64::INFINITY } else { us as f64 / 1000.0 }
+}
+
+fn rounded(value: f64) -> f64 {
+    (value * 1000.0).round() / 1000.0
+}
+
+fn quantiles_us(histogram: &Histogram) -> Option<[u64; 4]> {
+    (histogram.count() > 0).then(|| SHARES.map(|share| histogram.quantile(share).unwrap_or(NEVER)))
+}
+
+impl Quantiles {
+    /// Each quantile of the node where it is worst.
+    fn worst(nodes: impl Iterator<Item = Option<[u64; 4]>>) -> Self {
+        let worst =
+            nodes.flatten().reduce(|a, b| std::array::from_fn(|index| a[index].max(b[index])));
+        let [p50, p99, p999, max] = worst.map_or([f64::NAN; 4], |worst| worst.map(ms));
+        Self { p50, p99, p999, max }
+    }
+}
+
+impl Spread {
+    fn of(values: impl Iterator<Item = f64>) -> Self {
+        let mut values: Vec<_> = values.map(rounded).collect();
+        values.sort_by(f64::total_cmp);
+        let or_nan = |value: Option<&f64>| value.copied().unwrap_or(f64::NAN);
+        Self { median: or_nan(values.get(values.len() / 2)), max: or_nan(values.last()) }
+    }
+}
+
+fn totals<'a>(counts: impl Iterator<Item = &'a BTreeMap<String, u64>>) -> BTreeMap<String, u64> {
+    let mut totals = BTreeMap::new();
+    counts.flatten().for_each(|(name, count)| *totals.entry(name.clone()).or_default() += count);
+    totals
+}
+
+fn packets_in(status: &Status) -> u64 {
+    status.outcomes.values().sum()
+}
+
+impl Tally {
+    fn figures(&self) -> Vec<NodeFigures<'_>> {
+        self.nodes.iter().map(|node| NodeFigures::new(self, node)).collect()
+    }
+
+    /// Judges the test.
+    pub fn summary(&self) -> Summary {
+        let (plan, figures) = (&self.plan, self.figures());
+        let statuses = || self.nodes.iter().filter_map(|node| node.status.as_ref());
+        let violations = self.all_violations();
+        let mut problems = violations.first;
+        problems.extend(
+            figures
+                .iter()
+                .enumerate()
+                .filter_map(|(number, node)| describe_missing(number, node))
+                .take(10),
+        );
+
+        let blocks_expected: usize = figures.iter().map(|node| node.blocks_owed).sum();
+        let blocks_missing: usize = figures.iter().map(|node| node.missing.len()).sum();
+        if blocks_expected == 0 {
+            problems.push("no node was owed any block, so nothing was tested".into());
+        }
+        let honest_slots =
+            plan.chain.slots.clone().filter(|&slot| plan.chain.is_honest(slot)).count();
+        let lies = || self.nodes.iter().flat_map(|node| self.lies_owed(node));
+        let catch_ups = || figures.iter().flat_map(|node| &node.catch_up_us).map(|&us| ms(us));
+        let is_accountable = plan.is_local()
+            && !plan.is_cluster()
+            && plan.faults.is_empty()
+            && plan.loss_percent == 0;
+        let cluster = plan.is_cluster().then(|| self.cluster_summary(&figures));
+        let quietest = |node| {
+            let whole = node::usage_in_run(self, node).filter(|usage| usage.wall_ms >= 900);
+            whole.map(|usage| usage.cpu_ms as f64 / usage.wall_ms as f64).reduce(f64::min)
+        };
+        Summary {
+            nodes: plan.nodes,
+            packets_per_s: cluster
+                .as_ref()
+                .map_or(self.offered_per_s, |c| c.packets_in_per_s.max)
+                .round() as u64,
+            violations: violations.count,
+            blocks_expected,
+            blocks_complete: blocks_expected - blocks_missing,
+            delivery_ms: Quantiles::worst(figures.iter().map(|node| quantiles_us(&node.delivery))),
+            log_ms: Quantiles::worst(self.calm_statuses().map(|status| status.log_us)),
+            node_cores: Spread::of(figures.iter().map(|node| node.cores)).max,
+            node_rss_mib: Spread::of(figures.iter().map(|node| node.peak_rss_kib as f64 / 1024.0))
+                .max,
+            passed: problems.is_empty(),
+            blocks_excused: honest_slots * plan.honest - blocks_expected,
+            conflicts_expected: lies().count(),
+            conflicts_reported: lies().filter(|(.., is_exposed)| *is_exposed).count(),
+            block_ms: Quantiles::worst(figures.iter().map(|node| quantiles_us(&node.to_block))),
+            sync_ms: Quantiles::worst(self.calm_statuses().map(|status| status.sync_us)),
+            socket_drops: statuses()
+                .filter_map(|status| status.outcomes.get(Outcome::SocketDrop.name()))
+                .copied()
+                .max()
+                .unwrap_or(0),
+            packets_uncounted: statuses()
+                .filter(|_| is_accountable)
+                .map(|status| self.offered.round() as i64 - packets_in(status) as i64)
+                .max_by_key(|difference| difference.abs()),
+            sender_lag_ms: ms(self.worst_lag_us),
+            sets_topped_up: self.sets_topped_up,
+            quietest_cores: Spread::of(self.nodes.iter().filter_map(quietest)).max,
+            descriptors: self
+                .nodes
+                .iter()
+                .flat_map(|node| &node.usage)
+                .map(|usage| usage.descriptors)
+                .max()
+                .unwrap_or(0),
+            faults: catch_ups().count(),
+            catch_up_ms: catch_ups().next().map(|_| Spread::of(catch_ups())),
+            backlog_mb_per_s: self
+                .backlogs
+                .iter()
+                .map(|&(bytes, us)| (bytes as f64 / us as f64).round())
+                .reduce(f64::min),
+            cluster,
+            events: totals(
+                self.nodes.iter().flat_map(|node| &node.intervals).map(|(_, seen)| &seen.events),
+            ),
+            outcomes: totals(statuses().map(|status| &status.outcomes)),
+            problems,
+        }
+    }
+
+    /// The statuses of the nodes that no fault hit, or of all if there is none.
+    fn calm_statuses(&self) -> impl Iterator<Item = &Status> {
+        let all_were_hit = self.nodes.iter().all(|node| !node.disturbances.is_empty());
+        let calm =
+            self.nodes.iter().filter(move |node| all_were_hit || node.disturbances.is_empty());
+        calm.filter_map(|node| node.status.as_ref())
+    }
+
+    /// What the checkers saw, and what they should have seen and did not.
+    fn all_violations(&self) -> Violations {
+        let mut violations = self.violations.clone();
+        for (number, node) in self.nodes.iter().enumerate() {
+            let mut add = |what: &str| violations.add(number, what);
+            if !node.watched {
+                add("no checker followed it to the end");
+                continue;
+            }
+            if node.log_changed && !node.lost_its_log() {
+                add("its log lost events that a consumer had seen");
+            }
+            for (slot, lie, _) in self.lies_owed(node).filter(|(.., is_exposed)| !is_exposed) {
+                add(&format!("slot {slot}: the lie {lie:?} was not reported"));
+            }
+            for (slot, _, error) in
+                node.fetches.iter().filter(|(slot, set, _)| self.is_held(*slot, *set))
+            {
+                error.iter().for_each(|error| {
+                    add(&format!(
+                        "slot {slot}: a version that a peer holds could not be fetched: {error}"
+                    ))
+                });
+            }
+        }
+        if self.backlogs.len() < self.backlogs_owed() {
+            violations.add(0, "a consumer that fell behind never caught up");
+        }
+        violations
+    }
+
+    /// Whether a node that still has its log delivered this version of the slot.
+    fn is_held(&self, slot: u64, last_set: usize) -> bool {
+        let holds = |node: &tally::NodeTally| {
+            node.blocks.get(&slot).is_some_and(|&(_, set)| set == last_set)
+        };
+        self.nodes.iter().any(|node| holds(node) && !node.lost_its_log())
+    }
+
+    /// For each honest block, the times from its leader's last send until each undisturbed node had it.
+    fn spreads(&self, figures: &[NodeFigures]) -> Vec<Histogram> {
+        let spread = |(&slot, &ready_us): (&u64, &u64)| {
+            let mut times = Histogram::default();
+            for node in figures.iter().filter(|node| self.owes(node.tally, slot)) {
+                let at_us = node.tally.blocks.get(&slot).map_or(NEVER, |&(at_us, _)| at_us);
+                if node.was_calm(micros(self.plan.slot_start(slot))..at_us) {
+                    times.add(
+                        if at_us == NEVER { NEVER } else { at_us.saturating_sub(ready_us) },
+                        1,
+                    );
+                }
+            }
+            times
+        };
+        self.led.iter().filter(|(slot, _)| self.plan.chain.is_honest(**slot)).map(spread).collect()
+    }
+
+    fn cluster_summary(&self, figures: &[NodeFigures]) -> ClusterSummary {
+        let spreads = self.spreads(figures);
+        let time_to =
+            |share| Spread::of(spreads.iter().filter_map(|times| times.quantile(share)).map(ms));
+        let rate = |count: fn(&Status) -> u64, unit: f64| {
+            Spread::of(
+                self.calm_statuses()
+                    .map(|status| count(status) as f64 / unit / self.plan.end().as_secs_f64()),
+            )
+        };
+        let fetches = || self.nodes.iter().flat_map(|node| &node.fetches);
+        ClusterSummary {
+            to_half_ms: time_to(0.5),
+            to_99_percent_ms: time_to(0.99),
+            to_all_ms: time_to(1.0),
+            packets_in_per_s: rate(packets_in, 1.0),
+            relay_out_kb_per_s: rate(|status| status.relay_bytes, 1000.0),
+            repair_in_kb_per_s: rate(|status| status.repair_bytes_received, 1000.0),
+            repair_out_kb_per_s: rate(|status| status.repair_bytes_sent, 1000.0),
+            repair_requests_per_s: rate(|status| status.repair_requests, 1.0),
+            cores: Spread::of(figures.iter().map(|node| node.cores)),
+            rss_mib: Spread::of(figures.iter().map(|node| node.peak_rss_kib as f64 / 1024.0)),
+            fetches_expected: fetches()
+                .filter(|(slot, set, error)| error.is_none() || self.is_held(*slot, *set))
+                .count(),
+            fetches_complete: fetches().filter(|(.., error)| error.is_none()).count(),
+        }
+    }
+}
+
+fn describe_missing(number: usize, node: &NodeFigures) -> Option<String> {
+    let describe = |slot: &u64| match node.tally.abandoned.get(slot) {
+        Some(reason) => format!("{slot} (abandoned: {reason})"),
+        None => slot.to_string(),
+    };
+    let first: Vec<_> = node.missing.iter().take(8).map(describe).collect();
+    let count = node.missing.len();
+    (count > 0).then(|| {
+        format!("node {number}: {count} block(s) incomplete, first in slots {}", first.join(", "))
+    })
+}

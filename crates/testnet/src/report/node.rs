@@ -1,0 +1,81 @@
+//! The figures of one node.
+
+use std::ops::Range;
+
+use super::tally::{NodeTally, Tally};
+use crate::clock::micros;
+use crate::histogram::{Histogram, NEVER};
+use crate::record::Usage;
+
+pub(super) struct NodeFigures<'a> {
+    pub tally: &'a NodeTally,
+    pub blocks_owed: usize,
+    pub missing: Vec<u64>,
+    /// Outside its disturbances. Every set of a missing block counts as never delivered.
+    pub delivery: Histogram,
+    pub to_block: Histogram,
+    pub cores: f64,
+    pub peak_rss_kib: u64,
+    /// For each disturbance.
+    pub catch_up_us: Vec<u64>,
+    /// From the start of each disturbance until it had caught up.
+    disturbed_us: Vec<Range<u64>>,
+}
+
+impl<'a> NodeFigures<'a> {
+    pub fn new(all: &Tally, tally: &'a NodeTally) -> Self {
+        let plan = &all.plan;
+        let catch_up_us: Vec<_> =
+            tally.disturbances.iter().map(|d| all.catch_up_us(tally, d)).collect();
+        let disturbed = tally.disturbances.iter().zip(&catch_up_us);
+        let (cpu_ms, wall_ms) = usage_in_run(all, tally)
+            .fold((0, 0), |(cpu, wall), u| (cpu + u.cpu_ms, wall + u.wall_ms));
+        let mut figures = Self {
+            tally,
+            blocks_owed: all.blocks_owed(tally).count(),
+            missing: all
+                .blocks_owed(tally)
+                .filter(|slot| !tally.blocks.contains_key(slot))
+                .collect(),
+            delivery: Histogram::default(),
+            to_block: Histogram::default(),
+            cores: cpu_ms as f64 / wall_ms.max(1) as f64,
+            peak_rss_kib: tally.usage.iter().map(|usage| usage.peak_rss_kib).max().unwrap_or(0),
+            disturbed_us: disturbed
+                .map(|(d, &us)| d.span_us.start..d.span_us.end.saturating_add(us))
+                .collect(),
+            catch_up_us,
+        };
+        for (number, seen) in &tally.intervals {
+            if figures
+                .was_calm(micros(plan.interval * *number)..micros(plan.interval * (number + 1)))
+            {
+                figures.delivery.merge(&seen.sets);
+                figures.to_block.merge(&seen.blocks);
+            }
+        }
+        if let Some(block) = figures.missing.first().and_then(|&slot| plan.chain.plan(slot)) {
+            figures.delivery.add(NEVER, (figures.missing.len() * block.sets.len()) as u64);
+            figures.to_block.add(NEVER, figures.missing.len() as u64);
+        }
+        figures
+    }
+
+    pub fn was_calm(&self, span_us: Range<u64>) -> bool {
+        self.disturbed_us
+            .iter()
+            .all(|disturbed| disturbed.end <= span_us.start || span_us.end <= disturbed.start)
+    }
+}
+
+/// The samples that cover the time from the first slot to the last. The first of all covers the start-up.
+pub(super) fn usage_in_run<'a>(
+    all: &Tally,
+    node: &'a NodeTally,
+) -> impl Iterator<Item = &'a Usage> + use<'a> {
+    let end_ms = all.plan.end().as_millis() as u64;
+    let first_ms = node.usage.iter().map(|usage| usage.at_ms).min();
+    node.usage.iter().filter(move |usage| {
+        Some(usage.at_ms) != first_ms && usage.at_ms - usage.wall_ms + 1 < end_ms
+    })
+}

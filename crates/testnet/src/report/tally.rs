@@ -1,0 +1,297 @@
+//! Gathers records, and knows what each node owes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use crate::clock::micros;
+use crate::histogram::NEVER;
+use crate::plan::{FaultKind, Plan};
+use crate::record::{self, Record, Seen, Status, Usage};
+use crate::traffic::{Lie, SLOT};
+
+const VIOLATIONS_KEPT: usize = 20;
+/// Delayed packets, and a node's time to listen again, reach this far beyond a fault.
+const FAULT_MARGIN_US: u64 = 1_000_000;
+
+/// Everything recorded about a test so far.
+pub struct Tally {
+    pub(super) plan: Plan,
+    pub(super) nodes: Vec<NodeTally>,
+    /// When each slot that was sent in full became ready.
+    pub(super) led: BTreeMap<u64, u64>,
+    /// Slots that some node completed.
+    completed: BTreeSet<u64>,
+    pub(super) sets_topped_up: usize,
+    pub(super) offered: f64,
+    pub(super) offered_per_s: f64,
+    pub(super) worst_lag_us: u64,
+    /// The bytes and time of each second consumer.
+    pub(super) backlogs: Vec<(u64, u64)>,
+    pub(super) violations: Violations,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Violations {
+    pub count: u64,
+    pub first: Vec<String>,
+}
+
+impl Violations {
+    pub fn add(&mut self, node: usize, what: &str) {
+        self.count += 1;
+        if self.first.len() < VIOLATIONS_KEPT {
+            self.first.push(format!("node {node}: {what}"));
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Disturbance {
+    pub kind: Option<FaultKind>,
+    pub span_us: Range<u64>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct NodeTally {
+    pub from_slot: u64,
+    pub watched: bool,
+    /// When each slot completed, and with which last set.
+    pub blocks: BTreeMap<u64, (u64, usize)>,
+    /// Slots whose lie was reported as what it is.
+    exposed: BTreeSet<u64>,
+    pub abandoned: BTreeMap<u64, String>,
+    pub log_changed: bool,
+    pub intervals: Vec<(u32, Seen)>,
+    pub usage: Vec<Usage>,
+    pub status: Option<Status>,
+    pub disturbances: Vec<Disturbance>,
+    pub fetches: Vec<(u64, usize, Option<String>)>,
+}
+
+impl NodeTally {
+    pub fn lost_its_log(&self) -> bool {
+        self.disturbances
+            .iter()
+            .any(|d| matches!(d.kind, Some(FaultKind::Wipe | FaultKind::Snapshot)))
+    }
+}
+
+impl Tally {
+    /// A tally with no records.
+    pub fn new(plan: Plan) -> Self {
+        Self {
+            nodes: vec![NodeTally::default(); plan.honest],
+            plan,
+            led: BTreeMap::new(),
+            completed: BTreeSet::new(),
+            sets_topped_up: 0,
+            offered: 0.0,
+            offered_per_s: 0.0,
+            worst_lag_us: 0,
+            backlogs: Vec::new(),
+            violations: Violations::default(),
+        }
+    }
+
+    pub(crate) fn header(plan: &Plan) -> Record {
+        Record::Test { seed: plan.chain.seed.0, start_unix_ms: plan.start_unix_ms }
+    }
+
+    /// Adds a file of records, or all those under a folder.
+    pub fn read(&mut self, path: &Path) -> anyhow::Result<()> {
+        record::read(path, &Self::header(&self.plan), &mut |record| self.add(record))
+    }
+
+    /// Notes a fault that something outside the test caused on these hosts, or on all if none is named.
+    pub fn disturbed(&mut self, span: Range<Duration>, hosts: &[usize]) {
+        for node in 0..self.plan.honest {
+            if hosts.is_empty() || hosts.contains(&(node % self.plan.hosts())) {
+                self.add(Record::Disturbed {
+                    node,
+                    kind: None,
+                    from_us: micros(span.start),
+                    to_us: micros(span.end),
+                });
+            }
+        }
+    }
+
+    /// How many violations the checkers have seen for themselves.
+    pub fn violations_seen(&self) -> u64 {
+        self.violations.count
+    }
+
+    /// Gives `None` for a record of a node that the plan lacks.
+    fn try_add(&mut self, record: Record) -> Option<()> {
+        let nodes = &mut self.nodes;
+        match record {
+            Record::Test { .. } => {}
+            Record::Led { slot, ready_us, sets_topped_up } => {
+                self.led.entry(slot).and_modify(|us| *us = ready_us.min(*us)).or_insert(ready_us);
+                self.sets_topped_up += sets_topped_up;
+            }
+            Record::Offered { packets, elapsed_us, worst_lag_us } => {
+                self.offered += packets;
+                self.offered_per_s += packets * 1e6 / elapsed_us as f64;
+                self.worst_lag_us = self.worst_lag_us.max(worst_lag_us);
+            }
+            Record::Watching { node, from_slot } => {
+                let node = nodes.get_mut(node)?;
+                node.from_slot = node.from_slot.max(from_slot);
+            }
+            Record::Watched { node } => nodes.get_mut(node)?.watched = true,
+            Record::Block(node, slot, at_us, last_set) => {
+                // A checker that resumes after a power cut may note a block again.
+                let first = nodes.get_mut(node)?.blocks.entry(slot).or_insert((at_us, last_set));
+                first.0 = first.0.min(at_us);
+                self.completed.insert(slot);
+            }
+            Record::Conflict { node, slot, kind } => {
+                let lie = self.plan.chain.lie(slot);
+                if lie.and_then(Lie::conflict_kind) == Some(&kind)
+                    || (lie == Some(Lie::Split) && kind == "chain")
+                {
+                    nodes.get_mut(node)?.exposed.insert(slot);
+                }
+            }
+            Record::Abandoned { node, slot, reason } => {
+                let node = nodes.get_mut(node)?;
+                node.exposed.extend((reason == "too_many_sets").then_some(slot));
+                node.abandoned.insert(slot, reason);
+            }
+            Record::LogChanged { node } => nodes.get_mut(node)?.log_changed = true,
+            Record::Interval { node, number, seen } => {
+                nodes.get_mut(node)?.intervals.push((number, seen))
+            }
+            Record::Usage { node, usage } => nodes.get_mut(node)?.usage.push(usage),
+            Record::Status { node, status } => nodes.get_mut(node)?.status = Some(*status),
+            Record::Disturbed { node, kind, from_us, to_us } => {
+                nodes
+                    .get_mut(node)?
+                    .disturbances
+                    .push(Disturbance { kind, span_us: from_us..to_us });
+            }
+            Record::Fetched { node, slot, last_set, error } => {
+                nodes.get_mut(node)?.fetches.push((slot, last_set, error))
+            }
+            Record::ReadBacklog { bytes, elapsed_us } => self.backlogs.push((bytes, elapsed_us)),
+            Record::Violation { node, what } => self.violations.add(node, &what),
+        }
+        Some(())
+    }
+
+    pub(crate) fn add(&mut self, record: Record) {
+        if self.try_add(record).is_none() {
+            self.violations
+                .add(self.plan.honest, "a record names a node that the plan does not have");
+        }
+    }
+
+    /// Whether `node` must have what the leader of `slot` sent. It need not if the slot was skipped, or
+    /// if it was sent while no one who could pass it on was there.
+    pub(super) fn owes(&self, node: &NodeTally, slot: u64) -> bool {
+        let (start, span) = self.plan.sending(slot);
+        let missed = |disturbance: &Disturbance| {
+            let nobody_heard = !self.plan.is_cluster()
+                || (disturbance.kind == Some(FaultKind::KillAll) && !self.is_proven_sent(slot));
+            nobody_heard
+                && disturbance.span_us.start < micros(start + span + SLOT / 2)
+                && micros(start) < disturbance.span_us.end + FAULT_MARGIN_US
+        };
+        let was_sent =
+            self.plan.is_local() || self.led.contains_key(&slot) || self.completed.contains(&slot);
+        node.blocks.contains_key(&slot) && self.plan.chain.is_honest(slot)
+            || was_sent && slot >= node.from_slot && !node.disturbances.iter().any(missed)
+    }
+
+    fn is_proven_sent(&self, slot: u64) -> bool {
+        if self.plan.chain.is_honest(slot) {
+            self.completed.contains(&slot)
+        } else {
+            self.nodes.iter().any(|node| node.exposed.contains(&slot))
+        }
+    }
+
+    /// The honest blocks that `node` must complete.
+    pub(super) fn blocks_owed<'a>(&'a self, node: &'a NodeTally) -> impl Iterator<Item = u64> + 'a {
+        let chain = &self.plan.chain;
+        chain.slots.clone().filter(|&slot| chain.is_honest(slot) && self.owes(node, slot))
+    }
+
+    /// The lies that `node` must report, and whether it has.
+    pub(super) fn lies_owed<'a>(
+        &'a self,
+        node: &'a NodeTally,
+    ) -> impl Iterator<Item = (u64, Lie, bool)> + 'a {
+        self.plan.chain.slots.clone().filter_map(|slot| {
+            let lie = self.plan.chain.lie(slot)?;
+            let is_reportable = match lie {
+                Lie::ParentRoot => {
+                    node.blocks.contains_key(&(slot - 1))
+                        && self.owes(node, slot - 1)
+                        && !self.forgot_parent(node, slot)
+                }
+                _ => !lie.is_flood() || lie == Lie::TooManySets,
+            };
+            (is_reportable && self.owes(node, slot))
+                .then(|| (slot, lie, node.exposed.contains(&slot)))
+        })
+    }
+
+    /// A node without peers that lost its log between a block and its child can't compare them.
+    fn forgot_parent(&self, node: &NodeTally, slot: u64) -> bool {
+        !self.plan.is_cluster() && node.lost_its_log() && !node.exposed.contains(&slot)
+    }
+
+    /// Whether there is nothing left to wait for.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.backlogs.len() >= self.backlogs_owed()
+            && self.nodes.iter().all(|node| {
+                self.blocks_owed(node).all(|slot| {
+                    node.blocks.contains_key(&slot) || node.abandoned.contains_key(&slot)
+                }) && self.lies_owed(node).all(|(.., is_exposed)| is_exposed)
+            })
+    }
+
+    pub(super) fn backlogs_owed(&self) -> usize {
+        usize::from(self.plan.stalled_consumer) + usize::from(self.plan.backlog_reader)
+    }
+
+    /// From the end of a disturbance until the node has every block that began by then, and the next.
+    pub(super) fn catch_up_us(&self, node: &NodeTally, disturbance: &Disturbance) -> u64 {
+        let to_us = disturbance.span_us.end;
+        let (mut latest_us, mut owed) = (to_us, self.blocks_owed(node).peekable());
+        let missed = std::iter::from_fn(|| {
+            owed.next_if(|&slot| micros(self.plan.slot_start(slot + 1)) <= to_us)
+        });
+        let missed: Vec<_> = missed.collect();
+        for slot in missed.into_iter().chain(owed.next()) {
+            latest_us = latest_us.max(node.blocks.get(&slot).map_or(NEVER, |&(at_us, _)| at_us));
+        }
+        if latest_us == NEVER { NEVER } else { latest_us - to_us }
+    }
+
+    /// One line on how the test is going.
+    pub(crate) fn progress(&self, now: Duration) -> String {
+        let nodes = || self.nodes.iter();
+        let honest = |node: &NodeTally| {
+            node.blocks.keys().filter(|&&slot| self.plan.chain.is_honest(slot)).count()
+        };
+        let p99_us = nodes().filter_map(|node| node.intervals.last()?.1.sets.quantile(0.99)).max();
+        let usage = || nodes().filter_map(|node| node.usage.last());
+        format!(
+            "{:>5.0} s of {:.0}: {} blocks, {} violations; worst node: p99 {:.1} ms, {:.2} cores, {} MiB",
+            now.as_secs_f64(),
+            self.plan.end().as_secs_f64(),
+            nodes().map(honest).sum::<usize>(),
+            self.violations.count,
+            p99_us.unwrap_or(0) as f64 / 1000.0,
+            usage()
+                .map(|usage| usage.cpu_ms as f64 / usage.wall_ms.max(100) as f64)
+                .fold(0.0, f64::max),
+            usage().map(|usage| usage.rss_kib >> 10).max().unwrap_or(0),
+        )
+    }
+}

@@ -1,0 +1,108 @@
+//! The summary for people.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use super::{Quantiles, Spread, Summary};
+
+fn number(value: f64) -> String {
+    match value {
+        _ if value.is_nan() => "-".into(),
+        f64::INFINITY => "never".into(),
+        ..1.0 => format!("{value:.2}"),
+        ..100.0 => format!("{value:.1}"),
+        _ => format!("{value:.0}"),
+    }
+}
+
+impl Display for Quantiles {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(number);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{} (worst {})", number(self.median), number(self.max))
+    }
+}
+
+fn counts(counts: &BTreeMap<String, u64>) -> String {
+    let counts = counts.iter().filter(|(_, count)| **count > 0);
+    counts.map(|(name, count)| format!("{name} {count}")).collect::<Vec<_>>().join(", ")
+}
+
+impl Display for Summary {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let mut row = |name: &str, value: String| {
+            if value.is_empty() { Ok(()) } else { writeln!(f, "{name:<22}{value}") }
+        };
+        row("Nodes", self.nodes.to_string())?;
+        row(
+            "Packets a second",
+            format!(
+                "{} for each node; senders were at most {} ms late",
+                self.packets_per_s,
+                number(self.sender_lag_ms)
+            ),
+        )?;
+        let excused = match self.blocks_excused {
+            0 => String::new(),
+            count => format!("; {count} more were not sent, or not to anyone who was up"),
+        };
+        row(
+            "Blocks complete",
+            format!("{} of {}{excused}", self.blocks_complete, self.blocks_expected),
+        )?;
+        if self.conflicts_expected > 0 {
+            row(
+                "Lies reported",
+                format!("{} of {}", self.conflicts_reported, self.conflicts_expected),
+            )?;
+        }
+        row("Delivery, ms", self.delivery_ms.to_string())?;
+        row("Last set to block, ms", self.block_ms.to_string())?;
+        row("Log, ms", self.log_ms.to_string())?;
+        row("Disk sync, ms", self.sync_ms.to_string())?;
+        let (cores, rss) = (number(self.node_cores), number(self.node_rss_mib));
+        row(
+            "Worst node",
+            format!("{cores} cores, {rss} MiB, {} packets lost at the socket", self.socket_drops),
+        )?;
+        if let Some(catch_up) = self.catch_up_ms {
+            row("Caught up, ms", format!("{catch_up} after {} faults on nodes", self.faults))?;
+        }
+        if let Some(rate) = self.backlog_mb_per_s {
+            row("Backlog read", format!("{rate} MB/s"))?;
+        }
+        if let Some(cluster) = &self.cluster {
+            let (half, most, all) =
+                (cluster.to_half_ms, cluster.to_99_percent_ms, cluster.to_all_ms);
+            row(
+                "Block spread, ms",
+                format!("to half of the nodes {half}, to 99% {most}, to all {all}"),
+            )?;
+            row("Relay out, kB/s", cluster.relay_out_kb_per_s.to_string())?;
+            row(
+                "Repair, kB/s",
+                format!("in {}, out {}", cluster.repair_in_kb_per_s, cluster.repair_out_kb_per_s),
+            )?;
+            if cluster.fetches_expected > 0 {
+                row(
+                    "Fetched by id",
+                    format!("{} of {}", cluster.fetches_complete, cluster.fetches_expected),
+                )?;
+            }
+        }
+        row("Packets", counts(&self.outcomes))?;
+        row("Other events", counts(&self.events))?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))?;
+        if self.passed {
+            write!(f, "PASS: every block is complete and exact, with no violation.")
+        } else {
+            let incomplete = self.blocks_expected - self.blocks_complete;
+            write!(f, "FAIL: {} violation(s), {incomplete} incomplete block(s).", self.violations)
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What all the threads of one testnet process share.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use keelway_client::Client;
+use keelway_peers::PeerList;
+use tokio_util::sync::CancellationToken;
+
+use crate::blocks::{Blocks, KnownSlot};
+use crate::check::Note;
+use crate::clock::Clock;
+use crate::plan::Plan;
+use crate::record::Record;
+use crate::traffic::HONEST_SOURCES;
+
+/// How soon a waiting thread notices the end of the test.
+const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+
+pub(crate) struct Run {
+    pub plan: Plan,
+    /// Which machine of the plan this is, unless it only sends.
+    pub host: Option<usize>,
+    /// Holds the nodes' folders.
+    pub dir: PathBuf,
+    pub addresses: Vec<SocketAddrV4>,
+    pub peers: PeerList,
+    pub clock: Clock,
+    pub blocks: Blocks,
+    pub notes: SyncSender<Note>,
+    pub stop: CancellationToken,
+}
+
+impl Run {
+    pub fn note(&self, note: Note) {
+        // The judge is gone only after it failed, and its error ends the test.
+        if self.notes.send(note).is_err() {
+            self.stop.cancel();
+        }
+    }
+
+    pub fn record(&self, record: Record) {
+        self.note(Note::Record(record));
+    }
+
+    pub fn violation(&self, node: usize, what: String) {
+        self.record(Record::Violation { node, what });
+    }
+
+    pub fn slot(&self, slot: u64) -> Option<Arc<KnownSlot>> {
+        self.blocks.get(&self.plan.chain, slot)
+    }
+
+    /// The honest nodes of this machine.
+    pub fn own_nodes(&self) -> Vec<usize> {
+        self.host.iter().flat_map(|&host| self.plan.nodes_on(host)).collect()
+    }
+
+    pub fn data_dir(&self, node: usize) -> PathBuf {
+        self.dir.join(format!("node-{node}"))
+    }
+
+    pub fn client(&self, node: usize) -> Client {
+        Client::for_data_dir(self.data_dir(node))
+    }
+
+    /// The address from which a source sends. Only on loopback can a sender choose it.
+    pub fn source(&self, source: u16) -> Option<Ipv4Addr> {
+        self.plan.is_local().then(|| {
+            if self.plan.is_cluster() && source < HONEST_SOURCES {
+                *self.addresses[usize::from(source) % self.plan.honest].ip()
+            } else {
+                crate::source_address(source)
+            }
+        })
+    }
+
+    /// Sleeps until `ahead` before `time`. False if the test was stopped.
+    pub fn sleep_until(&self, time: Duration, ahead: Duration) -> bool {
+        while !self.stop.is_cancelled() {
+            match self.clock.until(time).saturating_sub(ahead) {
+                Duration::ZERO => return true,
+                left => std::thread::sleep(left.min(LONGEST_SLEEP)),
+            }
+        }
+        false
+    }
+
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce(&Arc<Self>) + Send + 'static,
+    ) -> std::io::Result<JoinHandle<()>> {
+        let run = self.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || work(&run))
+    }
+}

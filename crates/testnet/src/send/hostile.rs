@@ -1,0 +1,139 @@
+//! Sends forged, replayed and malformed packets at steady rates.
+
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use keelway_fragment::SetKey;
+use rand::{Rng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::udp::{BATCH, Sender};
+use super::{LONGEST_LAG, Lag, PACKETS_PER_S_PER_THREAD};
+use crate::plan::Noise;
+use crate::run::Run;
+use crate::traffic::{Forger, SLOT, SetIndices};
+
+/// A node's default window, less the slot that is about to leave it.
+const SLOTS_BEHIND: u64 = 149;
+const SLOTS_AHEAD: u64 = 16;
+/// Replays reach back past the window.
+const OLDEST_REPLAY_SLOTS: u64 = 200;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Bogus,
+    OneSet,
+    Tampered,
+    Replay,
+    Garbage,
+}
+
+/// A machine with nodes aims at the next machine's, so that the packets cross the network. One
+/// without aims at all of them.
+pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
+    let plan = &run.plan;
+    let targets: Vec<_> = match run.host {
+        Some(host) => {
+            plan.nodes_on((host + 1) % plan.hosts()).map(|node| run.addresses[node]).collect()
+        }
+        None => run.addresses[..plan.honest].to_vec(),
+    };
+    let Noise { bogus, one_set, tampered, replays, garbage } = plan.noise;
+    let rates = [
+        (Kind::Bogus, bogus),
+        (Kind::OneSet, one_set),
+        (Kind::Tampered, tampered),
+        (Kind::Replay, replays),
+        (Kind::Garbage, garbage),
+    ];
+    let total = rates.iter().map(|(_, rate)| rate).sum::<f64>() * targets.len() as f64;
+    let lanes = (total / PACKETS_PER_S_PER_THREAD).ceil().min(16.0) as u32;
+    let start_lane = |lane| {
+        let (sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
+        run.spawn("hostile", move |run| {
+            let chain = &run.plan.chain;
+            let forger = Forger::new(chain.seed, chain.chain_version, lane, lanes);
+            let mut source =
+                Source { run, forger, rng: chain.seed.rng("hostile", lane.into()), rates };
+            source.send(sender, &targets, total / f64::from(lanes));
+        })
+    };
+    (0..lanes).map(start_lane).collect()
+}
+
+struct Source<'a> {
+    run: &'a Run,
+    forger: Forger,
+    rng: ChaCha8Rng,
+    rates: [(Kind, f64); 5],
+}
+
+impl Source<'_> {
+    fn send(&mut self, mut sender: Sender, targets: &[SocketAddrV4], packets_per_s: f64) {
+        let (run, mut lag, mut bytes) = (self.run, Lag::default(), Vec::new());
+        let due = |number: u64| Duration::from_secs_f64(number as f64 / packets_per_s);
+        let count_by = |time: Duration| (time.as_secs_f64() * packets_per_s) as u64;
+        let (mut next, count) = (0, count_by(run.plan.end()));
+        while next < count && run.sleep_until(due(next), Duration::ZERO) {
+            let now = run.clock.now();
+            if now > due(next) + LONGEST_LAG {
+                next = count_by(now);
+                continue;
+            }
+            lag.note(now.saturating_sub(due(next)));
+            let last = count_by(now).clamp(next, next + BATCH as u64 - 1).min(count - 1);
+            for number in next..=last {
+                self.forge(now, &mut bytes);
+                sender.push(
+                    run.source(self.forger.source()),
+                    targets[number as usize % targets.len()],
+                    &bytes,
+                );
+            }
+            sender.flush();
+            next = last + 1;
+        }
+        lag.record(run, sender.sent as f64 / run.plan.honest as f64);
+    }
+
+    /// Makes a bogus key whenever there is no real fragment to start from.
+    fn forge(&mut self, now: Duration, out: &mut Vec<u8>) {
+        let Self { run, forger, rng, rates } = self;
+        let tip = run.plan.slot_at(now);
+        let kind =
+            rates.choose_weighted(rng, |(_, rate)| *rate).map_or(Kind::Bogus, |(kind, _)| *kind);
+        let mut from_real = || match kind {
+            Kind::Bogus => None,
+            Kind::Garbage => {
+                forger.garbage(tip, out);
+                Some(())
+            }
+            Kind::OneSet => {
+                let index = run.blocks.peek(tip)?.plan.sets.last()?.index;
+                forger.bogus(SetKey { slot: tip, index }, out);
+                Some(())
+            }
+            Kind::Tampered => {
+                // Around the set that the leader is sending, so that some come first and some after.
+                let known = run.blocks.peek(tip)?;
+                let samples = &known.if_signed()?.samples;
+                let through_slot = (now - run.plan.slot_start(tip)).div_duration_f64(SLOT);
+                let near = (through_slot * samples.len() as f64) as usize + rng.random_range(0..4);
+                forger.tamper(samples.get(near.saturating_sub(1)).or(samples.last())?, out);
+                Some(())
+            }
+            Kind::Replay => {
+                let ages = 2..=(tip - run.plan.chain.slots.start).clamp(2, OLDEST_REPLAY_SLOTS);
+                let known = run.blocks.peek(tip - rng.random_range(ages))?;
+                known.if_signed()?.samples.choose(rng)?.clone_into(out);
+                Some(())
+            }
+        };
+        if from_real().is_none() {
+            let key = forger.fresh_key(tip - SLOTS_BEHIND..=tip + SLOTS_AHEAD, SetIndices::Unused);
+            forger.bogus(key, out);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! One thread that sends its share of each block over UDP, each packet at its time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use keelway_peers::FragmentId;
+
+use super::udp::{BATCH, Sender};
+use super::{LONGEST_LAG, Lag};
+use crate::blocks::KnownSlot;
+use crate::record::Record;
+use crate::run::Run;
+use crate::traffic::{Lie, Packet, SLOT, SignedBlock};
+
+/// A block on its way out through several lanes.
+pub(super) struct Sending {
+    pub block: Arc<SignedBlock>,
+    pub known: Arc<KnownSlot>,
+    pub start: Duration,
+    pub sets_topped_up: usize,
+    pub lanes_left: AtomicUsize,
+}
+
+/// One lane's share of a block.
+pub(super) struct Job {
+    pub sending: Arc<Sending>,
+    pub packets: VecDeque<Packet>,
+}
+
+impl Job {
+    fn due(&self) -> Duration {
+        self.sending.start
+            + Duration::from_micros(self.packets.front().map_or(0, |p| p.at_us.into()))
+    }
+}
+
+/// Returns when the signers are done and all their jobs are sent.
+pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
+    let (mut jobs, mut lag) = (Vec::<Job>::new(), Lag::default());
+    while !run.stop.is_cancelled() {
+        jobs.extend(queue.try_iter());
+        let wait = jobs.iter().map(|job| run.clock.until(job.due())).min();
+        if wait != Some(Duration::ZERO) {
+            let wait = wait.unwrap_or(SLOT).min(SLOT);
+            match queue.recv_timeout(wait) {
+                Ok(job) => jobs.push(job),
+                Err(RecvTimeoutError::Disconnected) if jobs.is_empty() => break,
+                Err(RecvTimeoutError::Disconnected) => std::thread::sleep(wait),
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            continue;
+        }
+        let now = run.clock.now();
+        jobs.retain_mut(|job| {
+            if !run.plan.is_local() && now > job.due() + LONGEST_LAG {
+                return false;
+            }
+            if job.due() <= now {
+                lag.note(now - job.due());
+                send_due(run, &mut sender, job, now);
+            }
+            let Sending { known, sets_topped_up, lanes_left, .. } = &*job.sending;
+            if job.packets.is_empty() && lanes_left.fetch_sub(1, Ordering::AcqRel) == 1 {
+                let (slot, ready_us) = (known.plan.slot, known.all_ready_us());
+                run.record(Record::Led { slot, ready_us, sets_topped_up: *sets_topped_up });
+            }
+            !job.packets.is_empty()
+        });
+    }
+    lag.record(run, sender.sent as f64 / run.plan.honest as f64);
+}
+
+fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
+    let sending = job.sending.clone();
+    let (block, honest) = (&sending.block, &run.addresses[..run.plan.honest]);
+    if block.plan.lie == Some(Lie::Split) {
+        // Node by node and all at once, to get ahead of the relay.
+        for (node, &to) in honest.iter().enumerate() {
+            let version = block.sets.chunks(block.sets.len() / 2).nth(node % 2).unwrap_or_default();
+            let from = run.plan.is_local().then_some(*to.ip());
+            version
+                .iter()
+                .flat_map(|set| &set.fragments)
+                .for_each(|bytes| sender.push(from, to, bytes));
+        }
+        job.packets.clear();
+    }
+    for _ in 0..BATCH {
+        let Some(&packet) = job.packets.front().filter(|_| job.due() <= now) else { break };
+        job.packets.pop_front();
+        if packet.completes {
+            // Stamped before the system call, so that time spent sending counts against the node.
+            sending.known.note_ready(packet.set.into(), run.clock.now_us());
+        }
+        let (slot, bytes) = (block.plan.slot, block.fragment(packet.set, packet.position));
+        let Some(leader) = run.plan.chain.leader_node(slot).map(|node| run.addresses[node]) else {
+            honest.iter().for_each(|&to| sender.push(run.source(packet.source), to, bytes));
+            continue;
+        };
+        // The leader's own node gets everything, since repair falls back on it.
+        let from = run.plan.is_local().then_some(*leader.ip());
+        sender.push(from, leader, bytes);
+        let set_index = block.plan.sets[usize::from(packet.set)].index;
+        let first_hop =
+            run.peers.first_hop(FragmentId { slot, set_index, position: packet.position });
+        if let Some(std::net::SocketAddr::V4(to)) = first_hop.map(|peer| peer.address)
+            && to != leader
+        {
+            sender.push(from, to, bytes);
+        }
+    }
+    sender.flush();
+}

@@ -1,0 +1,137 @@
+//! Signs each slot shortly before it is due, and hands it to whatever sends it.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+
+use super::lane::{self, Job, Sending};
+use super::udp::Sender;
+use super::{LONGEST_LAG, PACKETS_PER_S_PER_THREAD, submit};
+use crate::blocks::KnownSlot;
+use crate::plan::{Feed, Plan};
+use crate::run::Run;
+use crate::traffic::{Chain, SLOT, SignedBlock, Weather};
+
+/// What one thread can sign in a slot on the slowest CPU path, with time to spare.
+const BYTES_PER_SIGNER: usize = 20_000_000;
+const FLOOD_SIGNING_TIME: Duration = Duration::from_millis(2500);
+/// A 32:32 set carries 30,816 bytes in 64 fragments.
+const BYTES_PER_FRAGMENT: f64 = 481.5;
+
+struct Leader {
+    lanes: Vec<mpsc::Sender<Job>>,
+    runtime: Handle,
+}
+
+/// Starts the threads. A process that does not lead still signs, to know the roots and to have
+/// fragments to forge from.
+pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Vec<JoinHandle<()>>> {
+    let (mut threads, mut lanes) = (Vec::new(), Vec::new());
+    for _ in 0..if leads.is_some() { lanes_needed(&run.plan) } else { 0 } {
+        let (sender, (jobs, queue)) = (Sender::open(run.plan.is_local())?, mpsc::channel());
+        threads.push(run.spawn("leader", move |run| lane::send(run, sender, &queue))?);
+        lanes.push(jobs);
+    }
+    let leader = leads.map(|runtime| Arc::new(Leader { lanes, runtime }));
+
+    // Signers take branches in turn. One more signs the floods, which are due out of turn.
+    let signers = run.plan.chain.block_bytes.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
+    for signer in 0..=signers {
+        let leader = leader.clone();
+        threads.push(run.spawn("signer", move |run| {
+            let chain = &run.plan.chain;
+            let signer_of = |slot| {
+                if chain.is_flood(slot) { signers } else { slot / Chain::BRANCH_SLOTS % signers }
+            };
+            let ahead = if signer == signers {
+                FLOOD_SIGNING_TIME
+            } else {
+                SLOT * (1 + 2 * signers as u32)
+            };
+            let slots = chain.slots.clone().filter(|&slot| signer_of(slot) == signer);
+            sign(run, slots, ahead, leader.as_deref());
+        })?);
+    }
+    Ok(threads)
+}
+
+fn lanes_needed(plan: &Plan) -> usize {
+    let copies = match plan.feed {
+        Feed::Direct => plan.honest as f64 * plan.weather.packets_per_fragment.max(1.0),
+        Feed::Tree => 2.0,
+        Feed::Submit => 0.0,
+    };
+    let packets = plan.chain.block_bytes as f64 / BYTES_PER_FRAGMENT * copies;
+    let has_floods = plan.chain.lies.iter().any(|lie| lie.is_flood());
+    let lanes =
+        (packets / plan.block_span.as_secs_f64() / PACKETS_PER_S_PER_THREAD).ceil() as usize;
+    lanes.clamp(1, 16) + usize::from(has_floods)
+}
+
+fn sign(
+    run: &Arc<Run>,
+    slots: impl Iterator<Item = u64>,
+    ahead: Duration,
+    leader: Option<&Leader>,
+) {
+    let mut signer = run.plan.chain.signer();
+    // Freeing a full block takes milliseconds, which a sending thread can't spare.
+    let mut in_flight: VecDeque<Arc<SignedBlock>> = VecDeque::new();
+    for slot in slots {
+        let (start, _) = run.plan.sending(slot);
+        if !run.sleep_until(start, ahead) {
+            return;
+        }
+        in_flight.retain(|block| Arc::strong_count(block) > 1);
+        if run.clock.now() > start + LONGEST_LAG {
+            continue;
+        }
+        let Some((block, known)) = signer.sign(slot).zip(run.slot(slot)) else { continue };
+        known.keep(&block);
+        let block = in_flight.push_back_mut(Arc::new(block));
+        if let Some(leader) = leader {
+            leader.lead(run, block.clone(), known);
+        }
+    }
+    while in_flight.iter().any(|block| Arc::strong_count(block) > 1)
+        && run.sleep_until(run.clock.now() + SLOT / 8, Duration::ZERO)
+    {}
+}
+
+impl Leader {
+    fn lead(&self, run: &Arc<Run>, block: Arc<SignedBlock>, known: Arc<KnownSlot>) {
+        let (plan, slot) = (&run.plan, block.plan.slot);
+        if let (Feed::Submit, Some(node)) = (plan.feed, plan.chain.leader_node(slot)) {
+            if run.host != Some(node % plan.hosts()) {
+                return;
+            }
+            if block.plan.lie.is_none() {
+                self.runtime.spawn(submit::submit(run.clone(), node, block, known));
+                return;
+            }
+        }
+        // A lie is sent without loss, so that every node has the evidence.
+        let weather = if block.plan.lie.is_some() { Weather::CALM } else { plan.weather };
+        let (start, span) = plan.sending(slot);
+        let timeline =
+            weather.timeline(&block.plan, span, &mut plan.chain.seed.rng("weather", slot));
+        // All packets of a set share a lane, so they leave in the timeline's order.
+        let is_small_lie = block.plan.lie.is_some_and(|lie| !lie.is_flood());
+        let lanes = if is_small_lie { &self.lanes[..1] } else { &self.lanes[..] };
+        let lanes_left = AtomicUsize::new(lanes.len());
+        let sets_topped_up = timeline.sets_topped_up;
+        let sending = Arc::new(Sending { block, known, start, sets_topped_up, lanes_left });
+        for (number, lane) in lanes.iter().enumerate() {
+            let own = timeline
+                .packets
+                .iter()
+                .filter(|packet| usize::from(packet.set) % lanes.len() == number);
+            // A lane is gone only once the test has stopped.
+            let _ = lane.send(Job { sending: sending.clone(), packets: own.copied().collect() });
+        }
+    }
+}

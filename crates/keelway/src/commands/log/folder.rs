@@ -32,7 +32,10 @@ impl FolderArgs {
         let settings =
             self.config.as_deref().map(Settings::from_file).transpose()?.unwrap_or_default();
         let data_dir = self.data_dir.unwrap_or(settings.data_dir);
-        anyhow::ensure!(data_dir != PathBuf::new(), "the config names no data-dir; give --data-dir");
+        anyhow::ensure!(
+            data_dir != PathBuf::new(),
+            "the config names no data-dir; give --data-dir"
+        );
         Ok(Folder {
             data_dir,
             genesis_unix_ms: Some(settings.genesis_unix_ms).filter(|&genesis| genesis > 0),

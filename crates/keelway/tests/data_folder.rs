@@ -1,0 +1,120 @@
+//! `slot`, `log verify` and `log reset`, run as a user runs them.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use keelway_capture::Writer;
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_log::RealDisk;
+use serde_json::{Value, json};
+
+const REPLAY: &str =
+    "replay in.pcap --schedule schedule.json --data-dir data --out out --chain-version";
+
+struct Folder(tempfile::TempDir);
+
+impl Folder {
+    /// Slot 1 is whole, slot 2 lacks most of its second set, and slot 3 has two versions.
+    fn replayed() -> Self {
+        let (folder, leader) = (Self(tempfile::tempdir().unwrap()), Keypair::from_seed([1; 32]));
+        let schedule = Schedule::from_leaders((0..10).map(|slot| (slot, leader.public())));
+        schedule.write_file(folder.0.path().join("schedule.json")).unwrap();
+        let block = |slot, byte| {
+            let plan = BlockPlan {
+                chain_version: 7,
+                slot,
+                parent_offset: slot as u16,
+                parent_id: [0; 32],
+            };
+            let payload = [byte; 10_000];
+            let sets = BlockEncoder::new(plan).finish(&leader, Shape { k: 4, m: 4 }, &payload);
+            sets.flat_map(|set| set.fragments).collect::<Vec<_>>()
+        };
+        let mut holed = block(2, 2);
+        holed.drain(8..14);
+        let mut capture = Writer::create(folder.0.path().join("in.pcap")).unwrap();
+        for packet in
+            [block(1, 1), holed, block(3, 3)[..8].into(), block(3, 4)[..8].into()].concat()
+        {
+            capture
+                .write(Duration::from_secs(1_800_000_000), ([127, 0, 0, 1], 9).into(), &packet)
+                .unwrap();
+        }
+        capture.finish().unwrap();
+        folder.run(&format!("{REPLAY} 7"), 0);
+        folder
+    }
+
+    /// Returns all that the command printed.
+    #[track_caller]
+    fn run(&self, arguments: &str, exit_code: i32) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
+        let output = command.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(exit_code), "{printed}");
+        printed
+    }
+
+    fn slot(&self, slot: u64) -> Value {
+        serde_json::from_str(&self.run(&format!("slot {slot} --data-dir data --json"), 0)).unwrap()
+    }
+}
+
+#[test]
+fn slot_explains_each_outcome_beside_a_node() {
+    let folder = Folder::replayed();
+    let _node = RealDisk::open(folder.0.path().join("data/log")).unwrap();
+    let verdicts = [1, 2, 3, 4, u64::MAX].map(|slot| folder.slot(slot)["verdict"].clone());
+    assert_eq!(verdicts, ["block", "open", "abandoned", "unseen", "unseen"]);
+    assert_eq!(folder.slot(1)["bytes"], 10_000);
+    assert_eq!(folder.slot(2)["missing"], json!([{"start": 4, "end": 8}]));
+
+    let text = folder.run("slot 2 --data-dir data --schedule schedule.json", 0);
+    let leader = Keypair::from_seed([1; 32]).public().to_string();
+    for fact in ["Slot 2 is still open", &leader, "indices 4..8", "had 2 fragments, needed 4"] {
+        assert!(text.contains(fact), "{text}");
+    }
+
+    let line = folder.run("slot 3 --data-dir data --proof equivocation", 0);
+    fs::write(folder.0.path().join("proof.json"), line).unwrap();
+    folder.run("proof verify proof.json --schedule schedule.json --chain-version 7", 0);
+    assert!(folder.run("slot 3 --data-dir data --proof chain", 2).contains("no proof of chain"));
+    assert!(folder.run("slot 3 --data-dir nowhere", 2).contains("nowhere/log"));
+}
+
+#[test]
+fn verify_names_damage() {
+    let folder = Folder::replayed();
+    let verify = "log verify --data-dir data --schedule schedule.json";
+    assert!(folder.run(verify, 0).contains("6 sets and 1 proofs"));
+    assert!(folder.run("log verify --data-dir data", 0).contains("7 more have only"));
+    assert!(folder.run("log verify --data-dir nowhere", 2).contains("holds no Keelway log"));
+
+    // A second run, so that the damage is not in the last commit.
+    folder.run(&format!("{REPLAY} 7"), 0);
+    let file = folder.0.path().join("data/log/0000000000.segment");
+    let intact = fs::read(&file).unwrap();
+    let in_blob = intact.windows(500).position(|bytes| bytes == [1; 500]).unwrap();
+    for offset in [in_blob, 0] {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1;
+        fs::write(&file, bytes).unwrap();
+        assert!(folder.run(verify, 1).contains("data/log/0000000000.segment is damaged"));
+    }
+}
+
+#[test]
+fn reset_makes_way_for_a_new_chain_and_deletes_nothing() {
+    let folder = Folder::replayed();
+    assert!(folder.run(&format!("{REPLAY} 8"), 2).contains("keelway log reset"));
+    let node = RealDisk::open(folder.0.path().join("data/log")).unwrap();
+    assert!(folder.run("log reset --data-dir data", 2).contains("stop the node first"));
+    drop(node);
+
+    assert!(folder.run("log reset --data-dir data", 0).contains("data/old-1"));
+    folder.run("log reset --data-dir data", 2);
+    folder.run(&format!("{REPLAY} 8"), 0);
+    assert_eq!(folder.slot(1)["verdict"], "unseen");
+    assert!(folder.run("slot 1 --data-dir data/old-1", 0).contains("Slot 1 completed"));
+}

@@ -72,12 +72,19 @@ impl Clock {
 pub struct Tip {
     pub tracker: WindowTracker,
     pub source: TipSource,
+    /// Whether the host has set the source since the start.
+    pub is_set: bool,
     pub root: Option<u64>,
 }
 
 impl Tip {
+    /// Whether the window means anything yet.
+    pub fn is_known(&self) -> bool {
+        self.is_set || !matches!(self.source, TipSource::Host { .. })
+    }
+
     pub fn set_source(&mut self, source: TipSource) {
-        self.source = source;
+        (self.source, self.is_set) = (source, true);
         self.tracker.set_source(source);
     }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use keelway_fragment::ScheduleError;
 use keelway_ledger::LedgerError;
+use keelway_peers::PeerListError;
 use keelway_signature::KeypairError;
 
 use crate::SettingsError;
@@ -22,6 +23,12 @@ pub enum NodeError {
     /// The identity file can't be used.
     #[error(transparent)]
     Identity(#[from] KeypairError),
+    /// The peer list can't be used.
+    #[error(transparent)]
+    Peers(#[from] PeerListError),
+    /// There is a peer list, but no key to prove to the peers.
+    #[error("`peers` is set, so `identity` must name this node's keypair file")]
+    NoIdentity,
     /// The data folder can't be used, or a write to it failed.
     #[error(transparent)]
     Ledger(#[from] LedgerError),

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keelway_api::{Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, proto};
 use keelway_fragment::{Root, Schedule, ScheduleError};
-use keelway_reassembly::{Origin, TipSource};
+use keelway_reassembly::TipSource;
 
+use crate::cluster::Cluster;
 use crate::core::Core;
 use crate::monitor::status;
 use crate::{NodeError, fetch, schedules};
@@ -19,6 +20,7 @@ use crate::{NodeError, fetch, schedules};
 #[derive(Clone)]
 pub struct NodeHandle {
     pub(crate) core: Arc<Core>,
+    pub(crate) cluster: Arc<Cluster>,
 }
 
 impl NodeHandle {
@@ -35,7 +37,7 @@ impl NodeHandle {
     /// Takes the host's own fragments. They are verified, logged and delivered like any others, and
     /// never turned away for load: the call waits instead, until the owners have worked on them all.
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
-        self.core.feed(fragments, Origin::Host).await;
+        self.cluster.submit(fragments).await;
         if self.core.is_stopping() { Err(Refusal::Stopping) } else { Ok(()) }
     }
 
@@ -47,7 +49,11 @@ impl NodeHandle {
     /// Gets one whole block by slot and id, from the log or from peers. No event comes of it.
     pub async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
         self.core.readiness.lock().verdict().map_err(Refusal::CatchingUp)?;
-        let sets = fetch::from_log(self.core.clone(), slot, id).await?;
+        let sets = match fetch::from_log(self.core.clone(), slot, id).await {
+            Ok(Some(sets)) => Some(sets),
+            // Peers can make up for a damaged log too.
+            missing => self.cluster.fetch(slot, id).await.map_or(missing, |sets| Ok(Some(sets)))?,
+        };
         let not_found =
             || Refusal::NotFound(format!("no block of slot {slot} with that id was found"));
         sets.and_then(|sets| fetch::assemble(&sets)).ok_or_else(not_found)
@@ -81,15 +87,16 @@ impl NodeHandle {
         let _changing = self.core.schedule_change.lock();
         let schedule =
             schedules::merge_files(self.schedule_still_needed(), &self.core.settings.schedule)?;
+        let peers = self.cluster.reload()?;
         *self.core.schedule.lock() = Arc::new(schedule);
         let schedule = status::schedule(&self.core);
         tracing::info!(schedule.last_slot, "reloaded");
-        Ok(proto::ReloadReply { schedule: Some(schedule), peers: 0 })
+        Ok(proto::ReloadReply { schedule: Some(schedule), peers })
     }
 
     /// Counts, latencies and state. It never waits for the disk.
     pub fn status(&self) -> NodeStatus {
-        status::of(&self.core)
+        NodeStatus { peers: self.cluster.status(), ..status::of(&self.core) }
     }
 
     /// Whether the node can log, or else why not.

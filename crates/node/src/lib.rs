@@ -52,6 +52,7 @@
 //! sockets ──► owner threads ──► ledger thread ──► log ──► subscribers, gRPC
 //! ```
 
+mod cluster;
 mod core;
 mod error;
 mod fetch;

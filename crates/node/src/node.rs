@@ -12,11 +12,13 @@ use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
 use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
 use keelway_log::{Disk, RealDisk};
+use keelway_peers::relay::Relay;
 use keelway_reassembly::{MemoryBudget, Owner, OwnerSettings, Router, WindowTracker};
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use crate::cluster::Cluster;
 use crate::core::{Clock, Core, MOST_PARCELS, Readiness, Tip};
 use crate::handle::ApiBackend;
 use crate::inbox::Inbox;
@@ -66,11 +68,12 @@ impl Node {
         let metrics = settings.metrics.map(bind_metrics).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let (core, ledger) = open(settings, plan, identity, host)?;
+        let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
         let server = Server::bind(&core.settings.api_socket_path())?;
 
         // From here on, an early return drops the node, which stops what has started.
         let mut node = Self {
-            handle: NodeHandle { core },
+            handle: NodeHandle { core, cluster: Arc::new(cluster) },
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
             threads: Vec::new(),
         };
@@ -78,6 +81,9 @@ impl Node {
         node.start_ledger(ledger)?;
         node.start_services(server, metrics)?;
         node.start_owners(plan, reporters)?;
+        if let Some(serve_peers) = serve_peers {
+            node.spawn("kw-peers".into(), serve_peers)?;
+        }
         tracing::info!(
             listen = %node.local_addr(),
             owners = node.core.inboxes.len(),
@@ -115,6 +121,7 @@ impl Node {
 
     fn join(&mut self) {
         self.request_stop();
+        self.cluster.stop();
         // A panic has already become the node's failure.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
@@ -146,9 +153,10 @@ impl Node {
                 verifier: verifier.clone(),
                 schedule: self.core.schedule(),
                 window: self.core.window(),
-                relay: None,
+                relay: self.cluster.relay.as_ref().map(Relay::filter),
             });
-            let thread = OwnerThread::new(self.core.clone(), index, owner);
+            let thread =
+                OwnerThread::new(self.core.clone(), index, owner, self.cluster.relay.clone());
             let reporters = reporters.clone();
             self.spawn(format!("kw-owner-{index}"), move || {
                 let _until_the_last_report = reporters;
@@ -254,7 +262,7 @@ fn open(
     let core = Core {
         identity,
         clock,
-        tip: Mutex::new(Tip { tracker, source: settings.first_tip(), root: None }),
+        tip: Mutex::new(Tip { tracker, source: settings.first_tip(), is_set: false, root: None }),
         schedule: Mutex::new(Arc::new(schedule)),
         schedule_change: Mutex::new(()),
         port,

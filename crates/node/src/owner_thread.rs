@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{Fragment, Malformed, peek_key};
+use keelway_peers::relay::Relay;
 use keelway_reassembly::{Counters, Load, Now, Origin, Outcome, Output, Owner, Packet};
 
 use crate::core::Core;
@@ -39,6 +40,7 @@ pub struct OwnerThread {
     index: usize,
     owner: Owner,
     output: Output,
+    relay: Option<Relay>,
     traffic: Traffic,
     /// Packets for which their owner's inbox had no room.
     not_handed_over: u64,
@@ -53,9 +55,9 @@ enum Turn {
 }
 
 impl OwnerThread {
-    pub fn new(core: Arc<Core>, index: usize, owner: Owner) -> Self {
+    pub fn new(core: Arc<Core>, index: usize, owner: Owner, relay: Option<Relay>) -> Self {
         let (output, traffic) = Default::default();
-        Self { core, index, owner, output, traffic, not_handed_over: 0 }
+        Self { core, index, owner, output, relay, traffic, not_handed_over: 0 }
     }
 
     /// Runs until the node stops, then reports each incomplete set as dropped.
@@ -170,6 +172,9 @@ impl OwnerThread {
     /// Reports go first, so that whoever sees a packet counted can also wait for its effects.
     fn publish(&mut self) {
         self.core.reports.push(&mut self.output.reports);
+        if let Some(relay) = &self.relay {
+            relay.pass_on(&mut self.output.relay);
+        }
         if std::mem::take(&mut self.output.wake_other_owners) {
             self.core.wake_owners();
         }

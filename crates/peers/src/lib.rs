@@ -6,6 +6,7 @@
 mod counters;
 pub mod fetch;
 mod list;
+pub mod local;
 mod message;
 pub mod net;
 pub mod relay;

@@ -173,6 +173,14 @@ impl PeerList {
         Self::parse(text).map_err(|error| named(error.cause))
     }
 
+    /// Reads the list of a node, which must itself be on it.
+    pub fn for_member(path: &Path, identity: &PublicKey) -> Result<Self, PeerListError> {
+        let list = Self::from_file(path)?;
+        let cause = format!("has no line for this node, whose identity is {identity}");
+        list.index_of(identity).ok_or(PeerListError { path: Some(path.to_owned()), cause })?;
+        Ok(list)
+    }
+
     /// Writes the list in the form that [`Self::from_file`] reads.
     pub fn write_file(&self, path: &Path) -> std::io::Result<()> {
         std::fs::write(path, self.to_string())

@@ -114,19 +114,29 @@ impl RateLimit {
         self.paid_until.saturating_sub(Self::BURST)
     }
 
-    /// Charges for `request`, whose answer took `bytes`.
-    pub fn charge(&mut self, request: &Request, bytes: usize, bytes_per_s: u64, now: Duration) {
+    /// Whether it is as good as new, and can be forgotten.
+    pub fn is_paid(&self, now: Duration) -> bool {
+        self.paid_until <= now
+    }
+
+    /// Charges for `request`, whose answer took `bytes`, and `work` of a thread's time.
+    pub fn charge(
+        &mut self,
+        request: &Request,
+        bytes: usize,
+        work: Duration,
+        bytes_per_s: u64,
+        now: Duration,
+    ) {
         // Small answers are not free: at most 50 polls or proofs, or 500 other requests, a second.
         let least = match request {
             Request::Holdings { fingerprints, .. } => {
                 Duration::from_micros(20_000 + 10 * fingerprints.len() as u64)
             }
             Request::TakeProof(_) => Duration::from_millis(20),
-            // Asking for one position costs the rebuilding of its whole set.
-            Request::Sets { held, .. } => Duration::from_micros(2000 + 200 * held.len() as u64),
             _ => Duration::from_millis(2),
         };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
-        self.paid_until = self.paid_until.max(now) + least.max(by_size);
+        self.paid_until = self.paid_until.max(now) + least.max(by_size).max(work);
     }
 }

@@ -94,9 +94,17 @@ impl Snapshot {
         page.gauge("peers_connected", "Peers with an open connection.", u64::from(peers.connected))?;
         page.counter("relay_packets", "Fragments passed on.", peers.relay_packets)?;
         page.counter("relay_bytes", "Their size.", peers.relay_bytes)?;
+        page.counter("relay_dropped", "Fragments not passed on for lack of time.", peers.relay_dropped)?;
+        page.counter("relay_errors", "Datagrams that the kernel refused.", peers.relay_errors)?;
+        page.counter("proofs_relayed", "Proofs passed on.", peers.proofs_relayed)?;
+        page.counter("peer_polls", "Times that a peer was asked what it holds.", peers.polls)?;
+        page.counter("peer_stall_polls", "The polls that a stalled slot caused.", peers.stall_polls)?;
+        page.counter("partners_silent", "Partners replaced for silence.", peers.silent_partners)?;
+        page.counter("partners_fruitless", "Partners replaced for not giving what they offered.", peers.fruitless_partners)?;
+        page.counter("peer_connections_refused", "Connections that proved no listed key.", peers.refused_connections)?;
         page.counter("repair_requests_sent", "Repair requests made.", peers.repair_requests_sent)?;
         page.counter("repair_requests_served", "Repair requests answered.", peers.repair_requests_served)?;
-        page.counter("repair_requests_refused", "Repair requests refused.", peers.repair_requests_refused)?;
+        page.counter("repair_requests_refused", "Requests held back by a peer's rate limit.", peers.repair_requests_refused)?;
         page.counter("repair_fragments_received", "Fragments got by repair.", peers.repair_fragments_received)?;
         page.counter("repair_received_bytes", "Bytes got from peers, relay aside.", peers.repair_bytes_received)?;
         page.counter("repair_sent_bytes", "Bytes sent to peers, relay aside.", peers.repair_bytes_sent)

@@ -14,7 +14,8 @@ use tokio::time::sleep_until;
 use super::{Host, Service};
 use crate::counters::Counter;
 use crate::message::{Call, Reply, Request};
-use crate::repair::{Action, MAX_OPEN_REQUESTS, Repairer};
+use crate::repair::{Action, MAX_OPEN_REQUESTS, Readiness, Repairer};
+use crate::serve::Store;
 
 /// The least time between two steps that commits cause: while answers are being logged, and else.
 const FETCHING_STEP: Duration = Duration::from_millis(5);
@@ -71,7 +72,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
         let now = service.now();
-        let mut due = driver.repairer.step(&view, host, now, &mut driver.actions);
+        let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
         drop(view);
         driver.act();
         driver.publish();
@@ -105,7 +106,7 @@ impl<H: Host> Driver<H> {
         }
         let (host, now) = (&self.service.parts.host, self.service.now());
         match what {
-            Ok(reply) => self.repairer.on_reply(peer, reply, host, now, &mut self.actions),
+            Ok(reply) => self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions),
             Err(error) => {
                 self.links.remove(&peer);
                 self.repairer.on_failure(peer, &error.to_string(), now, &mut self.actions);
@@ -131,7 +132,7 @@ impl<H: Host> Driver<H> {
                     let links: Vec<_> =
                         peers.into_iter().map(|peer| self.link(peer).clone()).collect();
                     spawn_blocking(move || {
-                        let proofs = service.parts.host.proofs(slot).into_iter();
+                        let proofs = service.parts.host.log().proofs(slot).into_iter();
                         for proof in proofs.filter(|proof| kinds >> proof.kind & 1 == 1) {
                             let call = Call { id: 0, request: Request::TakeProof(proof) };
                             let has_room =
@@ -163,7 +164,7 @@ impl<H: Host> Driver<H> {
 
     fn publish(&self) {
         let parts = &self.service.parts;
-        if *parts.readiness.borrow() != *self.repairer.readiness() {
+        if *parts.readiness.borrow() != Readiness::Ready {
             parts.readiness.send_replace(self.repairer.readiness().clone());
         }
         *self.service.partners.lock() = self.repairer.partners().collect();

@@ -20,7 +20,7 @@ use super::{Host, Service};
 use crate::counters::Counter;
 use crate::fetch::{BlockFetch, CheckedSet};
 use crate::message::{Answer, Call, MAX_REQUEST_INDICES};
-use crate::repair::PATIENCE;
+use crate::repair::{Leaders, PATIENCE};
 
 const PEERS_AT_ONCE: usize = 8;
 /// A fetch that adds no set for this long gives up, even if some peers are still untried.
@@ -71,7 +71,7 @@ async fn add_from_log<H: Host>(
     };
     let service = service.clone();
     let sets =
-        spawn_blocking(move || CheckedSet::chain_in(&service.parts.host, slot, &root)).await?;
+        spawn_blocking(move || CheckedSet::chain_in(service.parts.host.log(), slot, &root)).await?;
     let block = &mut shared.lock().block;
     sets.into_iter().all(|set| block.add(set));
     Ok(())
@@ -82,7 +82,7 @@ fn candidates<H: Host>(service: &Service<H>, slot: u64) -> Vec<PublicKey> {
     let mut peers: Vec<_> = service.list().peers().iter().map(|peer| peer.identity).collect();
     peers.retain(|peer| *peer != service.parts.endpoint.identity());
     peers.shuffle(&mut rand::rng());
-    let (partners, leader) = (service.partners.lock(), service.parts.host.leader(slot));
+    let (partners, leader) = (service.partners.lock(), service.parts.host.chain().leader(slot));
     peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != leader));
     peers
 }
@@ -95,7 +95,7 @@ async fn ask<H: Host>(
     shared: &Arc<Mutex<Shared>>,
 ) -> io::Result<()> {
     let (mut sender, mut receiver) = timeout(PATIENCE, service.connect(peer)).await??;
-    let leader = service.parts.host.leader(slot);
+    let leader = service.parts.host.chain().leader(slot);
     let mut indices = 32;
     loop {
         let (wanted, request) = {

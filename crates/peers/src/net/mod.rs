@@ -20,15 +20,19 @@ use tokio::time::Instant;
 pub use self::tls::{Endpoint, Receiver, Sender};
 use crate::counters::{Counter, Counters};
 use crate::list::PeerList;
+use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
-use crate::repair::{Leaders, Readiness, View};
-use crate::serve::Store;
+use crate::repair::{Readiness, View};
 
 /// Blocks fetched by id at one time. Each is held in memory whole.
 const CONCURRENT_FETCHES: usize = 2;
 
 /// The node that a [`Service`] works for.
-pub trait Host: Store + Leaders + Send + Sync + 'static {
+pub trait Host: Send + Sync + 'static {
+    /// Its log.
+    fn log(&self) -> &LocalLog;
+    /// Its schedule as it is now.
+    fn chain(&self) -> Chain;
     /// The window as it is now. `None` once the node has stopped.
     fn view(&self) -> impl Future<Output = Option<View>> + Send;
     /// Changes after each commit.
@@ -81,6 +85,11 @@ impl<H: Host> Service<H> {
     pub async fn fetch(self: Arc<Self>, slot: u64, id: Root) -> Option<Vec<WholeSet>> {
         let _turn = self.fetches.acquire().await.ok()?;
         fetcher::fetch(&self, slot, id).await
+    }
+
+    /// How many partners have answered and are still connected.
+    pub fn partner_count(&self) -> usize {
+        self.partners.lock().len()
     }
 
     fn now(&self) -> Duration {

@@ -92,7 +92,7 @@ impl<H: Host> Server<H> {
         let now = self.service.now();
         let own_seat = {
             let mut accounts = self.accounts.lock();
-            accounts.retain(|_, kept| !kept.connections.is_empty() || kept.limit.opens_at() > now);
+            accounts.retain(|_, kept| !kept.connections.is_empty() || !kept.limit.is_paid(now));
             let new = || Account {
                 connections: Seats::new(CONNECTIONS_PER_PEER),
                 limit: RateLimit::default(),
@@ -126,12 +126,15 @@ impl<H: Host> Server<H> {
                 sleep_until(service.started + opens_at).await;
             }
             let request = Arc::new(request);
-            let reply = Reply { id, answer: self.answer(&request).await? };
+            let (answer, work) = self.answer(&request).await?;
+            let reply = Reply { id, answer };
             let frame = crate::Message::encode(&reply);
             drop(reply);
             // Charged before it is sent, or hanging up would make requests free.
             let (bytes, rate) = (frame.len(), service.parts.serve_bytes_per_s);
-            self.with_limit(&peer, |limit| limit.charge(&request, bytes, rate, service.now()));
+            self.with_limit(&peer, |limit| {
+                limit.charge(&request, bytes, work, rate, service.now())
+            });
             let seat = self.unsent.lock().take();
             tokio::select! {
                 sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
@@ -150,19 +153,24 @@ impl<H: Host> Server<H> {
         self.accounts.lock().get_mut(peer).map(|kept| with(&mut kept.limit)).unwrap_or_default()
     }
 
-    async fn answer(&self, request: &Arc<Request>) -> io::Result<Answer> {
+    /// Also returns the time that a worker spent on it.
+    async fn answer(&self, request: &Arc<Request>) -> io::Result<(Answer, Duration)> {
         let parts = &self.service.parts;
         if let Request::TakeProof(proof) = &**request {
             parts.host.ingest(proof.fragments.clone()).await;
         }
         if *parts.readiness.borrow() != Readiness::Ready {
-            return Ok(Answer::CatchingUp);
+            return Ok((Answer::CatchingUp, Duration::ZERO));
         }
         if matches!(**request, Request::Holdings { .. } | Request::TakeProof(_)) {
-            return Ok(answer(request, &parts.host));
+            return Ok((answer(request, parts.host.log()), Duration::ZERO));
         }
         let _worker = self.workers.acquire().await.map_err(io::Error::other)?;
         let (service, request) = (self.service.clone(), request.clone());
-        Ok(spawn_blocking(move || answer(&request, &service.parts.host)).await?)
+        let work = move || {
+            let began = service.now();
+            (answer(&request, service.parts.host.log()), service.now() - began)
+        };
+        Ok(spawn_blocking(work).await?)
     }
 }

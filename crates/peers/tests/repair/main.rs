@@ -131,11 +131,14 @@ fn both_sides_of_a_long_partition_get_each_others_blocks() {
         for node in 0..30 {
             let side = u8::from(node < 10);
             cluster.nodes[node].side = side;
-            SLOTS.filter(|slot| slot % 2 == u64::from(side)).for_each(|slot| cluster.give(node, slot, 0..2));
+            SLOTS
+                .filter(|slot| slot % 2 == u64::from(side))
+                .for_each(|slot| cluster.give(node, slot, 0..2));
         }
         cluster.run(30);
         cluster.nodes.iter_mut().for_each(|node| node.side = 0);
-        let took = cluster.run_until(10, |cluster| SLOTS.into_iter().all(|slot| all_have(slot)(cluster)));
+        let took =
+            cluster.run_until(10, |cluster| SLOTS.into_iter().all(|slot| all_have(slot)(cluster)));
         println!("healed in {took:?}");
     }
 }
@@ -148,7 +151,8 @@ fn two_complete_versions_give_every_node_a_proof_which_it_relays_once() {
             cluster.nodes[node].log.version = u8::from(node < 3);
             cluster.give(node, 7, 0..3);
         }
-        cluster.run_until(5, |cluster| cluster.honest().all(|node| node.log.proofs.contains_key(&7)));
+        cluster
+            .run_until(5, |cluster| cluster.honest().all(|node| node.log.proofs.contains_key(&7)));
         cluster.run(5);
         for node in cluster.honest() {
             assert_eq!(node.repairer.counters().proofs_relayed, 1);

@@ -42,7 +42,8 @@ pub struct Log {
 
 impl Log {
     fn holding(&self, slot: u64) -> Holding {
-        let ranges: Vec<_> = self.sets.get(&slot).into_iter().flat_map(|s| s.iter().cloned()).collect();
+        let ranges: Vec<_> =
+            self.sets.get(&slot).into_iter().flat_map(|s| s.iter().cloned()).collect();
         let id = (ranges.first() == Some(&(0..self.block_indices))).then_some([self.version; 32]);
         Holding { ranges, id, proof_kinds: self.proofs.get(&slot).copied().unwrap_or(0) }
     }
@@ -147,7 +148,15 @@ impl Cluster {
             due: Duration::ZERO,
         };
         let nodes = (0..count).map(node).collect();
-        Self { nodes, now: Duration::ZERO, one_way: TICK * 2, list, seed, flights: BTreeMap::new(), sent: 0 }
+        Self {
+            nodes,
+            now: Duration::ZERO,
+            one_way: TICK * 2,
+            list,
+            seed,
+            flights: BTreeMap::new(),
+            sent: 0,
+        }
     }
 
     pub fn give(&mut self, node: usize, slot: u64, sets: Range<u32>) {
@@ -157,7 +166,8 @@ impl Cluster {
 
     pub fn wipe(&mut self, node: usize) {
         self.flights.retain(|_, (from, to, _)| *from != node && *to != node);
-        self.nodes[node].repairer = Repairer::new(key(node), self.list.clone(), !self.seed, self.now);
+        self.nodes[node].repairer =
+            Repairer::new(key(node), self.list.clone(), !self.seed, self.now);
         self.nodes[node].log.sets.clear();
         self.nodes[node].log.proofs.clear();
         self.nodes[node].due = self.now;
@@ -181,7 +191,11 @@ impl Cluster {
     pub fn run_until(&mut self, seconds: u64, is_done: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now;
         while !is_done(self) {
-            assert!(self.now - start < Duration::from_secs(seconds), "seed {}: too slow", self.seed);
+            assert!(
+                self.now - start < Duration::from_secs(seconds),
+                "seed {}: too slow",
+                self.seed
+            );
             self.tick();
         }
         self.now - start
@@ -237,8 +251,14 @@ impl Cluster {
                 Action::Ingest(fragments) => self.nodes[node].log.ingest(&fragments),
                 Action::RelayProofs { slot, peers, .. } => {
                     for peer in peers {
-                        let request = Request::TakeProof(self.nodes[node].log.proofs(slot).remove(0));
-                        self.send(node, node_of(peer), self.one_way, Flight::Call(Call { id: 0, request }));
+                        let request =
+                            Request::TakeProof(self.nodes[node].log.proofs(slot).remove(0));
+                        self.send(
+                            node,
+                            node_of(peer),
+                            self.one_way,
+                            Flight::Call(Call { id: 0, request }),
+                        );
                     }
                 }
             }
@@ -258,14 +278,18 @@ impl Cluster {
         }
         let mut delay = self.one_way;
         let answer = match (node.role, &call.request) {
-            (Role::Honest, _) if *node.repairer.readiness() != Readiness::Ready => Answer::CatchingUp,
+            (Role::Honest, _) if *node.repairer.readiness() != Readiness::Ready => {
+                Answer::CatchingUp
+            }
             (Role::Honest | Role::Dawdles, Request::Sets { slot, indices, .. }) => {
                 if node.role == Role::Dawdles {
                     delay = Duration::from_millis(1800);
                 }
                 let sets = (indices.start / K * K..indices.end).step_by(K as usize);
                 let held = sets.filter(|i| node.log.sets.get(slot).is_some_and(|s| s.contains(i)));
-                Answer::Fragments(held.map(|index| fragment(*slot, index, node.log.version)).collect())
+                Answer::Fragments(
+                    held.map(|index| fragment(*slot, index, node.log.version)).collect(),
+                )
             }
             (Role::Honest | Role::Dawdles, request) => answer(request, &node.log),
             (_, Request::Holdings { .. }) => {

@@ -1,0 +1,59 @@
+//! The node as the peer protocol sees it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use keelway_peers::local::{Chain, LocalLog};
+use keelway_peers::net::Host;
+use keelway_peers::repair::View;
+use keelway_reassembly::Origin;
+use tokio::sync::watch;
+
+use crate::core::Core;
+
+/// Repair holds back once the ledger's queue is this full, which leaves the rest to live traffic.
+const CONGESTED_FULLNESS: f32 = 0.25;
+/// A ledger that takes this long to answer has a slow or full disk.
+const CONGESTED_WAIT: Duration = Duration::from_millis(500);
+const TIP_WAIT: Duration = Duration::from_millis(50);
+
+pub struct PeerHost {
+    pub core: Arc<Core>,
+    pub log: LocalLog,
+}
+
+impl Host for PeerHost {
+    fn log(&self) -> &LocalLog {
+        &self.log
+    }
+
+    fn chain(&self) -> Chain {
+        Chain { schedule: self.core.schedule(), version: self.core.settings.chain_version }
+    }
+
+    async fn view(&self) -> Option<View> {
+        // An empty window would be caught up with at once.
+        while !self.core.tip.lock().is_known() {
+            tokio::time::sleep(TIP_WAIT).await;
+        }
+        let (core, asked_at) = (self.core.clone(), Instant::now());
+        let mut view = (self.core)
+            .with_ledger(move |ledger| {
+                View::of(ledger.sequencer(), core.window(), &core.schedule())
+            })
+            .await?;
+        view.congested = self.core.reports.fullness() > CONGESTED_FULLNESS
+            || asked_at.elapsed() > CONGESTED_WAIT;
+        self.log.complete(&mut view);
+        Some(view)
+    }
+
+    fn commits(&self) -> watch::Receiver<()> {
+        self.core.commits.subscribe()
+    }
+
+    async fn ingest(&self, fragments: Vec<Bytes>) {
+        self.core.feed(fragments, Origin::Repair).await;
+    }
+}

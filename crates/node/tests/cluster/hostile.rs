@@ -1,0 +1,178 @@
+//! A running node against peers that speak the protocol with real keys, and abuse it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use keelway_node::settings::Size;
+use keelway_peers::net::{Endpoint, Receiver, Sender};
+use keelway_peers::{Answer, Call, Holding, Message, Reply, Request};
+use keelway_signature::{Keypair, PublicKey, Signature, Signer};
+use rand::{Rng, SeedableRng};
+use tokio::net::TcpListener;
+
+use crate::rig::{Block, CHAIN, Rig, TIP, endpoint, key, until};
+
+type Connection = (Sender<Call>, Receiver<Reply>);
+
+async fn connect(rig: &Rig, from: &Endpoint, node: usize) -> std::io::Result<Connection> {
+    from.connect(rig.peers[node].identity, rig.peers[node].address).await
+}
+
+async fn ask(connection: &mut Connection, request: Request) -> std::io::Result<Answer> {
+    connection.0.send(&Call { id: 1, request }).await?;
+    Ok(connection.1.receive().await?.0.answer)
+}
+
+fn poll() -> Request {
+    Request::Holdings { first_slot: TIP - 150, salt: 0, fingerprints: vec![0; 166] }
+}
+
+/// Node 0 holds `block`, nodes 0 and 1 are ready, and the others are only listed.
+async fn serving(mut rig: Rig, block: &Block) -> Rig {
+    rig.preload(0, &[block]).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig
+}
+
+/// Names one key and signs with another.
+struct Impostor(PublicKey, Keypair);
+
+impl Signer for Impostor {
+    fn public(&self) -> PublicKey {
+        self.0
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        assert!(message.len() > 32 && message.starts_with(&[b' '; 64]));
+        self.1.sign(message)
+    }
+}
+
+#[tokio::test]
+async fn only_a_listed_key_of_the_same_chain_is_served() {
+    let rig = serving(Rig::new(3), &Block::new(TIP, 1, 0)).await;
+    let impostor = Endpoint::new(Arc::new(Impostor(key(2).public(), key(9))), CHAIN);
+    let other_chain = Endpoint::new(Arc::new(key(2)), CHAIN + 1);
+    let try_poll = async |from| ask(&mut connect(&rig, &from, 0).await?, poll()).await;
+    for from in [endpoint(9), impostor, other_chain] {
+        assert!(try_poll(from).await.is_err());
+    }
+    until("all three are counted", || rig.counts(0).refused_connections == 3).await;
+    assert!(matches!(try_poll(endpoint(2)).await, Ok(Answer::Holdings(slots)) if slots.len() == 1));
+    assert!(endpoint(2).connect(key(1).public(), rig.peers[0].address).await.is_err());
+}
+
+#[tokio::test]
+async fn a_node_that_is_catching_up_gives_peers_nothing() {
+    let mut rig = Rig::new(2);
+    let block = Block::new(TIP, 1, 0);
+    rig.preload(0, &[&block]).await;
+    rig.start(0);
+    let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
+    let sets = Request::Sets { slot: TIP, indices: 0..32, held: Vec::new() };
+    for request in [poll(), sets, Request::Chain { slot: TIP, root: block.id(), indices: 32 }] {
+        assert_eq!(ask(&mut connection, request).await.unwrap(), Answer::CatchingUp);
+    }
+}
+
+#[tokio::test]
+async fn mangled_requests_harm_nothing() {
+    let block = Block::new(TIP, 2, 0);
+    let rig = serving(Rig::new(3), &block).await;
+    let requests = [
+        Request::Holdings { first_slot: u64::MAX, salt: 0, fingerprints: vec![0; 3] },
+        Request::Sets { slot: TIP, indices: 0..64, held: vec![(0, (0..64).collect())] },
+        Request::Proofs { slot: TIP, kinds: 255 },
+        Request::Chain { slot: TIP, root: block.id(), indices: 0 },
+    ];
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    let mut connection = connect(&rig, &endpoint(2), 0).await.unwrap();
+    for request in requests.iter().cycle().take(200) {
+        let mut frame = Call { id: 0, request: request.clone() }.encode().to_vec();
+        let at = rng.random_range(0..frame.len());
+        frame[at] = rng.random();
+        let is_valid = Call::decode(&frame).is_some();
+        connection.0.send_frame(frame.into()).await.unwrap();
+        assert_eq!(connection.1.receive().await.is_ok(), is_valid);
+        if !is_valid {
+            connection = connect(&rig, &endpoint(2), 0).await.unwrap();
+        }
+    }
+    rig.nodes[&0].readiness().unwrap();
+}
+
+#[tokio::test]
+async fn new_connections_do_not_lift_a_peers_rate_limit() {
+    let mut rig = Rig::new(3);
+    rig.settings.serve_rate = Size::mib(2);
+    let rig = serving(rig, &Block::new(TIP, 4, 0)).await;
+    let began = Instant::now();
+    let mut bytes = 0;
+    while bytes < 3 << 20 {
+        let mut connection = connect(&rig, &endpoint(2), 0).await.unwrap();
+        let request = Request::Sets { slot: TIP, indices: 0..128, held: Vec::new() };
+        let Ok(Answer::Fragments(fragments)) = ask(&mut connection, request).await else {
+            panic!()
+        };
+        bytes += fragments.iter().map(Bytes::len).sum::<usize>();
+    }
+    // A slow machine only makes this more true. The burst is 0.2 s and one answer.
+    assert!(began.elapsed().as_secs_f64() > 1.2);
+}
+
+#[tokio::test]
+async fn liars_neither_stall_catching_up_nor_spoil_a_fetch() {
+    let (block, old) = (Block::new(TIP - 30, 10, 0), Block::new(600, 10, 0));
+    let rig = Rig::new(6);
+    rig.preload(0, &[&old]).await;
+    let mut rig = serving(rig, &block).await;
+    let mut spoiled = connect(&rig, &endpoint(3), 0).await.unwrap();
+    let request = Request::Chain { slot: 600, root: old.id(), indices: 32 };
+    let Ok(Answer::Chain(images)) = ask(&mut spoiled, request).await else { panic!() };
+    let mut image = images[0].to_vec();
+    *image.last_mut().unwrap() ^= 1;
+    let forged = Block::new(TIP - 30, 1, 0).fragments()[0].iter().map(|byte| byte ^ 1).collect();
+
+    let lies = [Some(Vec::new()), Some(vec![forged]), None];
+    for (liar, lie) in (3..6).zip(lies) {
+        let listener = TcpListener::bind(rig.peers[liar].address).await.unwrap();
+        let image = Bytes::from(image.clone());
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(lie_to(liar, stream, lie.clone(), image.clone()));
+            }
+        });
+    }
+    rig.start(2);
+    rig.until_ready().await;
+    assert_eq!(rig.nodes[&2].status().blocks, 1);
+    rig.all_deliver(&block).await;
+    assert!(rig.counts(2).fruitless_partners >= 2);
+    assert!(rig.nodes[&2].fetch_block(600, old.id()).await.unwrap().pieces.concat() == old.bytes);
+}
+
+/// Offers every slot, and then answers with `fragments`, or not at all.
+async fn lie_to(
+    liar: usize,
+    stream: tokio::net::TcpStream,
+    fragments: Option<Vec<Bytes>>,
+    image: Bytes,
+) -> std::io::Result<()> {
+    let (_, mut sender, mut receiver) = endpoint(liar).accept(stream).await?;
+    loop {
+        let (Call { id, request }, _) = receiver.receive().await?;
+        let ranges = std::iter::once(0..4096).collect();
+        let all = Holding { ranges, id: Some([1; 32]), proof_kinds: 0 };
+        let answer = match (request, &fragments) {
+            (Request::Holdings { .. }, _) => {
+                Answer::Holdings((TIP - 30..TIP).map(|slot| (slot, all.clone())).collect())
+            }
+            (Request::Chain { .. }, _) => Answer::Chain(vec![image.clone()]),
+            (_, Some(fragments)) => Answer::Fragments(fragments.clone()),
+            (_, None) => continue,
+        };
+        sender.send(&Reply { id, answer }).await?;
+    }
+}

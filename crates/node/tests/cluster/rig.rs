@@ -1,0 +1,188 @@
+//! Nodes in this process, each on a loopback address of its own.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Root, Shape};
+use keelway_log::SimDisk;
+use keelway_node::proto::{Kind, PeerStatus};
+use keelway_node::settings::TipSource;
+use keelway_node::{Host, Keypair, Node, NodeError, Schedule, Settings, Start};
+use keelway_peers::net::Endpoint;
+use keelway_peers::{Peer, PeerList};
+use rand::{RngCore, SeedableRng};
+use tempfile::TempDir;
+
+pub const CHAIN: u16 = 7;
+pub const TIP: u64 = 1000;
+/// Only a broken cluster takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn key(node: usize) -> Keypair {
+    Keypair::from_seed([node as u8 + 1; 32])
+}
+
+pub fn endpoint(node: usize) -> Endpoint {
+    Endpoint::new(Arc::new(key(node)), CHAIN)
+}
+
+pub struct Block {
+    pub slot: u64,
+    pub bytes: Vec<u8>,
+    pub sets: Vec<EncodedSet>,
+}
+
+impl Block {
+    /// Node 0 leads every slot. Each `version` has other bytes.
+    pub fn new(slot: u64, sets: usize, version: u64) -> Self {
+        let mut bytes = vec![0; (sets - 1) * Shape::STANDARD.capacity(false) + 100];
+        rand::rngs::StdRng::seed_from_u64(slot << 8 | version).fill_bytes(&mut bytes);
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 500, parent_id: [9; 32] };
+        let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &bytes).collect();
+        Self { slot, bytes, sets }
+    }
+
+    pub fn id(&self) -> Root {
+        self.sets.last().unwrap().root
+    }
+
+    pub fn fragments(&self) -> Vec<Bytes> {
+        self.sets.iter().flat_map(|set| set.fragments.clone()).map(Into::into).collect()
+    }
+}
+
+pub struct Rig {
+    pub peers: Vec<Peer>,
+    pub disks: Vec<SimDisk>,
+    pub nodes: BTreeMap<usize, Node>,
+    pub settings: Settings,
+    folder: TempDir,
+}
+
+impl Rig {
+    /// Lists `count` nodes, and starts none.
+    pub fn new(count: usize) -> Self {
+        // The process id keeps test runs apart, and the port keeps one run's tests apart.
+        static RIGS: AtomicU8 = AtomicU8::new(0);
+        let [_, _, high, low] = std::process::id().to_be_bytes();
+        let port = 17_000 + u16::from(RIGS.fetch_add(1, Relaxed));
+        let address = |n: usize| SocketAddr::from(([127, high | 128, low, n as u8 + 1], port));
+        let folder = tempfile::tempdir().unwrap();
+        let settings = Settings {
+            chain_version: CHAIN,
+            owners: Some(2),
+            tip: TipSource::Host,
+            peers: Some(folder.path().join("peers")),
+            ..Settings::default()
+        };
+        let rig = Self {
+            peers: (0..count).map(|n| Peer::new(key(n).public(), address(n), 1)).collect(),
+            disks: (0..count).map(|n| SimDisk::new(n as u64)).collect(),
+            nodes: BTreeMap::new(),
+            settings,
+            folder,
+        };
+        rig.write_list();
+        rig
+    }
+
+    pub async fn running(count: usize) -> Self {
+        let mut rig = Self::new(count);
+        (0..count).for_each(|node| rig.start(node));
+        rig.until_ready().await;
+        rig
+    }
+
+    pub fn write_list(&self) {
+        let list = PeerList::new(self.peers.clone()).unwrap();
+        list.write_file(&self.folder.path().join("peers")).unwrap();
+    }
+
+    pub fn try_start(&self, node: usize, settings: Settings) -> Result<Node, NodeError> {
+        let leader = key(0).public();
+        let host = Host {
+            signer: Some(Arc::new(key(node))),
+            schedule: Some(Schedule::from_leaders((0..TIP * 2).map(|slot| (slot, leader)))),
+            disk: Some(Arc::new(self.disks[node].clone())),
+        };
+        let data_dir = self.folder.path().join(node.to_string());
+        std::fs::create_dir_all(&data_dir).unwrap();
+        Node::start_with(Settings { listen: self.peers[node].address, data_dir, ..settings }, host)
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let started = self.try_start(node, self.settings.clone()).unwrap();
+        started.set_tip(Some(TIP));
+        self.nodes.insert(node, started);
+    }
+
+    pub fn stop(&mut self, node: usize) {
+        self.nodes.remove(&node).unwrap().stop().unwrap();
+    }
+
+    /// Puts blocks into a stopped node's log, unknown to its peers.
+    pub async fn preload(&self, node: usize, blocks: &[&Block]) {
+        let alone =
+            self.try_start(node, Settings { peers: None, ..self.settings.clone() }).unwrap();
+        alone.set_tip(Some(blocks[0].slot));
+        for block in blocks {
+            alone.submit_fragments(block.fragments()).await.unwrap();
+        }
+        alone.stop().unwrap();
+    }
+
+    pub async fn until_ready(&self) {
+        until("all are ready", || self.nodes.values().all(|node| node.readiness().is_ok())).await;
+    }
+
+    pub fn counts(&self, node: usize) -> PeerStatus {
+        self.nodes[&node].status().peers.unwrap()
+    }
+
+    pub fn total(&self, count: impl Fn(PeerStatus) -> u64) -> u64 {
+        self.nodes.keys().map(|&node| count(self.counts(node))).sum()
+    }
+
+    pub fn socket(&self) -> UdpSocket {
+        UdpSocket::bind((self.peers[0].address.ip(), 0)).unwrap()
+    }
+
+    /// Checks that each running node delivers exactly `block`.
+    pub async fn all_deliver(&self, block: &Block) {
+        for node in self.nodes.values() {
+            let is_last = |kind: &Kind| matches!(kind, Kind::Block(b) if b.slot == block.slot);
+            let mut bytes = Vec::new();
+            for event in events_until(node, is_last).await {
+                match event {
+                    Kind::Range(range) if range.slot == block.slot => bytes.extend(range.data),
+                    _ => {}
+                }
+            }
+            assert!(bytes == block.bytes, "slot {} has other bytes", block.slot);
+        }
+    }
+}
+
+pub async fn until(what: &str, holds: impl Fn() -> bool) {
+    let since = Instant::now();
+    while !holds() {
+        assert!(since.elapsed() < PATIENCE, "still waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+pub async fn events_until(node: &Node, is_last: impl Fn(&Kind) -> bool) -> Vec<Kind> {
+    let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
+    let mut events = Vec::new();
+    while !events.iter().any(&is_last) {
+        let batch = tokio::time::timeout(PATIENCE, subscriber.next_batch()).await;
+        let batch =
+            batch.unwrap_or_else(|_| panic!("no such event: {:#?}", node.status())).unwrap();
+        events.extend(batch.events.into_iter().filter_map(|event| event.kind));
+    }
+    events
+}

@@ -76,7 +76,8 @@ impl Writer {
     fn commit(&mut self, sets: u64) {
         if self.log.wants_new_segment() {
             let is_open = !self.sets.is_multiple_of(SETS_PER_SLOT);
-            self.checkpoint.sequencer.open = is_open.then_some(self.sets / SETS_PER_SLOT).into_iter().collect();
+            self.checkpoint.sequencer.open =
+                is_open.then_some(self.sets / SETS_PER_SLOT).into_iter().collect();
             self.log.start_segment(borsh::to_vec(&self.checkpoint).unwrap().into());
         }
         for _ in 0..sets {

@@ -1,36 +1,26 @@
-//! Subscriptions as futures.
-//!
-//! Nothing is queued for a consumer: each pulls its next batch from the log when it has room for one. So
-//! a stalled consumer holds one batch and costs no time. Fresh events come from the log's memory, on the
-//! task that asked; anything older is read on a blocking thread.
+//! What a node tells its consumers' subscriptions, and who may open one.
 
 use std::sync::Arc;
 
 use keelway_log::LogReader;
-use keelway_proto::{EventBatch, Refusal, Start};
-use keelway_stream::{Polled, Subscription};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, watch},
-    task::JoinHandle,
-};
+use keelway_proto::{Refusal, Start};
+use keelway_stream::Subscription;
+use tokio::sync::{Semaphore, watch};
+
+use crate::Subscriber;
 
 /// How many subscriptions may be open at once.
-pub const MOST_SUBSCRIBERS: usize = 64;
+pub const MOST_SUBSCRIBERS: usize = 32;
 
 /// A node's log, as consumers see it. Clones share all state, and may be used from any thread.
 #[derive(Clone)]
 pub struct Feed {
     log: LogReader,
-    /// Wakes subscribers. Any change means "look at the log again".
-    state: watch::Sender<State>,
-    /// Apart from `state`, so that those who only wait for this are not woken by each commit.
+    /// Also what wakes subscribers: any send means "look at the log again".
+    expired_below_slot: watch::Sender<u64>,
+    /// Kept apart, so that those who only wait for this are not woken by each commit.
     serving: watch::Sender<Result<(), Refusal>>,
     seats: Arc<Semaphore>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct State {
-    expired_below_slot: u64,
 }
 
 impl Feed {
@@ -38,7 +28,7 @@ impl Feed {
     pub fn new(log: LogReader) -> Self {
         Self {
             log,
-            state: watch::Sender::default(),
+            expired_below_slot: watch::Sender::default(),
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
             ))),
@@ -48,15 +38,13 @@ impl Feed {
 
     /// Wakes subscribers. Call it after each commit that holds an event.
     pub fn committed(&self) {
-        self.state.send_modify(|_| {});
+        self.expired_below_slot.send_modify(|_| {});
     }
 
     /// Says that the log will take no more sets of slots below `slot`. Call it as the window moves: it ends
     /// the slots that a consumer began on another log and that this one never saw.
     pub fn expire_below(&self, slot: u64) {
-        self.state.send_if_modified(|state| {
-            std::mem::replace(&mut state.expired_below_slot, slot) != slot
-        });
+        self.expired_below_slot.send_if_modified(|below| std::mem::replace(below, slot) != slot);
     }
 
     /// Starts serving consumers, or refuses them as catching up, with the reason.
@@ -90,13 +78,12 @@ impl Feed {
         let log = self.log.clone();
         let opening = tokio::task::spawn_blocking(move || Subscription::open(log, &start));
         let subscription = opening.await.map_err(|_| Refusal::Stopping)??;
-        Ok(Subscriber {
-            idle: Some(Box::new(subscription)),
-            reading: None,
-            state: self.state.subscribe(),
-            serving: self.serving.subscribe(),
-            _seat: seat,
-        })
+        Ok(Subscriber::new(
+            subscription,
+            self.expired_below_slot.subscribe(),
+            self.serving.subscribe(),
+            seat,
+        ))
     }
 
     pub(crate) fn check_serving(&self) -> Result<(), Refusal> {
@@ -105,53 +92,5 @@ impl Feed {
 
     pub(crate) fn watch_serving(&self) -> watch::Receiver<Result<(), Refusal>> {
         self.serving.subscribe()
-    }
-}
-
-type DiskRead = JoinHandle<(Box<Subscription>, Result<Option<EventBatch>, Refusal>)>;
-
-/// One consumer's subscription.
-pub struct Subscriber {
-    /// Empty while a blocking thread has it.
-    idle: Option<Box<Subscription>>,
-    reading: Option<DiskRead>,
-    state: watch::Receiver<State>,
-    serving: watch::Receiver<Result<(), Refusal>>,
-    _seat: OwnedSemaphorePermit,
-}
-
-impl Subscriber {
-    /// Waits for the next events. The first batch comes at once. Dropping a pending call loses no event.
-    pub async fn next_batch(&mut self) -> Result<EventBatch, Refusal> {
-        loop {
-            if let Some(reading) = &mut self.reading {
-                let read = reading.await;
-                self.reading = None;
-                let (subscription, batch) = read.map_err(|_| Refusal::Stopping)?;
-                self.idle = Some(subscription);
-                if let Some(batch) = batch? {
-                    return Ok(batch);
-                }
-            }
-            let subscription = self.idle.as_mut().ok_or(Refusal::Stopping)?;
-            // Both are read before the log is, so that no commit can slip in unnoticed.
-            subscription.expire_below(self.state.borrow_and_update().expired_below_slot);
-            let stopping = *self.serving.borrow() == Err(Refusal::Stopping);
-            match subscription.poll_memory() {
-                Polled::Batch(batch) => return Ok(batch),
-                Polled::NeedsDisk => self.start_reading(),
-                Polled::CaughtUp if stopping => return Err(Refusal::Stopping),
-                Polled::CaughtUp => self.state.changed().await.map_err(|_| Refusal::Stopping)?,
-            }
-        }
-    }
-
-    fn start_reading(&mut self) {
-        self.reading = self.idle.take().map(|mut subscription| {
-            tokio::task::spawn_blocking(move || {
-                let batch = subscription.poll();
-                (subscription, batch)
-            })
-        });
     }
 }

@@ -6,11 +6,13 @@
 mod feed;
 mod server;
 mod service;
+mod subscriber;
 
 use bytes::Bytes;
-pub use feed::{Feed, MOST_SUBSCRIBERS, Subscriber};
+pub use feed::{Feed, MOST_SUBSCRIBERS};
 pub use keelway_proto::{self as proto, FetchedBlock, NodeStatus, Refusal, Start};
 pub use server::Server;
+pub use subscriber::Subscriber;
 
 /// What the server needs of the node, besides its log. No method may block the runtime.
 pub trait Backend: Send + Sync + 'static {

@@ -26,7 +26,7 @@ const CALLS_PER_CONNECTION: u32 = 128;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 
-/// A listening socket that only its owner can use. Dropping it removes the file.
+/// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
     listener: UnixListener,
     path: PathBuf,
@@ -110,11 +110,17 @@ fn listen_privately(path: &Path) -> io::Result<UnixListener> {
     }
     let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
     socket.bind(&SockAddr::unix(path)?)?;
-    // No one can connect before `listen`, so the socket is never open to others, whatever the umask.
-    fs::set_permissions(path, Permissions::from_mode(0o600))?;
+    // No one can connect before `listen`, so a loose umask opens no window.
+    let mode = socket_mode(fs::metadata(path)?.permissions().mode());
+    fs::set_permissions(path, Permissions::from_mode(mode))?;
     socket.listen(WAITING_CONNECTIONS)?;
     socket.set_nonblocking(true)?;
     Ok(std::os::fd::OwnedFd::from(socket).into())
+}
+
+/// Only a umask of 007, which no system has by default, lets the group in.
+fn socket_mode(mode_after_umask: u32) -> u32 {
+    if mode_after_umask & 0o777 == 0o770 { 0o660 } else { 0o600 }
 }
 
 async fn accept(listener: &tokio::net::UnixListener) -> tokio::net::UnixStream {
@@ -144,5 +150,15 @@ async fn report_health_until_stop(feed: &Feed, health: HealthReporter) {
         if serving == Err(Refusal::Stopping) || changes.changed().await.is_err() {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_deliberate_umask_lets_the_group_in() {
+        let modes = [0o000, 0o002, 0o022, 0o027, 0o077, 0o007]
+            .map(|umask| super::socket_mode(0o777 & !umask));
+        assert_eq!(modes, [0o600, 0o600, 0o600, 0o600, 0o600, 0o660]);
     }
 }

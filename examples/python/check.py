@@ -1,0 +1,119 @@
+"""Checks read_blocks.py against a real node: `examples/python/check PATH/TO/keelway`.
+
+Both are killed in the middle of a block, twice, and the second time the node's disk is wiped. The
+example must then hold the blocks that `keelway replay` makes of the same packets.
+"""
+
+import json
+import shutil
+import sqlite3
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any
+
+from read_blocks import SCHEMA, connect, messages, services
+
+PATIENCE_SECONDS = 120
+FRAGMENTS_PER_CALL = 1000
+
+
+def udp_payloads(pcap: Path) -> list[bytes]:
+    """Reads the testnet's captures: little-endian pcap of Ethernet, IPv4 and UDP."""
+    data, at, payloads = pcap.read_bytes(), 24, []
+    while at < len(data):
+        (length,) = struct.unpack_from("<I", data, at + 8)
+        payloads.append(data[at + 16 + 14 + 20 + 8 : at + 16 + length])
+        at += 16 + length
+    return payloads
+
+
+def slot_of(fragment: bytes) -> int:
+    return int.from_bytes(fragment[65:73], "little")
+
+
+def set_of(fragment: bytes) -> int:
+    return int.from_bytes(fragment[79:83], "little")
+
+
+@contextmanager
+def running(*command: str | Path) -> Iterator[None]:
+    """Runs a program, and ends it with SIGKILL."""
+    with subprocess.Popen(command) as process:
+        try:
+            yield
+            assert process.poll() is None, f"{command[:2]} ended by itself"
+        finally:
+            process.kill()
+
+
+def wait_until(what: str, is_so: Callable[[], Any]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not is_so():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.05)
+
+
+def submit(data_dir: Path, fragments: list[bytes]) -> None:
+    with connect(data_dir) as channel:
+        node = services.KeelwayStub(channel)
+        tip = messages.SetTipRequest(slot=max(map(slot_of, fragments)))
+        node.SetTip(tip, wait_for_ready=True, timeout=PATIENCE_SECONDS)
+        for at in range(0, len(fragments), FRAGMENTS_PER_CALL):
+            batch = fragments[at : at + FRAGMENTS_PER_CALL]
+            node.SubmitFragments(messages.SubmitFragmentsRequest(fragments=batch))
+
+
+def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
+    made = subprocess.check_output(
+        [keelway, "testnet", "capture", "honest", "--blocks=2", "--out", folder]
+    )
+    chain = [
+        f"--schedule={folder}/schedule.json",
+        f"--chain-version={json.loads(made)['chain_version']}",
+    ]
+    pcap, expected, data_dir = folder / "fragments.pcap", folder / "expected", folder / "node"
+    subprocess.check_output(
+        [keelway, "replay", pcap, *chain, "--data-dir", folder / "replay", "--out", expected]
+    )
+    fragments = udp_payloads(pcap)
+    first, second = sorted(set(map(slot_of, fragments)))
+
+    def run_until(slot: int, index: int, query: str) -> None:
+        """Sends all fragments up to that set, and kills both programs once `query` has a row."""
+        settings = ["--listen=127.0.0.1:0", "--genesis-unix-ms=0", "--tip=host", "--log-level=warn"]
+        example = Path(__file__).with_name("read_blocks.py")
+        with (
+            running(sys.executable, example, data_dir, folder / "blocks.db"),
+            running(keelway, "run", *chain, *settings, "--data-dir", data_dir),
+        ):
+            submit(data_dir, [f for f in fragments if (slot_of(f), set_of(f)) <= (slot, index)])
+            wait_until(query, lambda: db.execute(query).fetchone())
+
+    run_until(first, 9600, f"SELECT 1 FROM ranges WHERE slot = {first} AND start >= 3200")
+    run_until(second, 9600, f"SELECT 1 FROM ranges WHERE slot = {second} AND start >= 3200")
+    shutil.rmtree(data_dir)
+    run_until(second, 1 << 16, f"SELECT 1 FROM blocks WHERE slot = {second}")
+
+    blocks = dict(db.execute("SELECT slot, data FROM blocks"))
+    assert blocks == {slot: (expected / f"{slot}.block").read_bytes() for slot in (first, second)}
+    assert db.execute("SELECT 1 FROM ranges").fetchone() is None
+
+
+def main() -> None:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        closing(sqlite3.connect(Path(folder) / "blocks.db", timeout=PATIENCE_SECONDS)) as db,
+    ):
+        db.executescript(SCHEMA)
+        check(Path(sys.argv[1]).resolve(), Path(folder), db)
+    print("the Python example read every block exactly, across two kills and a wipe")
+
+
+if __name__ == "__main__":
+    main()

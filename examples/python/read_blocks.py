@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Reads a Keelway node's blocks into a SQLite file.
+
+Kill this program or the node at any moment and start it again: no block is lost, doubled or mixed.
+That takes one thing: the cursor is saved in the same transaction as the events that it follows.
+"""
+
+import argparse
+import hashlib
+import sqlite3
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "crates" / "proto"))
+messages, services = grpc.protos_and_services("keelway/v1/keelway.proto")
+Event = Any  # Made at run time by the line above.
+
+SCHEMA = """
+PRAGMA journal_mode = WAL;
+CREATE TABLE IF NOT EXISTS ranges (slot INT, start INT, data BLOB, PRIMARY KEY (slot, start));
+CREATE TABLE IF NOT EXISTS blocks
+    (slot INT PRIMARY KEY, id BLOB, parent_slot INT, parent_id BLOB, data BLOB);
+CREATE TABLE IF NOT EXISTS resume (only_row INT PRIMARY KEY, cursor TEXT);
+"""
+TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
+RETRY_SECONDS = 0.2
+
+
+def apply(db: sqlite3.Connection, event: Event) -> str | None:
+    """Stores one event, and returns a line about it if it ends a slot."""
+    match event.WhichOneof("kind"):
+        case "range":
+            db.execute(
+                "INSERT INTO ranges VALUES (?, ?, ?)",
+                (event.range.slot, event.range.start, event.range.data),
+            )
+        case "block":
+            block = event.block
+            data = take_ranges(db, block.slot)
+            row = (block.slot, block.id, block.parent_slot, block.parent_id, data)
+            db.execute("INSERT INTO blocks VALUES (?, ?, ?, ?, ?)", row)
+            return (
+                f"block {block.slot}: {len(data)} bytes, sha256 {hashlib.sha256(data).hexdigest()}"
+            )
+        case "abandoned":
+            take_ranges(db, event.abandoned.slot)
+            return f"abandoned {event.abandoned.slot}: {event.abandoned.reason}"
+    return None
+
+
+def take_ranges(db: sqlite3.Connection, slot: int) -> bytes:
+    rows = db.execute("SELECT data FROM ranges WHERE slot = ? ORDER BY start", (slot,)).fetchall()
+    db.execute("DELETE FROM ranges WHERE slot = ?", (slot,))
+    return b"".join(data for (data,) in rows)
+
+
+def connect(data_dir: Path) -> grpc.Channel:
+    # By default grpcio sends the socket's path as the authority, which is not a valid host name.
+    options = [("grpc.default_authority", "localhost")]
+    return grpc.insecure_channel(f"unix:{data_dir}/api.sock", options=options)
+
+
+def follow(db: sqlite3.Connection, data_dir: Path) -> None:
+    """Reads from the saved cursor until the connection ends."""
+    saved = db.execute("SELECT cursor FROM resume").fetchone()
+    request = messages.SubscribeRequest(cursor=saved[0]) if saved else messages.SubscribeRequest()
+    with connect(data_dir) as channel:
+        for batch in services.KeelwayStub(channel).Subscribe(request):
+            with db:
+                lines = [apply(db, event) for event in batch.events]
+                db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
+            for line in filter(None, lines):
+                print(line, flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_dir", type=Path, help="the node's data folder")
+    parser.add_argument(
+        "database", type=Path, help="the SQLite file to keep blocks and the cursor in"
+    )
+    args = parser.parse_args()
+    db = sqlite3.connect(args.database)
+    db.executescript(SCHEMA)
+    reported = None
+    while True:
+        try:
+            follow(db, args.data_dir)
+        except grpc.RpcError as error:
+            trailers: Any = error.trailing_metadata() or ()
+            refusal = dict(trailers).get("keelway-error")
+            if refusal is not None and refusal not in TEMPORARY_REFUSALS:
+                sys.exit(f"{refusal}: {error.details()}")
+            if error.details() != reported:
+                reported = error.details()
+                print(f"waiting: {reported}", file=sys.stderr)
+        time.sleep(RETRY_SECONDS)
+
+
+if __name__ == "__main__":
+    main()

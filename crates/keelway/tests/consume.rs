@@ -1,0 +1,118 @@
+//! `keelway tail` and `keelway fetch` as processes, against a node that is killed.
+
+use std::{
+    io::{BufRead, BufReader, Lines},
+    path::Path,
+    process::{Child, ChildStdout, Command, Stdio},
+};
+
+use bytes::Bytes;
+use keelway_client::{Client, Start};
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+
+const SLOT: u64 = 5;
+
+/// Ends with SIGKILL.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn keelway(folder: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
+    command.current_dir(folder).args(args.split(' ')).args(["--data-dir", "data"]);
+    command
+}
+
+/// Starts a node, and hands it these sets.
+fn node_with(folder: &Path, sets: &[EncodedSet]) -> Running {
+    let run = "run --listen 127.0.0.1:0 --schedule schedule.json --chain-version 7 \
+               --genesis-unix-ms 0 --tip host --log-level error";
+    let node = Running(keelway(folder, run).spawn().unwrap());
+    let fragments: Vec<Bytes> =
+        sets.iter().flat_map(|set| set.fragments.clone()).map(Bytes::from).collect();
+    let client = Client::for_data_dir(folder.join("data"));
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let mut events = client.subscribe(Start::Live);
+        tokio::time::timeout(std::time::Duration::from_secs(60), events.next_batch())
+            .await
+            .unwrap()
+            .unwrap();
+        client.submit_fragments(&fragments).await.unwrap();
+    });
+    node
+}
+
+struct Tail {
+    lines: Lines<BufReader<ChildStdout>>,
+    _process: Running,
+}
+
+impl Tail {
+    fn start(folder: &Path, args: &str) -> Self {
+        let mut process =
+            keelway(folder, args).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        Self {
+            lines: BufReader::new(process.stdout.take().unwrap()).lines(),
+            _process: Running(process),
+        }
+    }
+
+    fn expect<const N: usize>(&mut self, events: [&str; N]) -> [Value; N] {
+        events.map(|event| {
+            let line: Value = self.lines.next().unwrap().unwrap().parse().unwrap();
+            assert_eq!(line["event"], event, "{line}");
+            line
+        })
+    }
+}
+
+#[test]
+fn tail_waits_and_resumes_and_fetch_gives_the_same_block() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, leader) = (folder.path(), Keypair::from_seed([1; 32]));
+    Schedule::from_leaders([(SLOT, leader.public())])
+        .write_file(folder.join("schedule.json"))
+        .unwrap();
+    let bytes: Vec<u8> = (0..80_000u32).map(|at| (at % 251) as u8).collect();
+    let sha256 = hex::encode(Sha256::digest(&bytes));
+    let plan = BlockPlan { chain_version: 7, slot: SLOT, parent_offset: 2, parent_id: [9; 32] };
+    let sets: Vec<_> = BlockEncoder::new(plan).finish(&leader, Shape::STANDARD, &bytes).collect();
+
+    let mut from_the_start = Tail::start(folder, "tail --json");
+    let node = node_with(folder, &sets[..2]);
+    let [first, _] = from_the_start.expect(["range", "range"]);
+    drop(node);
+    let _node = node_with(folder, &sets);
+    let [_, _, block] = from_the_start.expect(["restart", "range", "block"]);
+    assert_eq!((&block["seq"], &block["sha256"]), (&5.into(), &sha256.clone().into()));
+
+    let resume = format!("tail --json --cursor {}", first["cursor"].as_str().unwrap());
+    let [.., resumed] = Tail::start(folder, &resume).expect(["range", "restart", "range", "block"]);
+    assert_eq!((&resumed["id"], resumed.get("sha256")), (&block["id"], None));
+
+    let fetch = format!("fetch {SLOT} {} --out fetched --json", block["id"].as_str().unwrap());
+    let fetched: Value =
+        serde_json::from_slice(&keelway(folder, &fetch).output().unwrap().stdout).unwrap();
+    assert_eq!((&fetched["sha256"], &fetched["parent_slot"]), (&sha256.into(), &3.into()));
+    assert_eq!(fetched["parent_id"], "09".repeat(32));
+    assert!(std::fs::read(folder.join("fetched")).unwrap() == bytes);
+
+    let unknown = format!("fetch {SLOT} {} --out unknown", "00".repeat(32));
+    for (args, code, cause) in [
+        (&*unknown, 1, "no block"),
+        ("fetch 5 abc", 2, "64 hex digits"),
+        ("tail --cursor k1.x", 2, "bad cursor"),
+    ] {
+        let output = keelway(folder, args).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{args}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(cause), "{args}");
+    }
+    assert!(!folder.join("unknown").exists());
+}

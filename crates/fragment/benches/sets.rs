@@ -1,5 +1,6 @@
 //! Times each step of a set's life on one thread, on the CPU path that `KEELWAY_CPU` selects.
 //! Packets stream from memory, as they do in a node. Each figure is the median of several passes.
+//! An argument picks the cases whose names contain it.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -11,10 +12,11 @@ use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const BLOCK_BYTES: usize = 40_000_000;
-const PASSES: usize = 7;
+const PASSES: usize = 31;
 const BLOCK: BlockPlan =
     BlockPlan { chain_version: 1, slot: 1, parent_offset: 1, parent_id: [0; 32] };
 
+type PickShape = fn(&mut ChaCha8Rng) -> Shape;
 /// Picks the `k` positions that arrive.
 type Arrival = fn(Shape, &mut ChaCha8Rng) -> Vec<u8>;
 
@@ -46,7 +48,7 @@ fn finish(set: &PartialSet, first_parity: u32, workspace: &mut Workspace) -> Opt
 }
 
 /// Everything but the signature check, which is done beforehand.
-fn time_receiving(name: &str, pick_shape: fn(&mut ChaCha8Rng) -> Shape, arrival: Arrival) {
+fn time_receiving(name: &str, pick_shape: PickShape, arrival: Arrival) {
     let (leader, mut rng) = (Keypair::from_seed([1; 32]), ChaCha8Rng::seed_from_u64(1));
     let (mut encoder, mut sets, mut positions) = (BlockEncoder::new(BLOCK), Vec::new(), 0);
     for _ in 0..1024 {
@@ -121,6 +123,7 @@ fn time_loading(slots: u64) {
 }
 
 fn main() {
+    let filter = std::env::args().nth(1).filter(|word| word != "--bench").unwrap_or_default();
     let standard = |_: &mut _| Shape::STANDARD;
     let mixed =
         |rng: &mut ChaCha8Rng| Shape { k: rng.random_range(1..=67), m: rng.random_range(1..=67) };
@@ -128,12 +131,20 @@ fn main() {
         "{:<28}  leaves  gather recover   total   ns/position",
         format!("µs a set, {}", CpuPath::active())
     );
-    time_receiving("32:32, in order, 10% lost", standard, in_order_with_loss);
-    time_receiving("32:32, any 32", standard, any_k);
-    time_receiving("32:32, data alone", standard, data_alone);
-    time_receiving("any shape, any k", mixed, any_k);
-    time_receiving("any shape, data alone", mixed, data_alone);
-    time_encoding();
-
-    [432_000, 4_320_000].into_iter().for_each(time_loading);
+    let cases: [(_, PickShape, Arrival); _] = [
+        ("receive 32:32, 10% lost", standard, in_order_with_loss),
+        ("receive 32:32, any 32", standard, any_k),
+        ("receive 32:32, data alone", standard, data_alone),
+        ("receive any shape, any k", mixed, any_k),
+        ("receive any shape, data", mixed, data_alone),
+    ];
+    for (name, pick_shape, arrival) in cases.into_iter().filter(|case| case.0.contains(&filter)) {
+        time_receiving(name, pick_shape, arrival);
+    }
+    if "encode".contains(&filter) {
+        time_encoding();
+    }
+    if "schedule".contains(&filter) {
+        [432_000, 4_320_000].into_iter().for_each(time_loading);
+    }
 }

@@ -139,13 +139,7 @@ impl PartialSet {
 
     /// Whether the shape is known and `k` positions are held.
     pub fn is_recoverable(&self) -> bool {
-        self.missing() == Some(0)
-    }
-
-    /// How many more positions make the set recoverable, once its shape is known.
-    /// Offering more than this wastes a copy of each.
-    pub fn missing(&self) -> Option<usize> {
-        self.coding().map(|coding| usize::from(coding.shape.k).saturating_sub(self.held.len()))
+        self.coding().is_some_and(|coding| self.held.len() >= coding.shape.k.into())
     }
 
     /// `n`, if the set holds exactly the data positions `0..n` and no parity.

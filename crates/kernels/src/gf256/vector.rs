@@ -32,6 +32,8 @@ pub unsafe fn with_avx2(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])], l
 trait Vector: Copy {
     /// The vector in the form that is quickest to divide.
     type Dividend: Copy;
+    /// Whether one instruction adds three vectors, so that it pays to take two columns at a time.
+    const ADDS_THREE: bool;
 
     unsafe fn zero() -> Self;
     unsafe fn prepare(self) -> Self::Dividend;
@@ -95,12 +97,14 @@ unsafe fn sum_columns<V: Vector, const ROWS: usize>(
     // SAFETY: the caller has the instructions, and each shard has a whole column from `start`.
     unsafe {
         let mut sums = [[V::zero(); COLUMN_VECTORS]; ROWS];
-        for (column, (i, _)) in columns.iter().zip(known) {
-            for (at, dividend) in column.iter().enumerate() {
-                for row in 0..ROWS {
-                    sums[row][at] = sums[row][at].add_quotient(*dividend, points[row] ^ i);
-                }
-            }
+        let paired = if V::ADDS_THREE { known.len() & !1 } else { 0 };
+        let twos = columns[..paired].as_chunks::<2>().0.iter().zip(known.as_chunks::<2>().0);
+        for ([first, second], [(i, _), (j, _)]) in twos {
+            add_column(&mut sums, first, points.map(|x| x ^ i));
+            add_column(&mut sums, second, points.map(|x| x ^ j));
+        }
+        for (column, (i, _)) in columns[paired..].iter().zip(&known[paired..]) {
+            add_column(&mut sums, column, points.map(|x| x ^ i));
         }
         for row in 0..ROWS {
             let target = wanted[row].1.as_mut_ptr().add(start).cast::<V>();
@@ -108,6 +112,20 @@ unsafe fn sum_columns<V: Vector, const ROWS: usize>(
             for (at, sum) in sums[row].into_iter().enumerate() {
                 target.add(at).write_unaligned(sum.divided_by(inverse));
             }
+        }
+    }
+}
+
+#[inline(always)]
+unsafe fn add_column<V: Vector, const ROWS: usize>(
+    sums: &mut [[V; COLUMN_VECTORS]; ROWS],
+    column: &Column<V>,
+    divisors: [u8; ROWS],
+) {
+    for (at, dividend) in column.iter().enumerate() {
+        for row in 0..ROWS {
+            // SAFETY: the caller has the instructions.
+            sums[row][at] = unsafe { sums[row][at].add_quotient(*dividend, divisors[row]) };
         }
     }
 }
@@ -126,6 +144,7 @@ static BIT_MATRICES: [u64; 256] = {
 
 impl Vector for __m512i {
     type Dividend = Self;
+    const ADDS_THREE: bool = true;
 
     #[inline(always)]
     unsafe fn zero() -> Self {
@@ -165,6 +184,7 @@ static NIBBLE_QUOTIENTS: [[[u8; 16]; 2]; 256] = {
 impl Vector for __m256i {
     /// The low and the high half of each byte.
     type Dividend = [Self; 2];
+    const ADDS_THREE: bool = false;
 
     #[inline(always)]
     unsafe fn zero() -> Self {

@@ -2,15 +2,18 @@
 //!
 //! A *member* carries the signature of a set being collected, so its proof alone decides. Any other
 //! fragment is a *stranger* and needs a signature check. A batch takes up to three rounds, so that
-//! one check turns the rest of a new set into members, and a copy waits for its original's verdict.
+//! one check turns the rest of a new set into members, a copy waits for its original's verdict,
+//! and no more of a set is hashed than its recovery needs. In the last round nothing waits.
 
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves};
+use keelway_fragment::{
+    Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves, prefetch_header,
+};
 
-use super::sets::State;
+use super::round::Standing;
 use super::{Load, Output, Owner, Packet};
-use crate::{Outcome, SignatureTag};
+use crate::Outcome;
 
 const ROUNDS: usize = 3;
 
@@ -21,12 +24,6 @@ pub(super) struct Arrival<'a> {
     pub packet: &'a Packet<'a>,
 }
 
-#[derive(Clone, Copy)]
-enum Standing {
-    Member,
-    Stranger(PublicKey),
-}
-
 impl Owner {
     pub(super) fn ingest_batch<'a>(
         &mut self,
@@ -35,6 +32,7 @@ impl Owner {
         load: Load,
         out: &mut Output,
     ) {
+        packets.iter().for_each(|packet| prefetch_header(packet.bytes));
         let mut waiting = Vec::with_capacity(packets.len());
         for packet in packets {
             match self.admit(packet) {
@@ -59,68 +57,6 @@ impl Owner {
             Ok(fragment) if fragment.slot() < self.window.first => Err(Outcome::TooOld),
             Ok(fragment) if fragment.slot() > self.window.last => Err(Outcome::TooNew),
             Ok(fragment) => Ok(fragment),
-        }
-    }
-
-    /// Settles what needs no hashing, takes out this round's work, and leaves the rest waiting.
-    fn pick_round<'a>(
-        &mut self,
-        waiting: &mut Vec<Arrival<'a>>,
-        load: Load,
-        may_wait: bool,
-    ) -> Vec<(Arrival<'a>, Standing)> {
-        let mut work = Vec::with_capacity(waiting.len());
-        let mut picked = Vec::with_capacity(waiting.len());
-        waiting.retain(|&arrival| {
-            let standing = match self.standing(arrival.fragment, load) {
-                Ok(standing) => standing,
-                Err(outcome) => {
-                    self.counters[outcome] += 1;
-                    return false;
-                }
-            };
-            // Triage needs to see all of a new set's positions at once.
-            let may_wait =
-                may_wait && (load == Load::Normal || matches!(standing, Standing::Member));
-            let likeness = likeness(arrival.fragment, standing);
-            let waits = may_wait && picked.contains(&likeness);
-            if !waits {
-                picked.push(likeness);
-                work.push((arrival, standing));
-            }
-            waits
-        });
-        work
-    }
-
-    fn standing(&self, fragment: Fragment<'_>, load: Load) -> Result<Standing, Outcome> {
-        let mut is_member = false;
-        match self.sets.get(fragment.key()).map(|tracked| (&tracked.state, tracked.signature)) {
-            Some((State::Finished, tag)) if tag == SignatureTag::from(fragment.signature()) => {
-                return Err(Outcome::Duplicate);
-            }
-            Some((State::Collecting(set), _))
-                if set.partial.signature() == fragment.signature() =>
-            {
-                if set.partial.holds(fragment) {
-                    return Err(Outcome::Duplicate);
-                }
-                is_member = true;
-            }
-            None if self.closed.contains(fragment.slot()) => return Err(Outcome::SlotClosed),
-            _ => {}
-        }
-        if self.sets.memory().is_exhausted() {
-            return Err(Outcome::TurnedAway);
-        }
-        if is_member {
-            return Ok(Standing::Member);
-        }
-        let leader = self.schedule.leader(fragment.slot()).ok_or(Outcome::Unscheduled)?;
-        if load == Load::Saturated {
-            Err(Outcome::TurnedAway)
-        } else {
-            Ok(Standing::Stranger(*leader))
         }
     }
 
@@ -189,15 +125,4 @@ impl Owner {
             self.counters[outcome] += 1;
         }
     }
-}
-
-/// Equal for fragments of which the first will probably settle the others. A chance match only
-/// makes one wait a round.
-fn likeness(fragment: Fragment<'_>, standing: Standing) -> u64 {
-    let signature = u64::from_le_bytes(std::array::from_fn(|byte| fragment.signature()[byte]));
-    let position = match standing {
-        Standing::Member => u64::from(fragment.position()) + 1,
-        Standing::Stranger(_) => 0,
-    };
-    signature ^ fragment.slot() << 32 ^ u64::from(fragment.key().index) << 8 ^ position
 }

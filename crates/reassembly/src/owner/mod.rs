@@ -8,6 +8,7 @@
 
 mod collect;
 mod intake;
+mod round;
 mod sets;
 mod shape_search;
 mod triage;

@@ -37,11 +37,11 @@ impl CpuPath {
         *ACTIVE.get_or_init(|| Self::from_env().unwrap_or(Self::Portable))
     }
 
-    /// The path that the variable `KEELWAY_CPU` names, or the default if it is unset or empty.
+    /// The path that the variable `KEELWAY_CPU` names, or [`Self::best`] if it is unset or empty.
     /// A program calls this at its start, to refuse a bad value.
     pub fn from_env() -> Result<Self, CpuPathError> {
         match std::env::var_os("KEELWAY_CPU").filter(|name| !name.is_empty()) {
-            None => Ok(Self::Portable),
+            None => Ok(Self::best()),
             Some(name) => {
                 let path: Self = name.to_string_lossy().parse()?;
                 if path.is_supported() { Ok(path) } else { Err(CpuPathError::Unsupported(path)) }

@@ -19,7 +19,7 @@ use crate::check::{Note, consumer, fetch};
 use crate::clock::{Clock, micros};
 use crate::nodes::{Group, OwnNetwork};
 use crate::plan::{Machines, Plan};
-use crate::record::Record;
+use crate::record::{Record, Status};
 use crate::report::Tally;
 use crate::run::Run;
 use crate::send::{hostile, leader};
@@ -291,7 +291,9 @@ async fn last_calls(run: Arc<Run>, nodes: Vec<usize>) {
     )
     .await
     {
-        Ok(Ok(status)) => run.record(Record::Status { node, status: Box::new(status.into()) }),
+        Ok(Ok(status)) => {
+            run.record(Record::Status { node, status: Box::new(Status::new(&run, status)) })
+        }
         Ok(Err(error)) => run.violation(node, format!("no status at the end: {error}")),
         Err(_) => run.violation(node, format!("no status within {STATUS_PATIENCE:?} at the end")),
     };

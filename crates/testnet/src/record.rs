@@ -124,6 +124,8 @@ pub(crate) struct Usage {
 /// A node's own figures, since its last start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Status {
+    /// How much of the run they cover.
+    pub covered_ms: u64,
     pub outcomes: BTreeMap<String, u64>,
     /// The median, p99, p99.9 and longest.
     pub log_us: Option<[u64; 4]>,

@@ -1,5 +1,6 @@
 //! The node processes of one machine: starts them, samples them, and causes the plan's faults.
 
+mod impostor;
 mod network;
 mod process;
 
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -27,7 +29,7 @@ const PEERS_FILE: &str = "peers.txt";
 const CONFIG_FILE: &str = "node.toml";
 
 pub(crate) struct Group<'a> {
-    run: &'a Run,
+    run: &'a Arc<Run>,
     program: PathBuf,
     network: Option<OwnNetwork>,
     cores: Option<CpuSet>,
@@ -40,7 +42,7 @@ pub(crate) struct Group<'a> {
 impl<'a> Group<'a> {
     /// Starts this machine's nodes from `program`. They die with the calling thread.
     pub fn start(
-        run: &'a Run,
+        run: &'a Arc<Run>,
         program: &Path,
         network: Option<OwnNetwork>,
         cores: Option<CpuSet>,
@@ -56,6 +58,12 @@ impl<'a> Group<'a> {
             fault_steps_done: 2 * run.plan.faults.iter().filter(|fault| fault.from < now).count(),
             next_sample: now,
         };
+        let hostile = run.plan.honest..run.plan.honest + run.plan.hostile;
+        for node in hostile.filter(|node| Some(node % run.plan.hosts()) == run.host) {
+            let listen = listen_address(run, node);
+            impostor::start(run, node, listen.into())
+                .with_context(|| format!("hostile node {node} can't listen on {listen}"))?;
+        }
         for node in run.own_nodes().into_iter().take_while(|_| !run.stop.is_cancelled()) {
             if !now.is_zero() && !run.data_dir(node).exists() {
                 let now_us = micros(now);
@@ -73,10 +81,7 @@ impl<'a> Group<'a> {
 
     fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
         let (run, plan) = (self.run, &self.run.plan);
-        let mut listen = run.addresses[node];
-        if !plan.is_local() && !listen.ip().is_loopback() {
-            listen = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, listen.port());
-        }
+        let listen = listen_address(run, node);
         let mut command = Command::new(&self.program);
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
@@ -216,6 +221,16 @@ impl Drop for Group<'_> {
     }
 }
 
+/// Between machines a node listens on every interface.
+fn listen_address(run: &Run, node: usize) -> SocketAddrV4 {
+    let address = run.addresses[node];
+    if address.ip().is_loopback() {
+        address
+    } else {
+        SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, address.port())
+    }
+}
+
 fn write_shared_files(run: &Run) -> anyhow::Result<()> {
     let (plan, chain) = (&run.plan, &run.plan.chain);
     std::fs::create_dir_all(&run.dir)?;
@@ -254,13 +269,16 @@ fn copy_files(from: &Path, to: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl From<NodeStatus> for Status {
-    fn from(status: NodeStatus) -> Self {
+impl Status {
+    /// The figures in a status that has just come.
+    pub fn new(run: &Run, status: NodeStatus) -> Self {
+        let started = run.clock.now().saturating_sub(Duration::from_millis(status.uptime_ms));
         let quantiles = |latency: Option<Latency>| {
             latency.filter(|l| l.count > 0).map(|l| [l.p50_us, l.p99_us, l.p999_us, l.max_us])
         };
         let peers = status.peers.unwrap_or_default();
         Self {
+            covered_ms: run.plan.end().saturating_sub(started).as_millis() as u64,
             outcomes: status.outcomes.into_iter().filter(|(_, count)| *count > 0).collect(),
             log_us: quantiles(status.log_latency),
             sync_us: quantiles(status.sync_latency),

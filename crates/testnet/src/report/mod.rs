@@ -294,10 +294,9 @@ impl Tally {
         let time_to =
             |share| Spread::of(spreads.iter().filter_map(|times| times.quantile(share)).map(ms));
         let rate = |count: fn(&Status) -> u64, unit: f64| {
-            Spread::of(
-                self.calm_statuses()
-                    .map(|status| count(status) as f64 / unit / self.plan.end().as_secs_f64()),
-            )
+            Spread::of(self.calm_statuses().map(|status| {
+                count(status) as f64 / unit * 1000.0 / status.covered_ms.max(1) as f64
+            }))
         };
         let fetches = || self.nodes.iter().flat_map(|node| &node.fetches);
         ClusterSummary {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Quantiles, Spread, Summary};
+use crate::traffic::SLOT;
 
 fn number(value: f64) -> String {
     match value {
@@ -98,6 +99,12 @@ impl Display for Summary {
         row("Packets", counts(&self.outcomes))?;
         row("Other events", counts(&self.events))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))?;
+        if self.sender_lag_ms > SLOT.as_millis() as f64 {
+            writeln!(
+                f,
+                "Note: the senders fell behind, so the load was lower than planned. The machine is too busy or too small."
+            )?;
+        }
         if self.passed {
             write!(f, "PASS: every block is complete and exact, with no violation.")
         } else {

@@ -17,7 +17,7 @@ use crate::run::Run;
 use crate::traffic::{Chain, SLOT, SignedBlock, Weather};
 
 /// What one thread can sign in a slot on the slowest CPU path, with time to spare.
-const BYTES_PER_SIGNER: usize = 20_000_000;
+const BYTES_PER_SIGNER: usize = 10_000_000;
 const FLOOD_SIGNING_TIME: Duration = Duration::from_millis(2500);
 /// A 32:32 set carries 30,816 bytes in 64 fragments.
 const BYTES_PER_FRAGMENT: f64 = 481.5;
@@ -47,11 +47,8 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
             let signer_of = |slot| {
                 if chain.is_flood(slot) { signers } else { slot / Chain::BRANCH_SLOTS % signers }
             };
-            let ahead = if signer == signers {
-                FLOOD_SIGNING_TIME
-            } else {
-                SLOT * (1 + 2 * signers as u32)
-            };
+            let ahead =
+                if signer == signers { FLOOD_SIGNING_TIME } else { SLOT * (2 + signers as u32) };
             let slots = chain.slots.clone().filter(|&slot| signer_of(slot) == signer);
             sign(run, slots, ahead, leader.as_deref());
         })?);

@@ -151,16 +151,9 @@ fn server_cpu_seconds() -> f64 {
 
 /// Reads from `slot` through set number `last_set`. Returns when each set came, and the thread's CPU time.
 async fn consume(socket: std::path::PathBuf, slot: u64, last_set: u64) -> (Vec<Instant>, f64) {
-    let mut frames = match socket.ends_with("frames.sock") {
-        true => Some(keelway_api::frames::Frames::open(&socket, slot).await.unwrap()),
-        false => None,
-    };
     let (mut events, mut arrivals) = (Client::new(socket).subscribe(Start::Slot(slot)), Vec::new());
     while slot * SETS_PER_SLOT + arrivals.len() as u64 <= last_set {
-        let EventBatch { events, .. } = match &mut frames {
-            Some(frames) => frames.next_batch().await.unwrap(),
-            None => events.next_batch().await.unwrap(),
-        };
+        let EventBatch { events, .. } = events.next_batch().await.unwrap();
         let ranges = events.iter().filter(|event| matches!(event.kind, Some(Kind::Range(_))));
         arrivals.extend(std::iter::repeat_n(Instant::now(), ranges.count()));
     }
@@ -223,14 +216,7 @@ fn main() {
     feed.set_readiness(Ok(()));
     let server =
         spawn("server", Server::bind(socket).unwrap().serve(Arc::new(NoHost), feed.clone()));
-    let frames = &folder.path().join("frames.sock");
-    let (path, frames_feed) = (frames.clone(), feed.clone());
-    spawn("server", async move {
-        keelway_api::frames::serve(tokio::net::UnixListener::bind(path)?, frames_feed).await
-    });
-    thread::sleep(Duration::from_millis(100));
-    for socket in [socket, frames, socket, frames] {
-        println!("{}", socket.file_name().unwrap().display());
+    for _ in 0..3 {
         println!("{}", backlog(socket, set_bytes));
         live(&mut writer, &feed, socket, "live at 100 MB/s");
         let busy = Mutex::new(());

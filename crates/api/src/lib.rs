@@ -4,7 +4,6 @@
 //! [`Server`] over the two. A current-thread runtime is enough: the disk is read on blocking threads.
 
 mod feed;
-pub mod frames;
 mod server;
 mod service;
 mod subscriber;

@@ -1,0 +1,13 @@
+//! The peer protocol's decoder.
+#![no_main]
+
+use keelway_peers::{Call, Message, Reply};
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Some(call) = Call::decode(bytes) {
+        assert_eq!(call.encode(), bytes);
+    }
+    if let Some(reply) = Reply::decode(bytes) {
+        assert_eq!(reply.encode(), bytes);
+    }
+});

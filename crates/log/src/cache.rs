@@ -3,30 +3,31 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-
-use crate::Position;
-
 /// A quiet log gives its memory back, so that thousands fit on one machine.
 const KEEP_FOR: Duration = Duration::from_secs(1);
 
-/// Stretches of bytes, of which the oldest go first.
-#[derive(Default)]
-pub struct Recent {
-    pub items: VecDeque<Stretch>,
+/// Values that take memory, of which the oldest go first.
+pub struct Recent<T> {
+    items: VecDeque<Item<T>>,
     bytes: usize,
 }
 
-pub struct Stretch {
-    pub position: Position,
-    pub bytes: Bytes,
+struct Item<T> {
+    value: T,
+    bytes: usize,
     added: Duration,
 }
 
-impl Recent {
-    pub fn push(&mut self, position: Position, bytes: Bytes, now: Duration) {
-        self.bytes += bytes.len();
-        self.items.push_back(Stretch { position, bytes, added: now });
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self { items: VecDeque::new(), bytes: 0 }
+    }
+}
+
+impl<T> Recent<T> {
+    pub fn push(&mut self, value: T, bytes: usize, now: Duration) {
+        self.bytes += bytes;
+        self.items.push_back(Item { value, bytes, added: now });
     }
 
     pub fn shrink(&mut self, most_bytes: usize, most_items: usize, now: Duration) {
@@ -35,9 +36,20 @@ impl Recent {
                 || self.items.len() > most_items
                 || now > oldest.added + KEEP_FOR)
         {
-            self.bytes -= oldest.bytes.len();
+            self.bytes -= oldest.bytes;
             self.items.pop_front();
         }
+    }
+
+    /// Oldest first.
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.items.iter().map(|item| &item.value)
+    }
+
+    /// Finds a value among ones that were pushed in the order of their keys.
+    pub fn find<K: Ord>(&self, key: K, key_of: impl Fn(&T) -> K) -> Option<&T> {
+        let found = self.items.binary_search_by_key(&key, |item| key_of(&item.value)).ok()?;
+        Some(&self.items[found].value)
     }
 }
 

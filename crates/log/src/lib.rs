@@ -31,6 +31,7 @@ mod index;
 mod keeper;
 mod options;
 mod position;
+mod read_ahead;
 mod reader;
 mod recovery;
 mod scan;

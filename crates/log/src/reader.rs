@@ -13,17 +13,10 @@ use crate::cache::{BySegment, Recent};
 use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead};
 use crate::index::Index;
+use crate::read_ahead::{AMPLE_CACHE_BYTES, ReadAhead};
 use crate::recovery::{Access, recover};
 use crate::scan::{Scan, stored_index};
-use crate::{BLOCK_BYTES, Disk, LogError, Position};
-
-/// A lone read takes this much, which is enough for a usual record.
-const LEAST_READ_BYTES: usize = 40 << 10;
-
-/// Reading in order doubles each read up to this. A commit may have to wait behind one.
-const MOST_READ_BYTES: usize = 2 << 20;
-
-const MOST_CHUNKS: usize = 64;
+use crate::{Disk, LogError, Position};
 
 /// A record without its blob.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +50,7 @@ struct Shared {
     told_of_trims: bool,
     durable: Mutex<Durable>,
     caches: Mutex<Caches>,
+    read_ahead: ReadAhead,
 }
 
 #[derive(Default)]
@@ -66,14 +60,13 @@ struct Durable {
     end: u32,
     index: Index,
     /// The newest blobs, in order.
-    blobs: Recent,
+    blobs: Recent<(Position, Bytes)>,
 }
 
 #[derive(Default)]
 struct Caches {
     files: BySegment<SegmentFile, 8>,
     indexes: BySegment<Arc<Index>, 3>,
-    chunks: Recent,
 }
 
 impl LogReader {
@@ -83,7 +76,7 @@ impl LogReader {
         // Listing a folder while its oldest file is renamed can give a row with a gap.
         let found = recover(&folder, Access::Read).or_else(|_| recover(&folder, Access::Read))?;
         let newest = found.newest.map(|newest| (newest.file.at(newest.end), newest.index));
-        Ok(Self::new(folder, MOST_CHUNKS * MOST_READ_BYTES, Access::Read, found.oldest, newest))
+        Ok(Self::new(folder, AMPLE_CACHE_BYTES, Access::Read, found.oldest, newest))
     }
 
     pub(crate) fn new(
@@ -102,6 +95,7 @@ impl LogReader {
         let told_of_trims = access == Access::Write;
         Self {
             shared: Arc::new(Shared {
+                read_ahead: ReadAhead::new(folder.clone(), cache_bytes),
                 folder,
                 cache_bytes,
                 told_of_trims,
@@ -188,9 +182,8 @@ impl LogReader {
     pub fn blob(&self, position: Position) -> Result<Bytes, LogError> {
         let durable = self.shared.durable.lock();
         durable.check_kept(position)?;
-        let blobs = &durable.blobs.items;
-        if let Ok(found) = blobs.binary_search_by_key(&position, |blob| blob.position) {
-            return Ok(blobs[found].bytes.clone());
+        if let Some((_, blob)) = durable.blobs.find(position, |blob| blob.0) {
+            return Ok(blob.clone());
         }
         // Bytes past the durable end will change, so they must not be cached.
         let readable_end = match (position.segment() + 1).cmp(&durable.segments.end) {
@@ -215,53 +208,17 @@ impl LogReader {
 
     fn read_blob(&self, position: Position, readable_end: u32) -> Result<Bytes, LogError> {
         let secret = self.shared.folder.secret;
-        let start = self.bytes_at(position, RECORD_HEAD_BYTES + MAX_META_BYTES, readable_end)?;
+        let file = || self.file(position.segment());
+        let read = |len| self.shared.read_ahead.bytes_at(position, len, readable_end, file);
+        let start = read(RECORD_HEAD_BYTES + MAX_META_BYTES)?;
         let head =
             RecordHead::parse(secret, position, &start).ok_or_else(|| self.damaged(position))?;
         let range = head.blob_range();
-        let record = if range.end <= start.len() {
-            start.clone()
-        } else {
-            self.bytes_at(position, range.end, readable_end)?
-        };
+        let record = if range.end <= start.len() { start.clone() } else { read(range.end)? };
         match record.get(range.clone()) {
             Some(blob) if head.matches(secret, position, blob) => Ok(record.slice(range)),
             _ => Err(self.damaged(position)),
         }
-    }
-
-    /// At least `len` bytes from `position`, unless the segment ends first.
-    fn bytes_at(
-        &self,
-        position: Position,
-        len: usize,
-        readable_end: u32,
-    ) -> Result<Bytes, LogError> {
-        let offset = position.offset() as usize;
-        let wanted_end = (offset + len).min(readable_end as usize);
-        let mut read_bytes = LEAST_READ_BYTES;
-        for chunk in self.shared.caches.lock().chunks.items.iter().rev() {
-            let (start, chunk_len) = (chunk.position.offset() as usize, chunk.bytes.len());
-            if chunk.position.segment() == position.segment() && start <= offset {
-                if wanted_end <= start + chunk_len {
-                    return Ok(chunk.bytes.slice(offset - start..));
-                }
-                if offset <= start + 2 * chunk_len {
-                    read_bytes = read_bytes.max(2 * chunk_len);
-                }
-            }
-        }
-
-        let start = offset / BLOCK_BYTES * BLOCK_BYTES;
-        let read_bytes = read_bytes.min(MOST_READ_BYTES).min(self.shared.cache_bytes / 4);
-        let end = (start + read_bytes).min(readable_end as usize).max(wanted_end);
-        let chunk = self.file(position.segment())?.read(start as u32, end - start)?;
-
-        let now = self.shared.folder.disk.now();
-        let chunks = &mut self.shared.caches.lock().chunks;
-        chunks.push(Position::new(position.segment(), start as u32), chunk.clone(), now);
-        chunks.shrink(self.shared.cache_bytes, MOST_CHUNKS, now);
-        Ok(chunk.slice(chunk.len().min(offset - start)..))
     }
 
     fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
@@ -308,12 +265,11 @@ impl LogReader {
     ) -> Option<Arc<Index>> {
         let now = self.shared.folder.disk.now();
         let mut durable = self.shared.durable.lock();
-        let mut caches = self.shared.caches.lock();
         let mut sealed = None;
         if end.segment() == durable.segments.end {
             if !durable.segments.is_empty() {
                 let index = sealed.insert(Arc::new(std::mem::take(&mut durable.index)));
-                caches.indexes.insert(end.segment() - 1, index.clone());
+                self.shared.caches.lock().indexes.insert(end.segment() - 1, index.clone());
             }
             durable.segments.end += 1;
         }
@@ -323,11 +279,12 @@ impl LogReader {
                 durable.index.push(position.offset(), meta);
             }
             if !blob.is_empty() {
-                durable.blobs.push(position, blob.clone(), now);
+                durable.blobs.push((position, blob.clone()), blob.len(), now);
             }
         }
         durable.blobs.shrink(self.shared.cache_bytes, self.shared.cache_bytes / 256, now);
-        caches.chunks.shrink(self.shared.cache_bytes, MOST_CHUNKS, now);
+        drop(durable);
+        self.shared.read_ahead.forget_old_chunks();
         sealed
     }
 

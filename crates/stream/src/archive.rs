@@ -139,7 +139,9 @@ impl Archive {
         let candidates: Vec<_> = self.look_up(slot, Need::Sets, |index, oldest| {
             index.sets_from(oldest).filter(|set| set.may_have_root(root)).collect()
         })?;
-        self.first_with_root(candidates.iter(), root)
+        self.read_kept(candidates)
+            .find(|read| !read.as_ref().is_ok_and(|set| set.root() != root))
+            .transpose()
     }
 
     /// The first proof of each kind of conflict in a slot.
@@ -162,41 +164,35 @@ impl Archive {
     /// need not have been delivered: each set is vouched for by the one after it.
     pub fn block_by_id(&self, slot: u64, id: &Root) -> Result<Option<Vec<WholeSet>>, LedgerError> {
         let logged = self.sets(slot)?;
+        if !logged.iter().any(|set| set.ends_block && set.may_have_root(id)) {
+            return Ok(None);
+        }
+        // Read forwards, which the log does far faster, and checked backwards.
+        let sets = self.read_kept(logged).collect::<Result<Vec<_>, _>>()?;
         let mut block: Vec<WholeSet> = Vec::new();
-        while block.last().is_none_or(|earliest| earliest.key().index > 0) {
-            let later = block.last();
-            let root = later.map_or(id, WholeSet::chained_root);
-            let candidates = logged.iter().filter(|set| {
-                set.may_have_root(root)
-                    && set.ends_block == later.is_none()
-                    && later.is_none_or(|later| set.end() == later.key().index)
-            });
-            match self.first_with_root(candidates, root)? {
-                Some(set)
-                    if later.is_none_or(|later| later.parent_offset() == set.parent_offset()) =>
-                {
-                    block.push(set)
+        for set in sets.into_iter().rev() {
+            let belongs = match block.last() {
+                None => set.ends_block() && set.root() == id,
+                Some(later) => {
+                    set.root() == later.chained_root()
+                        && set.end() == later.key().index
+                        && set.parent_offset() == later.parent_offset()
+                        && !set.ends_block()
                 }
-                _ => return Ok(None),
-            }
+            };
+            block.extend(belongs.then_some(set));
         }
         block.reverse();
-        Ok(Some(block))
+        Ok(block.first().is_some_and(|first| first.key().index == 0).then_some(block))
     }
 
-    fn first_with_root<'a>(
+    /// Leaves out the sets that have just been trimmed.
+    fn read_kept(
         &self,
-        candidates: impl Iterator<Item = &'a ArchivedSet>,
-        root: &Root,
-    ) -> Result<Option<WholeSet>, LedgerError> {
-        for candidate in candidates {
-            match self.set(candidate.position) {
-                Ok(set) if set.root() == root => return Ok(Some(set)),
-                Ok(_) | Err(LedgerError::Log(LogError::Trimmed { .. })) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(None)
+        sets: Vec<ArchivedSet>,
+    ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> {
+        let read = sets.into_iter().map(|set| self.set(set.position));
+        read.filter(|read| !matches!(read, Err(LedgerError::Log(LogError::Trimmed { .. }))))
     }
 
     fn oldest(&self) -> Position {

@@ -53,6 +53,7 @@ pub struct Model {
     pub in_doubt: Records,
     /// Nothing from this segment on may be missing.
     pub kept_from: u64,
+    pub most_blob_bytes: usize,
 }
 
 impl Model {
@@ -62,6 +63,7 @@ impl Model {
             committed: Records::new(),
             in_doubt: Records::new(),
             kept_from: 0,
+            most_blob_bytes: 9000,
         }
     }
 
@@ -84,7 +86,7 @@ impl Model {
             );
         }
         for _ in 0..self.random.random_range(1..4) {
-            let (meta, blob) = (self.bytes(255), self.bytes(9000));
+            let (meta, blob) = (self.bytes(255), self.bytes(self.most_blob_bytes));
             let position = log.append(&meta, blob.clone());
             assert_eq!(log.blob(position).unwrap(), blob);
             assert!(self.committed.last_key_value().is_none_or(|(last, _)| *last < position));

@@ -78,3 +78,19 @@ fn readers_race_a_wrapping_writer() {
     assert!(seen.iter().flatten().all(|(position, record)| committed[position] == *record));
     assert!(reader.end() > Position::start_of(50));
 }
+
+/// Records of all sizes straddle the chunks, in a sealed segment and in the growing one.
+#[test]
+fn a_backlog_reads_the_same_with_chunks_fetched_ahead() {
+    let folder = tempfile::tempdir().unwrap();
+    let options =
+        Options { segment_bytes: 12 << 20, cache_bytes: 4 << 20, ..Options::new(7, 1 << 30) };
+    let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), options).unwrap();
+    let mut model = Model::new(5);
+    model.most_blob_bytes = 100_000;
+    for _ in 0..4 {
+        model.write(&mut log, 60).unwrap();
+        model.check(&log.reader());
+    }
+    assert!(log.reader().segments().count() > 1);
+}

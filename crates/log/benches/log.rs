@@ -36,6 +36,9 @@ struct Args {
     /// Read the backlog meanwhile, as fast as possible
     #[arg(long)]
     backlog: bool,
+    /// The time that the backlog's reader spends on each set, as a consumer would
+    #[arg(long, default_value_t = 0)]
+    work_us: u64,
     /// Cargo passes this.
     #[arg(long, hide = true)]
     bench: bool,
@@ -71,7 +74,7 @@ fn main() -> Result<(), LogError> {
     let done = AtomicBool::new(false);
     std::thread::scope(|scope| {
         if args.backlog {
-            scope.spawn(|| read_backlog(&reader, &done));
+            scope.spawn(|| read_backlog(&reader, Duration::from_micros(args.work_us), &done));
         }
         write(&args, |sets, blob| commit(&mut log, sets, blob).expect("the disk works"));
         done.store(true, Ordering::Relaxed);
@@ -121,7 +124,7 @@ fn write(args: &Args, mut commit: impl FnMut(u32, &Bytes)) {
     }
 }
 
-fn read_backlog(reader: &LogReader, done: &AtomicBool) {
+fn read_backlog(reader: &LogReader, work: Duration, done: &AtomicBool) {
     let (started, mut bytes) = (Instant::now(), 0);
     let oldest = || Position::start_of(reader.segments().start);
     let mut next = oldest();
@@ -131,6 +134,8 @@ fn read_backlog(reader: &LogReader, done: &AtomicBool) {
             page.iter().flat_map(|page| &page.entries).filter(|entry| entry.meta == SET_META[..])
         {
             bytes += reader.blob(entry.position).map_or(0, |blob| blob.len());
+            let until = Instant::now() + work;
+            while Instant::now() < until {}
         }
         next = page.map_or_else(oldest, |page| page.next);
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = commit+ index?                 each starts on a block, and is padded with zeros
-//! commit  = commit head, record+           a segment's first record is its checkpoint
+//! commit  = commit head, record*           a segment's first record is its checkpoint
 //! record  = record head, meta, blob
 //! ```
 //!

@@ -184,6 +184,20 @@ impl Log {
         if self.pending.bytes == 0 {
             return Ok(());
         }
+        self.write_or_fail()
+    }
+
+    /// Commits, and then adds an empty commit, for a clean stop. Damage to the last records can
+    /// then no longer be taken for a torn tail. On a full disk the empty commit is left out.
+    pub fn seal(&mut self) -> Result<(), LogError> {
+        self.commit()?;
+        match self.newest.is_some().then(|| self.write_or_fail()) {
+            None | Some(Err(LogError::Full { .. })) => Ok(()),
+            Some(outcome) => outcome,
+        }
+    }
+
+    fn write_or_fail(&mut self) -> Result<(), LogError> {
         let outcome = self.write_pending();
         self.out_of_room = matches!(outcome, Err(LogError::Full { .. }));
         if !self.out_of_room {

@@ -152,3 +152,25 @@ fn reading_and_idling_write_nothing() {
     model.check(&LogReader::open(Arc::new(disk.clone())).unwrap());
     assert_eq!(disk.steps(), steps);
 }
+
+#[test]
+fn records_of_two_attempts_do_not_make_a_commit() {
+    let disk = SimDisk::new(5);
+    let mut log = open(&disk).unwrap();
+    log.append(b"kept", "".into());
+    log.commit().unwrap();
+    let (before, kept) = (disk.snapshot(), read_all(&log.reader()).unwrap());
+    let second_record = 2 * BLOCK_BYTES as u64;
+    let attempt = |last_meta: &[u8]| {
+        disk.rollback(&before);
+        let mut log = open(&disk).unwrap();
+        let commit_and_record_heads = 36 + 21;
+        log.append(b"", vec![1; BLOCK_BYTES - commit_and_record_heads].into());
+        assert_eq!(u64::from(log.append(last_meta, "".into()).offset()), second_record);
+        log.commit().unwrap();
+        disk.open(&segment_name(0)).unwrap()
+    };
+    let left_over = attempt(b"old").read(second_record, BLOCK_BYTES).unwrap();
+    attempt(b"new").write_durably(second_record, &Blocks::holding(&left_over)).unwrap();
+    assert_eq!(read_all(&open(&disk).unwrap().reader()).unwrap(), kept);
+}

@@ -116,3 +116,22 @@ fn another_chain_is_refused_and_left_alone() {
     assert!(matches!(opened, Err(LogError::WrongChain { found: 7, expected: 8, .. })));
     assert_eq!(disk.steps(), steps);
 }
+
+#[test]
+fn after_a_seal_no_damage_passes_for_a_torn_tail() {
+    let (disk, records, last_commit) = written(6);
+    let mut log = open(&disk).unwrap();
+    let end = log.reader().end();
+    log.seal().unwrap();
+    let sealed = disk.snapshot();
+    let mut named = 0;
+    for offset in (last_commit.offset()..end.offset() + 100).step_by(16) {
+        disk.rollback(&sealed);
+        disk.rot_at(&segment_name(end.segment()), offset.into());
+        match open(&disk).and_then(|log| read_all(&log.reader())) {
+            Err(LogError::Damaged { .. }) => named += 1,
+            found => assert!(found.unwrap() == records),
+        }
+    }
+    assert!(named > 0);
+}

@@ -45,13 +45,27 @@ impl Holding {
         self.ranges.is_empty() && self.proof_kinds == 0
     }
 
+    /// Whether it has a proof that ends the slot. `parent_root`, the last kind, ends none.
+    pub fn is_conflicted(&self) -> bool {
+        self.proof_kinds & 0x7f != 0
+    }
+
+    /// What is worth telling a peer. Whoever gets a conflicted slot's proof wants none of its sets,
+    /// and nodes would otherwise differ on such a slot at every poll.
+    pub(crate) fn into_offer(self) -> Self {
+        match self.is_conflicted() {
+            true => Self { proof_kinds: self.proof_kinds, ..Self::default() },
+            false => self,
+        }
+    }
+
     /// A short hash, 0 for nothing. The salt is new in each poll, so a collision can't be planned
     /// and does not last.
     pub fn fingerprint(&self, salt: u64) -> u32 {
         if self.is_empty() {
             return 0;
         }
-        let hash = Sha256::digest(encode(&(salt, self)));
+        let hash = Sha256::digest(encode(&(salt, self.clone().into_offer())));
         u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]) | 1
     }
 

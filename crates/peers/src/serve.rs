@@ -35,6 +35,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
                 let differs =
                     held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize];
                 if differs {
+                    *held = std::mem::take(held).into_offer();
                     let room = MAX_SLOT_RANGES.min(ranges_left);
                     held.id = held.id.filter(|_| held.ranges.len() <= room);
                     held.ranges.truncate(room);
@@ -133,7 +134,8 @@ impl RateLimit {
             Request::Holdings { fingerprints, .. } => {
                 Duration::from_micros(20_000 + 10 * fingerprints.len() as u64)
             }
-            Request::TakeProof(_) => Duration::from_millis(20),
+            // Each fragment may be forged, and cost a signature check.
+            Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
             _ => Duration::from_millis(2),
         };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);

@@ -52,6 +52,7 @@ struct Account {
 }
 
 pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: TcpListener) {
+    prefer_bbr(&listener);
     let server = Arc::new(Server {
         service,
         connections: Mutex::new(Seats::new(CONNECTIONS)),
@@ -79,6 +80,15 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
             });
         }
         sleep(ACCEPT_PAUSE).await;
+    }
+}
+
+/// Loss-based congestion control crawls on long links with random loss. BBR is taken only where the
+/// operator allows it, so that no kernel module is loaded. Accepted connections inherit it.
+fn prefer_bbr(listener: &TcpListener) {
+    let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+    if allowed.is_ok_and(|names| names.split_whitespace().any(|name| name == "bbr")) {
+        let _ = rustix::net::sockopt::set_tcp_congestion(listener, "bbr");
     }
 }
 

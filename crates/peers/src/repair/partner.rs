@@ -60,7 +60,7 @@ impl OpenRequest {
     fn is_met(&self, view: &View) -> bool {
         view.slots.get(&self.slot).is_none_or(|slot| match &self.want {
             Want::Sets(indices) => slot.ended || slot.covers(indices),
-            Want::Rival => slot.has_own_conflict(),
+            Want::Rival => slot.holding.is_conflicted(),
             // A proof is checked when it comes. Which kind it gives here is not the peer's doing.
             Want::Proofs(_) => slot.holding.proof_kinds != 0,
         })

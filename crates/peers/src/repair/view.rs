@@ -48,12 +48,7 @@ impl SlotView {
     /// Whether `offer` is another complete block, and there is no proof of that yet.
     pub(super) fn has_rival_in(&self, offer: &Holding) -> bool {
         let ids = self.holding.id.zip(offer.id);
-        ids.is_some_and(|(mine, theirs)| mine != theirs) && !self.has_own_conflict()
-    }
-
-    /// `parent_root`, the last kind, says nothing about two versions of this slot.
-    pub(super) fn has_own_conflict(&self) -> bool {
-        self.holding.proof_kinds & 0x7f != 0
+        ids.is_some_and(|(mine, theirs)| mine != theirs) && !self.holding.is_conflicted()
     }
 
     /// Takes out of `offer` whatever is held or not wanted. Returns whether anything is left.

@@ -17,7 +17,10 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-const HANDED_OVER_BYTES: usize = 512 << 10;
+use crate::udp::BATCH_BYTES;
+
+/// Room for handed-over packets. The owner holds as much again while it works on them.
+const HANDED_OVER_BYTES: usize = 1 << 20;
 
 /// Packets that reached another thread's socket, copied end to end.
 #[derive(Default)]
@@ -81,7 +84,7 @@ impl Inbox {
     }
 
     /// Copies as many of the packets as there is room for, and returns how many were left out.
-    pub fn hand_over<'a>(&self, packets: impl Iterator<Item = &'a Packet<'a>>) -> usize {
+    pub fn hand_over(&self, packets: &[Packet]) -> usize {
         let mut contents = self.contents.lock();
         let limit = if contents.closed { 0 } else { HANDED_OVER_BYTES };
         let queue = &mut contents.handed_over;
@@ -97,6 +100,11 @@ impl Inbox {
         drop(contents);
         self.ring();
         left_out
+    }
+
+    /// Whether this many whole batches could be handed over now.
+    pub fn has_room_for(&self, batches: usize) -> bool {
+        self.contents.lock().handed_over.bytes.len() + batches * BATCH_BYTES <= HANDED_OVER_BYTES
     }
 
     pub fn post_command(&self, command: Command) {

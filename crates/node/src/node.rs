@@ -40,7 +40,7 @@ pub struct Host {
     pub signer: Option<Arc<dyn Signer>>,
     /// Leaders, besides those in the `schedule` files.
     pub schedule: Option<Schedule>,
-    /// Holds the log, in place of the data folder, which must exist for the node's other files.
+    /// Holds the log, in place of the data folder, which still holds the node's other files.
     pub disk: Option<Arc<dyn Disk>>,
 }
 
@@ -155,8 +155,13 @@ impl Node {
                 window: self.core.window(),
                 relay: self.cluster.relay.as_ref().map(Relay::filter),
             });
-            let thread =
-                OwnerThread::new(self.core.clone(), index, owner, self.cluster.relay.clone());
+            let thread = OwnerThread::new(
+                self.core.clone(),
+                index,
+                owner,
+                self.cluster.relay.clone(),
+                verifier.clone(),
+            );
             let reporters = reporters.clone();
             self.spawn(format!("kw-owner-{index}"), move || {
                 let _until_the_last_report = reporters;
@@ -236,7 +241,7 @@ fn open(
     let schedule = host.schedule.unwrap_or_else(|| Schedule::from_leaders([]));
     let schedule = schedules::merge_files(schedule, &settings.schedule)?;
     let disk = match host.disk {
-        Some(disk) => disk,
+        Some(disk) => std::fs::create_dir_all(&settings.data_dir).map(|()| disk)?,
         None => {
             Arc::new(RealDisk::open(settings.data_dir.join(LOG_FOLDER)).map_err(LedgerError::from)?)
         }

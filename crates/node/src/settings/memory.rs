@@ -9,7 +9,7 @@ const MIB: u64 = 1 << 20;
 /// Code, stacks, the API, the schedule, the log's write buffer and fragments from the host.
 const PROGRAM_BYTES: u64 = 28 * MIB;
 /// An owner's receive buffers, its inbox and its scratch space for recovery.
-const OWNER_BYTES: u64 = 2 * MIB;
+const OWNER_BYTES: u64 = 3 * MIB;
 /// Roots and claims of one slot's sets, which outlive the sets: 90 MB for 167 slots.
 const SLOT_BYTES: u64 = 540_000;
 /// The same for each set of a slot that has more sets than the largest honest block.

@@ -26,7 +26,7 @@ const MIN_LOG_LIMIT: Size = Size::mib(1);
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 #[command(about = None, long_about = None)]
 pub struct Settings {
-    /// UDP address for fragments; [::]:PORT takes both IPv6 and IPv4
+    /// UDP address for fragments; `[::]:PORT` takes both IPv6 and IPv4
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
     /// Leader schedule files, or folders of *.json files; read again on reload

@@ -2,21 +2,19 @@
 //!
 //! A load past the end of a short datagram ends the program with 0, which is the first socket.
 
+use keelway_fragment::offset;
 use keelway_reassembly::Router;
 use libc::{
     BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_K, BPF_LD, BPF_LDX, BPF_LSH, BPF_MEM, BPF_MISC,
     BPF_MOD, BPF_MUL, BPF_OR, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_X, BPF_XOR, sock_filter,
 };
 
-const SLOT_OFFSET: u32 = 65;
-const SET_INDEX_OFFSET: u32 = 79;
-
 /// Returns the index of the owner's socket, in the order of binding.
 pub fn program(router: &Router) -> Vec<sock_filter> {
     let [a, b, c] = router.multipliers();
-    let mut program = load_little_endian(SLOT_OFFSET);
+    let mut program = load_little_endian(offset::SLOT);
     program.extend([with_constant(BPF_MUL, a), step(BPF_ST, 0)]);
-    program.extend(load_little_endian(SET_INDEX_OFFSET));
+    program.extend(load_little_endian(offset::SET_INDEX));
     program.extend([
         with_constant(BPF_MUL, b),
         step(BPF_LDX | BPF_MEM, 0),
@@ -33,8 +31,8 @@ pub fn program(router: &Router) -> Vec<sock_filter> {
 }
 
 /// BPF's own word load is big-endian.
-fn load_little_endian(offset: u32) -> Vec<sock_filter> {
-    let load_byte = |byte| step(BPF_LD | BPF_B | BPF_ABS, offset + byte);
+fn load_little_endian(offset: usize) -> Vec<sock_filter> {
+    let load_byte = |byte| step(BPF_LD | BPF_B | BPF_ABS, offset as u32 + byte);
     let shift_in = |byte| [with_constant(BPF_LSH, 8), copy_to_x(), load_byte(byte), with_x(BPF_OR)];
     [load_byte(3)].into_iter().chain([2, 1, 0].into_iter().flat_map(shift_in)).collect()
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 pub const BATCH: usize = 128;
 /// Bytes kept of a datagram. What follows a fragment never affects a verdict, so the rest is cut.
 const DATAGRAM_BYTES: usize = 1280;
+pub const BATCH_BYTES: usize = BATCH * DATAGRAM_BYTES;
 
 /// The only control message that the socket is asked for.
 #[repr(C)]
@@ -48,7 +49,7 @@ impl Batch {
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (envelopes, headers) =
             (0..BATCH).map(|_| unsafe { zeroed::<(Envelope, libc::mmsghdr)>() }).unzip();
-        Self { bytes: vec![0; BATCH * DATAGRAM_BYTES], envelopes, headers, len: 0 }
+        Self { bytes: vec![0; BATCH_BYTES], envelopes, headers, len: 0 }
     }
 
     /// Replaces the batch by what the socket holds now, without waiting. Returns how many that is.

@@ -9,7 +9,6 @@ use crate::rig::{Rig, TIP, delivered, events_until, is_block, read_until, wait_f
 
 fn rig_with_disk() -> (Rig, SimDisk) {
     let (mut rig, disk) = (Rig::new(2), SimDisk::new(1));
-    std::fs::create_dir(&rig.settings.data_dir).unwrap();
     rig.disk = Some(disk.clone());
     (rig, disk)
 }
@@ -17,7 +16,7 @@ fn rig_with_disk() -> (Rig, SimDisk) {
 #[tokio::test]
 async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itself() {
     let (mut rig, disk) = rig_with_disk();
-    rig.settings.memory_limit = Size::mib(176);
+    rig.settings.memory_limit = Size::mib(180);
     let queue_bytes = MemoryPlan::new(&rig.settings).unwrap().ledger_queue_bytes;
     let (node, block) = (rig.start(), rig.block(TIP, 2 * queue_bytes / 30_000));
     disk.set_capacity(Some(disk.used_bytes()));

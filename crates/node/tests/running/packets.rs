@@ -113,3 +113,28 @@ async fn a_clean_stop_lists_incomplete_sets_and_a_restart_repeats_nothing() {
     let [Kind::Drop(drop)] = &events[..] else { panic!("{events:?}") };
     assert_eq!((drop.set, drop.held, &drop.reason[..]), (64, 5, "shutdown"));
 }
+
+/// Bursts are long enough to call in the other threads, and too short for anything to be shed.
+#[tokio::test]
+async fn forgeries_aimed_at_one_set_cost_no_honest_packet() {
+    let rig = Rig::new(4);
+    let (node, block) = (rig.start(), rig.block(TIP, 1));
+    let burst = node.status().socket_buffer_bytes / 2304 * 2 / 5;
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (mut forgery, mut sent) = (block.sets[0].fragments[0].clone(), 0u64);
+    for honest in block.sets[0].fragments[16..48].chunks(4) {
+        for turn in 0..burst {
+            sent += 1;
+            forgery[32..40].copy_from_slice(&sent.to_le_bytes());
+            socket.send_to(&forgery, node.local_addr()).unwrap();
+            if let Some(fragment) = honest.get((burst - 1 - turn) as usize) {
+                sent += 1;
+                socket.send_to(fragment, node.local_addr()).unwrap();
+            }
+        }
+        wait_for(&node, |status| counted(status) == sent);
+    }
+    let outcomes = node.status().outcomes;
+    assert_eq!((outcomes["accepted"], outcomes["bad_signature"]), (32, sent - 32));
+    assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
+}

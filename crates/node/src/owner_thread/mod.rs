@@ -1,0 +1,227 @@
+//! One owner, fed from its own socket and its inbox.
+//!
+//! The thread waits for nothing but packets: not for the disk, another owner or a consumer. Idle,
+//! it sleeps in `poll`. Under load it naps between turns, because waking for each packet costs more
+//! than the packet does, and a batch fills the vector lanes. With time to spare, it
+//! [screens](screen) packets for an owner that is falling behind.
+
+mod pace;
+mod screen;
+mod traffic;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelway_fragment::{Verifier, peek_key};
+use keelway_peers::relay::Relay;
+use keelway_reassembly::{Counters, Load, Now, Origin, Outcome, Output, Owner, Packet};
+
+use self::pace::Backlog;
+pub use self::traffic::Traffic;
+use crate::core::Core;
+use crate::inbox::Mail;
+use crate::udp::{BATCH, Batch, QueueState, queue_state};
+
+/// An owner is helped by this many of the threads before it, so its inbox has room for all of them.
+const HELPERS: usize = 4;
+const IDLE_WAIT: Duration = Duration::from_secs(3600);
+/// How long a stop goes on reading packets that have already come.
+const LAST_READS: Duration = Duration::from_millis(200);
+
+pub struct OwnerThread {
+    core: Arc<Core>,
+    index: usize,
+    owner: Owner,
+    output: Output,
+    relay: Option<Relay>,
+    /// For other owners' packets.
+    verifier: Verifier,
+    /// The owner whose socket is looked at next is this far beyond the following one.
+    neighbour: usize,
+    backlog: Backlog,
+    traffic: Traffic,
+    /// Other owners' packets that went no further than this thread.
+    stopped_here: Counters,
+}
+
+/// What a turn found, which decides how long the next can wait.
+#[derive(PartialEq)]
+enum Turn {
+    Idle,
+    CaughtUp,
+    MoreToDo,
+}
+
+impl OwnerThread {
+    pub fn new(
+        core: Arc<Core>,
+        index: usize,
+        owner: Owner,
+        relay: Option<Relay>,
+        verifier: Verifier,
+    ) -> Self {
+        let (output, backlog, traffic, stopped_here) = Default::default();
+        Self {
+            core,
+            index,
+            owner,
+            output,
+            relay,
+            verifier,
+            neighbour: 0,
+            backlog,
+            traffic,
+            stopped_here,
+        }
+    }
+
+    /// Runs until the node stops, then reports each incomplete set as dropped.
+    pub fn run(mut self) -> io::Result<()> {
+        let core = self.core.clone();
+        let (socket, inbox) = (&core.port.sockets[self.index], &core.inboxes[self.index]);
+        let (batch, mail) = (&mut Batch::new(), &mut Mail::default());
+        let nap = pace::nap_length(core.port.buffer_bytes, core.inboxes.len());
+        while !core.is_stopping() {
+            let turn = self.turn(batch, mail)?;
+            if turn == Turn::MoreToDo || self.help_neighbour(batch)? {
+                continue;
+            }
+            match turn {
+                Turn::Idle => inbox.wait(socket, self.time_to_deadline()),
+                _ => std::thread::sleep(nap),
+            }
+        }
+        let since = Instant::now();
+        while self.turn(batch, mail)? != Turn::Idle && since.elapsed() < LAST_READS {}
+        self.owner.shut_down(&mut self.output);
+        self.publish();
+        Ok(())
+    }
+
+    fn turn(&mut self, batch: &mut Batch, mail: &mut Mail) -> io::Result<Turn> {
+        let socket = &self.core.port.sockets[self.index];
+        let is_full = batch.receive(socket)? == BATCH;
+        let queue = if is_full { queue_state(socket)? } else { QueueState::default() };
+        if pace::needs_help(queue) {
+            let owners = self.core.inboxes.len();
+            let helpers =
+                (1..owners).take(HELPERS).map(|back| (self.index + owners - back) % owners);
+            helpers.for_each(|helper| self.core.inboxes[helper].ring());
+        }
+        let is_saturated = self.core.reports.is_saturated();
+        // A parcel's sender can wait, so its fragments are never turned away for load.
+        self.core.inboxes[self.index].collect(mail, !is_saturated);
+        mail.commands.drain(..).for_each(|command| self.owner.command(command));
+        self.owner.set_window(self.core.window());
+        self.owner.set_schedule(self.core.schedule());
+
+        let now = self.core.now();
+        let mut packets = self.unpack(batch, now);
+        let delay = packets.last().map(|packet| now.unix.saturating_sub(packet.received_unix));
+        let load = self.backlog.load(queue, delay.unwrap_or_default());
+        let least_load = if is_saturated { Load::Saturated } else { Load::Normal };
+        let strays = packets.extract_if(.., |packet| self.owner_of(packet) != self.index).collect();
+        self.hand_over(strays);
+        self.ingest(&packets, now, load.max(least_load));
+        let handed_over: Vec<_> = mail.handed_over.iter().collect();
+        self.ingest(&handed_over, now, least_load);
+        let parcel = mail.parcel.take();
+        if let Some(parcel) = &parcel {
+            self.ingest(&parcel.packets(), now, Load::Normal);
+        }
+        self.owner.tick(now, &mut self.output);
+        self.publish();
+
+        Ok(if is_full || parcel.is_some() {
+            Turn::MoreToDo
+        } else if batch.len() + handed_over.len() > 0 {
+            Turn::CaughtUp
+        } else {
+            Turn::Idle
+        })
+    }
+
+    /// Looks at one other socket, and takes a batch from it if it needs that. Returns whether it did.
+    fn help_neighbour(&mut self, batch: &mut Batch) -> io::Result<bool> {
+        let (core, owners) = (&self.core, self.core.inboxes.len());
+        let neighbour = (self.index + 1 + self.neighbour) % owners;
+        let socket = &core.port.sockets[neighbour];
+        let helps = neighbour != self.index
+            && pace::needs_help(queue_state(socket)?)
+            && core.inboxes[neighbour].has_room_for(HELPERS)
+            && !core.reports.is_saturated()
+            && batch.receive(socket)? > 0;
+        if !helps {
+            self.neighbour = (self.neighbour + 1) % (owners - 1).clamp(1, HELPERS);
+            return Ok(false);
+        }
+        let mut packets = self.unpack(batch, self.core.now());
+        let forged = screen::remove_forgeries(&mut packets, &self.core, &mut self.verifier);
+        self.stopped_here[Outcome::BadSignature] += forged as u64;
+        self.hand_over(packets);
+        Ok(true)
+    }
+
+    fn unpack<'a>(&mut self, batch: &'a Batch, now: Now) -> Vec<Packet<'a>> {
+        let packets: Vec<_> = (batch.iter())
+            .map(|datagram| Packet {
+                bytes: datagram.bytes,
+                origin: Origin::Network(datagram.source),
+                received_unix: datagram.received_unix.unwrap_or(now.unix),
+            })
+            .collect();
+        if let Some(last) = packets.last() {
+            self.traffic.last_datagram_unix = Some(last.received_unix);
+        }
+        packets
+    }
+
+    fn owner_of(&self, packet: &Packet) -> usize {
+        peek_key(packet.bytes).map_or(self.index, |key| self.core.router.owner_of(key))
+    }
+
+    /// Copies packets to their owners' inboxes.
+    fn hand_over(&mut self, mut packets: Vec<Packet>) {
+        packets.sort_by_cached_key(|packet| self.owner_of(packet));
+        let left_out: usize = (packets.chunk_by(|a, b| self.owner_of(a) == self.owner_of(b)))
+            .map(|share| self.core.inboxes[self.owner_of(&share[0])].hand_over(share))
+            .sum();
+        self.stopped_here[Outcome::TurnedAway] += left_out as u64;
+    }
+
+    fn ingest(&mut self, packets: &[Packet], now: Now, load: Load) {
+        let before = self.owner.counters();
+        self.owner.ingest(packets, now, load, &mut self.output);
+        let after = self.owner.counters();
+        let telling = [Outcome::WrongChainVersion, Outcome::TooOld, Outcome::TooNew];
+        if telling.iter().any(|&outcome| after[outcome] > before[outcome]) {
+            self.traffic.note_examples(packets, &self.core);
+        }
+    }
+
+    /// Reports go first, so that whoever sees a packet counted can also wait for its effects.
+    fn publish(&mut self) {
+        self.core.reports.push(&mut self.output.reports);
+        if let Some(relay) = &self.relay {
+            relay.pass_on(&mut self.output.relay);
+        }
+        if std::mem::take(&mut self.output.wake_other_owners) {
+            self.core.wake_owners();
+        }
+        self.traffic.counters = self.owner.counters();
+        self.traffic.counters += self.stopped_here;
+        *self.core.traffic[self.index].lock() = self.traffic;
+    }
+
+    fn time_to_deadline(&self) -> Duration {
+        let deadline = self.owner.next_deadline();
+        deadline.map_or(IDLE_WAIT, |deadline| deadline.saturating_sub(self.core.now().monotonic))
+    }
+}
+
+impl Drop for OwnerThread {
+    fn drop(&mut self) {
+        self.core.inboxes[self.index].close();
+    }
+}

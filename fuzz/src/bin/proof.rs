@@ -23,21 +23,23 @@ static HONEST: LazyLock<Vec<EncodedSet>> = LazyLock::new(|| {
     sets
 });
 
+/// A set, a position, and perhaps a byte to change.
+type Pick = (u8, u8, Option<(u16, u8)>);
+
 #[derive(Arbitrary, Debug)]
 struct Input {
     kind: u8,
     slot: u8,
     /// With any of these the proof may hold, and must only not panic.
     lies: Vec<AnySet>,
-    /// A set, a position, and perhaps a byte to change.
-    picks: Vec<(u8, u8, Option<(u16, u8)>)>,
+    picks: Vec<Pick>,
     blob: Vec<u8>,
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
     let lies: Vec<_> = input.lies.iter().take(3).map(|lie| lie.sign(&HONEST)).collect();
     let sets = if lies.is_empty() { &*HONEST } else { &lies };
-    let pick = |&(set, position, spoil): &(u8, u8, Option<(u16, u8)>)| {
+    let pick = |&(set, position, spoil): &Pick| {
         let fragments = &sets[usize::from(set) % sets.len()].fragments;
         let mut fragment = fragments[usize::from(position) % fragments.len()].clone();
         spoil.inspect(|&(at, bits)| fragment[usize::from(at) % 1203] ^= bits);

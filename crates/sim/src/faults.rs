@@ -31,6 +31,8 @@ pub(crate) enum Fault {
     Pause,
     FallBehind,
     StallConsumer,
+    /// Splits a cluster in two at random.
+    Partition,
 }
 
 impl Node {
@@ -78,6 +80,7 @@ impl Node {
                 self.ailments.clock_error_ms = if at.rng.random() { jump_ms } else { -jump_ms };
                 self.ailments.clock_wrong_until = until;
             }
+            Fault::Partition => at.network.partition = (at.rng.random(), until),
             Fault::Pause => self.ailments.paused_until = until,
             Fault::FallBehind => self.ailments.behind_until = until,
             Fault::StallConsumer => self.consumers[1].stalled_until = until + (until - at.now),

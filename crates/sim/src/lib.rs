@@ -1,4 +1,4 @@
-//! A seeded simulator for the production core, log and stream, with a virtual clock, network and disk.
+//! A seeded simulator for the production core, log, stream and repair, with a virtual clock, network and disk.
 //!
 //! A seed picks a [`Scenario`]: sizes, lies, and which faults are on. A stormy phase throws those at
 //! the nodes. In the calm phase after it, every honest block must complete. Then the window passes,
@@ -7,8 +7,11 @@
 mod consumer;
 mod faults;
 mod history;
+mod member;
+mod network;
 mod node;
 mod scenario;
+mod senders;
 mod tally;
 mod truth;
 mod world;
@@ -18,7 +21,7 @@ pub use tally::Tally;
 
 /// Runs one seed, and says what happened in it or which promise broke.
 pub fn run(seed: u64) -> anyhow::Result<Tally> {
-    let run = std::panic::catch_unwind(|| world::World::new(Scenario::new(seed)).run());
+    let run = std::panic::catch_unwind(|| world::run(&Scenario::new(seed)));
     let outcome = run.unwrap_or_else(|_| Err(anyhow::anyhow!("a panic, shown above")));
     outcome.map_err(|error| {
         error.context(format!(

@@ -4,12 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::member::Member;
+use crate::network::Delivery;
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use keelway_fragment::{SetKey, Verifier};
 use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{LogError, Options, SimDisk, Snapshot};
+use keelway_peers::PeerList;
 use keelway_reassembly::{
-    DropReason, Event, Load, Now, Packet, Record, TipSource, Window, WindowTracker,
+    DropReason, Event, Load, Now, Origin, Packet, Record, SlotStatus, TipSource, Window,
+    WindowTracker,
 };
 use keelway_stream::Start;
 use rand::Rng;
@@ -23,6 +28,8 @@ use crate::world::{Moment, STEP};
 const LARGEST_BATCH: usize = 96;
 
 pub(crate) struct Node {
+    pub index: usize,
+    pub peers: Option<Arc<PeerList>>,
     pub disk: SimDisk,
     pub history: History,
     pub snapshot: Option<(Snapshot, History)>,
@@ -36,6 +43,7 @@ pub(crate) struct Node {
 /// What dies with the process.
 pub(crate) struct Run {
     pub pipeline: Pipeline,
+    member: Option<Member>,
     tracker: WindowTracker,
     pub window: Window,
     /// Consumers are served from the run's first commit on.
@@ -47,8 +55,10 @@ pub(crate) struct Run {
 }
 
 impl Node {
-    pub fn new(disk_seed: u64) -> Self {
+    pub fn new(index: usize, peers: Option<Arc<PeerList>>, disk_seed: u64) -> Self {
         Self {
+            index,
+            peers,
             disk: SimDisk::new(disk_seed),
             history: History::default(),
             snapshot: None,
@@ -64,8 +74,8 @@ impl Node {
         self.run.is_some() && now >= self.ailments.paused_until
     }
 
-    /// Does one step's work on the packets that have arrived. A node that is not awake loses them.
-    pub fn step(&mut self, packets: &[Packet<'_>], at: &mut Moment<'_>) -> Result<()> {
+    /// Does one step's work on what has arrived. A node that is not awake loses it.
+    pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         if at.now >= self.ailments.full_until {
             self.disk.set_capacity(None);
         }
@@ -74,6 +84,7 @@ impl Node {
             self.start(at)?;
         }
         let (now, is_awake) = (self.clock(at.now), self.is_awake(at.now));
+        let datagrams = self.take_deliveries(at)?;
         let Some(run) = self.run.as_mut().filter(|_| is_awake) else { return Ok(()) };
         run.window = run.tracker.window(now);
         run.pipeline.set_window(run.window);
@@ -84,7 +95,10 @@ impl Node {
             run.pipeline.run_next_timer(&mut then);
         }
 
-        let mut rest = packets;
+        let packets: Vec<_> = (datagrams.iter())
+            .map(|(bytes, origin)| Packet { bytes, origin: *origin, received_unix: now.unix })
+            .collect();
+        let mut rest = &packets[..];
         while let Some(run) = &mut self.run
             && let Some(batch) =
                 rest.split_off(..at.rng.random_range(1..=LARGEST_BATCH).min(rest.len()))
@@ -106,10 +120,42 @@ impl Node {
             }
         }
         self.serve_consumers(at)?;
+        if let Some(Run { member: Some(member), pipeline, window, .. }) = &mut self.run {
+            member.relay(pipeline, window.tip, at)?;
+            member.repair(pipeline, *window, !packets.is_empty(), at);
+        }
         if just_started && std::mem::take(&mut self.ailments.power_goes_after_restart) {
             self.cut_power(at.now);
         }
         Ok(())
+    }
+
+    /// Handles calls and replies, and returns the packets.
+    fn take_deliveries(&mut self, at: &mut Moment<'_>) -> Result<Vec<(Bytes, Origin)>> {
+        let (mut packets, is_awake) = (Vec::new(), self.is_awake(at.now));
+        let is_running = self.run.is_some();
+        let mut member = self.run.as_mut().and_then(|run| run.member.as_mut()).filter(|_| is_awake);
+        for delivery in at.network.take_due(self.index, at.now) {
+            match (delivery, &mut member) {
+                (Delivery::Packet(bytes, origin), _) => packets.push((bytes, origin)),
+                (delivery, Some(member)) => member.take(delivery, at)?,
+                (Delivery::Call(link, _), None) if !is_running => {
+                    at.network.carry(link, Delivery::Refused(link), at.now);
+                    at.network.sever(link);
+                }
+                (
+                    Delivery::Call(link, _) | Delivery::Reply(link, _) | Delivery::Refused(link),
+                    None,
+                ) => {
+                    at.network.sever(link);
+                }
+            }
+        }
+        Ok(packets)
+    }
+
+    pub fn status(&self, slot: u64) -> Option<SlotStatus> {
+        Some(self.run.as_ref()?.pipeline.books.sequencer().status(slot))
     }
 
     /// How a slot stands here, for a failure's message.
@@ -117,7 +163,7 @@ impl Node {
         let Some(run) = &self.run else { return "the node is down".into() };
         let sequencer = run.pipeline.books.sequencer();
         let needs = sequencer.needs(Window { first: slot, last: slot, ..run.window });
-        format!("{:?}, {needs:?}, {:?}", sequencer.status(slot), run.pipeline.counters())
+        format!("{:?}, ready: {}, {needs:?}", sequencer.status(slot), run.is_ready())
     }
 
     pub fn kill(&mut self, until: Duration) {
@@ -167,6 +213,8 @@ impl Node {
             Err(error) => return self.fail(error, at).context("opening the log"),
         };
         self.history.catch_up(&ledger.log().reader(), at.tally)?;
+        let join = |list| Member::new(self.index, list, ledger.log().reader(), at);
+        let member = self.peers.clone().map(join);
         let settings = PipelineSettings {
             chain_version: CHAIN_VERSION,
             schedule: at.truth.schedule.clone(),
@@ -175,10 +223,11 @@ impl Node {
             seed: at.rng.random(),
             memory: scenario.memory,
             verifier: Verifier::new(0),
-            relay: None,
+            relay: member.as_ref().map(|member| member.relay_filter(at)),
         };
         self.run = Some(Run {
             pipeline: Pipeline::new(settings, ledger),
+            member,
             tracker,
             window,
             has_committed: false,
@@ -247,7 +296,7 @@ impl Node {
     }
 
     fn serve_consumers(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        let Some(run) = self.run.as_ref().filter(|run| run.has_committed) else { return Ok(()) };
+        let Some(run) = self.run.as_ref().filter(|run| run.is_ready()) else { return Ok(()) };
         if self.disk.has_crashed() {
             return Ok(());
         }
@@ -265,6 +314,10 @@ impl Node {
 }
 
 impl Run {
+    fn is_ready(&self) -> bool {
+        self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
+    }
+
     fn feed(&mut self, batch: &[Packet<'_>], now: Now, load: Load, at: &Moment<'_>) -> Result<()> {
         self.pipeline.ingest(batch, now, load);
         self.packets_fed += batch.len() as u64;

@@ -1,6 +1,7 @@
 //! Everything that a seed decides before a run starts.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_reassembly::{MemoryLimits, VariantArray, WindowSettings};
 use keelway_testnet::traffic::{Chain, Lie, Seed, Shapes, Weather};
@@ -8,18 +9,23 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::faults::Fault;
+use crate::member::Conduct;
 
 pub(crate) const CHAIN_VERSION: u16 = 7;
 const FIRST_SLOT: u64 = 1000;
 /// After the storm, for restarts and stalls to end before any block must complete.
 const SETTLING_SLOTS: u64 = 2;
 const CALM_SLOTS: u64 = 4;
+const CLUSTER_ONE_IN: u32 = 5;
 
 /// One run's sizes, leaders and faults.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub(crate) seed: Seed,
     pub(crate) chain: Chain,
+    /// One entry for each node. A single node has no peers.
+    pub(crate) conduct: Vec<Conduct>,
+    pub(crate) one_way: Duration,
     /// Slots from this one on have no faults and no loss.
     pub(crate) storm_ends: u64,
     pub(crate) weather: Weather,
@@ -47,9 +53,11 @@ impl Scenario {
         chain.lies.shuffle(rng);
         chain.lie_every = rng.random_range(2..8);
         let incomplete_bytes = pick(rng, &[512 << 10, 1 << 20, 64 << 20]);
-        Self {
+        let mut scenario = Self {
             seed,
             chain,
+            conduct: vec![Conduct::Honest],
+            one_way: Duration::ZERO,
             storm_ends,
             weather: Weather {
                 loss: pick(rng, &[0.0, 0.1, 0.5]),
@@ -66,7 +74,25 @@ impl Scenario {
             log_bytes: pick(rng, &[768 << 10, 2 << 20, 64 << 20]),
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
+        };
+        if rng.random_ratio(1, CLUSTER_ONE_IN) {
+            scenario.make_cluster(rng);
         }
+        scenario
+    }
+
+    /// Up to a third of the nodes are hostile. Window and log keep the whole run, so that all of it
+    /// can be repaired.
+    fn make_cluster(&mut self, rng: &mut impl Rng) {
+        let honest = rng.random_range(2..7);
+        let vices = [Conduct::Withholds, Conduct::Forges, Conduct::Silent];
+        self.conduct = vec![Conduct::Honest; honest];
+        self.conduct.extend((0..rng.random_range(0..=honest / 2)).map(|_| pick(rng, &vices)));
+        self.chain.leaders =
+            self.chain.slots.clone().map(|_| rng.random_range(0..honest)).collect();
+        self.chain.block_bytes /= 2;
+        self.one_way = Duration::from_millis(pick(rng, &[1, 20, 75]));
+        (self.window.behind, self.log_bytes) = (100, 64 << 20);
     }
 
     /// The slots whose honest blocks every node must deliver.

@@ -32,6 +32,11 @@ impl Truth {
         }
     }
 
+    pub fn was_signed(&self, slot: u64, position: u8, bytes: &[u8]) -> bool {
+        let mut sets = self.blocks.get(&slot).into_iter().flat_map(|block| &block.sets);
+        sets.any(|set| set.fragments.get(usize::from(position)).is_some_and(|real| real == bytes))
+    }
+
     /// The sound set that this range is, byte for byte.
     pub fn set_of(&self, range: &Range) -> Result<&SetSpec> {
         let block = self.blocks.get(&range.slot).context("nobody signed this slot")?;

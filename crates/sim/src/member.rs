@@ -1,0 +1,192 @@
+//! A running node's part in a cluster: the production relay routes, repairer and server.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use keelway_fragment::{PublicKey, SetKey};
+use keelway_ledger::Pipeline;
+use keelway_log::LogReader;
+use keelway_peers::local::{Chain, LocalLog};
+use keelway_peers::relay::Routes;
+use keelway_peers::repair::{Action, Readiness, Repairer, View};
+use keelway_peers::serve::{Store, answer};
+use keelway_peers::{Answer, Call, Holding, Message, PeerList, Reply, Request};
+use keelway_reassembly::{Origin, RelayFilter, Window};
+use keelway_stream::archive::Archive;
+use rand::Rng;
+
+use crate::network::{Delivery, Link, node_at};
+use crate::scenario::CHAIN_VERSION;
+use crate::world::Moment;
+
+/// How a listed node treats its peers. A hostile one relays nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Conduct {
+    Honest,
+    /// Claims every block, and sends none of it.
+    Withholds,
+    /// Changes a byte of each fragment that it serves.
+    Forges,
+    Silent,
+}
+
+pub(crate) struct Member {
+    index: usize,
+    list: Arc<PeerList>,
+    routes: Routes,
+    repairer: Repairer,
+    log: LocalLog,
+    links: BTreeMap<PublicKey, Link>,
+    actions: Vec<Action>,
+    due: Duration,
+    relayed: BTreeSet<(SetKey, u8)>,
+}
+
+impl Member {
+    pub fn new(index: usize, list: Arc<PeerList>, log: LogReader, at: &mut Moment<'_>) -> Self {
+        let me = at.scenario.seed.identity(index).public();
+        Self {
+            index,
+            routes: Routes::new(Some((list.clone(), me)), Vec::new()),
+            repairer: Repairer::new(me, list.clone(), at.rng.random(), at.now),
+            list,
+            log: LocalLog::new(Archive::new(log)),
+            links: BTreeMap::new(),
+            actions: Vec::new(),
+            due: at.now,
+            relayed: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        *self.repairer.readiness() == Readiness::Ready
+    }
+
+    pub fn relay_filter(&self, at: &Moment<'_>) -> RelayFilter {
+        let (routes, chain, index) = (self.routes.clone(), at.scenario.chain.clone(), self.index);
+        Arc::new(move |key, position| {
+            chain.leader_node(key.slot) == Some(index) || routes.wants(key, position)
+        })
+    }
+
+    pub fn relay(&mut self, pipeline: &mut Pipeline, tip: u64, at: &mut Moment<'_>) -> Result<()> {
+        let mut addresses = Vec::new();
+        for fragment in pipeline.take_relayed() {
+            let (key, position) = (fragment.key, fragment.position);
+            ensure!(self.relayed.insert((key, position)), "{key:?} {position} was relayed twice");
+            ensure!(
+                at.truth.was_signed(key.slot, position, &fragment.bytes),
+                "a forgery was relayed"
+            );
+            if at.scenario.conduct[self.index] == Conduct::Honest {
+                let is_own = at.scenario.chain.leader_node(key.slot) == Some(self.index);
+                self.routes.addresses(&fragment, is_own, tip, &mut addresses);
+            }
+            let bytes = Bytes::from(fragment.bytes);
+            for to in addresses.drain(..) {
+                at.network.relay(self.index, node_at(to), bytes.clone(), at.now, at.rng);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn take(&mut self, delivery: Delivery, at: &mut Moment<'_>) -> Result<()> {
+        let peer_on =
+            |link: Link| self.links.iter().find(|(_, own)| **own == link).map(|(peer, _)| *peer);
+        match delivery {
+            Delivery::Call(link, call) => return self.serve(link, call, at),
+            Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
+                self.repairer.on_reply(peer, reply, &chain(at), at.now, &mut self.actions);
+            }
+            Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
+                self.links.remove(&peer);
+                self.repairer.on_failure(peer, "refused", at.now, &mut self.actions);
+            }
+            _ => return Ok(()),
+        }
+        self.due = at.now;
+        Ok(())
+    }
+
+    /// As in a real node, the view is taken only when all is committed.
+    pub fn repair(
+        &mut self,
+        pipeline: &Pipeline,
+        window: Window,
+        has_news: bool,
+        at: &mut Moment<'_>,
+    ) {
+        if !pipeline.books.has_pending() && (has_news || at.now >= self.due) {
+            let mut view = View::of(pipeline.books.sequencer(), window, &at.truth.schedule);
+            self.log.complete(&mut view);
+            self.due = self.repairer.step(&view, &chain(at), at.now, &mut self.actions);
+        }
+        for action in std::mem::take(&mut self.actions) {
+            match action {
+                Action::Call { peer, call } => self.call(peer, call, at),
+                Action::HangUp(peer) => _ = self.links.remove(&peer),
+                Action::Ingest(fragments) => {
+                    at.tally.note("repair answer");
+                    self.ingest(fragments, at);
+                }
+                Action::RelayProofs { slot, kinds, peers } => {
+                    for proof in
+                        self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)
+                    {
+                        let call = Call { id: 0, request: Request::TakeProof(proof) };
+                        peers.iter().for_each(|&peer| self.call(peer, call.clone(), at));
+                    }
+                }
+            }
+        }
+    }
+
+    fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) {
+        let Some(server) = self.list.find(&peer).map(|peer| node_at(peer.address)) else { return };
+        let link =
+            *self.links.entry(peer).or_insert_with(|| at.network.connect(self.index, server));
+        at.network.carry(link, Delivery::Call(link, call), at.now);
+    }
+
+    fn ingest(&self, fragments: Vec<Bytes>, at: &mut Moment<'_>) {
+        for bytes in fragments {
+            at.network.inject(self.index, at.now, Delivery::Packet(bytes, Origin::Repair));
+        }
+    }
+
+    fn serve(&mut self, link: Link, call: Call, at: &mut Moment<'_>) -> Result<()> {
+        ensure!(call.is_valid(), "a call breaks the protocol's limits");
+        if let Request::TakeProof(proof) = &call.request {
+            self.ingest(proof.fragments.clone(), at);
+        }
+        let honest =
+            if self.is_ready() { answer(&call.request, &self.log) } else { Answer::CatchingUp };
+        let answer = match (at.scenario.conduct[self.index], honest) {
+            (Conduct::Silent, _) => return Ok(()),
+            (Conduct::Withholds, Answer::Holdings(_)) => {
+                let everything =
+                    Holding { ranges: std::iter::once(0..640).collect(), ..Holding::default() };
+                let begun = at.scenario.chain.slots.clone();
+                Answer::Holdings(begun.map(|slot| (slot, everything.clone())).collect())
+            }
+            (Conduct::Withholds, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),
+            (Conduct::Forges, Answer::Fragments(real)) => {
+                let spoil =
+                    |real: Bytes| [&real[..300], &[!real[300]], &real[301..]].concat().into();
+                Answer::Fragments(real.into_iter().map(spoil).collect())
+            }
+            (_, honest) => honest,
+        };
+        let reply = Reply { id: call.id, answer };
+        ensure!(reply.is_valid(), "a reply breaks the protocol's limits");
+        at.network.carry(link, Delivery::Reply(link, reply), at.now);
+        Ok(())
+    }
+}
+
+fn chain(at: &Moment<'_>) -> Chain {
+    Chain { schedule: at.truth.schedule.clone(), version: CHAIN_VERSION }
+}

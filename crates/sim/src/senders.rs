@@ -1,0 +1,85 @@
+//! The leaders, and the attackers who are not nodes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_reassembly::Origin;
+use keelway_testnet::traffic::{Forger, Lie, SetIndices, SignedBlock, Weather};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::network::{Delivery, address};
+use crate::world::Moment;
+
+/// A leader sends its block over this long.
+const SENDING: Duration = Duration::from_millis(200);
+const FORGERIES_PER_SLOT: usize = 12;
+
+fn from_outside(bytes: &[u8], source: u16) -> Delivery {
+    let origin = Origin::Network(address(1000 + usize::from(source)));
+    Delivery::Packet(Bytes::copy_from_slice(bytes), origin)
+}
+
+/// In a cluster an honest leader submits its block to its own node, and a liar goes round it.
+pub(crate) fn lead(slot: u64, at: &mut Moment<'_>) {
+    let (scenario, rng) = (at.scenario, &mut *at.rng);
+    let Some(block) = at.truth.blocks.get(&slot) else { return };
+    let is_stormy = slot < scenario.storm_ends;
+    let weather = if is_stormy { scenario.weather } else { Weather::CALM };
+    let starved: Vec<bool> =
+        block.sets.iter().map(|_| is_stormy && rng.random_bool(scenario.starved_sets)).collect();
+    let (own_node, nodes) = (scenario.chain.leader_node(slot), scenario.conduct.len());
+    for packet in weather.timeline(&block.plan, SENDING, rng).packets {
+        if starved[usize::from(packet.set)] && packet.position % 3 != 0 {
+            continue;
+        }
+        let bytes = block.fragment(packet.set, packet.position);
+        let arrives = at.now + Duration::from_micros(packet.at_us.into());
+        match (own_node, block.plan.lie) {
+            (Some(_), Some(Lie::Split)) => {
+                let half = (usize::from(packet.set) * 2 / block.sets.len()..nodes).step_by(2);
+                half.for_each(|to| {
+                    at.network.inject(to, arrives, from_outside(bytes, packet.source))
+                });
+            }
+            (Some(own), None) => {
+                at.network.inject(
+                    own,
+                    arrives,
+                    Delivery::Packet(Bytes::copy_from_slice(bytes), Origin::Host),
+                );
+            }
+            _ => at.network.inject(0, arrives, from_outside(bytes, packet.source)),
+        }
+    }
+}
+
+/// Forgeries go on through the calm. Replays of whole old blocks are for the storm.
+pub(crate) fn harass(slot: u64, forger: &mut Forger, at: &mut Moment<'_>) {
+    let mut sent = Vec::new();
+    let signed = at.truth.blocks.range(..=slot).map(|(_, block)| block);
+    if slot < at.scenario.storm_ends && at.rng.random_bool(0.5) {
+        sent.extend(signed.clone().choose(at.rng).into_iter().flat_map(fragments).cloned());
+    }
+    let real: Vec<_> = signed.rev().take(2).flat_map(fragments).collect();
+    for _ in 0..FORGERIES_PER_SLOT {
+        let bytes = sent.push_mut(Vec::new());
+        match (at.rng.random_range(0..4), real.choose(at.rng)) {
+            (0, _) | (_, None) => forger.garbage(slot, bytes),
+            (1, _) => {
+                let key = forger.fresh_key(slot - 4..=slot + 4, SetIndices::Aligned);
+                forger.bogus(key, bytes);
+            }
+            (_, Some(real)) => forger.tamper(real, bytes),
+        }
+    }
+    let victim = at.rng.random_range(0..at.scenario.conduct.len());
+    for bytes in sent {
+        let arrives = at.now + SENDING.mul_f64(at.rng.random());
+        at.network.inject(victim, arrives, from_outside(&bytes, forger.source()));
+    }
+}
+
+fn fragments(block: &SignedBlock) -> impl Iterator<Item = &Vec<u8>> {
+    block.sets.iter().flat_map(|set| &set.fragments)
+}

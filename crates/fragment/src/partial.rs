@@ -171,7 +171,7 @@ impl PartialSet {
         let (position, proof) = (fragment.position(), fragment.proof());
         let (relative, relative_path) = self.at(self.positions.closest_relative(position)?);
         let Some(fork) = (position ^ relative.position()).checked_ilog2() else {
-            return (hashed.low_path[0] == relative_path[0] && proof == relative.proof())
+            return (hashed.leaf == relative_path[0] && proof == relative.proof())
                 .then_some(*relative_path);
         };
         // At level `fork` the two paths are siblings, and above it they are one.
@@ -180,9 +180,8 @@ impl PartialSet {
             return None;
         }
         let mut path = *relative_path;
-        let low = fork.min(crate::verify::LOW_LEVELS);
-        path[..=low].copy_from_slice(&hashed.low_path[..=low]);
-        for level in low..fork {
+        path[0] = hashed.leaf;
+        for level in 0..fork {
             let mut parent = [Digest::default()];
             merkle::hash_pairs(
                 &[merkle::pair(&path[level], &proof[level], position, level)],

@@ -11,23 +11,19 @@ use crate::{Fragment, PublicKey, Root, Verifier};
 /// Fragments for each call of a kernel: a multiple of every lane count.
 const CHUNK: usize = 64;
 
-/// Levels hashed together with the leaves. Most nodes are this low, and lanes hash them for a
-/// quarter of what [`crate::PartialSet::offer`] would pay one by one.
-pub(crate) const LOW_LEVELS: usize = 1;
-
-/// A fragment with its leaf and its lowest ancestors.
+/// A fragment with its leaf.
 #[derive(Clone, Copy, Debug)]
 pub struct Hashed<'a> {
     fragment: Fragment<'a>,
-    pub(crate) low_path: [Node; LOW_LEVELS + 1],
+    pub(crate) leaf: Node,
 }
 
 impl<'a> Hashed<'a> {
     /// [`hash_leaves`] for one fragment.
     pub fn new(fragment: Fragment<'a>) -> Self {
-        let mut hashed = Vec::new();
-        hash_leaves(&[fragment], &mut hashed);
-        hashed[0]
+        let mut leaf = [Digest::default()];
+        merkle::hash_signed_bytes(&[fragment.signed_bytes()], &mut leaf);
+        Self { fragment, leaf: merkle::cut(&leaf[0]) }
     }
 
     /// The fragment.
@@ -54,7 +50,7 @@ pub struct Rooted<'a> {
 impl<'a> Rooted<'a> {
     fn at_leaf(hashed: &Hashed<'a>) -> Self {
         let mut path = Path::default();
-        path[..=LOW_LEVELS].copy_from_slice(&hashed.low_path);
+        path[0] = hashed.leaf;
         Self { fragment: hashed.fragment, path, root: Root::default() }
     }
 
@@ -70,7 +66,7 @@ impl<'a> Rooted<'a> {
 
     /// The step before this one.
     pub fn hashed(&self) -> Hashed<'a> {
-        Hashed { fragment: self.fragment, low_path: *self.path.first_chunk().unwrap() }
+        Hashed { fragment: self.fragment, leaf: self.path[0] }
     }
 }
 
@@ -105,30 +101,12 @@ pub fn hash_leaves<'a>(fragments: &[Fragment<'a>], hashed: &mut Vec<Hashed<'a>>)
             *body = fragment.signed_bytes();
         }
         merkle::hash_signed_bytes(&bodies[..chunk.len()], &mut leaves[..chunk.len()]);
-        let start = hashed.len();
         hashed.extend(
             chunk
                 .iter()
                 .zip(&leaves)
-                .map(|(&fragment, leaf)| Hashed { fragment, low_path: [merkle::cut(leaf); _] }),
+                .map(|(&fragment, leaf)| Hashed { fragment, leaf: merkle::cut(leaf) }),
         );
-        let (chunk, mut pairs, mut numbers) = (&mut hashed[start..], [[0; _]; CHUNK], [0; CHUNK]);
-        for level in 0..LOW_LEVELS {
-            let mut count = 0usize;
-            for (Hashed { fragment, low_path }, number) in chunk.iter().zip(&mut numbers) {
-                let sibling = fragment.proof().get(level).unwrap_or(&low_path[0]);
-                let pair = merkle::pair(&low_path[level], sibling, fragment.position(), level);
-                if count == 0 || pairs[count - 1] != pair {
-                    pairs[count] = pair;
-                    count += 1;
-                }
-                *number = count - 1;
-            }
-            merkle::hash_pairs(&pairs[..count], &mut leaves[..count]);
-            for (hashed, number) in chunk.iter_mut().zip(numbers) {
-                hashed.low_path[level + 1] = merkle::cut(&leaves[number]);
-            }
-        }
     }
 }
 

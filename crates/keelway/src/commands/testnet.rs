@@ -151,7 +151,9 @@ fn play_part(args: HostArgs) -> anyhow::Result<ExitCode> {
         args.host.is_some() || !roles.iter().any(needs_nodes),
         "nodes, check and a leader that submits need --host"
     );
-    let (program, dir) = (std::env::current_exe()?, args.dir.unwrap_or_default());
+    // Every test uses the same slots, so it must not find the logs of another.
+    let dir = args.dir.unwrap_or_default().join(format!("test-{}", plan.start_unix_ms));
+    let program = std::env::current_exe()?;
     let part = host::Part { program, host: args.host, roles, dir, records: Some(args.records) };
     let Some(tally) = host::play(plan, &part)? else { return Ok(ExitCode::from(INTERRUPTED)) };
     println!(

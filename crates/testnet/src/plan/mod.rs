@@ -347,7 +347,8 @@ fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weathe
     let mut usual_lies = Vec::new();
     if options.load == Load::Light {
         usual_lies.extend(Lie::CONFLICTS);
-        usual_lies.extend((is_cluster && options.nodes > 1).then_some(Lie::Split));
+        // A split block is sent to every node from one place, which does not scale.
+        usual_lies.extend((is_cluster && (2..=250).contains(&options.nodes)).then_some(Lie::Split));
     }
     let lies = options.lies.clone().unwrap_or(usual_lies);
     let slots = FIRST_SLOT..FIRST_SLOT + (options.seconds.as_micros() / SLOT.as_micros()) as u64;

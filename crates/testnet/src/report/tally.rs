@@ -200,8 +200,9 @@ impl Tally {
                 && disturbance.span_us.start < micros(start + span + SLOT / 2)
                 && micros(start) < disturbance.span_us.end + FAULT_MARGIN_US
         };
-        let was_sent =
-            self.plan.is_local() || self.led.contains_key(&slot) || self.completed.contains(&slot);
+        let was_sent = self.plan.is_local()
+            || self.led.contains_key(&slot)
+            || (self.plan.chain.is_honest(slot) && self.completed.contains(&slot));
         node.blocks.contains_key(&slot) && self.plan.chain.is_honest(slot)
             || was_sent && slot >= node.from_slot && !node.disturbances.iter().any(missed)
     }

@@ -75,7 +75,7 @@ impl Source<'_> {
         let (run, mut lag, mut bytes) = (self.run, Lag::default(), Vec::new());
         let due = |number: u64| Duration::from_secs_f64(number as f64 / packets_per_s);
         let count_by = |time: Duration| (time.as_secs_f64() * packets_per_s) as u64;
-        let (mut next, count) = (0, count_by(run.plan.end()));
+        let (mut next, count) = (count_by(run.clock.now()), count_by(run.plan.end()));
         while next < count && run.sleep_until(due(next), Duration::ZERO) {
             let now = run.clock.now();
             if now > due(next) + LONGEST_LAG {

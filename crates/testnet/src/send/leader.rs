@@ -75,7 +75,7 @@ fn sign(
     ahead: Duration,
     leader: Option<&Leader>,
 ) {
-    let mut signer = run.plan.chain.signer();
+    let (mut signer, began) = (run.plan.chain.signer(), run.clock.now());
     // Freeing a full block takes milliseconds, which a sending thread can't spare.
     let mut in_flight: VecDeque<Arc<SignedBlock>> = VecDeque::new();
     for slot in slots {
@@ -84,7 +84,7 @@ fn sign(
             return;
         }
         in_flight.retain(|block| Arc::strong_count(block) > 1);
-        if run.clock.now() > start + LONGEST_LAG {
+        if start < began || run.clock.now() > start + LONGEST_LAG {
             continue;
         }
         let Some((block, known)) = signer.sign(slot).zip(run.slot(slot)) else { continue };

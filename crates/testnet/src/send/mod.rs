@@ -14,7 +14,7 @@ use crate::run::Run;
 
 /// What one thread can send on loopback with time to spare.
 const PACKETS_PER_S_PER_THREAD: f64 = 260_000.0;
-/// A sender that is further behind was frozen or started late. It skips what it missed.
+/// A sender that is further behind was frozen, or can't keep up. It skips what it missed.
 const LONGEST_LAG: Duration = Duration::from_secs(2);
 
 /// How far a sender is behind its plan.

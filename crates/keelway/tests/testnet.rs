@@ -1,0 +1,72 @@
+//! `keelway testnet` with real node processes.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+fn testnet(dir: &Path, flags: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
+    command.args(["testnet", "--json", "--dir"]).arg(dir).args(flags.split(' '));
+    command
+}
+
+fn assert_nothing_is_left(dir: &Path) {
+    assert_eq!(std::fs::read_dir(dir).unwrap().count(), 0);
+    for process in std::fs::read_dir("/proc").unwrap() {
+        let command =
+            std::fs::read_to_string(process.unwrap().path().join("cmdline")).unwrap_or_default();
+        assert!(!command.contains(dir.to_str().unwrap()), "{command}");
+    }
+}
+
+fn run(flags: &str, exit_code: i32) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let output = testnet(dir.path(), flags).output().unwrap();
+    assert_eq!(output.status.code(), Some(exit_code), "{output:?}");
+    assert_nothing_is_left(dir.path());
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn a_cluster_completes_every_block_and_reports_every_lie_through_faults() {
+    let summary = run(
+        "--nodes 4 --seconds 8 --lie-every 2 --faults kill,pause,wipe --fault-seconds 1 --fault-gap 1",
+        0,
+    );
+    assert_eq!(
+        (&summary["blocks_complete"], &summary["conflicts_reported"]),
+        (&40.into(), &40.into())
+    );
+    assert_eq!(summary["faults"], 3);
+}
+
+#[test]
+fn a_node_that_delivers_nothing_fails_the_test() {
+    let summary = run("--nodes 1 --seconds 0.8 --settle 0.5 --node-arg=--chain-version=1", 1);
+    assert_eq!((&summary["blocks_expected"], &summary["blocks_complete"]), (&2.into(), &0.into()));
+    assert!(summary["delivery_ms"]["p50"].is_null());
+}
+
+#[test]
+fn ctrl_c_leaves_no_process_and_no_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut child =
+        testnet(dir.path(), "--nodes 2 --seconds 600").stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("Ready")));
+    let interrupt = Command::new("sh").arg("-c").arg(format!("kill -INT {}", child.id())).status();
+    assert!(interrupt.unwrap().success());
+    assert_eq!(child.wait().unwrap().code(), Some(130));
+    assert_nothing_is_left(dir.path());
+}
+
+#[test]
+fn a_bad_node_flag_is_bad_usage_and_names_the_flag() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = testnet(dir.path(), "--node-arg=--owners=0").output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("owners"), "{output:?}");
+    assert_nothing_is_left(dir.path());
+}

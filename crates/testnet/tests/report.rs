@@ -1,0 +1,98 @@
+//! The verdict on records in which something is missing.
+
+use clap::Parser;
+use keelway_testnet::plan::{Machines, Options, Plan};
+use keelway_testnet::report::{Summary, Tally};
+use serde_json::{Value, json};
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    options: Options,
+}
+
+/// Two hosts with a node each. Slots 1000 and 1001 are honest, and 1002 has a broken chain.
+fn plan() -> Plan {
+    let flags = Flags::parse_from(["testnet", "--nodes=2", "--seconds=1.2", "--lies=chain"]);
+    Plan::new(&flags.options, Machines::Hosts(vec!["a".into(), "b".into()]), 8002, 5000).unwrap()
+}
+
+fn perfect_records() -> Vec<Value> {
+    let mut records = vec![json!({"test": {"seed": 1, "start_unix_ms": 5000}})];
+    records.extend(
+        (1000..1003).map(|slot| json!({"led": {"slot": slot, "ready_us": 0, "sets_topped_up": 0}})),
+    );
+    for node in 0..2 {
+        records.extend([
+            json!({"block": [node, 1000, 400_000, 6]}),
+            json!({"block": [node, 1001, 800_000, 6]}),
+            json!({"interval": {"node": node, "number": 0, "seen": {"sets": {"1023": 7}, "blocks": {}}}}),
+            json!({"conflict": {"node": node, "slot": 1002, "kind": "chain"}}),
+            json!({"watched": {"node": node}}),
+        ]);
+    }
+    records
+}
+
+fn judge(records: &[Value]) -> anyhow::Result<Summary> {
+    let dir = tempfile::tempdir()?;
+    let lines: String = records.iter().map(|record| format!("{record}\n")).collect();
+    std::fs::write(dir.path().join("host.jsonl"), lines + "{\"cut sho")?;
+    let mut tally = Tally::new(plan());
+    tally.read(dir.path())?;
+    Ok(tally.summary())
+}
+
+fn without(words: &[&str]) -> Summary {
+    let mut records = perfect_records();
+    records.retain(|record| !words.iter().any(|word| record.to_string().contains(word)));
+    judge(&records).unwrap()
+}
+
+#[test]
+fn perfect_records_pass() {
+    let summary = without(&[]);
+    assert!(summary.passed, "{summary}");
+    assert_eq!(
+        (summary.blocks_complete, summary.conflicts_reported, summary.delivery_ms.max),
+        (4, 2, 1.023)
+    );
+}
+
+#[test]
+fn a_missing_block_fails_and_is_infinitely_late() {
+    let summary = without(&["[1,1001,"]);
+    assert_eq!((summary.passed, summary.blocks_expected, summary.blocks_complete), (false, 4, 3));
+    assert_eq!(summary.delivery_ms.p99, f64::INFINITY);
+}
+
+#[test]
+fn a_block_is_owed_if_its_leader_sent_it_or_any_node_has_it() {
+    assert!(!without(&[",1001,"]).passed);
+    assert!(!without(&["\"slot\":1001", "[1,1001,"]).passed);
+    let skipped = without(&["1001"]);
+    assert_eq!((skipped.passed, skipped.blocks_excused), (true, 2));
+    assert!(!without(&["1000", "1001"]).passed);
+}
+
+#[test]
+fn an_unreported_lie_and_a_silent_checker_are_violations() {
+    assert_eq!(without(&["conflict"]).violations, 2);
+    assert_eq!(without(&["watched"]).violations, 2);
+}
+
+#[test]
+fn a_log_may_change_only_after_a_wipe() {
+    let mut records = perfect_records();
+    records.push(json!({"log_changed": {"node": 1}}));
+    records.push(json!({"disturbed": {"node": 1, "kind": "kill", "from_us": 0, "to_us": 1}}));
+    assert_eq!(judge(&records).unwrap().violations, 1);
+    records.push(json!({"disturbed": {"node": 1, "kind": "wipe", "from_us": 0, "to_us": 1}}));
+    assert_eq!(judge(&records).unwrap().violations, 0);
+}
+
+#[test]
+fn records_of_another_test_are_refused() {
+    let error = judge(&[json!({"test": {"seed": 2, "start_unix_ms": 5000}})]).unwrap_err();
+    assert!(format!("{error:#}").ends_with("host.jsonl: they are not from this plan"), "{error:#}");
+}

@@ -1,0 +1,175 @@
+//! The checker accepts a right stream, and catches each way of being wrong.
+
+use bytes::Bytes;
+use keelway_client::proto::{Abandoned, Block, Conflict, DroppedSet, Range};
+use keelway_client::{Event, Kind};
+use keelway_testnet::CHAIN_VERSION;
+use keelway_testnet::check::StreamRules;
+use keelway_testnet::traffic::{Chain, Lie, Seed};
+
+const HONEST: u64 = 11;
+const LYING: u64 = 12;
+
+fn chain(lie: Lie) -> Chain {
+    Chain { lies: vec![lie], ..Chain::honest(Seed(3), CHAIN_VERSION, 10..14, 70_000) }
+}
+
+/// A range for each of these sets of the slot, and then a block.
+fn deliver(chain: &Chain, slot: u64, sets: &[usize]) -> Vec<Kind> {
+    let signed = chain.signer().sign(slot).unwrap();
+    let range = |&set: &usize| {
+        let spec = &signed.plan.sets[set];
+        let mut data = vec![0; spec.bytes];
+        spec.content.fill(&mut data);
+        Range {
+            slot,
+            start: spec.index,
+            end: spec.end(),
+            root: signed.sets[set].root.to_vec().into(),
+            chained_root: signed.chained_roots[set].to_vec().into(),
+            parent_slot: slot - u64::from(spec.parent_offset),
+            batch_ends: spec.ends_batch().then_some(spec.bytes as u32).into_iter().collect(),
+            ready_unix_us: 0,
+            data: data.into(),
+        }
+    };
+    let ranges: Vec<_> = sets.iter().map(range).collect();
+    let block = Block {
+        slot,
+        id: ranges[ranges.len() - 1].root.clone(),
+        parent_slot: ranges[0].parent_slot,
+        parent_id: ranges[0].chained_root.clone(),
+        bytes: ranges.iter().map(|range| range.data.len() as u64).sum(),
+    };
+    ranges.into_iter().map(Kind::Range).chain([Kind::Block(block)]).collect()
+}
+
+fn numbered(kinds: Vec<Kind>) -> Vec<Event> {
+    (1..)
+        .zip(kinds)
+        .map(|(seq, kind)| Event { seq, kind: Some(kind), ..Event::default() })
+        .collect()
+}
+
+fn check(chain: &Chain, rules: &mut StreamRules, events: &[Event]) -> Result<(), String> {
+    events.iter().try_for_each(|event| {
+        let plan = event.kind.as_ref().and_then(Kind::slot).and_then(|slot| chain.plan(slot));
+        rules.check(chain, event, plan.as_ref()).map(drop)
+    })
+}
+
+#[track_caller]
+fn assert_caught(chain: &Chain, kinds: Vec<Kind>, words: &str) {
+    let error = check(chain, &mut StreamRules::default(), &numbered(kinds)).unwrap_err();
+    assert!(error.contains(words), "{error:?} lacks {words:?}");
+}
+
+fn flipped(bytes: &Bytes) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    bytes.into()
+}
+
+fn conflict(slot: u64, kind: &str) -> Kind {
+    Kind::Conflict(Conflict { slot, kind: kind.into(), ..Conflict::default() })
+}
+
+fn abandoned(slot: u64) -> Kind {
+    Kind::Abandoned(Abandoned { slot, reason: "conflict".into() })
+}
+
+#[test]
+fn either_version_of_a_split_block_passes_but_no_splice() {
+    let chain = chain(Lie::Split);
+    for version in [[0, 1, 2], [3, 4, 5]] {
+        let stream = [
+            deliver(&chain, HONEST, &[0, 1, 2]),
+            deliver(&chain, LYING, &version),
+            vec![conflict(LYING, "equivocation")],
+        ];
+        assert_eq!(check(&chain, &mut StreamRules::default(), &numbered(stream.concat())), Ok(()));
+    }
+    assert_caught(&chain, deliver(&chain, LYING, &[0, 4, 5]), "not a valid set");
+}
+
+#[test]
+fn any_wrong_field_is_caught() {
+    let chain = chain(Lie::Chain);
+    let range_faults: [fn(&mut Range); 7] = [
+        |range| range.data = flipped(&range.data),
+        |range| range.data.truncate(100),
+        |range| range.end += 1,
+        |range| range.root = flipped(&range.root),
+        |range| range.chained_root = flipped(&range.chained_root),
+        |range| range.parent_slot -= 1,
+        |range| range.batch_ends.push(5),
+    ];
+    for fault in range_faults {
+        let mut stream = deliver(&chain, HONEST, &[0, 1, 2]);
+        let Kind::Range(range) = &mut stream[1] else { unreachable!() };
+        fault(range);
+        assert_caught(&chain, stream, "slot 11");
+    }
+    let block_faults: [fn(&mut Block); 4] = [
+        |block| block.id = flipped(&block.id),
+        |block| block.parent_id = flipped(&block.parent_id),
+        |block| block.parent_slot -= 1,
+        |block| block.bytes += 1,
+    ];
+    for fault in block_faults {
+        let mut stream = deliver(&chain, HONEST, &[0, 1, 2]);
+        let Kind::Block(block) = &mut stream[3] else { unreachable!() };
+        fault(block);
+        assert_caught(&chain, stream, "event 4");
+    }
+}
+
+#[test]
+fn gaps_repeats_and_partial_blocks_are_caught() {
+    let chain = chain(Lie::Chain);
+    let whole = deliver(&chain, HONEST, &[0, 1, 2]);
+    assert_caught(&chain, deliver(&chain, HONEST, &[0, 2]), "starts at 64, not at 32");
+    assert_caught(&chain, deliver(&chain, HONEST, &[0, 0]), "starts at 0, not at 32");
+    assert_caught(&chain, deliver(&chain, HONEST, &[0, 1]), "before its end marker");
+    assert_caught(&chain, [whole.clone(), whole.clone()].concat(), "already ended");
+
+    let mut events = numbered(whole);
+    events[3].seq += 1;
+    assert_eq!(
+        check(&chain, &mut StreamRules::default(), &events),
+        Err("event 5 follows event 3".into())
+    );
+}
+
+#[test]
+fn a_new_log_may_renumber_but_not_repeat() {
+    let (chain, mut rules) = (chain(Lie::Chain), StreamRules::default());
+    let whole = deliver(&chain, HONEST, &[0, 1, 2]);
+    check(&chain, &mut rules, &numbered(whole[..2].to_vec())).unwrap();
+    rules.log_changed();
+    assert!(check(&chain, &mut rules.clone(), &numbered(whole.clone())).is_err());
+    assert_eq!(check(&chain, &mut rules, &numbered(whole[2..].to_vec())), Ok(()));
+}
+
+#[test]
+fn a_set_that_breaks_a_rule_may_not_be_delivered() {
+    for lie in [Lie::BadSet, Lie::ParityOverlap, Lie::Chain, Lie::Parent] {
+        assert_caught(&chain(lie), deliver(&chain(lie), LYING, &[0, 1, 2]), "not a valid set");
+    }
+    let chain = chain(Lie::PastEnd);
+    assert_caught(&chain, deliver(&chain, LYING, &[0, 1, 2, 3]), "not a valid set");
+    let late = [vec![conflict(LYING, "past_end")], deliver(&chain, LYING, &[0])].concat();
+    assert_caught(&chain, late, "after a conflict");
+}
+
+#[test]
+fn false_accusations_are_caught() {
+    let chain = chain(Lie::ParentRoot);
+    assert_caught(&chain, vec![conflict(HONEST, "equivocation")], "accused");
+    assert_caught(&chain, vec![conflict(HONEST, "parent_root")], "accused");
+    assert_caught(&chain, vec![abandoned(HONEST)], "without cause");
+    assert_caught(&chain, vec![conflict(LYING, "parent_root"), abandoned(LYING)], "without cause");
+    assert_caught(&chain, vec![conflict(99, "bad_set")], "signed nothing");
+    let bogus = DroppedSet { slot: HONEST, set: 7, ..DroppedSet::default() };
+    assert_caught(&chain, vec![Kind::Drop(bogus)], "no leader signed");
+}

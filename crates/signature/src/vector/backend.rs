@@ -75,9 +75,9 @@ impl Backend {
         point: &[u8; 32],
         radix: Radix,
         rows: Range<usize>,
-        entries: &mut [Entry],
+        entries: &mut Vec<Entry>,
     ) -> bool {
-        dispatch!(self, table::fill(point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut [Entry]) -> bool)
+        dispatch!(self, table::fill(point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut Vec<Entry>) -> bool)
     }
 
     /// See [`equation::solve_with_tables`].

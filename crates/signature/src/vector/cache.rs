@@ -14,10 +14,9 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 
-use super::arena::{Arena, Slot};
 use super::backend::Backend;
 use super::equation::negated;
-use super::table::{Entry, IDENTITY, Radix, Table};
+use super::table::{Entry, Radix, Table};
 
 /// 222 KiB a key, so 36 MiB for the 167 leaders of a window.
 pub const KEY_RADIX: Radix = Radix::new(7);
@@ -30,7 +29,6 @@ pub const LARGE_BASE_RADIX: Radix = Radix::new(12);
 const BUDGET_FOR_LARGE_BASE_BYTES: usize = 40 << 20;
 /// This many keys in use at once mean a flood.
 const TABLES_FOR_LARGE_BASE: usize = 16;
-const TABLES_ON_SMALL_PAGES: usize = 4;
 const MAX_TABLES: usize = 1024;
 const MAX_COUNTED_KEYS: usize = 4096;
 
@@ -52,8 +50,9 @@ type Key = [u8; 32];
 pub struct Cache {
     backend: Backend,
     key_capacity: usize,
+    allows_large_base: bool,
     small_base: OnceLock<Vec<Entry>>,
-    large_base: OnceLock<Slot>,
+    large_base: OnceLock<Vec<Entry>>,
     tables: RwLock<Arc<KeyTables>>,
     builder: Mutex<Builder>,
 }
@@ -63,22 +62,19 @@ pub struct Cache {
 pub struct KeyTables(HashMap<Key, Arc<KeyTable>>);
 
 struct KeyTable {
-    entries: Slot,
+    entries: Vec<Entry>,
     last_used_ms: AtomicU64,
 }
 
+#[derive(Default)]
 struct Builder {
-    arena: Option<Arc<Arena>>,
     /// Checks of keys without a table, since `period_start`.
     uses: HashMap<Key, u32>,
     period_start: Duration,
-    large_base: LargeBase,
-}
-
-enum LargeBase {
-    Allowed,
-    Filling { entries: Slot, next_row: usize },
-    Settled,
+    /// Counts against the budget until the last reader lets go and the next table takes its memory.
+    evicted: Option<Arc<KeyTable>>,
+    large_base: Vec<Entry>,
+    large_base_rows: usize,
 }
 
 /// The clock for the `now` arguments.
@@ -107,25 +103,18 @@ impl KeyTables {
 impl Cache {
     /// None if the budget has no room even for the small table of the base point.
     pub fn new(backend: Backend, budget_bytes: usize) -> Option<Self> {
-        let (large_base, large_base_bytes) = match budget_bytes {
-            BUDGET_FOR_LARGE_BASE_BYTES.. => (LargeBase::Allowed, LARGE_BASE_RADIX.table_bytes()),
-            _ => (LargeBase::Settled, 0),
-        };
+        let allows_large_base = budget_bytes >= BUDGET_FOR_LARGE_BASE_BYTES;
+        let large_base_bytes = if allows_large_base { LARGE_BASE_RADIX.table_bytes() } else { 0 };
         let key_bytes =
             budget_bytes.checked_sub(SMALL_BASE_RADIX.table_bytes() + large_base_bytes)?;
-        let builder = Builder {
-            arena: None,
-            uses: HashMap::default(),
-            period_start: Duration::ZERO,
-            large_base,
-        };
         Some(Self {
             backend,
             key_capacity: (key_bytes / KEY_RADIX.table_bytes()).min(MAX_TABLES),
+            allows_large_base,
             small_base: OnceLock::new(),
             large_base: OnceLock::new(),
             tables: RwLock::default(),
-            builder: Mutex::new(builder),
+            builder: Mutex::default(),
         })
     }
 
@@ -140,7 +129,7 @@ impl Cache {
         }
         let radix = SMALL_BASE_RADIX;
         let entries = self.small_base.get_or_init(|| {
-            let mut entries = vec![IDENTITY; radix.row_start(radix.rows())];
+            let mut entries = radix.empty_table();
             self.backend.fill(
                 ED25519_BASEPOINT_COMPRESSED.as_bytes(),
                 radix,
@@ -161,8 +150,9 @@ impl Cache {
 
     /// Counts checks that had no table, and builds what has been earned. No key may have small order.
     pub fn note_misses(&self, keys: &[&Key], now: Duration) {
-        let wants_large_base =
-            self.large_base.get().is_none() && self.tables.read().0.len() >= TABLES_FOR_LARGE_BASE;
+        let wants_large_base = self.allows_large_base
+            && self.large_base.get().is_none()
+            && self.tables.read().0.len() >= TABLES_FOR_LARGE_BASE;
         if keys.is_empty() && !wants_large_base {
             return;
         }
@@ -179,8 +169,12 @@ impl Cache {
             let uses = builder.uses.entry(**key).or_default();
             *uses = uses.saturating_add(1);
             let uses = *uses;
-            if may_build && uses >= USES_FOR_TABLE && self.make_room(key, uses, now) {
-                self.build_key_table(&mut builder, key, now);
+            if may_build
+                && uses >= USES_FOR_TABLE
+                && let Some(memory) = self.find_memory(&mut builder, key, uses, now)
+            {
+                builder.uses.remove(*key);
+                self.build_key_table(memory, key, now);
                 may_build = started.elapsed() < BUILDING_TIME;
             }
         }
@@ -189,36 +183,41 @@ impl Cache {
         }
     }
 
-    /// Whether `key` should get a table now. Evicts the table that it replaces.
-    fn make_room(&self, key: &Key, uses: u32, now: Duration) -> bool {
+    /// Memory for a table of `key`, new or taken from another key, if it should get one now.
+    fn find_memory(
+        &self,
+        builder: &mut Builder,
+        key: &Key,
+        uses: u32,
+        now: Duration,
+    ) -> Option<Vec<Entry>> {
         let tables = self.key_tables();
-        if tables.0.contains_key(key) {
-            return false;
+        if tables.0.contains_key(key) || (tables.0.is_empty() && uses < USES_FOR_FIRST_TABLE) {
+            return None;
         }
-        let has_room = tables.0.len() < self.key_capacity;
-        // Looking for an idle table reads them all, so a key that was refused asks only now and then.
-        if !has_room && !uses.is_multiple_of(USES_FOR_TABLE) {
-            return false;
+        if builder.evicted.is_none() {
+            let has_room = tables.0.len() < self.key_capacity;
+            // Looking for an idle table reads them all, so a refused key asks only now and then.
+            if !has_room && !uses.is_multiple_of(USES_FOR_TABLE) {
+                return None;
+            }
+            let displaces = !has_room && uses >= USES_TO_DISPLACE;
+            let victim = tables
+                .least_recently_used()
+                .filter(|(_, last_used)| displaces || now.saturating_sub(*last_used) >= IDLE_AFTER);
+            let Some((victim, _)) = victim else {
+                return has_room.then(|| KEY_RADIX.empty_table());
+            };
+            drop(tables);
+            builder.evicted = self.publish(|tables| tables.remove(&victim));
         }
-        let Some((oldest, last_used)) = tables.least_recently_used() else {
-            return has_room && uses >= USES_FOR_FIRST_TABLE;
-        };
-        let evicts =
-            now.saturating_sub(last_used) >= IDLE_AFTER || (!has_room && uses >= USES_TO_DISPLACE);
-        if evicts {
-            self.publish(|tables| tables.remove(&oldest));
-        }
-        evicts || has_room
+        // If another thread still reads the evicted table, the key's next check tries again.
+        let entries = std::mem::take(&mut Arc::get_mut(builder.evicted.as_mut()?)?.entries);
+        builder.evicted = None;
+        Some(entries)
     }
 
-    fn build_key_table(&self, builder: &mut Builder, key: &Key, now: Duration) {
-        if builder.arena.is_none() {
-            builder.arena =
-                Arena::new(KEY_RADIX.table_bytes(), self.key_capacity, TABLES_ON_SMALL_PAGES).ok();
-        }
-        // Another thread may still be reading the evicted table. The key's next check tries again.
-        let Some(mut entries) = builder.arena.as_ref().and_then(Arena::take) else { return };
-        builder.uses.remove(key);
+    fn build_key_table(&self, mut entries: Vec<Entry>, key: &Key, now: Duration) {
         if self.backend.fill(&negated(key), KEY_RADIX, 0..KEY_RADIX.rows(), &mut entries) {
             let table = KeyTable { entries, last_used_ms: AtomicU64::new(now.as_millis() as u64) };
             self.publish(|tables| tables.insert(*key, Arc::new(table)));
@@ -226,37 +225,30 @@ impl Cache {
     }
 
     /// Only the holder of `builder` calls this, so no change is lost.
-    fn publish<T>(&self, change: impl FnOnce(&mut HashMap<Key, Arc<KeyTable>>) -> T) {
+    fn publish<T>(&self, change: impl FnOnce(&mut HashMap<Key, Arc<KeyTable>>) -> T) -> T {
         let mut tables = KeyTables::clone(&self.key_tables());
-        change(&mut tables.0);
-        let replaced = std::mem::replace(&mut *self.tables.write(), Arc::new(tables));
-        drop(replaced);
+        let outcome = change(&mut tables.0);
+        // Named, so that it is dropped after the lock is released.
+        let _replaced = std::mem::replace(&mut *self.tables.write(), Arc::new(tables));
+        outcome
     }
 
-    /// Does one row's worth of the work.
+    /// Adds one row.
     fn extend_large_base(&self, builder: &mut Builder) {
-        let radix = LARGE_BASE_RADIX;
-        builder.large_base = match std::mem::replace(&mut builder.large_base, LargeBase::Settled) {
-            LargeBase::Allowed => {
-                match Arena::new(radix.table_bytes(), 1, 0).ok().and_then(|arena| arena.take()) {
-                    Some(entries) => LargeBase::Filling { entries, next_row: 0 },
-                    None => LargeBase::Settled,
-                }
-            }
-            LargeBase::Filling { entries, next_row } if next_row == radix.rows() => {
-                self.large_base.get_or_init(|| entries);
-                LargeBase::Settled
-            }
-            LargeBase::Filling { mut entries, next_row } => {
-                self.backend.fill(
-                    ED25519_BASEPOINT_COMPRESSED.as_bytes(),
-                    radix,
-                    next_row..next_row + 1,
-                    &mut entries,
-                );
-                LargeBase::Filling { entries, next_row: next_row + 1 }
-            }
-            LargeBase::Settled => LargeBase::Settled,
-        };
+        let (radix, row) = (LARGE_BASE_RADIX, builder.large_base_rows);
+        if row == 0 {
+            builder.large_base = radix.empty_table();
+        }
+        if row < radix.rows() {
+            self.backend.fill(
+                ED25519_BASEPOINT_COMPRESSED.as_bytes(),
+                radix,
+                row..row + 1,
+                &mut builder.large_base,
+            );
+            builder.large_base_rows += 1;
+        } else {
+            self.large_base.get_or_init(|| std::mem::take(&mut builder.large_base));
+        }
     }
 }

@@ -143,9 +143,9 @@ fn plan<'a, V: Lanes>(
 }
 
 #[inline(always)]
-fn prefetch_entry([first, _, last]: &Entry) {
-    prefetch(&first[0]);
-    prefetch(&last[3]);
+fn prefetch_entry(entry: &Entry) {
+    prefetch(&entry.sum);
+    prefetch(&entry.product);
 }
 
 /// Prefetches for the step that comes `PREFETCH_STEPS` after the first of `steps`.

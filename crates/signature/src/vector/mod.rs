@@ -4,7 +4,6 @@
 //! and S B - k A compresses to the bytes of R. That last test implies that R is a curve point, so R
 //! is never decompressed here. Each check gets its own exact sum: nothing is combined at random.
 
-mod arena;
 mod avx2;
 mod backend;
 mod cache;

@@ -10,10 +10,16 @@ use super::field::{Element, Lanes, MAX_LANES};
 use super::point::{Addend, Point, Scaled};
 use super::words::{self, Words};
 
-/// An [`Addend`] with 2 z = 1: its sum, difference and product. It lies on two cache lines.
-pub type Entry = [Words; 3];
+/// An [`Addend`] with 2 z = 1. The alignment keeps it on two cache lines.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(C, align(32))]
+pub struct Entry {
+    pub sum: Words,
+    pub difference: Words,
+    pub product: Words,
+}
 
-pub static IDENTITY: Entry = [words::HALF, words::HALF, [0; 4]];
+pub static IDENTITY: Entry = Entry { sum: words::HALF, difference: words::HALF, product: [0; 4] };
 
 /// Vectors of points that share one inversion while a table is filled.
 const VECTORS_PER_INVERSION: usize = 32;
@@ -64,6 +70,11 @@ impl Radix {
         self.row_start(self.rows()) * size_of::<Entry>()
     }
 
+    /// Room for a whole table. Its pages cost nothing until rows are written to them.
+    pub fn empty_table(self) -> Vec<Entry> {
+        Vec::with_capacity(self.row_start(self.rows()))
+    }
+
     #[inline(always)]
     pub fn digits(self, scalar: Words) -> Digits {
         let [a, b, c, d] = words::wrapping_add(scalar, self.offset);
@@ -100,22 +111,21 @@ impl<'a> Table<'a> {
 /// Loads one entry for each lane.
 #[inline(always)]
 pub fn load<V: Lanes>(entries: [&Entry; MAX_LANES]) -> Addend<V> {
-    let part =
-        |part: usize| -> [&Words; MAX_LANES] { std::array::from_fn(|lane| &entries[lane][part]) };
     Addend {
-        sum: Element::load(part(0)),
-        difference: Element::load(part(1)),
-        product: Element::load(part(2)),
+        sum: Element::load(entries.map(|entry| &entry.sum)),
+        difference: Element::load(entries.map(|entry| &entry.difference)),
+        product: Element::load(entries.map(|entry| &entry.product)),
     }
 }
 
-/// Fills some rows of the table of a compressed point. False if it is not a curve point.
+/// Adds rows to the table of a compressed point, which must hold the rows before them.
+/// False if it is not a curve point.
 #[inline(always)]
 pub fn fill<V: Lanes>(
     point: &[u8; 32],
     radix: Radix,
     rows: Range<usize>,
-    table: &mut [Entry],
+    table: &mut Vec<Entry>,
 ) -> bool {
     let (point, on_curve) = Point::<V>::decompress(&[*point; MAX_LANES]);
     if on_curve == 0 {
@@ -128,7 +138,8 @@ pub fn fill<V: Lanes>(
         row_head = row_head.add(&identity.blend(u8::MAX << lane, &once), 0);
     }
 
-    let mut unwritten = &mut table[radix.row_start(rows.start)..radix.row_start(rows.end)];
+    table.resize(radix.row_start(rows.end), IDENTITY);
+    let mut unwritten = &mut table[radix.row_start(rows.start)..];
     let mut pending = Vec::with_capacity(VECTORS_PER_INVERSION);
     for row in 0..rows.end {
         if row >= rows.start {
@@ -172,7 +183,8 @@ fn write_entries<V: Lanes>(points: &[Scaled<V>], entries: &mut [Entry]) {
         let differences = (addend.difference * scale).carry().to_words();
         let products = (addend.product * scale).carry().to_words();
         for lane in 0..V::LANES {
-            entries[lane] = [sums[lane], differences[lane], products[lane]];
+            entries[lane] =
+                Entry { sum: sums[lane], difference: differences[lane], product: products[lane] };
         }
     }
 }

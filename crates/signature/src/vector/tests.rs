@@ -13,7 +13,7 @@ use sha2::{Digest, Sha512};
 use super::backend::Backend;
 use super::cache::{KEY_RADIX, LARGE_BASE_RADIX, SMALL_BASE_RADIX};
 use super::equation::{Equation, negated};
-use super::table::{Entry, IDENTITY, Radix, Table};
+use super::table::{Entry, Radix, Table};
 use super::words::{self, Words};
 use super::{Engine, scalar};
 use crate::{Check, Keypair, PublicKey, Signature};
@@ -42,7 +42,7 @@ fn rough_words<const N: usize>(random: &mut ChaCha8Rng) -> [u64; N] {
 }
 
 fn table_of(backend: Backend, point: &[u8; 32], radix: Radix) -> Vec<Entry> {
-    let mut entries = vec![IDENTITY; radix.row_start(radix.rows())];
+    let mut entries = radix.empty_table();
     assert!(backend.fill(point, radix, 0..1, &mut entries));
     assert!(backend.fill(point, radix, 1..radix.rows(), &mut entries));
     entries
@@ -156,6 +156,34 @@ fn sums_are_exact_for_extreme_scalars_and_keys_of_mixed_order() {
     }
 }
 
+/// With k = 0 or 1 the sum can be steered to points that no real signature reaches.
+#[test]
+fn unreduced_r_and_keys_off_the_curve_fail_where_the_sum_would_match() {
+    let base_point = ED25519_BASEPOINT_POINT.compress().0;
+    let encode = |y: Words| -> [u8; 32] { bytemuck::cast(y) };
+    let (y_is_3, y_is_p_plus_3) =
+        (encode([3, 0, 0, 0]), encode([u64::MAX - 15, u64::MAX, u64::MAX, u64::MAX >> 1]));
+    let off_the_curve = encode([2, 0, 0, 0]);
+    for backend in backends() {
+        let base = Table {
+            radix: SMALL_BASE_RADIX,
+            entries: &table_of(backend, &base_point, SMALL_BASE_RADIX),
+        };
+        for (key, s, k, r, expected) in [
+            (negated(&y_is_3), 0, 1, y_is_3, true),
+            (negated(&y_is_p_plus_3), 0, 1, y_is_3, true),
+            (negated(&y_is_3), 0, 1, y_is_p_plus_3, false),
+            (y_is_3, 1, 0, base_point, true),
+            (off_the_curve, 1, 0, base_point, false),
+        ] {
+            let (s, k, mut verdicts) = ([s, 0, 0, 0], [k, 0, 0, 0], [false]);
+            let equation = Equation { index: 0, key: &key, key_entries: None, r: &r, s, k };
+            backend.solve_by_doubling(&[equation], base, &mut verdicts);
+            assert_eq!(verdicts, [expected], "{backend:?}: {key:x?}, {r:x?}");
+        }
+    }
+}
+
 #[test]
 fn decompression_accepts_what_dalek_accepts() {
     let mut random = ChaCha8Rng::seed_from_u64(5);
@@ -164,7 +192,7 @@ fn decompression_accepts_what_dalek_accepts() {
         let bytes = bytemuck::cast(y);
         let expected = curve25519_dalek::edwards::CompressedEdwardsY(bytes).decompress().is_some();
         for backend in backends() {
-            assert_eq!(backend.fill(&bytes, KEY_RADIX, 0..0, &mut []), expected, "{y:x?}");
+            assert_eq!(backend.fill(&bytes, KEY_RADIX, 0..0, &mut Vec::new()), expected, "{y:x?}");
         }
     }
 }

@@ -3,7 +3,6 @@
 //! The node tells a [`Feed`] when its log has grown, implements [`Backend`] for all other calls, and runs a
 //! [`Server`] over the two. A current-thread runtime is enough: the disk is read on blocking threads.
 
-mod connection;
 mod feed;
 mod server;
 mod service;

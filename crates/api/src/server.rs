@@ -13,16 +13,18 @@ use std::{
 };
 
 use keelway_proto::{Refusal, keelway_server};
-use socket2::{Domain, SockAddr, Socket, Type};
+use socket2::{Domain, SockAddr, SockRef, Socket, Type};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{Backend, Feed, connection::Connection, service::Service};
+use crate::{Backend, Feed, service::Service};
 
 /// How long a stop waits for consumers to read the last events. They can also get them after the restart.
 const GRACE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const WAITING_CONNECTIONS: i32 = 128;
 const CALLS_PER_CONNECTION: u32 = 128;
+/// Lets a batch go out in one write. The kernel may grant less.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
@@ -121,10 +123,13 @@ fn socket_mode(mode_after_umask: u32) -> u32 {
     if mode_after_umask & 0o777 == 0o770 { 0o660 } else { 0o600 }
 }
 
-async fn accept(listener: &tokio::net::UnixListener) -> Connection {
+async fn accept(listener: &tokio::net::UnixListener) -> tokio::net::UnixStream {
     loop {
-        match Connection::accept(listener).await {
-            Ok(connection) => return connection,
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES).ok();
+                return stream;
+            }
             Err(error) => {
                 tracing::warn!(%error, "can't accept an API connection");
                 tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;

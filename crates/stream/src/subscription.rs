@@ -41,6 +41,7 @@ pub struct Subscription {
     /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
+    gives_cursors: bool,
 }
 
 /// A batch being filled.
@@ -51,8 +52,8 @@ struct Filling {
 }
 
 impl Filling {
-    fn push(&mut self, mut event: Event, cursor: &Cursor) {
-        event.cursor = cursor.encode();
+    fn push(&mut self, mut event: Event, cursor: String) {
+        event.cursor = cursor;
         self.bytes += event.encoded_len();
         self.events.push(event);
     }
@@ -68,7 +69,12 @@ impl Subscription {
         let Place { cursor, position, log_changed } =
             locate(&log, start).map_err(|fault| fault.into_refusal(&log))?;
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
-        Ok(Self { log, cursor, position, greeting, expired_below_slot: 0 })
+        Ok(Self { log, cursor, position, greeting, expired_below_slot: 0, gives_cursors: true })
+    }
+
+    /// Leaves every cursor empty, for a reader that never resumes. A cursor costs time for each open slot.
+    pub fn without_cursors(self) -> Self {
+        Self { gives_cursors: false, ..self }
     }
 
     /// Says that the log will take no more sets of slots below `slot`: the window's `expire_below`.
@@ -94,6 +100,10 @@ impl Subscription {
         }
     }
 
+    fn cursor_text(&self) -> String {
+        if self.gives_cursors { self.cursor.encode() } else { String::new() }
+    }
+
     fn read_batch(&mut self, log: &LogReader) -> Result<Option<EventBatch>, Fault> {
         let (mut batch, first_seq) = (Filling::default(), self.cursor.next_seq);
         let read = self.fill(log, &mut batch);
@@ -105,7 +115,7 @@ impl Subscription {
             return Ok(None);
         }
         let greeting = self.greeting.take().unwrap_or_default();
-        Ok(Some(EventBatch { events: batch.events, cursor: self.cursor.encode(), ..greeting }))
+        Ok(Some(EventBatch { events: batch.events, cursor: self.cursor_text(), ..greeting }))
     }
 
     /// Returns whether it reached the end of the log.
@@ -143,7 +153,7 @@ impl Subscription {
             Record::Event { seq, unix_us, event } => {
                 let logged = Logged { position: entry.position, seq, unix_us, event };
                 if let Some(event) = select(log, &mut self.cursor, &logged)? {
-                    batch.push(event, &self.cursor);
+                    batch.push(event, self.cursor_text());
                 }
             }
             _ => {}
@@ -167,7 +177,7 @@ impl Subscription {
             && let Some((&slot, _)) =
                 self.cursor.open.range(..self.expired_below_slot).find(|(_, at)| at.orphaned)
         {
-            batch.push(abandon(&mut self.cursor, slot, LOST), &self.cursor);
+            batch.push(abandon(&mut self.cursor, slot, LOST), self.cursor_text());
         }
     }
 }

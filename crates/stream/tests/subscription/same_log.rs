@@ -228,3 +228,14 @@ fn fresh_events_need_no_disk_and_old_ones_say_so() {
     drain(&mut backlog).unwrap().iter().for_each(|event| consumer.take(event));
     consumer.assert_has_blocks(1..30);
 }
+
+#[test]
+fn leaving_cursors_out_changes_nothing_else() {
+    let mut node = TestNode::new(ROOMY_BYTES);
+    node.send_blocks(1..=2);
+    let mut expected = node.read(&Start::Oldest).unwrap();
+    expected.iter_mut().for_each(|event| event.cursor.clear());
+    let mut subscription =
+        Subscription::open(node.log(), &Start::Oldest).unwrap().without_cursors();
+    assert!(expected.len() == 10 && drain(&mut subscription).unwrap() == expected);
+}

@@ -108,12 +108,12 @@ impl Replay {
         });
         if let Some(seq) = restart_seq {
             let mut output = Output::start(style, seq, block_files);
-            output.take_from(&mut Subscription::open(ledger.log().reader(), &Start::Oldest)?)?;
+            output.take_from(&mut subscribe(&ledger, Start::Oldest)?)?;
             output.finish()?;
             block_files = BlockFiles::new(&args.out)?;
         }
 
-        let mut events = Subscription::open(ledger.log().reader(), &Start::Live)?;
+        let mut events = subscribe(&ledger, Start::Live)?;
         let mut output = Output::start(style, ledger.sequencer().next_seq(), block_files);
         output.take_from(&mut events)?;
         let playback = Playback::new(Arc::new(schedule), chain_version, ledger)?;
@@ -157,6 +157,11 @@ impl Replay {
         self.playback.pipeline.books.commit(self.playback.now)?;
         self.output.take_from(&mut self.events)
     }
+}
+
+/// A cursor lists every open slot, and in a replay those pile up.
+fn subscribe(ledger: &Ledger, start: Start) -> anyhow::Result<Subscription> {
+    Ok(Subscription::open(ledger.log().reader(), &start)?.without_cursors())
 }
 
 type Reading = thread::JoinHandle<Result<Tally, keelway_capture::Error>>;

@@ -86,8 +86,7 @@ impl Worker {
 fn print(batches: Receiver<Vec<Event>>, style: Style, first_seq: u64) -> io::Result<()> {
     let (mut printer, mut out) = (Printer::new(style), BufWriter::new(io::stdout()));
     for batch in batches {
-        for mut event in batch {
-            event.cursor.clear();
+        for event in batch {
             match event.seq >= first_seq {
                 true => printer.print(&event, &mut out)?,
                 // The printer needs a block's earlier ranges for its hash.

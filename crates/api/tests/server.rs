@@ -310,3 +310,15 @@ fn binding_replaces_a_dead_socket_and_nothing_else() {
     );
     assert_eq!(std::fs::read(&socket).unwrap(), b"precious");
 }
+
+#[tokio::test]
+async fn a_frozen_node_never_blocks_the_clients_thread() {
+    let (_folder, socket, client) = socket();
+    let _never_accepts = Server::bind(&socket).unwrap();
+    for _ in 0..1000 {
+        if let Err(error) = client.channel().await {
+            return assert!(error.is_temporary(), "{error}");
+        }
+    }
+    panic!("the queue of connections has no bound");
+}

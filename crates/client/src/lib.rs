@@ -20,7 +20,7 @@ mod events;
 
 use std::{
     io,
-    os::unix::net::UnixStream,
+    os::fd::OwnedFd,
     path::{Path, PathBuf},
 };
 
@@ -32,6 +32,8 @@ pub use keelway_proto::{
     Style,
 };
 use proto::keelway_client::KeelwayClient;
+use socket2::{Domain, SockAddr, Socket, Type};
+use tokio::net::UnixStream;
 use tonic::transport::{Channel, Endpoint};
 
 /// How much the node may send ahead of the reader: 80 ms of the largest blocks.
@@ -157,10 +159,7 @@ impl Client {
     /// Opens one connection, for generated stubs such as the health service's.
     pub async fn channel(&self) -> Result<Channel, Error> {
         // Opened here, not by the connector, so that the caller sees the system's own error.
-        let stream = proto::with_short_path(&self.socket, |path| UnixStream::connect(path))
-            .and_then(|stream| {
-                stream.set_nonblocking(true).and_then(|()| tokio::net::UnixStream::from_std(stream))
-            })
+        let stream = proto::with_short_path(&self.socket, connect_now)
             .map_err(|cause| Error::Unreachable { socket: self.socket.clone(), cause })?;
         let mut stream = Some(TokioIo::new(stream));
         let connector = tower::service_fn(move |_| {
@@ -174,4 +173,12 @@ impl Client {
             .await
             .map_err(|error| Error::Disconnected(error.to_string()))
     }
+}
+
+/// A Unix socket connects at once or not at all, unless it is allowed to wait for a frozen node.
+fn connect_now(path: &Path) -> io::Result<UnixStream> {
+    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.connect(&SockAddr::unix(path)?)?;
+    UnixStream::from_std(OwnedFd::from(socket).into())
 }

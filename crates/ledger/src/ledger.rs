@@ -152,6 +152,10 @@ impl Ledger {
         let Some(last) = self.journal.appended.last() else { return Ok(Vec::new()) };
         let is_stopping = last.record == Record::Stopped;
         self.write_pending()?;
+        if is_stopping {
+            // Or damage to the last commit would pass for a torn tail.
+            self.journal.log.seal()?;
+        }
         while !is_stopping && let Some(segment) = self.journal.log.segment_to_trim() {
             // Its slots must be durably closed before any of their records goes.
             self.sequencer.release_segment(segment, now, &mut self.journal);

@@ -79,8 +79,12 @@ impl ConflictKind {
             Self::Overlap => high.key.index < low.end(),
             Self::ParityOverlap => (low.parity().zip(high.parity()))
                 .is_some_and(|(a, b)| a.start < b.end && b.start < a.end),
-            // If `low` turns out to run on, the two overlap instead: the leader lied either way.
-            Self::Chain => high.key.index == low.end() && high.chained_root != low.root,
+            // Data alone does not show that `low` ends there. If it runs on, the kind is `overlap`.
+            Self::Chain => {
+                (low.coding.is_some() || low.ends_block)
+                    && high.key.index == low.end()
+                    && high.chained_root != low.root
+            }
             Self::PastEnd => low.ends_block && high.key.index >= low.end(),
             Self::Parent => low.parent_offset.zip(high.parent_offset).is_some_and(|(a, b)| a != b),
         }

@@ -60,8 +60,8 @@ impl Truth {
         let lie = self.chain.lie(slot);
         let is_fair = match kind {
             ConflictKind::ParentRoot => lie.is_some() || self.chain.lie(slot - 1).is_some(),
-            // Sets of two versions also fail to chain, and one inside another may look so at first.
-            ConflictKind::Chain if matches!(lie, Some(Lie::Split | Lie::Overlap)) => true,
+            // Sets of two versions also fail to chain.
+            ConflictKind::Chain if lie == Some(Lie::Split) => true,
             _ => lie.and_then(Lie::conflict_kind) == Some(kind.name()),
         };
         ensure!(is_fair, "accused of {kind}, but the lie was {lie:?}");

@@ -63,6 +63,15 @@ impl Consumer {
         self.subscription = None;
     }
 
+    /// Ends a stall. One that gave up on a damaged log and has no cursor yet asks for everything,
+    /// since a live subscription would rightly leave out what the node logs while it catches up.
+    pub fn heal(&mut self) {
+        self.stalled_until = Duration::ZERO;
+        if matches!(self.start, Start::Live) {
+            self.start = Start::Oldest;
+        }
+    }
+
     /// Slots of which it has ranges and no ending.
     pub fn open_slots(&self) -> Vec<u64> {
         self.slots.iter().filter(|(_, seen)| !seen.ended).map(|(&slot, _)| slot).collect()

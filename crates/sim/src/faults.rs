@@ -6,6 +6,7 @@ use anyhow::Result;
 use keelway_reassembly::SLOT_DURATION;
 use rand::Rng;
 
+use crate::consumer::Consumer;
 use crate::history::History;
 use crate::node::Node;
 use crate::scenario::pick;
@@ -105,7 +106,7 @@ impl Node {
         // A sync that has already failed in the background stops the node at its next commit.
         self.ailments =
             Ailments { sync_may_fail: self.ailments.sync_may_fail, ..Ailments::default() };
-        self.consumers.iter_mut().for_each(|consumer| consumer.stalled_until = now);
+        self.consumers.iter_mut().for_each(Consumer::heal);
     }
 }
 

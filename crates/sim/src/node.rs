@@ -76,9 +76,7 @@ impl Node {
 
     /// Does one step's work on what has arrived. A node that is not awake loses it.
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        if at.now >= self.ailments.full_until {
-            self.disk.set_capacity(None);
-        }
+        self.make_room_if_due(at.now);
         let just_started = self.run.is_none() && at.now >= self.ailments.down_until;
         if just_started {
             self.start(at)?;
@@ -178,6 +176,7 @@ impl Node {
 
     pub fn stop(&mut self, until: Duration, at: &mut Moment<'_>) -> Result<()> {
         let now = self.clock(at.now);
+        self.make_room_if_due(at.now);
         if let Some(run) = &mut self.run {
             run.pipeline.shut_down(now);
             ensure!(run.pipeline.held_bytes() == 0, "a clean stop left sets unreported");
@@ -186,6 +185,12 @@ impl Node {
         }
         self.kill(until);
         Ok(())
+    }
+
+    fn make_room_if_due(&self, now: Duration) {
+        if now >= self.ailments.full_until {
+            self.disk.set_capacity(None);
+        }
     }
 
     fn go_down(&mut self, until: Duration) {

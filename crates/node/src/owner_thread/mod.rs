@@ -39,6 +39,7 @@ pub struct OwnerThread {
     verifier: Verifier,
     /// The owner whose socket is looked at next is this far beyond the following one.
     neighbour: usize,
+    may_help: bool,
     backlog: Backlog,
     traffic: Traffic,
     /// Other owners' packets that went no further than this thread.
@@ -70,6 +71,7 @@ impl OwnerThread {
             relay,
             verifier,
             neighbour: 0,
+            may_help: crate::trial("HELP") != Some(0),
             backlog,
             traffic,
             stopped_here,
@@ -82,14 +84,20 @@ impl OwnerThread {
         let (socket, inbox) = (&core.port.sockets[self.index], &core.inboxes[self.index]);
         let (batch, mail) = (&mut Batch::new(), &mut Mail::default());
         let nap = pace::nap_length(core.port.buffer_bytes, core.inboxes.len());
+        let nap = crate::trial("NAP_US").map_or(nap, Duration::from_micros);
+        let mut is_dense = false;
         while !core.is_stopping() {
             let turn = self.turn(batch, mail)?;
             if turn == Turn::MoreToDo || self.help_neighbour(batch)? {
                 continue;
             }
-            match turn {
-                Turn::Idle => inbox.wait(socket, self.time_to_deadline()),
-                _ => std::thread::sleep(nap),
+            if turn == Turn::CaughtUp && is_dense {
+                std::thread::sleep(nap);
+            } else {
+                let since = Instant::now();
+                inbox.wait(socket, self.time_to_deadline());
+                // A nap after a lone packet would only add a wake-up.
+                is_dense = since.elapsed() < nap;
             }
         }
         let since = Instant::now();
@@ -148,6 +156,7 @@ impl OwnerThread {
         let neighbour = (self.index + 1 + self.neighbour) % owners;
         let socket = &core.port.sockets[neighbour];
         let helps = neighbour != self.index
+            && self.may_help
             && pace::needs_help(queue_state(socket)?)
             && core.inboxes[neighbour].has_room_for(HELPERS)
             && !core.reports.is_saturated()

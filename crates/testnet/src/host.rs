@@ -180,14 +180,16 @@ impl Host<'_> {
             }
         }
 
-        // Other machines may still need these nodes, so only a lone machine stops as soon as all is in.
-        let has_nodes = group.is_some() || !watched.is_empty();
-        let deadline = plan.end() + if has_nodes { plan.settle } else { SLOT };
         self.step_until(group.as_mut(), || {
-            let is_sent =
-                run.clock.now() > plan.end() && senders.iter().all(|sender| sender.is_finished());
-            run.clock.now() > deadline
-                || (plan.is_local() && is_sent && self.tally.lock().is_settled())
+            run.clock.now() > plan.end() && senders.iter().all(|sender| sender.is_finished())
+        })?;
+        // Nodes are not to blame for senders that ran late.
+        let sent = if plan.is_local() { run.clock.now() } else { plan.end() };
+        let deadline = sent
+            + if group.is_some() || !watched.is_empty() { plan.settle } else { Duration::ZERO };
+        // Other machines may still need these nodes, so only a lone machine stops as soon as all is in.
+        self.step_until(group.as_mut(), || {
+            run.clock.now() > deadline || (plan.is_local() && self.tally.lock().is_settled())
         })?;
         let last_calls = tokio::spawn(last_calls(run.clone(), watched.clone()));
         self.step_until(group.as_mut(), || last_calls.is_finished())?;

@@ -84,7 +84,7 @@ fn sign(
             return;
         }
         in_flight.retain(|block| Arc::strong_count(block) > 1);
-        if start < began || run.clock.now() > start + LONGEST_LAG {
+        if start < began || (!run.plan.is_local() && run.clock.now() > start + LONGEST_LAG) {
             continue;
         }
         let Some((block, known)) = signer.sign(slot).zip(run.slot(slot)) else { continue };

@@ -12,7 +12,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const BLOCK_BYTES: usize = 40_000_000;
-const PASSES: usize = 31;
+const PASSES: usize = 15;
 const BLOCK: BlockPlan =
     BlockPlan { chain_version: 1, slot: 1, parent_offset: 1, parent_id: [0; 32] };
 

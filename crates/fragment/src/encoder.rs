@@ -210,7 +210,7 @@ impl BlockEncoder {
         Self { block, next_index: 0, next_parity: 0, last_root: block.parent_id }
     }
 
-    /// The plan of the next set. One that ends the block is re-signed, as production leaders have it.
+    /// The plan of the next set. One that ends the block is re-signed.
     pub fn plan(&self, shape: Shape, last_flags: u8) -> SetPlan {
         SetPlan {
             chain_version: self.block.chain_version,

@@ -73,7 +73,7 @@ impl Coding {
     }
 }
 
-/// `k + m` for each `k` up to 32 in Agave's variable shapes, which are as likely to be recovered as 32:32.
+/// `k + m` for each `k` up to 32 in Agave's variable shapes.
 const AGAVE_TOTALS: [u8; 33] = [
     0, 18, 20, 22, 23, 25, 27, 28, 30, 32, 33, 35, 36, 38, 39, 41, 42, 43, 45, 46, 48, 49, 51, 52,
     53, 55, 56, 58, 59, 60, 62, 63, 64,

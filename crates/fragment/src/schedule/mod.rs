@@ -51,7 +51,9 @@ pub struct Schedule {
 impl Schedule {
     /// A schedule of these slots, in any order. If a slot comes twice, its first leader counts.
     pub fn from_leaders(leaders: impl IntoIterator<Item = (u64, PublicKey)>) -> Self {
-        Builder::with(leaders).finish().0
+        let mut builder = Builder::default();
+        builder.extend(leaders);
+        builder.finish().0
     }
 
     /// The leader of `slot`, if it is scheduled.
@@ -64,10 +66,10 @@ impl Schedule {
 
     /// The slots of both schedules. It fails if they disagree about one.
     pub fn merged(&self, other: &Self) -> Result<Self, ScheduleError> {
-        let mut slots = self.iter().chain(other.iter()).map(|(slot, leader)| (slot, *leader));
+        let slots = self.iter().chain(other.iter()).map(|(slot, leader)| (slot, *leader));
         let mut builder = Builder::default();
         builder.schedule.turns.reserve_exact(self.len() + other.len());
-        builder.extend(&mut slots);
+        builder.extend(slots);
         builder.finish_strictly()
     }
 
@@ -147,12 +149,6 @@ struct Builder {
 }
 
 impl Builder {
-    fn with(leaders: impl IntoIterator<Item = (u64, PublicKey)>) -> Self {
-        let mut builder = Self::default();
-        builder.extend(leaders);
-        builder
-    }
-
     fn extend(&mut self, leaders: impl IntoIterator<Item = (u64, PublicKey)>) {
         for (slot, leader) in leaders {
             let number = self.number(leader);

@@ -72,7 +72,7 @@ fn slot_explains_each_outcome_beside_a_node() {
 
     let text = folder.run("slot 2 --data-dir data --schedule schedule.json", 0);
     let leader = Keypair::from_seed([1; 32]).public().to_string();
-    for fact in ["Slot 2 is still open", &leader, "indices 4..8", "had 2 fragments, needed 4"] {
+    for fact in ["Slot 2 is still open", &leader, "indices 4..8", "had 2 of the 4 fragments"] {
         assert!(text.contains(fact), "{text}");
     }
 

@@ -42,7 +42,8 @@ fn verdict(finding: &Finding) -> String {
             slots.end - 1
         ),
         Finding::Remembered(Remembered::Summary(summary)) => match summary.ending {
-            None => "is still open.".into(),
+            None => "is still open. Sets that a running node is still collecting count as missing."
+                .into(),
             Some((Ending::Complete { .. }, _)) => "completed.".into(),
             Some((Ending::Abandoned(AbandonReason::Conflict), _)) => {
                 "was abandoned: its leader signed fragments that conflict.".into()
@@ -109,7 +110,10 @@ fn contents(summary: &SlotSummary) -> Rows {
     }
     rows.push((
         "repaired",
-        format!("{} fragments, in {} sets", summary.repaired_fragments, summary.repaired_sets),
+        match summary.repaired_fragments {
+            0 => "nothing".into(),
+            count => format!("{count} fragments, in {} sets", summary.repaired_sets),
+        },
     ));
     rows
 }
@@ -117,11 +121,11 @@ fn contents(summary: &SlotSummary) -> Rows {
 fn troubles(summary: &SlotSummary) -> Rows {
     let mut rows = Rows::new();
     for drop in &summary.drops {
-        let needed = drop.k.map_or("an unknown number".into(), |k| k.to_string());
+        let needed = drop.k.map_or("k".into(), |k| k.to_string());
         rows.push((
             "dropped",
             format!(
-                "set {} ({}): had {} fragments, needed {needed}",
+                "set {} ({}): had {} of the {needed} fragments needed",
                 drop.set, drop.reason, drop.held
             ),
         ));

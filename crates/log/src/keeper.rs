@@ -22,10 +22,12 @@ const FILL_BYTES: u64 = 256 << 10;
 const MOST_WAITING_CHORES: usize = 256;
 
 pub enum Chore {
-    WriteIndex {
+    /// Writes a sealed segment's index, and cuts off its file's unused room if `shrink_to` is given.
+    Close {
         segment: u64,
         extent: Extent,
         index: Arc<Index>,
+        shrink_to: Option<u64>,
     },
     /// Writes a sealed segment's index if a crash came first.
     RestoreIndex {
@@ -143,8 +145,10 @@ impl Work {
         let outcome = match chore {
             Chore::Acknowledge(sender) => sender.send(()).or(Ok(())),
             _ if failed => return,
-            Chore::WriteIndex { segment, extent, index } => {
-                self.write_index(segment, extent, &index)
+            Chore::Close { segment, extent, index, shrink_to } => {
+                self.write_index(segment, extent, &index).and_then(|()| {
+                    shrink_to.map_or(Ok(()), |len| self.folder.segment(segment)?.truncate(len))
+                })
             }
             Chore::RestoreIndex { segment } => self.restore_index(segment),
             Chore::Retire { segments, reuse_as } => self.retire(segments, reuse_as),

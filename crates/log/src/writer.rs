@@ -13,6 +13,7 @@ use bytes::Bytes;
 
 use crate::folder::Folder;
 use crate::format::{COMMIT_HEAD_BYTES, Extent, MAX_META_BYTES, RECORD_HEAD_BYTES, encode_commit};
+use crate::index::Index;
 use crate::keeper::{Chore, Keeper, Spare};
 use crate::recovery::{Access, recover};
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
@@ -248,19 +249,22 @@ impl Log {
             let started =
                 Segment { base, end: 0, index_bytes: 0, lap: (self.folder.disk.now(), 0) };
             if let Some((sealed, index)) = self.newest.replace(started).zip(sealed_index) {
-                let size = sealed.base.size.max(sealed.used_bytes());
-                self.sealed_sizes.push_back(size);
-                self.sealed_bytes += size;
-                self.keeper.assign(Chore::WriteIndex {
-                    segment: end.segment() - 1,
-                    extent: sealed.extent(),
-                    index,
-                });
+                self.close_segment(&sealed, index);
             }
             self.spare = SparePlan::Nothing;
         }
         self.note_growth(end);
         Ok(())
+    }
+
+    fn close_segment(&mut self, sealed: &Segment, index: Arc<Index>) {
+        let (segment, used_bytes) = (sealed.base.file.segment, sealed.used_bytes());
+        // A flood of tiny records ends segments early, and must not use up the limit with empty room.
+        let shrink_to = (used_bytes < sealed.base.size / 4 * 3).then_some(used_bytes);
+        let size = shrink_to.unwrap_or(sealed.base.size.max(used_bytes));
+        self.sealed_sizes.push_back(size);
+        self.sealed_bytes += size;
+        self.keeper.assign(Chore::Close { segment, extent: sealed.extent(), index, shrink_to });
     }
 
     /// Has the next file prepared in good time, and in full only if the log is busy.

@@ -105,3 +105,27 @@ fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
     assert_eq!(page.entries.len(), 3);
     assert!(reader.entries(page.next, 10).unwrap().entries.is_empty());
 }
+
+#[test]
+fn tiny_records_do_not_spend_the_limit_on_empty_room() {
+    let disk = SimDisk::new(5);
+    let options = Options::new(7, 16 << 20);
+    let mut log = Log::open(Arc::new(disk.clone()), options).unwrap();
+    let mut model = Model::new(5);
+    model.most_blob_bytes = 100_000;
+    model.write(&mut log, 300).unwrap();
+    assert!(model.kept_from > 0, "from here on, files are reused at their full size");
+    let per_commit = 1000;
+    for _ in 0..200 {
+        if log.wants_new_segment() {
+            log.start_segment("".into());
+        }
+        (0..per_commit).for_each(|_| _ = log.append(&[1; 30], "".into()));
+        model.commit(&mut log).unwrap();
+        assert!(disk.used_bytes() <= options.limit_bytes);
+    }
+    let reader = log.reader();
+    let kept = reader.entries(Position::start_of(reader.segments().start), usize::MAX).unwrap();
+    let stored_bytes_each = 21 + 30 + 8 + 30;
+    assert!(kept.entries.len() * stored_bytes_each > options.limit_bytes as usize / 2);
+}

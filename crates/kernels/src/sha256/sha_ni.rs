@@ -1,4 +1,4 @@
-//! SHA-NI, two messages at a time: one alone leaves the unit idle half of the time.
+//! SHA-NI, up to four messages at a time: one alone leaves the unit idle half of the time.
 //!
 //! These instructions have only the old SSE encoding, and some CPUs run them many times slower
 //! beside wider registers. So they stay in functions that are never inlined and copy no buffers.
@@ -56,31 +56,37 @@ impl<'a> Message<'a> {
 
 #[target_feature(enable = "sha,sse4.1")]
 pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
-    let mut upcoming = bodies.iter().copied();
-    upcoming.by_ref().take(2).for_each(prefetch);
-    for (bodies, digests) in bodies.chunks(2).zip(digests.chunks_mut(2)) {
-        upcoming.by_ref().take(2).for_each(prefetch);
-        let mut states = [initial_state(); 2];
-        let first = Message::new(prefix, bodies[0]);
-        let second = bodies.get(1).map(|body| Message::new(prefix, body));
-        let (mut runs, mut left) =
-            ([first.runs(), second.as_ref().map_or([&[][..]; 3], Message::runs)], true);
-        while left {
-            let [one, other] =
-                runs.each_mut().map(|runs| runs.iter_mut().find(|run| !run.is_empty()));
-            let [first_state, second_state] = &mut states;
-            match (one, other) {
-                (Some(one), Some(other)) => {
-                    let count = one.len().min(other.len());
-                    absorb([first_state, second_state], [&one[..count], &other[..count]]);
-                    (*one, *other) = (&one[count..], &other[count..]);
-                }
-                (Some(one), None) => absorb([first_state], [std::mem::take(one)]),
-                (None, Some(other)) => absorb([second_state], [std::mem::take(other)]),
-                (None, None) => left = false,
+    let (mut bodies, mut digests) = (bodies, digests);
+    bodies.iter().take(4).copied().for_each(prefetch);
+    hash_groups::<4>(prefix, &mut bodies, &mut digests);
+    hash_groups::<2>(prefix, &mut bodies, &mut digests);
+    hash_groups::<1>(prefix, &mut bodies, &mut digests);
+}
+
+/// Takes whole groups of `N` off the front of both slices.
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn hash_groups<const N: usize>(
+    prefix: &Prefix,
+    bodies: &mut &[&[u8]],
+    digests: &mut &mut [Digest],
+) {
+    while let (Some((group, rest)), Some(outputs)) =
+        (bodies.split_first_chunk::<N>(), digests.split_off_mut(..N))
+    {
+        *bodies = rest;
+        rest.iter().take(N).copied().for_each(prefetch);
+        let (messages, mut states) =
+            (group.map(|body| Message::new(prefix, body)), [initial_state(); N]);
+        for part in 0..3 {
+            let runs = messages.each_ref().map(|message| message.runs()[part]);
+            let shared = runs.iter().map(|run| run.len()).min().unwrap_or_default();
+            absorb(states.each_mut(), runs.map(|run| &run[..shared]));
+            for (state, run) in states.iter_mut().zip(runs).filter(|(_, run)| run.len() > shared) {
+                absorb([state], [&run[shared..]]);
             }
         }
-        for (state, digest) in states.into_iter().zip(digests) {
+        for (state, digest) in states.into_iter().zip(outputs) {
             store_digest(state, digest);
         }
     }

@@ -1,7 +1,8 @@
-//! SHA-NI, up to four messages at a time: one alone leaves the unit idle half of the time.
+//! SHA-NI: `tape-sha256` for long messages, and a kernel for Merkle nodes, which on their own take
+//! it twice as long.
 //!
 //! These instructions have only the old SSE encoding, and some CPUs run them many times slower
-//! beside wider registers. So they stay in functions that are never inlined and copy no buffers.
+//! beside wider registers. So they stay in a function that is never inlined and copies no buffers.
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
@@ -12,83 +13,18 @@ use crate::prefetch;
 
 /// The words `abef` and `cdgh`, as the instructions want them.
 type State = [__m128i; 2];
-type Block = [u8; BLOCK_BYTES];
 
-/// A padded message as three runs of blocks: a copied head, the inside of the body, and a copied tail.
-struct Message<'a> {
-    head: Option<Block>,
-    inside: &'a [Block],
-    tail: [Block; 2],
-    tail_blocks: usize,
-}
-
-impl<'a> Message<'a> {
-    #[inline]
-    fn new(prefix: &Prefix, body: &'a [u8]) -> Self {
-        let tail_blocks = block_count(body) - inner_blocks_end(body);
-        let mut message =
-            Self { head: None, inside: &[], tail: [[0; BLOCK_BYTES]; 2], tail_blocks };
-        let tail = message.tail.as_flattened_mut();
-        let (at, rest) = match body.split_first_chunk::<{ BLOCK_BYTES - PREFIX_BYTES }>() {
-            Some((start, rest)) => {
-                let head = message.head.insert([0; BLOCK_BYTES]);
-                head[..PREFIX_BYTES].copy_from_slice(prefix);
-                head[PREFIX_BYTES..].copy_from_slice(start);
-                let (inside, rest) = rest.as_chunks();
-                message.inside = inside;
-                (0, rest)
-            }
-            None => {
-                tail[..PREFIX_BYTES].copy_from_slice(prefix);
-                (PREFIX_BYTES, body)
-            }
-        };
-        tail[at..at + rest.len()].copy_from_slice(rest);
-        tail[at + rest.len()] = 0x80;
-        tail[tail_blocks * BLOCK_BYTES - 8..][..8].copy_from_slice(&length_field(body));
-        message
-    }
-
-    fn runs(&self) -> [&[Block]; 3] {
-        [self.head.as_slice(), self.inside, &self.tail[..self.tail_blocks]]
-    }
-}
+/// Messages that the library interleaves.
+const STREAMS: usize = 4;
 
 #[target_feature(enable = "sha,sse4.1")]
 pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
-    let (mut bodies, mut digests) = (bodies, digests);
-    bodies.iter().take(4).copied().for_each(prefetch);
-    hash_groups::<4>(prefix, &mut bodies, &mut digests);
-    hash_groups::<2>(prefix, &mut bodies, &mut digests);
-    hash_groups::<1>(prefix, &mut bodies, &mut digests);
-}
-
-/// Takes whole groups of `N` off the front of both slices.
-#[inline]
-#[target_feature(enable = "sha,sse4.1")]
-fn hash_groups<const N: usize>(
-    prefix: &Prefix,
-    bodies: &mut &[&[u8]],
-    digests: &mut &mut [Digest],
-) {
-    while let (Some((group, rest)), Some(outputs)) =
-        (bodies.split_first_chunk::<N>(), digests.split_off_mut(..N))
-    {
-        *bodies = rest;
-        rest.iter().take(N).copied().for_each(prefetch);
-        let (messages, mut states) =
-            (group.map(|body| Message::new(prefix, body)), [initial_state(); N]);
-        for part in 0..3 {
-            let runs = messages.each_ref().map(|message| message.runs()[part]);
-            let shared = runs.iter().map(|run| run.len()).min().unwrap_or_default();
-            absorb(states.each_mut(), runs.map(|run| &run[..shared]));
-            for (state, run) in states.iter_mut().zip(runs).filter(|(_, run)| run.len() > shared) {
-                absorb([state], [&run[shared..]]);
-            }
-        }
-        for (state, digest) in states.into_iter().zip(outputs) {
-            store_digest(state, digest);
-        }
+    let mut upcoming = bodies.iter().copied();
+    upcoming.by_ref().take(STREAMS).for_each(prefetch);
+    for (bodies, digests) in bodies.chunks(STREAMS).zip(digests.chunks_mut(STREAMS)) {
+        upcoming.by_ref().take(STREAMS).for_each(prefetch);
+        // SAFETY: it needs only the features that this function has.
+        unsafe { tape_sha256::backends::shani_x4_slices(prefix, bodies, digests) };
     }
 }
 
@@ -128,25 +64,6 @@ fn hash_nodes<const N: usize>(prefix: &Prefix, pairs: &[Pair; N], digests: &mut 
     }
     for (state, digest) in states.into_iter().zip(digests) {
         store_digest(state, digest);
-    }
-}
-
-/// Adds runs of equal length to their states.
-#[inline(never)]
-#[target_feature(enable = "sha,sse4.1")]
-fn absorb<const N: usize>(totals: [&mut State; N], runs: [&[Block]; N]) {
-    let mut states: [State; N] = std::array::from_fn(|lane| *totals[lane]);
-    for block in 0..runs[0].len() {
-        let mut words = [[_mm_setzero_si128(); 4]; N];
-        for (words, run) in words.iter_mut().zip(runs) {
-            for (quarter, word) in words.iter_mut().enumerate() {
-                *word = swap_bytes(load(&run[block], 16 * quarter));
-            }
-        }
-        compress(&mut states, words);
-    }
-    for (total, state) in totals.into_iter().zip(states) {
-        *total = state;
     }
 }
 

@@ -32,15 +32,16 @@ than parity leaves, and tree levels shrink from 32 to 1.
   that both new words are three operations from the old ones does the same at 16 lanes, for one more
   subtraction. An empty `asm!` after each sum keeps LLVM from regrouping it.
 - **Masked loads** read the first and last block in place, so ragged batches need no staging copy.
-- **Under 7 messages go to SHA-NI**, two interleaved: 6 leaves take 2,737 there, and a wave takes 2,980.
-- tape's four-way SHA-NI is faster than our two-way on whole batches (4 leaves: 1,400 against 1,835), and slower on
-  nodes (4: 222 against 182). It can be picked on a CPU with AVX-512 only through a hidden, unsafe
-  interface, so the AVX2 path uses ours. Interleaving four is the next step for that path.
+- **Under 7 messages go to SHA-NI**: 6 leaves take 2,737 there, and a wave takes 2,980.
+- **Own SHA-NI for leaves lost.** The table's "Own" has two streams (05c2325): 4 leaves took 1,835 against
+  1,400 for tape's four. With four streams (83395a9), 32 leaves took 13,205 against 10,609. Going
+  over to tape took a set on the AVX2 path from 58.6 to 54.7 µs (medians of three pairs). Its SHA-NI backend
+  can be named only through a hidden interface, so the version is pinned.
 
 ## The choice
 
-Own kernels for AVX-512 and SHA-NI; tape-sha256 for CPUs with vectors and no SHA-NI, where it saves
-writing a third kernel; `sha2` for the portable path and as the reference in tests.
+Own kernels for AVX-512, and for nodes on SHA-NI. tape-sha256 for leaves on SHA-NI, and for CPUs with
+vectors and no SHA-NI. `sha2` for the portable path, and as the reference in tests.
 
 ## The wrong guess: arithmetic was not the limit
 

@@ -10,7 +10,7 @@ use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::udp::{BATCH, Sender};
-use super::{LONGEST_LAG, Lag, PACKETS_PER_S_PER_THREAD};
+use super::{LONGEST_LAG, Lag, threads_for};
 use crate::plan::Noise;
 use crate::run::Run;
 use crate::traffic::{Forger, SLOT, SetIndices};
@@ -49,7 +49,7 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
         (Kind::Garbage, garbage),
     ];
     let total = rates.iter().map(|(_, rate)| rate).sum::<f64>() * targets.len() as f64;
-    let lanes = (total / PACKETS_PER_S_PER_THREAD).ceil().min(16.0) as u32;
+    let lanes = threads_for(total) as u32;
     let start_lane = |lane| {
         let (sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
         run.spawn("hostile", move |run| {

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use super::lane::{self, Job, Sending};
 use super::udp::Sender;
-use super::{LONGEST_LAG, PACKETS_PER_S_PER_THREAD, submit};
+use super::{LONGEST_LAG, submit, threads_for};
 use crate::blocks::KnownSlot;
 use crate::plan::{Feed, Plan};
 use crate::run::Run;
@@ -64,9 +64,7 @@ fn lanes_needed(plan: &Plan) -> usize {
     };
     let packets = plan.chain.block_bytes as f64 / BYTES_PER_FRAGMENT * copies;
     let has_floods = plan.chain.lies.iter().any(|lie| lie.is_flood());
-    let lanes =
-        (packets / plan.block_span.as_secs_f64() / PACKETS_PER_S_PER_THREAD).ceil() as usize;
-    lanes.clamp(1, 16) + usize::from(has_floods)
+    threads_for(packets / plan.block_span.as_secs_f64()).max(1) + usize::from(has_floods)
 }
 
 fn sign(

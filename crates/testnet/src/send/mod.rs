@@ -12,10 +12,16 @@ use crate::clock::micros;
 use crate::record::Record;
 use crate::run::Run;
 
-/// What one thread can send on loopback with time to spare.
-const PACKETS_PER_S_PER_THREAD: f64 = 260_000.0;
+/// On loopback the sender also pays for the receiver's network stack, up to 6 µs a packet in all.
+const PACKETS_PER_S_PER_THREAD: f64 = 90_000.0;
 /// A sender that is further behind was frozen, or can't keep up. It skips what it missed.
 const LONGEST_LAG: Duration = Duration::from_secs(2);
+
+/// How many threads it takes to send at this rate, within half of the cores.
+fn threads_for(packets_per_s: f64) -> usize {
+    let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    most.min((packets_per_s / PACKETS_PER_S_PER_THREAD).ceil() as usize)
+}
 
 /// How far a sender is behind its plan.
 #[derive(Default)]

@@ -45,8 +45,8 @@ impl Cluster {
             // Weak, so that the relay's thread does not keep the node's port taken.
             let core = Arc::downgrade(&cluster.core);
             let tip = move || core.upgrade().map_or(0, |core| core.window().tip);
-            let listen = cluster.core.port.address.ip();
-            cluster.relay = Some(Relay::start(cluster.routes(), listen, tip, counters)?);
+            let (owners, listen) = (cluster.core.inboxes.len(), cluster.core.port.address.ip());
+            cluster.relay = Some(Relay::start(cluster.routes(), owners, listen, tip, counters)?);
         }
         Ok((cluster, run))
     }

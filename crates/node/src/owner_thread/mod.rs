@@ -213,7 +213,7 @@ impl OwnerThread {
     fn publish(&mut self) {
         self.core.reports.push(&mut self.output.reports);
         if let Some(relay) = &self.relay {
-            relay.pass_on(&mut self.output.relay);
+            relay.pass_on(self.index, &mut self.output.relay);
         }
         if std::mem::take(&mut self.output.wake_other_owners) {
             self.core.wake_owners();

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -18,6 +19,9 @@ use crate::{BLOCK_BYTES, Blocks, LogError};
 
 /// Small enough that a commit hardly notices one such write ahead of it.
 const FILL_BYTES: u64 = 256 << 10;
+
+/// Leaves the disk to commits in between, and still fills at about twice the rate of full load.
+const FILL_PAUSE: Duration = Duration::from_millis(1);
 
 const MOST_WAITING_CHORES: usize = 256;
 
@@ -229,6 +233,9 @@ impl Work {
             zeros.reuse_for(FILL_BYTES.min(self.segment_bytes - offset) as usize);
             file.write(offset, &zeros)?;
             offset += zeros.len() as u64;
+            if self.folder.disk.allows_threads() {
+                std::thread::sleep(FILL_PAUSE);
+            }
         }
         Ok(())
     }

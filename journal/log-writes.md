@@ -26,7 +26,7 @@ purging on another thread. It is in commit 8c22f1b. Buffered writes stay, as the
 | raft-engine | 8.1 | 16.0 (15.1–22.8) | 0.14 |
 
 We expected direct writes to win clearly on small commits. They don't: the three are within the noise,
-and buffered was ahead in seven of ten runs. The tail there is the machine's: stalls of 4 and 8 ms hit
+and buffered had the lower p99 from arrival in eight of ten runs. The tail there is the machine's: stalls of 4 and 8 ms hit
 all three alike, and raising the priority did not remove them. In the one quiet spell, direct writes gave
 0.36 ms at p99 and 0.61 ms at p99.9 from arrival, over 8 s and 24 segment changes; buffered gave 0.37 and 0.53.
 

@@ -187,3 +187,44 @@ fn no_history_of_faults_gives_a_repeat_a_splice_or_a_slot_left_open() {
     }
     assert!(reasons.iter().eq(["conflict", "diverged", "expired", "lost"]), "{reasons:?}");
 }
+
+/// A block of one set, which no trim can split.
+fn whole_or_gone(slot: u64) -> TestBlock {
+    block_of(slot, &[(16, 0)])
+}
+
+#[test]
+fn unseen_slots_are_missed_even_if_they_were_trimmed_without_a_trace() {
+    let (mut node, mut consumer) = (TestNode::new(6 * SEGMENT_BYTES), Consumer::default());
+    node.send_blocks([1]);
+    consumer.catch_up(&node);
+    node.restart(SimDisk::wipe);
+    (2..=40).for_each(|slot| node.send(&whole_or_gone(slot).sets));
+    assert!(matches!(node.read(&consumer.start), Err(Refusal::TooOld { .. })));
+}
+
+#[test]
+fn a_slot_whose_first_ranges_the_new_log_trimmed_goes_on_only_if_it_chains() {
+    for filling in [0, 1] {
+        let (mut node, mut consumer) = (TestNode::new(6 * SEGMENT_BYTES), Consumer::default());
+        for slot in 1..=40 {
+            node.send(&whole_or_gone(slot).sets);
+            consumer.catch_up(&node);
+        }
+        node.send(&block(100).sets[..2]);
+        consumer.catch_up(&node);
+
+        node.restart(SimDisk::wipe);
+        let version = block_of(100, &[(4, filling); 4]);
+        node.send(&version.sets[..2]);
+        let mut fillers = (1..=40).map(whole_or_gone);
+        fillers.by_ref().take(6).for_each(|filler| node.send(&filler.sets));
+        node.send(&version.sets[2..]);
+        while node.log().segments().start == 0 {
+            node.send(&fillers.next().unwrap().sets);
+        }
+        consumer.catch_up(&node);
+        let expected = if filling == 0 { Ok(version.bytes) } else { Err("diverged".into()) };
+        assert!(consumer.ended[&100] == expected);
+    }
+}

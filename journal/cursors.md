@@ -20,7 +20,7 @@ The Python example has no code for a change of log, and its check passes through
 
 ## Keeping it small
 
-A cursor is 85 characters with one open slot, and under 1,000 after 100,000 slots of which every other was
+A cursor is 79 characters with one open slot, and under 1,000 after 100,000 slots of which every other was
 skipped and all the rest had conflicts. Encoding did not show in a profile of the API thread at 214,000
 packets a second (base64: 0.6% of that thread).
 

@@ -36,10 +36,10 @@ took 0.093 cores and made one `writev` a batch. A fifth of its samples were in s
 | Design | GB/s |
 | --- | --- |
 | Read a batch on a blocking thread, send it, repeat | 0.44–0.79 |
-| That thread stays a few batches ahead (kept) | 0.51–1.09 in 18 runs, 4 of them at 1.0 or more |
+| That thread stays a few batches ahead (kept) | 0.51–1.09 in 16 runs, 3 of them at 1.0 or more |
 | The disk alone: `dd`, direct, 2 MiB at a time | 1.4 |
 
-So 1 GB/s is reached only when the disk is otherwise quiet. One thread zeroes a buffer, waits for the disk and
+So 1 GB/s is not held on this shared disk, and no run had it to itself. One thread zeroes a buffer, waits for the disk and
 checks the checksums, in turn. Next would be to reuse the buffers and check on another thread. Two reads in
 flight were not tried, because commits would queue behind them: one backlog reader already takes the
 benchmark's writer from about 1,050 commits a second to about 550.

@@ -1,0 +1,24 @@
+# The peer transport: TLS over TCP
+
+Repair needs both ends proven by identity key, congestion control, and no way to amplify traffic. A node has
+24 MiB in the largest test, and must take 3 GB in well under 30 s. The choice between QUIC and TLS was argued,
+not measured: only TLS was built.
+
+| | QUIC (quinn) | TLS 1.3 over TCP |
+| --- | --- | --- |
+| Port | A second UDP port, or sorting QUIC out of the fragment socket's hot path | The fragment port's number, so a peer has one address |
+| Bulk bytes | Packets, acknowledgements and timers in the process | The kernel's, with its offloads |
+| Idle | Timers for each connection | Nothing |
+| Head-of-line blocking | None between streams | A poll waits behind bulk answers |
+
+The blocking is bounded by the partner's allowance, which shrinks when answers take over 800 ms. With 2% loss
+on a long link, loss-based congestion control would limit either transport, so the listener asks for BBR where
+the system allows it.
+
+Raw public keys (RFC 7250) spare a node from making and parsing X.509 certificates. rustls calls the host's
+`Signer` for the one signature of each handshake, so the key can stay outside the process. The `ring` provider
+builds without cmake. rustls marks it deprecated because it has no post-quantum key exchange; blocks are public,
+so only the proof of keys matters here.
+
+Every bound on connections turns out the oldest holder and never refuses a newcomer. Otherwise anyone could
+fill the handshake seats, sit still, and shut out the listed peers.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 
-use super::partner::{OpenRequest, Want};
+use super::partner::{OpenRequest, Partner, Want};
 use super::view::{SlotView, View};
 use super::{Action, Repairer};
 use crate::message::{Call, Holding, Request};
@@ -12,6 +12,8 @@ use crate::message::{Call, Holding, Request};
 /// This many of the newest slots go first, for their latency. Then the oldest do, as they are the
 /// first to leave the window.
 const LIVE_SLOTS: usize = 2;
+/// No partner is asked for more once all together have this many data indices open: 40 MB.
+const MAX_OPEN_INDICES: u32 = 32_768;
 
 impl Repairer {
     pub(super) fn ask(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
@@ -42,6 +44,9 @@ impl Repairer {
         for at in 0..self.partners.len() {
             if !self.partners[at].offers.contains_key(&slot) || self.partners[at].room().is_none() {
                 continue;
+            }
+            if self.partners.iter().map(Partner::open_indices).sum::<u32>() >= MAX_OPEN_INDICES {
+                return;
             }
             let mut taken = Taken::held_in(mine);
             for (other, partner) in self.partners.iter().enumerate() {

@@ -122,9 +122,14 @@ impl Partner {
         }
     }
 
+    /// The data indices that it was asked for and that are not durable yet.
+    pub fn open_indices(&self) -> u32 {
+        self.requests.iter().map(OpenRequest::indices).sum()
+    }
+
     /// How many indices the next request may ask for, if there is room for one.
     pub fn room(&self) -> Option<u32> {
-        let used: u32 = self.requests.iter().map(OpenRequest::indices).sum();
+        let used = self.open_indices();
         // Several requests to an allowance keep the link busy while one is being logged.
         let size = (self.allowance / 4).next_multiple_of(MIN_ALLOWANCE).min(MAX_REQUEST_INDICES);
         (used < self.allowance && self.requests.len() < MAX_OPEN_REQUESTS).then_some(size)

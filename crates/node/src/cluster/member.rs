@@ -20,7 +20,7 @@ use crate::core::Core;
 
 /// Threads that rebuild fragments for peers, and check fetched blocks.
 const MOST_SERVING_THREADS: usize = 4;
-/// Their niceness: when cores are short, live traffic goes first.
+/// Added to their niceness: when cores are short, live traffic goes first.
 const SERVING_NICENESS: i32 = 5;
 
 pub struct Member {
@@ -153,7 +153,6 @@ fn publish(core: &Core, state: &Readiness) {
 }
 
 fn yield_to_live_traffic() {
-    let thread = Some(rustix::thread::gettid());
-    // It fails only if the whole process is nicer still.
-    let _ = rustix::process::setpriority_process(thread, SERVING_NICENESS);
+    // On Linux this affects the calling thread alone.
+    let _ = rustix::process::nice(SERVING_NICENESS);
 }

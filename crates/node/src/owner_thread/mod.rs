@@ -85,14 +85,17 @@ impl OwnerThread {
         let (batch, mail) = (&mut Batch::new(), &mut Mail::default());
         let nap = pace::nap_length(core.port.buffer_bytes, core.inboxes.len());
         let nap = crate::trial("NAP_US").map_or(nap, Duration::from_micros);
-        let mut is_dense = false;
+        let (mut is_dense, in_step) = (false, crate::trial("IN_STEP") == Some(1));
         while !core.is_stopping() {
             let turn = self.turn(batch, mail)?;
             if turn == Turn::MoreToDo || self.help_neighbour(batch)? {
                 continue;
             }
             if turn == Turn::CaughtUp && is_dense {
-                std::thread::sleep(nap);
+                let into_beat = core.now().monotonic.as_nanos() % nap.as_nanos().max(1);
+                std::thread::sleep(
+                    nap - Duration::from_nanos(into_beat as u64 * u64::from(in_step)),
+                );
             } else {
                 let since = Instant::now();
                 inbox.wait(socket, self.time_to_deadline());

@@ -5,7 +5,8 @@
 Both are silence at the socket, so counters alone can't do it. `status` uses two other sources.
 
 - Peers. If repair brings fragments while the socket brings none, the way in is closed. If connected peers
-  have nothing either, the chain is idle.
+  have nothing either, the chain is idle. Three real nodes in a network namespace showed `cut_off`,
+  `idle_chain`, `receiving` and, behind a rule that let the short test packet through, `closed_firewall`.
 - One datagram to the node's own port. With an nftables drop rule in a network namespace this gave
   `closed_firewall`, and without the rule `no_senders`.
 

@@ -147,7 +147,7 @@ impl Tally {
             figures
                 .iter()
                 .enumerate()
-                .filter_map(|(number, node)| describe_missing(number, node))
+                .filter_map(|(number, node)| describe_missing(self, number, node))
                 .take(10),
         );
 
@@ -318,9 +318,10 @@ impl Tally {
     }
 }
 
-fn describe_missing(number: usize, node: &NodeFigures) -> Option<String> {
+fn describe_missing(all: &Tally, number: usize, node: &NodeFigures) -> Option<String> {
     let describe = |slot: &u64| match node.tally.abandoned.get(slot) {
         Some(reason) => format!("{slot} (abandoned: {reason})"),
+        None if !all.led.contains_key(slot) => format!("{slot} (not sent in full)"),
         None => slot.to_string(),
     };
     let first: Vec<_> = node.missing.iter().take(8).map(describe).collect();

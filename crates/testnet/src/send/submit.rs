@@ -46,7 +46,9 @@ pub(super) async fn submit(
         }
         anyhow::Ok(worst_lag)
     };
-    let deadline = run.clock.instant(start + span + LONGEST_LAG);
+    // On one machine every slot is owed, so a busy machine must delay it and not skip it.
+    let patience = if run.plan.is_local() { run.plan.settle.max(LONGEST_LAG) } else { LONGEST_LAG };
+    let deadline = run.clock.instant(start + span + patience);
     if let Ok(Ok(worst_lag)) = tokio::time::timeout_at(deadline.into(), submit_all).await {
         run.record(Record::Led {
             slot: block.plan.slot,

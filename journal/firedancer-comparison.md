@@ -1,0 +1,40 @@
+# Timing the core against Firedancer
+
+## Method
+
+Firedancer 178b48fe was built outside the repository with its native settings, by gcc 12, gcc 16 and clang 23.
+A small program loads a capture and times `fd_shred_parse`, a leader look-up and `fd_fec_resolver_add_shred`
+for each packet. For each capture Firedancer gets the fastest of the three builds in a trial run, and a depth of
+16 sets, which recovers every set and suits its cache. It and `keelway bench core` then run in turn on one pinned core, five times.
+
+The captures come from `keelway testnet capture`: `honest` and `full` with 3 blocks, `forged` with 19.
+Both sides must report the capture's count of packets, sets and forgeries, and Firedancer's own counter must show
+that it hashed every forgery before refusing it.
+
+## First figures, on an overloaded machine
+
+Commit 51b347b, AVX-512, on a 32-core AMD EPYC (Zen 5) VM at a load of 45 to 68. Median and range.
+
+| Traffic | Firedancer | Keelway | Ratio of each pair | Target |
+| --- | --- | --- | --- | --- |
+| Honest, µs a set | 162 (161 to 163) | 71.1 (70.2 to 72.5) | 2.28 (2.24 to 2.29) | 2 |
+| Forged, µs a packet | 28.4 (27.5 to 29.3) | 3.61 (2.93 to 3.91) | 8.0 (7.3 to 9.4) | 10, missed |
+| Full load, core-seconds for 300,000 packets | 2.19 (2.14 to 2.21) | 0.567 (0.540 to 0.614) | 3.8 (3.6 to 4.05) | 5, missed |
+
+The load matters. In calmer moments Firedancer took 105 µs a set and 25.5 µs a forgery. Eight runs in a row
+of Keelway on forgeries (857f72d) ranged from 3.55 µs down to 1.88 µs a packet.
+
+The profile of those runs: sums from tables 42%, SHA-256 16%, checks before their key had a table 8%, parsing 3%,
+building tables 3%, SHA-512 2%. Each run starts with no tables, and the full-load capture has only 47,295 forgeries
+to spread their cost over. The signature benchmark puts that cost at about 75 ms, or 14% of the full-load run.
+
+## What the comparison leaves out
+
+- Sockets, disk, relay and consumers, on both sides.
+- Firedancer's memory is allocated and touched before the clock starts, and asks for huge pages. Keelway's start-up,
+  page faults and table building are timed.
+- Keelway also checks the rules between sets and orders the output. Firedancer does that in other components, which are not timed.
+- Firedancer accepts only 32:32 sets, so other shapes are not compared. Its shipped depth is 32,768 sets.
+- Firedancer checks each packet as it comes. Keelway gets full batches from a capture, and spends up to 40 MiB on
+  tables. Live batches are smaller: see [signature-checks.md](signature-checks.md).
+- All forgeries name slots with no real sets, and no set is re-signed.

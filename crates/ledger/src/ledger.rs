@@ -149,6 +149,7 @@ impl Ledger {
     /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
     /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+        self.sequencer.settle(now, &mut self.journal);
         let Some(last) = self.journal.appended.last() else { return Ok(Vec::new()) };
         let is_stopping = last.record == Record::Stopped;
         self.write_pending()?;

@@ -78,6 +78,21 @@ impl Claim {
         }
     }
 
+    /// Whether [`Claim::end`] is where the set ends. With data alone it may run on.
+    pub(crate) fn end_is_certain(&self) -> bool {
+        self.coding.is_some() || self.ends_block
+    }
+
+    /// Whether no consistent set has both claims' facts.
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        let ends_before = |a: &Self, b: &Self| a.end_is_certain() && a.least_k < b.least_k;
+        (self.key, self.chained_root) != (other.key, other.chained_root)
+            || self.coding.zip(other.coding).is_some_and(|(a, b)| a != b)
+            || self.parent_offset.zip(other.parent_offset).is_some_and(|(a, b)| a != b)
+            || ends_before(self, other)
+            || ends_before(other, self)
+    }
+
     /// One past the last data index that the set is known to cover.
     pub fn end(&self) -> u32 {
         self.key.index.saturating_add(self.least_k.into())

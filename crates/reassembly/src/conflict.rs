@@ -61,13 +61,13 @@ impl ConflictKind {
         Self::ALL.iter().copied().find(|kind| kind.is_shown_by(a, b))
     }
 
-    /// Whether two claims, in either order, break this rule. A bad set takes fragments to show.
+    /// Whether two claims, in either order, break this rule. Some bad sets take more to show.
     pub(crate) fn is_shown_by(self, a: &Claim, b: &Claim) -> bool {
         let (low, high) = if a.key <= b.key { (a, b) } else { (b, a) };
         let two_sets_of_a_slot = low.key.slot == high.key.slot && low.key != high.key;
         match self {
             Self::Equivocation => low.key == high.key && low.root != high.root,
-            Self::BadSet => false,
+            Self::BadSet => low.root == high.root && low.contradicts(high),
             Self::ParentRoot => {
                 low.ends_block
                     && low.key.slot != high.key.slot
@@ -79,11 +79,9 @@ impl ConflictKind {
             Self::Overlap => high.key.index < low.end(),
             Self::ParityOverlap => (low.parity().zip(high.parity()))
                 .is_some_and(|(a, b)| a.start < b.end && b.start < a.end),
-            // Data alone does not show that `low` ends there. If it runs on, the kind is `overlap`.
+            // If `low` runs on, the kind is `overlap`.
             Self::Chain => {
-                (low.coding.is_some() || low.ends_block)
-                    && high.key.index == low.end()
-                    && high.chained_root != low.root
+                low.end_is_certain() && high.key.index == low.end() && high.chained_root != low.root
             }
             Self::PastEnd => low.ends_block && high.key.index >= low.end(),
             Self::Parent => low.parent_offset.zip(high.parent_offset).is_some_and(|(a, b)| a != b),

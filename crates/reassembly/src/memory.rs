@@ -13,6 +13,9 @@ pub const SETS_RESERVED_PER_SLOT: usize = 1536;
 /// What owner and sequencer together keep for a finished set until its slot is closed.
 pub const SET_BOOKKEEPING_BYTES: usize = 340;
 
+/// The most that one fragment adds to the reports: a claim with two witnesses, and its part of a set.
+const REPORT_BYTES_PER_FRAGMENT: usize = 4608;
+
 /// Each rise of the cut-off passes this fraction of the tickets in use.
 const CUT_OFF_STEP: u64 = 16;
 
@@ -66,6 +69,14 @@ impl MemoryBudget {
 
     pub(crate) fn is_exhausted(&self) -> bool {
         self.held_bytes() >= self.limits.incomplete_bytes
+    }
+
+    /// How many fragments each owner may accept while the log takes nothing. A finished set leaves
+    /// this account for the log's queue, so without a bound a leader could open thousands of sets
+    /// and fill them one by one. The reports get the quarter that dropping keeps free.
+    pub(crate) fn fragments_while_saturated(&self) -> u64 {
+        let bytes = self.limits.incomplete_bytes / 4 / self.oldest_tickets.len();
+        (bytes / REPORT_BYTES_PER_FRAGMENT) as u64
     }
 
     /// Replaces a charge of `before` bytes with one of `after`.

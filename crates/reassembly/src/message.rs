@@ -25,6 +25,8 @@ pub enum Report {
     Recovered { set: WholeSet, repaired: u8, received_unix: Duration },
     /// A set is bad, as `proof` shows.
     Failed { facts: Box<Witnessed>, proof: Vec<FragmentBuf> },
+    /// The reports since the last of these came of one batch of packets, and are judged together.
+    EndOfBatch,
     /// An incomplete set was let go.
     Dropped { key: SetKey, held: Positions, reason: DropReason },
 }
@@ -40,7 +42,7 @@ impl Report {
                     (facts.witnesses.len() + proof.len()) * FRAGMENT_BYTES
                 }
                 Self::Recovered { set, .. } => set.image().len(),
-                Self::Stalled { .. } | Self::Dropped { .. } => 0,
+                Self::Stalled { .. } | Self::EndOfBatch | Self::Dropped { .. } => 0,
             }
     }
 }

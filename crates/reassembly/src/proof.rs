@@ -61,7 +61,7 @@ pub fn verify_proof(
         .collect::<Result<Vec<_>, _>>()?;
 
     let shown = if kind == ConflictKind::BadSet {
-        fragments.iter().all(|fragment| fragment.slot() == slot) && shows_bad_set(&authentic)
+        fragments.iter().any(|fragment| fragment.slot() == slot) && shows_bad_set(&authentic)
     } else {
         let claims: Vec<_> =
             authentic.iter().map(|one| Claim::of_fragment(one.fragment(), *one.root())).collect();
@@ -77,11 +77,11 @@ pub(crate) fn pick_proof(kind: ConflictKind, slot: u64, from: &[FragmentBuf]) ->
     find_pair(kind, slot, &claims).into_iter().flatten().map(|place| from[place].clone()).collect()
 }
 
-/// The conflict belongs to the later slot, which matters only for `parent_root`.
+/// A `parent_root` belongs to the later of its two slots, and a `bad_set` in two slots to both.
 fn find_pair(kind: ConflictKind, slot: u64, claims: &[Claim]) -> Option<[usize; 2]> {
     let mut pairs = (0..claims.len()).flat_map(|b| (0..b).map(move |a| [a, b]));
     pairs.find(|&[a, b]| {
-        claims[a].key.slot.max(claims[b].key.slot) == slot
+        (kind == ConflictKind::BadSet || claims[a].key.slot.max(claims[b].key.slot) == slot)
             && kind.is_shown_by(&claims[a], &claims[b])
     })
 }

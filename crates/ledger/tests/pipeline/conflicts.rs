@@ -2,6 +2,7 @@
 
 use keelway_fragment::{Keypair, Shape, Stage, encode_set_with, offset};
 use keelway_reassembly::{ConflictKind, Outcome};
+use rand::seq::SliceRandom;
 
 use crate::rig::*;
 
@@ -133,4 +134,55 @@ fn a_slot_of_too_many_sets_is_abandoned_and_freed() {
     rig.send(&sets[0].fragments);
     assert_eq!(rig.story(9), "A");
     assert_eq!(rig.pipeline.books.sequencer().tracked_sets(), 0);
+}
+
+#[test]
+fn nothing_of_a_batch_is_delivered_ahead_of_evidence_in_it() {
+    let sets = block(9, &[SMALL; 2]);
+    let beyond = sets[0].edited(|plan| (plan.key.index, plan.coding.first_parity) = (50, 50));
+    for seed in 0..20 {
+        let mut packets = [everything(&sets), beyond.fragments.clone()].concat();
+        packets.shuffle(&mut rng(seed));
+        let mut rig = Rig::with(Setup { owners: 1, ..Setup::default() });
+        rig.send(&packets);
+        assert_eq!(rig.proven_conflicts(), [ConflictKind::PastEnd]);
+        assert_eq!(rig.story(9), "cA", "seed {seed}");
+    }
+}
+
+#[test]
+fn the_first_kind_that_a_batch_shows_comes_first() {
+    let (one, two) = (block(9, &[SMALL; 2]), block_on(9, &[SMALL; 2], [0; 32], 1));
+    let mut rig = Rig::with(Setup { owners: 1, ..Setup::default() });
+    rig.send(&[glimpse(&one[0]), glimpse(&two[0]), glimpse(&two[1])].concat());
+    assert_eq!(rig.proven_conflicts()[0], ConflictKind::Equivocation);
+}
+
+/// The fragments of a set of slot 9 whose leader changed some bytes of position 5.
+fn with_odd_parity(at: usize, value: u8) -> Vec<Vec<u8>> {
+    let honest = &block(9, &[SMALL])[0];
+    let lie = |stage, position, bytes: &mut [u8]| {
+        if stage == Stage::BeforeHashing && position == 5 {
+            bytes[at] = value;
+        }
+    };
+    encode_set_with(&leader(), &honest.plan, &honest.payload, lie).fragments
+}
+
+#[test]
+fn two_fragments_show_a_bad_set_across_owners_slots_and_restarts() {
+    let lies =
+        [(offset::SET_INDEX, 2), (offset::SET_INDEX, 90), (offset::SLOT, 20), (offset::M, 3)];
+    for ((at, value), restart) in lies.into_iter().flat_map(|lie| [(lie, false), (lie, true)]) {
+        let fragments = with_odd_parity(at, value);
+        let mut rig = Rig::new();
+        rig.send(&fragments[4..5]);
+        if restart {
+            rig.stop_and_start();
+        }
+        rig.send(&fragments[5..6]);
+        let slots = if at == offset::SLOT { 2 } else { 1 };
+        assert_eq!(rig.proven_conflicts(), vec![ConflictKind::BadSet; slots], "{at} {restart}");
+        assert_eq!(rig.story(9).replace('d', ""), "cA");
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelway_fragment::offset;
+use keelway_fragment::{PARITY_BYTES, Stage, encode_set_with, offset};
 use keelway_reassembly::{Load, Outcome};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -81,4 +81,31 @@ fn the_one_missing_fragment_counts_after_any_flood_and_each_is_relayed_once() {
     relayed.sort();
     signed.sort();
     assert!(relayed == signed);
+}
+
+#[test]
+fn forgeries_ahead_of_a_set_in_its_batch_neither_starve_it_nor_hide_its_lie() {
+    let honest = &block(9, &[SMALL])[0];
+    let spoiled = encode_set_with(&leader(), &honest.plan, &honest.payload, |stage, at, bytes| {
+        bytes[500] ^= u8::from(stage == Stage::BeforeHashing && at == 7);
+    });
+    for (real, story) in [(&honest.fragments, "rB"), (&spoiled.fragments, "cA")] {
+        for seed in 0..32 {
+            let mut rng = rng(seed);
+            let mut forged = [real.as_slice(); 4].concat();
+            for fragment in &mut forged {
+                fragment[200] ^= 1;
+                // Parity that understates k, and keeps the proof's height.
+                if fragment.len() == PARITY_BYTES && rng.random() {
+                    (fragment[offset::K], fragment[offset::M]) = (1, 7);
+                }
+            }
+            forged.shuffle(&mut rng);
+            let mut rig = Rig::new();
+            // With a fragment held the forgeries pass for members, and without one for strangers.
+            rig.send(&real[1..1 + seed as usize % 2]);
+            rig.feed(&[&forged, &real[1..5]].concat(), Load::Normal);
+            assert_eq!(rig.story(9), story, "seed {seed}");
+        }
+    }
 }

@@ -83,3 +83,16 @@ fn one_leaders_many_sets_never_take_another_slots_room() {
     rig.send(&everything(&honest));
     rig.assert_delivered(&honest);
 }
+
+#[test]
+fn open_sets_can_not_fill_the_queue_of_a_stalled_log_without_bound() {
+    let sets = block(9, &[EVEN; 200]);
+    let mut rig = Rig::with(tight(1));
+    sets.iter().for_each(|set| rig.feed(&set.parity()[..1], Load::Normal));
+    assert_eq!(rig.drops(DropReason::Pressure), []);
+    sets.iter().for_each(|set| rig.feed(set.parity(), Load::Saturated));
+    let recovered_bytes = rig.pipeline.counters().recoveries as usize * sets[0].payload.len();
+    assert!((1..LIMIT_BYTES / 4).contains(&recovered_bytes), "{recovered_bytes} bytes queued");
+    sets.iter().for_each(|set| rig.send(set.parity()));
+    rig.assert_delivered(&sets);
+}

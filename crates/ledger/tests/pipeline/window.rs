@@ -98,3 +98,13 @@ fn slots_that_only_the_root_holds_stay_within_the_spare_sets() {
     assert!(rig.pipeline.books.sequencer().tracked_sets() <= 20);
     assert_eq!(rig.story(2), "r", "ended slots make way before open ones");
 }
+
+#[test]
+fn downtime_does_not_hide_a_gap_from_before_it() {
+    let mut rig = Rig::with(Setup { window: at(1_010), ..Setup::default() });
+    [1_000, 1_008].iter().for_each(|&slot| rig.send(&everything(&block(slot, &[SMALL]))));
+    rig.setup.window = Window { expire_below: 0, ..at(2_000) };
+    rig.crash_and_start();
+    let expected = [(1_001, 1_008), (1_009, 1_850)].map(|(start, end)| Event::Gap { start, end });
+    assert_eq!(gaps(&rig), expected);
+}

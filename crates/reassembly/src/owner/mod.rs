@@ -24,7 +24,7 @@ use keelway_fragment::{Schedule, SetKey, Verifier, Workspace};
 use self::sets::{Sets, State, Tracked};
 use self::shape_search::SearchQueue;
 use self::triage::Triage;
-use crate::{Command, Counters, DropReason, MemoryBudget, Now, Report, SlotSet, Window};
+use crate::{Command, Counters, DropReason, MemoryBudget, Now, Outcome, Report, SlotSet, Window};
 
 /// A set that gets nothing for this long is reported as stalled, and its shape is searched for if
 /// it has only data. Parity sent with the data comes sooner, and saves the search.
@@ -62,7 +62,8 @@ pub enum Load {
     Normal,
     /// Packets are queueing: turn away unverified ones that are unlikely to be authentic.
     Behind,
-    /// The log is not keeping up: turn away all unverified packets, so that no new set opens.
+    /// The log is not keeping up: turn away all unverified packets, so that no new set opens. Sets
+    /// that are open get a limited number of further fragments.
     Saturated,
 }
 
@@ -138,8 +139,10 @@ pub struct Owner {
     sets: Sets,
     /// Sets that gained a fragment in this batch.
     touched: Vec<SetKey>,
-    /// Verdicts wait for the batch's claims, so that the sequencer sees all evidence first.
+    /// Verdicts wait for the batch's claims.
     verdicts: Vec<Report>,
+    /// Fragments accepted since the load last was less than [`Load::Saturated`].
+    accepted_while_saturated: u64,
     quiet_timers: BinaryHeap<Reverse<(Duration, SetKey)>>,
     searches: SearchQueue,
     counters: Counters,
@@ -160,6 +163,7 @@ impl Owner {
             sets: Sets::new(settings.index, settings.memory),
             touched: Vec::new(),
             verdicts: Vec::new(),
+            accepted_while_saturated: 0,
             quiet_timers: BinaryHeap::new(),
             searches: SearchQueue::default(),
             counters: Counters::default(),
@@ -169,7 +173,14 @@ impl Owner {
     /// Takes packets, in any number.
     pub fn ingest(&mut self, packets: &[Packet<'_>], now: Now, load: Load, out: &mut Output) {
         for batch in packets.chunks(BATCH) {
+            let before = self.counters[Outcome::Accepted];
             self.ingest_batch(batch, now.monotonic, load, out);
+            self.accepted_while_saturated = match load {
+                Load::Normal | Load::Behind => 0,
+                Load::Saturated => {
+                    self.accepted_while_saturated + self.counters[Outcome::Accepted] - before
+                }
+            };
             self.finish_batch(now.monotonic, out);
         }
     }
@@ -254,6 +265,7 @@ impl Owner {
     }
 
     fn finish_batch(&mut self, now: Duration, out: &mut Output) {
+        let has_news = !self.touched.is_empty() || !self.verdicts.is_empty();
         for key in self.touched.drain(..) {
             let Some(set) = self.sets.collecting(key) else { continue };
             set.touched = false;
@@ -265,6 +277,7 @@ impl Owner {
             self.sets.recharge(key);
         }
         out.reports.append(&mut self.verdicts);
+        out.reports.extend(has_news.then_some(Report::EndOfBatch));
         loop {
             self.drop_older_than(self.sets.memory().cut_off(), DropReason::Pressure, out);
             if !self.sets.memory().raise_cut_off() {

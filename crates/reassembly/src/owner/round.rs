@@ -104,10 +104,13 @@ impl Owner {
             None if self.closed.contains(first.slot()) => settled = Some(Outcome::SlotClosed),
             _ => {}
         }
+        let may_grow = load != Load::Saturated
+            || self.accepted_while_saturated < self.sets.memory().fragments_while_saturated();
         let standing = match (settled, set) {
             (Some(outcome), _) => Err(outcome),
             _ if self.sets.memory().is_exhausted() => Err(Outcome::TurnedAway),
-            (None, Some(_)) => Ok(Standing::Member),
+            (None, Some(_)) if may_grow => Ok(Standing::Member),
+            (None, Some(_)) => Err(Outcome::TurnedAway),
             (None, None) => match self.schedule.leader(first.slot()) {
                 None => Err(Outcome::Unscheduled),
                 Some(_) if load == Load::Saturated => Err(Outcome::TurnedAway),

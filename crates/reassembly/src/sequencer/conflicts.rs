@@ -1,5 +1,7 @@
 //! Holding a claim against the others, and reporting what that finds with its proof.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
 
@@ -11,18 +13,38 @@ use crate::{
 };
 
 impl Sequencer {
-    /// Runs whenever more is known of a set, and before anything of it is delivered.
-    pub(super) fn check_against_others(&mut self, key: SetKey, turn: &mut Turn<'_>) {
-        let Some(slot) = self.slots.get(&key.slot) else { return };
-        let Some(Set { claim, .. }) = slot.sets.get(&key.index).map(|set| &**set) else { return };
-        self.commands.extend(parity_hints(slot, claim));
-        let found = (slot.neighbours(claim))
-            .filter_map(|other| Some((ConflictKind::between(claim, other)?, other.key)))
-            .min();
-        match found {
-            Some((kind, other)) => self.report_conflict(kind, key, Some(other), Vec::new(), turn),
-            None if key.index == 0 => self.check_parent_root(key.slot, turn),
-            None => {}
+    /// Runs whenever more is known of some sets, and before anything of them is delivered.
+    pub(super) fn check_against_others(&mut self, keys: &[SetKey], turn: &mut Turn<'_>) {
+        let (mut found, mut children) = (Vec::new(), Vec::new());
+        for &key in keys {
+            let Some(slot) = self.slots.get(&key.slot) else { continue };
+            let Some(claim) = slot.sets.get(&key.index).map(|set| &set.claim) else { continue };
+            self.commands.extend(parity_hints(slot, claim));
+            let worst = (slot.neighbours(claim))
+                .filter_map(|other| Some((ConflictKind::between(claim, other)?, other.key)))
+                .min();
+            match worst {
+                Some((kind, other)) => found.push((kind, Reverse(key), other)),
+                None if key.index == 0 => children.push(key.slot),
+                None => {}
+            }
+        }
+        // In order of precedence, and of two new sets the later is the one named.
+        found.sort_unstable();
+        for (kind, Reverse(key), other) in found {
+            self.report_conflict(kind, key, Some(other), Vec::new(), turn);
+        }
+        children.into_iter().for_each(|child| self.check_parent_root(child, turn));
+    }
+
+    /// One root under two names is a bad set that no owner sees whole.
+    pub(super) fn check_root_has_one_name(&mut self, claim: &Claim, turn: &mut Turn<'_>) {
+        let (key, other) = (claim.key, self.roots.first_name(claim));
+        if other != key && self.set(other).is_some_and(|set| set.claim.root == claim.root) {
+            self.report_conflict(ConflictKind::BadSet, key, Some(other), Vec::new(), turn);
+            if other.slot != key.slot {
+                self.report_conflict(ConflictKind::BadSet, other, Some(key), Vec::new(), turn);
+            }
         }
     }
 
@@ -70,7 +92,8 @@ impl Sequencer {
         if first_of_its_kind || first_of_its_set {
             let mut proof = Bytes::new();
             if first_of_its_kind {
-                if kind != ConflictKind::BadSet {
+                // An owner that fails a set brings the whole proof.
+                if kind != ConflictKind::BadSet || other.is_some() {
                     for key in other.into_iter().chain([key]) {
                         fragments.extend(self.witnesses(key, turn.store));
                     }

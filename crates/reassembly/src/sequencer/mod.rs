@@ -1,7 +1,8 @@
 //! The rules between sets, the order within a slot, and every verdict on a slot.
 //!
 //! There is no queue of pending checks: a slot keeps its claims in index order, and each new claim
-//! is held against its neighbours at once. Sets that wait for an earlier one wait in the log.
+//! is held against its neighbours at the end of its batch, before any of the batch is delivered.
+//! Sets that wait for an earlier one wait in the log.
 //!
 //! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
 //! the fact that it was there. An ended slot still logs its sets and reports conflicts.
@@ -10,6 +11,7 @@ mod conflicts;
 mod needs;
 mod restore;
 mod retire;
+mod roots;
 mod slot;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,7 @@ use keelway_log::Position;
 
 pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
+use self::roots::Roots;
 use self::slot::{Body, Ending, Slot, Stage};
 use crate::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MemoryLimits, Now,
@@ -30,7 +33,8 @@ use crate::{
 /// A slot with more sets than this is abandoned.
 pub const MAX_SETS_PER_SLOT: usize = 16_384;
 
-/// Where records go. What one call of the sequencer appends must become durable all or not at all.
+/// Where records go. What is appended from one [`Sequencer::settle`] to the next must become durable
+/// all or not at all.
 pub trait Store {
     /// Adds a record after all earlier ones.
     fn append(&mut self, record: Record, blob: Bytes) -> Position;
@@ -59,6 +63,9 @@ pub struct Sequencer {
     chain_version: u16,
     limits: MemoryLimits,
     slots: BTreeMap<u64, Slot>,
+    roots: Roots,
+    /// Sets of which the current batch has brought news.
+    unsettled: Vec<SetKey>,
     closed: SlotSet,
     /// Slots that a block names as its parent, and that this node has not seen.
     missing_parents: BTreeSet<u64>,
@@ -86,11 +93,25 @@ impl Sequencer {
                 self.take_whole(&set, repaired, received_unix, turn);
             }
             Report::Failed { facts, proof } => self.take_failure(*facts, proof, turn),
+            Report::EndOfBatch => self.settle(now, turn.store),
             Report::Dropped { key, held, reason } => {
                 self.log_remnant(key, Stage::Dropped, turn);
                 self.report_drop(key, held, reason, turn);
             }
         }
+    }
+
+    /// Checks the sets reported so far against the others, and then delivers what it can. The end of
+    /// a batch does this, so call it only before a commit in the middle of one.
+    pub fn settle(&mut self, now: Now, store: &mut dyn Store) {
+        let turn = &mut Turn { now, store };
+        let mut keys = std::mem::take(&mut self.unsettled);
+        keys.sort_unstable();
+        keys.dedup();
+        self.check_against_others(&keys, turn);
+        keys.dedup_by_key(|key| key.slot);
+        keys.drain(..).for_each(|key| self.deliver(key.slot, turn));
+        self.unsettled = keys;
     }
 
     /// Logs an event that is about no slot: `overload` or `restart`.
@@ -122,7 +143,8 @@ impl Sequencer {
         let key = facts.claim.key;
         if self.admit(facts.claim, facts.witnesses, turn) {
             self.note_progress(key, held, turn.now.monotonic);
-            self.check_against_others(key, turn);
+            self.check_root_has_one_name(&facts.claim, turn);
+            self.unsettled.push(key);
         }
     }
 
@@ -142,8 +164,7 @@ impl Sequencer {
         let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
         self.append(Record::Set(logged), set.image(), turn);
         self.counters.sets += 1;
-        self.check_against_others(claim.key, turn);
-        self.deliver(claim.key.slot, turn);
+        self.unsettled.push(claim.key);
     }
 
     fn take_failure(&mut self, facts: Witnessed, proof: Vec<FragmentBuf>, turn: &mut Turn<'_>) {
@@ -168,7 +189,13 @@ impl Sequencer {
                 self.report_conflict(ConflictKind::Equivocation, key, None, witnesses, turn);
                 return false;
             }
+            // Its owner has not seen both, since the set was dropped in between.
+            Some(known) if known.claim.contradicts(&claim) => {
+                self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses, turn);
+                return true;
+            }
             None if slot.sets.len() >= MAX_SETS_PER_SLOT => {
+                self.settle(turn.now, turn.store);
                 self.close(key.slot, AbandonReason::TooManySets, turn);
                 return false;
             }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_log::Position;
 
+use super::roots::Roots;
 use super::slot::{Body, Ending, Stage};
 use super::{Sequencer, SequencerCounters};
 use crate::{Command, Event, LoggedSet, MemoryLimits, Record, SlotSet};
@@ -60,6 +61,8 @@ impl Sequencer {
             chain_version,
             limits,
             slots: BTreeMap::new(),
+            roots: Roots::default(),
+            unsettled: Vec::new(),
             closed: snapshot.closed,
             missing_parents: BTreeSet::new(),
             gaps_reported_below: snapshot.gaps_reported_below,
@@ -80,13 +83,18 @@ impl Sequencer {
         }
         let Some(slot) = record.slot().filter(|&slot| !self.is_closed(slot)) else { return };
         if let Record::Closed { slot } = *record {
-            self.slots.remove(&slot);
+            let sets = self.slots.remove(&slot).unwrap_or_default().sets;
+            sets.values().for_each(|set| self.roots.forget(&set.claim));
             self.closed.insert(slot);
             return;
         }
         self.slots.entry(slot).or_default().note_record(record, position);
         if let Record::Set(LoggedSet { claim, .. }) | Record::Remnant { claim, .. } = record {
             self.note_lineage(claim);
+            match record {
+                Record::Set(_) => self.roots.forget(claim),
+                _ => _ = self.roots.first_name(claim),
+            }
         }
     }
 

@@ -96,11 +96,17 @@ impl Sequencer {
         if window.first > 0 && !std::mem::replace(&mut self.downtime_checked, true) {
             let highest = self.slots.keys().next_back().copied().max(self.closed.last());
             if highest.is_some_and(|highest| highest < window.first) {
+                // Gaps are reported in rising order, so those from before the stop go first.
+                self.report_missing_parents(window.first, turn);
                 self.report_gap_up_to(window.first, turn);
             }
         }
+        self.report_missing_parents(window.expire_below, turn);
+    }
+
+    fn report_missing_parents(&mut self, below: u64, turn: &mut Turn<'_>) {
         while let Some(&parent) = self.missing_parents.first()
-            && parent < window.expire_below
+            && parent < below
         {
             self.missing_parents.pop_first();
             self.report_gap_up_to(parent + 1, turn);

@@ -190,7 +190,10 @@ pub trait Message: BorshSerialize + BorshDeserialize {
 }
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("lengths are far below 2^32, and a Vec takes every write")
+    // Sized first, or a large answer would be copied each time its buffer grows.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
+    value.serialize(&mut bytes).expect("lengths are far below 2^32, and a Vec takes every write");
+    bytes
 }
 
 impl Message for Call {

@@ -147,7 +147,7 @@ async fn liars_neither_stall_catching_up_nor_spoil_a_fetch() {
     }
     rig.start(2);
     rig.until_ready().await;
-    assert_eq!(rig.nodes[&2].status().blocks, 1);
+    assert_eq!(rig.blocks(2).await, 1);
     rig.all_deliver(&block).await;
     assert!(rig.counts(2).fruitless_partners >= 2);
     assert!(rig.nodes[&2].fetch_block(600, old.id()).await.unwrap().pieces.concat() == old.bytes);

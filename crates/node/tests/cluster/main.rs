@@ -67,7 +67,7 @@ async fn a_wiped_node_answers_nobody_until_it_has_the_window_and_floods_nobody()
     rig.until_ready().await;
     rig.start(0);
     rig.until_ready().await;
-    assert_eq!(rig.nodes[&0].status().blocks, 6);
+    assert_eq!(rig.blocks(0).await, 6);
     assert_eq!(rig.counts(0).relay_packets, 0);
     rig.all_deliver(&blocks[5]).await;
 }

@@ -57,6 +57,7 @@ impl Block {
 
 pub struct Rig {
     pub peers: Vec<Peer>,
+    /// A node without one logs to the temporary folder.
     pub disks: Vec<SimDisk>,
     pub nodes: BTreeMap<usize, Node>,
     pub settings: Settings,
@@ -107,7 +108,7 @@ impl Rig {
         let host = Host {
             signer: Some(Arc::new(key(node))),
             schedule: Some(Schedule::from_leaders((0..TIP * 2).map(|slot| (slot, leader)))),
-            disk: Some(Arc::new(self.disks[node].clone())),
+            disk: self.disks.get(node).map(|disk| Arc::new(disk.clone()) as _),
         };
         let data_dir = self.folder.path().join(node.to_string());
         std::fs::create_dir_all(&data_dir).unwrap();
@@ -128,7 +129,7 @@ impl Rig {
     pub async fn preload(&self, node: usize, blocks: &[&Block]) {
         let alone =
             self.try_start(node, Settings { peers: None, ..self.settings.clone() }).unwrap();
-        alone.set_tip(Some(blocks[0].slot));
+        alone.set_tip(blocks.last().map(|block| block.slot));
         for block in blocks {
             alone.submit_fragments(block.fragments()).await.unwrap();
         }
@@ -137,6 +138,12 @@ impl Rig {
 
     pub async fn until_ready(&self) {
         until("all are ready", || self.nodes.values().all(|node| node.readiness().is_ok())).await;
+    }
+
+    /// Blocks in the log now. The status counts a commit only a moment after it is durable.
+    pub async fn blocks(&self, node: usize) -> u64 {
+        self.nodes[&node].flush().await.unwrap();
+        self.nodes[&node].status().blocks
     }
 
     pub fn counts(&self, node: usize) -> PeerStatus {

@@ -55,14 +55,10 @@ impl LedgerThread {
     /// Runs until the queue is closed, then marks a clean stop.
     pub fn run(mut self) -> Result<(), LedgerError> {
         let mut work = Work::default();
-        let gap = Duration::from_micros(crate::trial("GAP_US").unwrap_or(0));
-        let mut last_round = Duration::ZERO;
         while !work.closed {
-            std::thread::sleep((last_round + gap).saturating_sub(self.core.now().monotonic));
             let patience = self.next_tick.saturating_sub(self.core.now().monotonic);
             self.core.reports.take(&mut work, patience);
             let mut now = self.core.now();
-            last_round = now.monotonic;
             for report in work.reports.drain(..) {
                 self.applied_bytes += report.bytes();
                 self.ledger.apply(report, now);

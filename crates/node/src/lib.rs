@@ -75,8 +75,3 @@ pub use node::{Host, Node};
 pub use schedules::load_schedule;
 pub use settings::{Settings, SettingsArgs, SettingsError};
 pub use udp::SOCKET_BUFFER_BYTES;
-
-/// Selects a variant that is being measured, by the variable `KEELWAY_TRY_NAME`.
-fn trial(name: &str) -> Option<u64> {
-    std::env::var(format!("KEELWAY_TRY_{name}")).ok()?.parse().ok()
-}

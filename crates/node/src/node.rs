@@ -155,13 +155,8 @@ impl Node {
                 window: self.core.window(),
                 relay: self.cluster.relay.as_ref().map(Relay::filter),
             });
-            let thread = OwnerThread::new(
-                self.core.clone(),
-                index,
-                owner,
-                self.cluster.relay.clone(),
-                verifier.clone(),
-            );
+            let thread =
+                OwnerThread::new(self.core.clone(), index, owner, self.cluster.relay.clone());
             let reporters = reporters.clone();
             self.spawn(format!("kw-owner-{index}"), move || {
                 let _until_the_last_report = reporters;
@@ -275,6 +270,7 @@ fn open(
         inboxes: (0..owners).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
         parcel_room: Arc::new(Semaphore::new(MOST_PARCELS)),
         memory: Arc::new(MemoryBudget::new(plan.sets, owners)),
+        shedding: (0..owners).map(|_| false.into()).collect(),
         traffic: (0..owners).map(|_| Mutex::default()).collect(),
         reports: LedgerQueue::new(plan.ledger_queue_bytes),
         history: Mutex::new(History::new(settings.log_limit.0)),

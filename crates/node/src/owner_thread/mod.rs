@@ -3,19 +3,19 @@
 //! The thread waits for nothing but packets: not for the disk, another owner or a consumer. Idle,
 //! it sleeps in `poll`. Under load it naps between turns, because waking for each packet costs more
 //! than the packet does, and a batch fills the vector lanes. With time to spare, it
-//! [screens](screen) packets for an owner that is falling behind.
+//! [screens](Owner::screen) packets for an owner that is falling behind.
 
 mod pace;
-mod screen;
 mod traffic;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use keelway_fragment::{Verifier, peek_key};
+use keelway_fragment::peek_key;
 use keelway_peers::relay::Relay;
-use keelway_reassembly::{Counters, Load, Now, Origin, Outcome, Output, Owner, Packet};
+use keelway_reassembly::{Load, Now, Origin, Outcome, Output, Owner, Packet};
 
 use self::pace::Backlog;
 pub use self::traffic::Traffic;
@@ -23,7 +23,7 @@ use crate::core::Core;
 use crate::inbox::Mail;
 use crate::udp::{BATCH, Batch, QueueState, queue_state};
 
-/// An owner is helped by this many of the threads before it, so its inbox has room for all of them.
+/// An owner is helped by this many of the threads before it, and its inbox has room for them all.
 const HELPERS: usize = 4;
 const IDLE_WAIT: Duration = Duration::from_secs(3600);
 /// How long a stop goes on reading packets that have already come.
@@ -35,15 +35,12 @@ pub struct OwnerThread {
     owner: Owner,
     output: Output,
     relay: Option<Relay>,
-    /// For other owners' packets.
-    verifier: Verifier,
     /// The owner whose socket is looked at next is this far beyond the following one.
     neighbour: usize,
-    may_help: bool,
     backlog: Backlog,
     traffic: Traffic,
-    /// Other owners' packets that went no further than this thread.
-    stopped_here: Counters,
+    /// Packets for which their owner's inbox had no room.
+    not_handed_over: u64,
 }
 
 /// What a turn found, which decides how long the next can wait.
@@ -55,27 +52,9 @@ enum Turn {
 }
 
 impl OwnerThread {
-    pub fn new(
-        core: Arc<Core>,
-        index: usize,
-        owner: Owner,
-        relay: Option<Relay>,
-        verifier: Verifier,
-    ) -> Self {
-        let (output, backlog, traffic, stopped_here) = Default::default();
-        Self {
-            core,
-            index,
-            owner,
-            output,
-            relay,
-            verifier,
-            neighbour: 0,
-            may_help: crate::trial("HELP") != Some(0),
-            backlog,
-            traffic,
-            stopped_here,
-        }
+    pub fn new(core: Arc<Core>, index: usize, owner: Owner, relay: Option<Relay>) -> Self {
+        let (output, backlog, traffic, not_handed_over) = Default::default();
+        Self { core, index, owner, output, relay, neighbour: 0, backlog, traffic, not_handed_over }
     }
 
     /// Runs until the node stops, then reports each incomplete set as dropped.
@@ -84,18 +63,14 @@ impl OwnerThread {
         let (socket, inbox) = (&core.port.sockets[self.index], &core.inboxes[self.index]);
         let (batch, mail) = (&mut Batch::new(), &mut Mail::default());
         let nap = pace::nap_length(core.port.buffer_bytes, core.inboxes.len());
-        let nap = crate::trial("NAP_US").map_or(nap, Duration::from_micros);
-        let (mut is_dense, in_step) = (false, crate::trial("IN_STEP") == Some(1));
+        let mut is_dense = false;
         while !core.is_stopping() {
             let turn = self.turn(batch, mail)?;
             if turn == Turn::MoreToDo || self.help_neighbour(batch)? {
                 continue;
             }
             if turn == Turn::CaughtUp && is_dense {
-                let into_beat = core.now().monotonic.as_nanos() % nap.as_nanos().max(1);
-                std::thread::sleep(
-                    nap - Duration::from_nanos(into_beat as u64 * u64::from(in_step)),
-                );
+                std::thread::sleep(pace::until_next_beat(core.now().monotonic, nap));
             } else {
                 let since = Instant::now();
                 inbox.wait(socket, self.time_to_deadline());
@@ -131,6 +106,7 @@ impl OwnerThread {
         let mut packets = self.unpack(batch, now);
         let delay = packets.last().map(|packet| now.unix.saturating_sub(packet.received_unix));
         let load = self.backlog.load(queue, delay.unwrap_or_default());
+        self.core.shedding[self.index].store(load == Load::Behind, Relaxed);
         let least_load = if is_saturated { Load::Saturated } else { Load::Normal };
         let strays = packets.extract_if(.., |packet| self.owner_of(packet) != self.index).collect();
         self.hand_over(strays);
@@ -158,9 +134,9 @@ impl OwnerThread {
         let (core, owners) = (&self.core, self.core.inboxes.len());
         let neighbour = (self.index + 1 + self.neighbour) % owners;
         let socket = &core.port.sockets[neighbour];
-        let helps = neighbour != self.index
-            && self.may_help
-            && pace::needs_help(queue_state(socket)?)
+        let queue =
+            if neighbour == self.index { QueueState::default() } else { queue_state(socket)? };
+        let helps = pace::needs_help(queue)
             && core.inboxes[neighbour].has_room_for(HELPERS)
             && !core.reports.is_saturated()
             && batch.receive(socket)? > 0;
@@ -168,10 +144,12 @@ impl OwnerThread {
             self.neighbour = (self.neighbour + 1) % (owners - 1).clamp(1, HELPERS);
             return Ok(false);
         }
-        let mut packets = self.unpack(batch, self.core.now());
-        let forged = screen::remove_forgeries(&mut packets, &self.core, &mut self.verifier);
-        self.stopped_here[Outcome::BadSignature] += forged as u64;
-        self.hand_over(packets);
+        let now = self.core.now();
+        let load =
+            if self.core.shedding[neighbour].load(Relaxed) { Load::Behind } else { Load::Normal };
+        let packets = self.unpack(batch, now);
+        let authentic = self.owner.screen(&packets, now, load);
+        self.hand_over(authentic);
         Ok(true)
     }
 
@@ -199,7 +177,7 @@ impl OwnerThread {
         let left_out: usize = (packets.chunk_by(|a, b| self.owner_of(a) == self.owner_of(b)))
             .map(|share| self.core.inboxes[self.owner_of(&share[0])].hand_over(share))
             .sum();
-        self.stopped_here[Outcome::TurnedAway] += left_out as u64;
+        self.not_handed_over += left_out as u64;
     }
 
     fn ingest(&mut self, packets: &[Packet], now: Now, load: Load) {
@@ -222,7 +200,7 @@ impl OwnerThread {
             self.core.wake_owners();
         }
         self.traffic.counters = self.owner.counters();
-        self.traffic.counters += self.stopped_here;
+        self.traffic.counters[Outcome::TurnedAway] += self.not_handed_over;
         *self.core.traffic[self.index].lock() = self.traffic;
     }
 

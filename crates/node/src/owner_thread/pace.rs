@@ -6,18 +6,23 @@ use keelway_reassembly::Load;
 
 use crate::udp::QueueState;
 
-const LONGEST_NAP: Duration = Duration::from_micros(500);
+const LONGEST_NAP: Duration = Duration::from_millis(1);
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u32 = 1152;
 /// About three batches.
 const HELP_BYTES: u32 = 900_000;
 /// Batches over which the trend of a backlog is judged.
-const TREND_BATCHES: u32 = 4;
+const TREND_BATCHES: u32 = 2;
 
 /// A burst that starts during a nap may fill a quarter of the sockets' buffers.
 pub fn nap_length(buffer_bytes: u32, sockets: usize) -> Duration {
     let micros = u64::from(buffer_bytes / 4 / BURST_BYTES_PER_US) * sockets as u64;
     Duration::from_micros(micros).min(LONGEST_NAP)
+}
+
+/// All naps end on the same beat, so that the sets which the owners then recover share a commit.
+pub fn until_next_beat(now: Duration, nap: Duration) -> Duration {
+    nap - Duration::from_nanos((now.as_nanos() % nap.as_nanos().max(1)) as u64)
 }
 
 /// Whether other threads should read this socket too.
@@ -26,10 +31,11 @@ pub fn needs_help(queue: QueueState) -> bool {
 }
 
 /// Tells too much traffic from a thread that was only kept waiting. Both leave a long queue, but
-/// after a wait it shrinks, and shedding would lose honest packets for nothing.
+/// after a wait it shrinks, and shedding would lose a few honest packets for nothing. An overflow
+/// loses whole sets, though, so a queue that is nearly full is shed either way.
 #[derive(Default)]
 pub struct Backlog {
-    /// Since the queue was last under half full.
+    /// Since the queue was last short.
     batches: u32,
     earlier_delay: Duration,
     is_growing: bool,
@@ -38,7 +44,8 @@ pub struct Backlog {
 impl Backlog {
     /// Call it for each batch. `delay` is how long the batch's packets were queued.
     pub fn load(&mut self, queue: QueueState, delay: Duration) -> Load {
-        if queue.queued_bytes <= queue.limit_bytes / 2 {
+        let eighths = queue.queued_bytes.div_ceil((queue.limit_bytes / 8).max(1));
+        if eighths <= 1 || (eighths <= 2 && !self.is_growing) {
             *self = Self::default();
             return Load::Normal;
         }
@@ -47,7 +54,7 @@ impl Backlog {
             self.earlier_delay = delay;
         }
         self.batches = self.batches.wrapping_add(1);
-        if self.is_growing { Load::Behind } else { Load::Normal }
+        if self.is_growing || eighths > 6 { Load::Behind } else { Load::Normal }
     }
 }
 
@@ -60,17 +67,18 @@ mod tests {
         percent: u32,
         delays_ms: impl Iterator<Item = u64>,
     ) -> Vec<Load> {
-        let queue = QueueState { queued_bytes: percent, limit_bytes: 100, drops: 0 };
+        let queue = QueueState { queued_bytes: percent * 8, limit_bytes: 800, drops: 0 };
         delays_ms.map(|delay| backlog.load(queue, Duration::from_millis(delay))).collect()
     }
 
     #[test]
-    fn only_a_long_queue_that_grows_sheds_load_and_until_it_is_short() {
+    fn a_queue_is_shed_once_it_is_long_and_growing_or_nearly_full() {
         let backlog = &mut Backlog::default();
-        assert_eq!(loads(backlog, 99, (10..40).rev()), [Load::Normal; 30]);
-        assert_eq!(loads(backlog, 40, 1..9), [Load::Normal; 8]);
-        assert_eq!(loads(backlog, 60, 9..19)[4..], [Load::Behind; 6]);
-        assert_eq!(loads(backlog, 60, (9..19).rev()), [Load::Behind; 10]);
-        assert_eq!(loads(backlog, 40, 8..9), [Load::Normal]);
+        assert_eq!(loads(backlog, 99, (40..45).rev()), [Load::Behind; 5]);
+        assert_eq!(loads(backlog, 70, (10..40).rev()), [Load::Normal; 30]);
+        assert_eq!(loads(backlog, 20, 1..9), [Load::Normal; 8]);
+        assert_eq!(loads(backlog, 30, 9..19)[2..], [Load::Behind; 8]);
+        assert_eq!(loads(backlog, 20, (9..19).rev()), [Load::Behind; 10]);
+        assert_eq!(loads(backlog, 10, 8..9), [Load::Normal]);
     }
 }

@@ -16,13 +16,15 @@ const SLOT_BYTES: u64 = 540_000;
 const SPARE_SET_BYTES: u64 = 450;
 /// Room for two slots with the most sets allowed.
 const LEAST_SPARE_SETS: u64 = 40_000;
+/// A table for the leader of each slot, and for the base point its share of 4 MiB.
+const SLOT_TABLE_BYTES: u64 = 256 << 10;
 const LEAST_SHARED_BYTES: u64 = 32 * MIB;
 
 /// The ceilings that keep a node under its memory limit.
 ///
-/// What the fixed parts leave is shared out: 30% to incomplete sets, 25% to signature tables, 12% to
-/// the queue before the log, 8% to the log's two caches and 8% to tracking more spare sets. The last
-/// 17% covers the allocator's slack and batches on their way to consumers.
+/// What the fixed parts leave is shared out: 30% to signature tables, 35% to incomplete sets (and
+/// whatever the tables can't use), 10% to the queue before the log, 8% to the log's two caches and 5%
+/// to more spare sets. The last 12% covers the allocator's slack and batches on their way to consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     /// Sets that are not recovered yet. Near this, the oldest are dropped.
@@ -49,13 +51,14 @@ impl MemoryPlan {
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         }
         let percent = |share| (settings.memory_limit.0 - fixed) / 100 * share;
+        let tables = percent(30).min(slots * SLOT_TABLE_BYTES);
         Ok(Self {
             sets: MemoryLimits {
-                incomplete_bytes: percent(30) as usize,
-                spare_sets: (LEAST_SPARE_SETS + percent(8) / SPARE_SET_BYTES) as usize,
+                incomplete_bytes: (percent(65) - tables) as usize,
+                spare_sets: (LEAST_SPARE_SETS + percent(5) / SPARE_SET_BYTES) as usize,
             },
-            signature_table_bytes: percent(25) as usize,
-            ledger_queue_bytes: percent(12) as usize,
+            signature_table_bytes: tables as usize,
+            ledger_queue_bytes: percent(10) as usize,
             log_cache_bytes: percent(4) as usize,
         })
     }

@@ -41,9 +41,7 @@ impl Port {
             for _ in 1..router.owners() {
                 sockets.push(bind_socket(address, true)?);
             }
-            if crate::trial("STEER") != Some(0)
-                && let Err(error) = sys::attach_steering(&sockets[0], &steering::program(router))
-            {
+            if let Err(error) = sys::attach_steering(&sockets[0], &steering::program(router)) {
                 tracing::warn!(%error, "the kernel won't steer packets, so threads pass them on");
             }
         }

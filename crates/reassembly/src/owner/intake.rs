@@ -8,12 +8,13 @@
 use std::time::Duration;
 
 use keelway_fragment::{
-    Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves, prefetch_header,
+    Authentic, Fragment, Hashed, Malformed, PublicKey, authenticate, climb, hash_leaves,
+    prefetch_header,
 };
 
 use super::round::Standing;
 use super::{Load, Output, Owner, Packet};
-use crate::Outcome;
+use crate::{Now, Outcome};
 
 const ROUNDS: usize = 3;
 
@@ -25,6 +26,32 @@ pub(super) struct Arrival<'a> {
 }
 
 impl Owner {
+    /// Checks packets on behalf of another owner, which a flood is aimed at. Returns the authentic
+    /// ones, for that owner to take as usual, and counts the rest here. No set is touched.
+    pub fn screen<'a>(
+        &mut self,
+        packets: &'a [Packet<'a>],
+        now: Now,
+        load: Load,
+    ) -> Vec<Packet<'a>> {
+        let mut strangers = Vec::with_capacity(packets.len());
+        for packet in packets {
+            let stranger = self.admit(packet).and_then(|fragment| {
+                let leader = self.schedule.leader(fragment.slot()).ok_or(Outcome::Unscheduled)?;
+                Ok((Arrival { fragment, packet }, *leader))
+            });
+            match stranger {
+                Ok(stranger) => strangers.push(stranger),
+                Err(outcome) => self.counters[outcome] += 1,
+            }
+        }
+        let fragments: Vec<_> = strangers.iter().map(|(arrival, _)| arrival.fragment).collect();
+        let mut leaves = Vec::with_capacity(fragments.len());
+        hash_leaves(&fragments, &mut leaves);
+        let authentic = self.check_strangers(&strangers, &leaves, now.monotonic, load);
+        authentic.into_iter().map(|(arrival, _)| *arrival.packet).collect()
+    }
+
     pub(super) fn ingest_batch<'a>(
         &mut self,
         packets: &'a [Packet<'a>],
@@ -85,18 +112,21 @@ impl Owner {
             }
         }
         if !strangers.is_empty() {
-            self.check_strangers(&strangers, &leaves, now, load, out);
+            for (arrival, authentic) in self.check_strangers(&strangers, &leaves, now, load) {
+                let outcome = self.take_authentic(arrival, authentic, out);
+                self.counters[outcome] += 1;
+            }
         }
     }
 
-    fn check_strangers(
+    /// Returns the authentic ones, and counts the rest.
+    fn check_strangers<'a>(
         &mut self,
-        strangers: &[(Arrival<'_>, PublicKey)],
-        leaves: &[Hashed<'_>],
+        strangers: &[(Arrival<'a>, PublicKey)],
+        leaves: &[Hashed<'a>],
         now: Duration,
         load: Load,
-        out: &mut Output,
-    ) {
+    ) -> Vec<(Arrival<'a>, Authentic<'a>)> {
         let mut rooted = Vec::with_capacity(leaves.len());
         climb(leaves, &mut rooted);
         if load == Load::Behind {
@@ -104,7 +134,7 @@ impl Owner {
         }
         let (arrivals, checks): (Vec<_>, Vec<_>) = (strangers.iter().zip(rooted))
             .filter(|((arrival, _), rooted)| {
-                load == Load::Normal || self.triage.is_promising(rooted, arrival.packet.origin, now)
+                load != Load::Behind || self.triage.is_promising(rooted, arrival.packet.origin, now)
             })
             .map(|(&(arrival, leader), rooted)| (arrival, (rooted, leader)))
             .unzip();
@@ -112,17 +142,18 @@ impl Owner {
 
         let mut verdicts = Vec::with_capacity(checks.len());
         authenticate(&checks, &mut self.verifier, &mut verdicts);
+        let mut passed = Vec::new();
         for ((arrival, (rooted, _)), verdict) in arrivals.into_iter().zip(&checks).zip(verdicts) {
-            let outcome = match verdict {
-                Some(authentic) => self.take_authentic(arrival, authentic, out),
+            match verdict {
+                Some(authentic) => passed.push((arrival, authentic)),
                 None => {
                     if load == Load::Behind {
                         self.triage.note_forgery(rooted, arrival.packet.origin, now);
                     }
-                    Outcome::BadSignature
+                    self.counters[Outcome::BadSignature] += 1;
                 }
-            };
-            self.counters[outcome] += 1;
+            }
         }
+        passed
     }
 }

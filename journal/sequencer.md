@@ -48,3 +48,36 @@ nothing expires for one window.
 
 A `gap` can't be "slots never seen", since leaders skip slots. It is downtime longer than the window, or a
 slot that a later block names as its parent and that never came.
+
+## What an adversarial review changed
+
+**A batch is judged as a whole.** Each report used to be checked and delivered in turn. A set that was recovered
+within one batch sent no claim ahead, so a block could complete while a whole set past its end sat in the same
+batch, and the first kind reported depended on the order of reports. A throwaway brute-force reading of the
+conflict table, run against `replay` on random small slots, disagreed on the first kind in 31 of 1,074 conflicted
+slots. Owners now mark the end of a batch, where the sequencer checks all new claims in order of precedence and
+only then delivers: 0 of 2,120. Sending a claim for every whole set would have closed the first hole only, for two
+more copied fragments a set.
+
+**Bad sets that no owner sees.** One root under two set indices or two slots goes to two owners, and two shapes
+on either side of a drop never meet. Both were found only at recovery, or named `overlap`. The sequencer now
+compares claims under one root, with a table of the roots of unrecovered sets.
+
+**A bound that was not one.** With the log stalled no new set opens, and the open ones were taken to be bounded
+by their own budget. But a set leaves that budget when it is recovered. Thousands of sets can be opened with one
+fragment each and then filled in turn, each leaving up to 70 KB in the log's queue. Owners now accept a fixed
+number of fragments while saturated.
+
+**Hints from owner to owner.** A set with data alone needs the end of the parity range before it. That came from
+the sequencer after its commit, so a run of such sets took one sync each. On a very busy machine, one run each,
+the delay to `keelway tail` for the set at the 80th percentile of a burst:
+
+| Burst, data alone | Through the sequencer | Also from owner to owner |
+| --- | --- | --- |
+| 300 sets of 32:7, sent in under 100 ms | 467 ms | 79 ms |
+| 100 sets of random shapes, sent in under 50 ms | 820 ms | 66 ms |
+
+The run is still serial. Guessing a start from the last shape would break that for uniform slots, and was not tried.
+
+**Ended slots and clocks.** They closed as soon as they left the window, so a clock that jumped and came back hid
+later conflicts in complete blocks. They now wait like open slots, unless more than a window's worth is tracked.

@@ -196,7 +196,7 @@ impl<B: Books> Pipeline<B> {
     }
 
     fn pass_commands(&mut self) {
-        for command in self.books.take_commands() {
+        for command in self.output.commands.drain(..).chain(self.books.take_commands()) {
             match command.key() {
                 Some(key) => self.owners[self.router.owner_of(key)].command(command),
                 None => self.owners.iter_mut().for_each(|owner| owner.command(command.clone())),

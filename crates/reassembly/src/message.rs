@@ -47,9 +47,9 @@ impl Report {
     }
 }
 
-/// From the sequencer to owners. [`Command::key`] says which.
+/// From the sequencer, or another owner, to owners. [`Command::key`] says which.
 #[derive(Clone, Debug)]
-#[expect(missing_docs, reason = "only the sequencer makes these, and only owners read them")]
+#[expect(missing_docs, reason = "only this crate makes or reads them")]
 pub enum Command {
     /// The set before this one has parity indices up to `first_parity`.
     ParityHint { key: SetKey, first_parity: u32 },

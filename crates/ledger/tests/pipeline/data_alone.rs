@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::Load;
+use keelway_ledger::{Books, Pipeline, Unlogged};
+use keelway_reassembly::{Command, Load, Now, Origin, Packet, Report};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -55,4 +56,31 @@ fn withheld_tails_use_up_only_their_own_slots_budget() {
     let tried_in_all = rig.pipeline.counters().failed_shape_tries;
     assert!(tried_so_far * 4 < tried_in_all, "{tried_so_far} of {tried_in_all} were not put off");
     assert_eq!(tried_in_all, 10 * 10 * 64, "every m from 1 to 64, for every set");
+}
+
+/// Books whose word never reaches the owners, as while the log is in a sync.
+struct Silent(Unlogged);
+
+impl Books for Silent {
+    fn apply(&mut self, report: Report, now: Now) {
+        self.0.apply(report, now);
+    }
+
+    fn take_commands(&mut self) -> Vec<Command> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn a_run_of_sets_whose_parity_follows_on_does_not_wait_for_the_log() {
+    let (setup, mut now) = (Setup::default(), Now::default());
+    let books = Silent(Unlogged::new(CHAIN, setup.memory));
+    let mut pipeline = Pipeline::new(owner_settings(&setup, 1), books);
+    let sets = block(9, &[Shape { k: 8, m: 3 }; 20]);
+    let packets: Vec<_> = (sets.iter().flat_map(Set::data))
+        .map(|bytes| Packet { bytes, origin: Origin::Host, received_unix: now.unix })
+        .collect();
+    pipeline.ingest(&packets, now, Load::Normal);
+    while pipeline.run_next_timer(&mut now) {}
+    assert_eq!(pipeline.books.0.0.counters().blocks, 1);
 }

@@ -118,17 +118,20 @@ fn start(disk: &SimDisk, setup: &Setup, now: Now) -> Pipeline {
     let log = Options::new(CHAIN, setup.log_bytes);
     let settings = LedgerSettings { log, memory: setup.memory, mark: disk.steps() };
     let ledger = Ledger::open(Arc::new(disk.clone()), settings, setup.window, now).unwrap();
-    let settings = PipelineSettings {
+    Pipeline::new(owner_settings(setup, disk.steps()), ledger)
+}
+
+pub fn owner_settings(setup: &Setup, seed: u64) -> PipelineSettings {
+    PipelineSettings {
         chain_version: CHAIN,
         schedule: Arc::new(schedule()),
         window: setup.window,
         owners: setup.owners,
-        seed: disk.steps(),
+        seed,
         memory: setup.memory,
         verifier: Verifier::new(1 << 20),
         relay: setup.relay.clone(),
-    };
-    Pipeline::new(settings, ledger)
+    }
 }
 
 impl Rig {

@@ -108,3 +108,23 @@ fn downtime_does_not_hide_a_gap_from_before_it() {
     let expected = [(1_001, 1_008), (1_009, 1_850)].map(|(start, end)| Event::Gap { start, end });
     assert_eq!(gaps(&rig), expected);
 }
+
+#[test]
+fn a_conflict_in_a_complete_block_is_still_reported_after_a_jump_of_the_clock() {
+    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
+    rig.send(&everything(&block(1_000, &[SMALL])));
+    rig.move_window(Window { expire_below: 850, ..at(9_000) });
+    rig.move_window(at(1_001));
+    rig.send(&everything(&block_on(1_000, &[SMALL], [0; 32], 1)));
+    assert_eq!(rig.story(1_000), "rBc");
+}
+
+#[test]
+fn ended_slots_make_way_even_while_nothing_may_expire() {
+    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
+    for tip in 1_000..1_400 {
+        rig.move_window(Window { expire_below: 0, ..at(tip) });
+        assert!(rig.pipeline.books.sequencer().tracked_sets() <= 167);
+        rig.send(&everything(&block(tip, &[SMALL])));
+    }
+}

@@ -102,6 +102,8 @@ pub struct Output {
     pub reports: Vec<Report>,
     /// For the network.
     pub relay: Vec<Relayed>,
+    /// For other owners, to be routed like the sequencer's. Losing one costs only time.
+    pub commands: Vec<Command>,
     /// Memory is short: every other owner should [`Owner::tick`] soon.
     pub wake_other_owners: bool,
 }

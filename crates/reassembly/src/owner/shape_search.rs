@@ -10,6 +10,7 @@ use std::time::Duration;
 use keelway_fragment::{Coding, SetKey, Shape, candidate_shapes};
 
 use super::{Output, Owner};
+use crate::Command;
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a tenth of a core, and all a third.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(3);
@@ -129,6 +130,12 @@ impl Owner {
                 Ok(whole) => {
                     let shape = Some(coding.shape);
                     self.searches.update(key.slot, |searches| searches.last_found = shape);
+                    // The sequencer would say so too, but a run of such sets would wait a sync each.
+                    let (index, first_parity) = (whole.end(), coding.parity_end());
+                    if first_parity != index && !whole.ends_block() {
+                        let key = SetKey { index, ..key };
+                        out.commands.push(Command::ParityHint { key, first_parity });
+                    }
                     return self.succeed(whole, out);
                 }
                 Err(leaves) => {

@@ -14,9 +14,14 @@ impl Sequencer {
     pub fn tick(&mut self, window: Window, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
         self.report_gaps(window, turn);
-        self.close_all(turn, |slot, state| match state.ending {
-            Ending::Open => slot < window.expire_below,
-            Ending::Complete | Ending::Abandoned => slot < window.first,
+        // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
+        let room = (window.last - window.first).saturating_add(1);
+        let mut excess = (self.slots.len() as u64).saturating_sub(room);
+        self.close_all(turn, |slot, state| {
+            let makes_way = excess > 0 && state.ending != Ending::Open && slot < window.first;
+            let is_due = slot < window.expire_below || makes_way;
+            excess = excess.saturating_sub(is_due.into());
+            is_due
         });
         self.free_spare_sets(window, turn);
     }

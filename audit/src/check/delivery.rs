@@ -1,0 +1,130 @@
+//! What had to arrive, and how soon.
+
+use std::collections::HashMap;
+
+use super::{Heard, calm};
+use crate::findings::{Findings, hold};
+use crate::proto::event::Kind;
+use crate::record::{Conduct, MS, Record, Role, SECOND, Seen};
+use crate::scenario::Scenario;
+
+/// Every node delivers each honest block that node 0 delivered or was surely sent.
+pub(super) fn completeness(record: &Record, heard: &Heard, findings: &mut Findings) {
+    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
+    let slots = record.sent.slots.iter();
+    let sound =
+        slots.filter(|it| matches!(it.1.conduct, Conduct::Honest | Conduct::Lie("parent_root")));
+    for (slot, signed) in sound {
+        if heard.all_of(signed) || record.nodes.len() > 1 && blocks[0].contains_key(slot) {
+            for (number, blocks) in blocks.iter().enumerate() {
+                let kept = blocks.contains_key(slot);
+                hold!(findings, "complete", kept, "node {number} never delivered slot {slot}");
+            }
+        }
+    }
+}
+
+/// When a node first serves a consumer, it has each block that all its peers had at its start.
+pub(super) fn catching_up(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
+    for (number, node) in record.nodes.iter().enumerate() {
+        let peers = || (0..record.nodes.len()).filter(|&peer| peer != number);
+        for life in node.lives.iter().filter(|life| life.role == Role::Newcomer) {
+            let opened = life.entries.iter().find_map(|entry| match entry.seen {
+                Seen::Opened { run, .. } => Some((node.runs[run].started_us, entry.at_us)),
+                _ => None,
+            });
+            let Some((started_us, served_us)) = opened else { continue };
+            let read_through = life.events().any(|(_, got)| got.unix_us > served_us);
+            let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
+            if !read_through || !steady {
+                continue;
+            }
+            let (own, tip) = (life.blocks(), record.chain.slot_at(served_us));
+            for slot in tip + 2 - scenario.window_behind..tip {
+                let had = |peer: usize| blocks[peer].get(&slot).is_some_and(|it| it.0 < started_us);
+                let honest =
+                    record.sent.slots.get(&slot).is_some_and(|it| it.conduct == Conduct::Honest);
+                if honest && peers().all(had) {
+                    let logged_us = own.get(&slot).map(|(_, got)| got.unix_us);
+                    let kept = logged_us.is_some_and(|at_us| at_us <= served_us);
+                    hold!(
+                        findings,
+                        "caught-up",
+                        kept,
+                        "node {number} served at {served_us}, and had slot {slot} at {logged_us:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// From the send that made a set and all before it recoverable, until the consumer had it.
+pub(super) fn latency(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    let node = &record.nodes[0];
+    let ranges = node.prompt().events().filter_map(|(at_us, got)| match &got.kind {
+        Some(Kind::Range(range)) => Some(((range.slot, range.start), at_us)),
+        _ => None,
+    });
+    let (had_us, mut delays_us) = (ranges.collect::<HashMap<_, _>>(), Vec::new());
+    for (&slot, signed) in &record.sent.slots {
+        if signed.conduct == Conduct::Honest && signed.sending().is_some_and(|it| calm(node, &it)) {
+            let mut ready_us = 0;
+            for set in &signed.sets {
+                ready_us = set.enough_sent_us.max(ready_us);
+                let had_us = had_us.get(&(slot, set.start));
+                delays_us.push(had_us.map_or(u64::MAX, |at_us| at_us.saturating_sub(ready_us)));
+            }
+        }
+    }
+    delays_us.sort_unstable();
+    let Some(last) = delays_us.len().checked_sub(1) else { return };
+    let [p50, p99, p999, max] = [500, 990, 999, 1000].map(|it| delays_us[last * it / 1000]);
+    findings.figures.push(format!(
+        "delivery of {} undisturbed sets, µs: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}",
+        delays_us.len()
+    ));
+    if scenario.timed {
+        hold!(findings, "latency", p99 <= 50 * MS, "p99 is {p99} µs");
+        for (got, kind) in node.prompt().kinds() {
+            if matches!(kind, Kind::Overload(_)) {
+                let excused = !calm(node, &(got.unix_us..got.unix_us));
+                hold!(findings, "no-overload", excused, "in a calm stretch: {got}");
+            }
+        }
+    }
+}
+
+pub(super) fn offered_load(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    // The first and last seconds are partial, and resending takes a while to begin.
+    let seconds = &record.sent.packets;
+    let (Some((first, _)), Some((last, _))) = (seconds.first_key_value(), seconds.last_key_value())
+    else {
+        return;
+    };
+    let steady = first + 3..(last - 2).max(first + 4);
+    let rate =
+        seconds.range(steady.clone()).map(|it| it.1).sum::<u64>() / (steady.end - steady.start);
+    let lateness = record.sent.slots.iter().filter_map(|(&slot, signed)| {
+        Some(signed.sending()?.start.saturating_sub(record.chain.start_us(slot)))
+    });
+    let late_ms = lateness.max().unwrap_or(0) / MS;
+    let blocks = record.nodes[0].prompt().blocks().len();
+    findings.figures.push(format!(
+        "offered {rate} packets/s for {} s, at worst {late_ms} ms late; {} slots, {blocks} blocks",
+        last - first,
+        record.sent.slots.len()
+    ));
+    hold!(findings, "load-offered", rate >= scenario.least_packets_per_s, "only {rate} packets/s");
+}
+
+pub(super) fn start_times(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    let runs = record.nodes.iter().flat_map(|node| &node.runs).filter(|_| scenario.timed);
+    let times = runs.filter_map(|run| Some((run.started_us, run.up_us? - run.started_us)));
+    for (at_us, took_us) in times.clone() {
+        hold!(findings, "start-time", took_us <= SECOND, "the start at {at_us} took {took_us} µs");
+    }
+    let slowest_us = times.map(|(_, took_us)| took_us).max();
+    findings.figures.extend(slowest_us.map(|us| format!("slowest start: {} ms", us / MS)));
+}

@@ -1,0 +1,73 @@
+//! Holds a record against the promises. The names in `hold!` are those in the README's tables.
+
+mod delivery;
+mod reports;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use crate::findings::{Findings, hold};
+use crate::proto::event::Kind;
+use crate::record::{MS, NodeRecord, Record, SECOND, SignedSlot};
+use crate::scenario::Scenario;
+
+/// Time for a slot's events, and a report of lost packets, to be logged and read.
+const SETTLING_US: u64 = 1500 * MS;
+
+/// For a record made on one machine, where no packet is lost unless the node reports it.
+pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    let heard = Heard::new(&record.nodes[0]);
+    delivery::completeness(record, &heard, findings);
+    delivery::catching_up(record, scenario, findings);
+    reports::conflicts_owed(record, &heard, findings);
+    if scenario.nodes == 1 {
+        delivery::latency(record, scenario, findings);
+        reports::drops_owed(record, &heard, findings);
+    }
+    across_machines(record, scenario, findings);
+}
+
+/// The checks that hold whatever the network loses.
+pub fn across_machines(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    for (number, node) in record.nodes.iter().enumerate() {
+        stream::check(record, number, findings);
+        reports::restarts(number, node, findings);
+        reports::overloads(number, node, findings);
+        reports::gaps(record, number, scenario, findings);
+        reports::relay(record, number, findings);
+    }
+    delivery::offered_load(record, scenario, findings);
+    delivery::start_times(record, scenario, findings);
+    for name in scenario.must_exercise {
+        let exercised = findings.promises.contains_key(name);
+        hold!(findings, "exercised", exercised, "nothing put `{name}` to the test");
+    }
+}
+
+/// Which slots node 0 surely got every packet of.
+struct Heard<'a> {
+    node: &'a NodeRecord,
+    overloads_us: Vec<u64>,
+}
+
+impl<'a> Heard<'a> {
+    fn new(node: &'a NodeRecord) -> Self {
+        let overloads = node.prompt().kinds().filter(|(_, it)| matches!(it, Kind::Overload(_)));
+        Self { node, overloads_us: overloads.map(|(got, _)| got.unix_us).collect() }
+    }
+
+    fn all_of(&self, slot: &SignedSlot) -> bool {
+        slot.sending().is_some_and(|time| {
+            let time = time.start - 10 * MS..time.end + SETTLING_US;
+            !self.overloads_us.iter().any(|at_us| time.contains(at_us))
+                && self.node.undisturbed(time)
+        })
+    }
+}
+
+/// Whether the node had been left alone for a while before `time`, and was until it had settled.
+fn calm(node: &NodeRecord, time: &Range<u64>) -> bool {
+    node.undisturbed(time.start - 3 * SECOND..time.end + SETTLING_US)
+}

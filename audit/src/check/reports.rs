@@ -1,0 +1,138 @@
+//! What a node must report, and what it may pass on.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use super::Heard;
+use crate::findings::{Findings, hold};
+use crate::proto::event::Kind;
+use crate::record::{Conduct, Disk, MS, NodeRecord, Record, SECOND};
+use crate::scenario::Scenario;
+
+/// How far apart two sends must be before a node surely took them in that order.
+const QUEUEING_US: u64 = 200 * MS;
+
+/// Every node reports each lie that node 0 reported or was surely told.
+pub(super) fn conflicts_owed(record: &Record, heard: &Heard, findings: &mut Findings) {
+    let conflicted = |node: &NodeRecord| -> HashSet<u64> {
+        let conflicts = node.prompt().kinds().filter(|(_, it)| matches!(it, Kind::Conflict(_)));
+        conflicts.filter_map(|(got, _)| got.slot()).collect()
+    };
+    let reported: Vec<_> = record.nodes.iter().map(conflicted).collect();
+    for (slot, signed) in &record.sent.slots {
+        let Conduct::Lie(kind) = signed.conduct else { continue };
+        let parent = record.sent.slots.get(&signed.sets[0].parent_slot);
+        let with_parent = parent.and_then(|parent| parent.sending()).zip(signed.sending());
+        let evident = kind != "parent_root"
+            || parent.is_some_and(|parent| heard.all_of(parent))
+                && with_parent.is_some_and(|(a, b)| heard.node.undisturbed(a.start..b.end));
+        if heard.all_of(signed) && evident || reported.len() > 1 && reported[0].contains(slot) {
+            for (number, reported) in reported.iter().enumerate() {
+                let kept = reported.contains(slot);
+                hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
+            }
+        }
+    }
+}
+
+/// A run that stops cleanly has listed each set that it could not finish, the oldest first.
+pub(super) fn drops_owed(record: &Record, heard: &Heard, findings: &mut Findings) {
+    let (node, mut drops) = (heard.node, HashMap::new());
+    for (got, kind) in node.prompt().kinds() {
+        if let Kind::Drop(drop) = kind {
+            drops.entry((drop.slot, drop.set)).or_insert((got.unix_us, drop));
+        }
+    }
+    let mut starved = Vec::new();
+    for (&slot, signed) in record.sent.slots.iter().filter(|(_, signed)| heard.all_of(signed)) {
+        for set in signed.sets.iter().filter(|set| set.starved_at.is_some()) {
+            let (run, drop) = (node.run_at(set.first_sent_us), drops.get(&(slot, set.start)));
+            if node.runs[run].stopped_cleanly {
+                let kept = drop.is_some_and(|(_, drop)| Some(drop.held) == set.starved_at);
+                let (start, sent) = (set.start, set.starved_at);
+                hold!(findings, "drops", kept, "slot {slot} set {start} had {sent:?}: {drop:?}");
+            }
+            starved.push((set.first_sent_us, run, drop));
+        }
+    }
+    for &(born_us, run, drop) in &starved {
+        let Some((dropped_us, drop)) = drop.filter(|(_, drop)| drop.reason == "pressure") else {
+            continue;
+        };
+        let spared = starved.iter().find(|(older_us, its_run, its_drop)| {
+            let held_until_us = its_drop.map_or(node.runs[run].stopped_us, |(at_us, _)| *at_us);
+            *its_run == run
+                && older_us + QUEUEING_US < born_us
+                && held_until_us > dropped_us + QUEUEING_US
+        });
+        hold!(findings, "oldest-first", spared.is_none(), "{drop:?} went before {spared:?}");
+    }
+}
+
+/// One `restart` after each unclean stop, and none otherwise.
+pub(super) fn restarts(number: usize, node: &NodeRecord, findings: &mut Findings) {
+    let mut restarts = vec![BTreeSet::new(); node.runs.len()];
+    let mut read = vec![false; node.runs.len()];
+    for (got, kind) in node.prompt().kinds().filter(|(got, _)| got.seq > 0) {
+        let run = node.run_at(got.unix_us);
+        read[run] = true;
+        if matches!(kind, Kind::Restart(_)) {
+            restarts[run].insert((got.seq, got.unix_us));
+        }
+    }
+    for (count, run) in node.runs.iter().enumerate().filter(|&(count, _)| read[count]) {
+        let allowed = match (run.disk, count.checked_sub(1).map(|it| &node.runs[it])) {
+            (Disk::Empty, _) | (_, None) => 0..=0,
+            (Disk::Own, Some(before)) if before.stopped_cleanly => 0..=0,
+            (Disk::Own, Some(before)) if before.up_us.is_none() => 0..=1,
+            (Disk::Own | Disk::Snapshot, _) => 1..=1,
+        };
+        let got = restarts[count].len();
+        hold!(findings, "restart", allowed.contains(&got), "node {number}, run {count}: {got}");
+    }
+}
+
+pub(super) fn overloads(number: usize, node: &NodeRecord, findings: &mut Findings) {
+    let overloads = node.prompt().kinds().filter(|(_, it)| matches!(it, Kind::Overload(_)));
+    let times_us: BTreeSet<_> = overloads.map(|(got, _)| got.unix_us).collect();
+    for (&before_us, &at_us) in times_us.iter().zip(times_us.iter().skip(1)) {
+        if node.run_at(before_us) == node.run_at(at_us) {
+            let kept = at_us - before_us >= SECOND - MS;
+            hold!(findings, "overload", kept, "node {number} at {before_us} and {at_us}");
+        }
+    }
+}
+
+/// Slots that came and went while the node was down are in a `gap`, and live ones never are.
+pub(super) fn gaps(record: &Record, number: usize, scenario: &Scenario, findings: &mut Findings) {
+    let (node, chain, mut gaps) = (&record.nodes[number], record.chain, Vec::new());
+    for (got, kind) in node.prompt().kinds() {
+        if let Kind::Gap(gap) = kind {
+            let past = gap.last_slot + scenario.window_behind <= chain.slot_at(got.unix_us);
+            hold!(findings, "gap", past, "node {number} named a slot in the window: {got}");
+            gaps.push(gap.first_slot..=gap.last_slot);
+        }
+    }
+    for (before, run) in node.runs.iter().zip(&node.runs[1..]).filter(|it| it.1.disk == Disk::Own) {
+        let window_start = chain.slot_at(run.started_us) - scenario.window_behind;
+        for slot in chain.slot_at(before.stopped_us) + 1..window_start - 1 {
+            let named = gaps.iter().any(|gap| gap.contains(&slot));
+            hold!(findings, "gap", named, "node {number} missed slot {slot} in silence");
+        }
+    }
+}
+
+pub(super) fn relay(record: &Record, number: usize, findings: &mut Findings) {
+    for (count, run) in record.nodes[number].runs.iter().enumerate() {
+        let mut passed_on = HashSet::new();
+        for hash in &run.forwarded {
+            let (authentic, new) = (record.sent.fragments.contains(hash), passed_on.insert(hash));
+            let kept = authentic && new;
+            hold!(
+                findings,
+                "relay",
+                kept,
+                "node {number}, run {count}: authentic {authentic}, new {new}"
+            );
+        }
+    }
+}

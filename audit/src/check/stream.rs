@@ -1,0 +1,256 @@
+//! What must hold of every consumer's events, whatever was lost and whoever was killed.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use crate::findings::{Findings, hold};
+use crate::proto::{self, event::Kind, subscribe_request::Start};
+use crate::record::{Conduct, Disk, Got, Life, NodeRecord, Record, Role, Seen, SignedSet};
+use crate::wire::authentic_root;
+
+/// Every event that any consumer got, by log and `seq`.
+type Logs<'a> = BTreeMap<(usize, u64), &'a Got>;
+
+pub fn check(record: &Record, number: usize, findings: &mut Findings) {
+    let node = &record.nodes[number];
+    let slots = record.sent.slots.iter();
+    let signed =
+        slots.flat_map(|(&slot, it)| it.sets.iter().map(move |set| ((slot, &set.root[..]), set)));
+    let (signed, mut logs) = (signed.collect(), Logs::new());
+    for (count, life) in node.lives.iter().enumerate() {
+        let mut reader = Reader {
+            who: format!("node {number}, consumer {count} ({:?})", life.role),
+            record,
+            node,
+            life,
+            signed: &signed,
+            logs: &mut logs,
+            findings,
+            log: None,
+            log_changed: false,
+            last_seq: None,
+            slots: BTreeMap::new(),
+        };
+        life.entries.iter().for_each(|entry| reader.read(&entry.seen));
+        reader.finish();
+    }
+}
+
+struct Reader<'a, 'b> {
+    who: String,
+    record: &'a Record,
+    node: &'a NodeRecord,
+    life: &'a Life,
+    signed: &'b HashMap<(u64, &'a [u8]), &'a SignedSet>,
+    logs: &'b mut Logs<'a>,
+    findings: &'b mut Findings,
+    log: Option<usize>,
+    log_changed: bool,
+    last_seq: Option<u64>,
+    slots: BTreeMap<u64, Slot<'a>>,
+}
+
+#[derive(Default)]
+struct Slot<'a> {
+    sets: Vec<&'a SignedSet>,
+    ended: bool,
+    /// A conflict that abandons an open slot has been reported.
+    doomed: bool,
+    proven: HashSet<&'a str>,
+}
+
+impl<'a> Reader<'a, '_> {
+    fn read(&mut self, seen: &'a Seen) {
+        match seen {
+            Seen::Opened { run, log_changed } => self.opened(*run, *log_changed),
+            Seen::Refused { name, oldest_slot, oldest_seq } => {
+                self.refused(name, *oldest_slot, *oldest_seq);
+            }
+            Seen::Event(got) => {
+                self.sequence(got);
+                match &got.kind {
+                    Some(Kind::Range(range)) => self.range(got, range),
+                    Some(Kind::Block(block)) => self.block(got, block),
+                    Some(Kind::Abandoned(abandoned)) => self.abandoned(got, abandoned),
+                    Some(Kind::Conflict(conflict)) => self.conflict(got, conflict),
+                    Some(Kind::Drop(drop)) => self.dropped(got, drop),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn opened(&mut self, run: usize, log_changed: bool) {
+        let (who, log) = (&self.who, self.node.log_of(run));
+        let before = self.log.replace(log).unwrap_or(log);
+        let mut since = self.node.runs[before + 1..log + 1].iter();
+        // A snapshot may hold all that a slow consumer has read, so it need not be noticed.
+        let kept = match log_changed {
+            true => before != log,
+            false => !since.any(|run| run.disk == Disk::Empty),
+        };
+        if log_changed || before != log {
+            hold!(self.findings, "log-changed", kept, "{who}: {log_changed} in run {run}");
+        }
+        if log_changed {
+            (self.log_changed, self.last_seq) = (true, None);
+        }
+    }
+
+    fn refused(&mut self, name: &str, oldest_slot: Option<u64>, oldest_seq: Option<u64>) {
+        let (who, last_seq) = (&self.who, self.last_seq);
+        if name != "too_old" {
+            let kept = name == "stopping" || name == "catching_up" && self.record.nodes.len() > 1;
+            return hold!(self.findings, "refusals", kept, "{who} was refused: {name}");
+        }
+        let same_log = self.log == Some(self.node.log_of(self.node.runs.len() - 1));
+        let unread = oldest_seq > last_seq.filter(|_| same_log).map(|seq| seq + 1);
+        let kept = oldest_slot.is_some() && unread && self.life.role != Role::Prompt;
+        let named = (oldest_slot, oldest_seq);
+        hold!(self.findings, "too-old", kept, "{who} at {last_seq:?} was told {named:?}");
+    }
+
+    fn sequence(&mut self, got: &'a Got) {
+        let (who, log) = (&self.who, self.log.unwrap_or(0));
+        if let (Start::FromSlot(from), Some(slot)) = (&self.life.start, got.slot()) {
+            hold!(self.findings, "from-slot", slot >= *from, "{who} from {from} got {got}");
+        }
+        if got.seq == 0 {
+            let own = matches!(&got.kind, Some(Kind::Abandoned(it)) if is_own(&it.reason));
+            return hold!(self.findings, "gapless", own && self.log_changed, "{who} got {got}");
+        }
+        let whole = self.life.role == Role::Prompt && !self.log_changed;
+        let last = self.last_seq.replace(got.seq).or(whole.then_some(0));
+        if let Some(last) = last {
+            let kept = if whole { got.seq == last + 1 } else { got.seq > last };
+            hold!(self.findings, "gapless", kept, "{who} got {got} after #{last}");
+            for (_, skipped) in self.logs.range((log, last + 1)..(log, got.seq.max(last + 1))) {
+                let reading = |slot| self.slots.get(&slot).is_some_and(|it| !it.sets.is_empty());
+                let wanted = skipped.slot().is_some_and(|slot| match self.life.start {
+                    Start::FromSlot(from) => slot >= from,
+                    _ => reading(slot),
+                });
+                let kept = !wanted || self.log_changed;
+                hold!(self.findings, "no-skip", kept, "{who} was not given {skipped}");
+            }
+        }
+        if let Some(other) = self.logs.insert((log, got.seq), got) {
+            hold!(self.findings, "same-seq", other == got, "{who} got {got}, another {other}");
+        }
+    }
+
+    fn range(&mut self, got: &Got, range: &proto::Range) {
+        let who = &self.who;
+        let signed = self.signed.get(&(range.slot, &range.root[..])).copied().filter(|set| {
+            (set.start, set.end, set.parent_slot) == (range.start, range.end, range.parent_slot)
+                && (set.bytes, set.digest) == (got.bytes, got.digest)
+                && set.chained_root[..] == range.chained_root
+                && set.batch_ends == range.batch_ends
+                && set.starved_at.is_none()
+        });
+        hold!(self.findings, "exact-bytes", signed.is_some(), "{who} got {got}");
+        let Some(set) = signed else { return };
+        let harmless =
+            matches!(self.conduct(range.slot), Some(Conduct::Lie("equivocation" | "parent_root")));
+        let slot = self.slots.entry(range.slot).or_default();
+        let next = slot.sets.last().map_or(0, |last| last.end);
+        hold!(self.findings, "in-order", set.start == next, "{who} got {got}, not index {next}");
+        let chained = slot.sets.last().is_none_or(|last| last.root == set.chained_root);
+        hold!(self.findings, "no-splice", chained || set.start != next, "{who} got {got}");
+        hold!(self.findings, "one-ending", !slot.ended, "{who} got {got} after the slot's end");
+        let clean = (!slot.doomed || self.log_changed) && (!set.culprit || harmless);
+        hold!(self.findings, "no-conflicted", clean, "{who} got {got}");
+        slot.sets.push(set);
+    }
+
+    fn block(&mut self, got: &Got, block: &proto::Block) {
+        let sets = &self.slots.entry(block.slot).or_default().sets;
+        let whole = sets.first().zip(sets.last()).is_some_and(|(first, last)| {
+            last.ends_block
+                && last.root[..] == block.id
+                && (first.parent_slot, &first.chained_root[..])
+                    == (block.parent_slot, &block.parent_id)
+                && sets.iter().map(|set| set.bytes as u64).sum::<u64>() == block.bytes
+        });
+        hold!(self.findings, "whole-block", whole, "{} got {got}", self.who);
+        self.end(got, block.slot);
+    }
+
+    fn abandoned(&mut self, got: &Got, abandoned: &proto::Abandoned) {
+        let earned = match (&*abandoned.reason, self.conduct(abandoned.slot)) {
+            ("expired" | "lost", Some(_)) => true,
+            ("conflict", Some(Conduct::Lie(kind))) => kind != "parent_root",
+            ("diverged", Some(Conduct::Lie(kind))) => kind == "equivocation",
+            _ => false,
+        };
+        let kept = earned && is_own(&abandoned.reason) == (got.seq == 0);
+        hold!(self.findings, "no-accusation", kept, "{} got {got}", self.who);
+        self.end(got, abandoned.slot);
+    }
+
+    fn end(&mut self, got: &Got, slot: u64) {
+        let ended = std::mem::replace(&mut self.slots.entry(slot).or_default().ended, true);
+        hold!(self.findings, "one-ending", !ended, "{} got a second ending, {got}", self.who);
+    }
+
+    fn conflict(&mut self, got: &Got, conflict: &'a proto::Conflict) {
+        let (who, kind) = (&self.who, &*conflict.kind);
+        let earned = matches!(self.conduct(conflict.slot), Some(Conduct::Lie(lie)) if lie == kind);
+        hold!(self.findings, "no-accusation", earned, "{who} got {got}");
+        let slot = self.slots.entry(conflict.slot).or_default();
+        slot.doomed |= kind != "parent_root";
+        let first = slot.proven.insert(kind) && self.life.role == Role::Prompt;
+        if first || !conflict.proof.is_empty() {
+            let kept = self.proves(conflict);
+            hold!(self.findings, "proofs", kept, "{who} got {got}, which shows nothing");
+        }
+    }
+
+    /// Every fragment is authentic, and they include the guilty set and what it contradicts.
+    fn proves(&self, conflict: &proto::Conflict) -> bool {
+        let culprit = self.record.sent.slots.get(&conflict.slot);
+        let culprit = culprit.and_then(|slot| slot.sets.iter().find(|set| set.culprit));
+        let Some(culprit) = culprit else { return false };
+        let slots = [conflict.slot, culprit.parent_slot];
+        let keys = slots.map(|slot| self.record.chain.leader(slot));
+        let root = |fragment: &Vec<u8>| keys.iter().find_map(|key| authentic_root(fragment, key));
+        let roots: Option<HashSet<_>> = conflict.proof.iter().map(root).collect();
+        let enough = |roots: &HashSet<_>| match &*conflict.kind {
+            "bad_set" => conflict.proof.iter().collect::<HashSet<_>>().len() >= 32,
+            _ => roots.len() >= 2,
+        };
+        roots.is_some_and(|roots| roots.contains(&culprit.root) && enough(&roots))
+    }
+
+    fn dropped(&mut self, got: &Got, drop: &proto::DroppedSet) {
+        let mut sets = self.record.sent.slots.get(&drop.slot).into_iter().flat_map(|it| &it.sets);
+        let real = sets.any(|set| {
+            set.start == drop.set
+                && set.starved_at.is_none_or(|sent| drop.held <= sent)
+                && drop.needed.is_none_or(|k| k == set.end - set.start)
+        });
+        hold!(self.findings, "no-accusation", real, "{} got {got}", self.who);
+    }
+
+    fn finish(self) {
+        let due =
+            |slot: &Slot| self.life.role == Role::Prompt && (slot.doomed || !slot.sets.is_empty());
+        for (number, slot) in self.slots.iter().filter(|(_, slot)| due(slot)) {
+            hold!(
+                self.findings,
+                "one-ending",
+                slot.ended,
+                "{}: slot {number} never ended",
+                self.who
+            );
+        }
+    }
+
+    fn conduct(&self, slot: u64) -> Option<Conduct> {
+        Some(self.record.sent.slots.get(&slot)?.conduct)
+    }
+}
+
+/// Whether only this consumer gets an `abandoned` with that reason.
+fn is_own(reason: &str) -> bool {
+    matches!(reason, "diverged" | "lost")
+}

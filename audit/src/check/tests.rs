@@ -1,0 +1,258 @@
+//! A faultless record passes, and each way of doctoring it is caught under the right name.
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::findings::Findings;
+use crate::leader::{Chain, Leaders};
+use crate::proto::subscribe_request::{Oldest, Start};
+use crate::proto::{self, event::Kind};
+use crate::record::*;
+use crate::scenario::{Name, Scenario};
+
+const CHAIN: Chain = Chain { seed: 1, genesis_unix_ms: 0 };
+const HONEST: u64 = 100;
+const LYING: u64 = 101;
+const WITHHELD: u64 = 102;
+const HOARDED: u64 = 104;
+const STOP_US: u64 = 110 * SLOT_US;
+
+// Places in the prompt consumer's entries. Entry n holds the event with seq n.
+const FIRST_RANGE: usize = 1;
+const SECOND_RANGE: usize = 2;
+const BLOCK: usize = 3;
+const CONFLICT: usize = 4;
+const ABANDONED: usize = 5;
+const OLDER_DROP: usize = 6;
+const NEWER_DROP: usize = 7;
+
+fn range(slot: u64, set: &SignedSet) -> Got {
+    let range = proto::Range {
+        slot,
+        start: set.start,
+        end: set.end,
+        root: set.root.into(),
+        chained_root: set.chained_root.into(),
+        parent_slot: set.parent_slot,
+        batch_ends: set.batch_ends.clone(),
+        ..Default::default()
+    };
+    Got { bytes: set.bytes, digest: set.digest, ..event(Kind::Range(range)) }
+}
+
+fn event(kind: Kind) -> Got {
+    Got { seq: 0, unix_us: 0, kind: Some(kind), bytes: 0, digest: xxh3_128(&[]) }
+}
+
+fn leaders_record() -> (Sent, Vec<Vec<u8>>) {
+    let (mut leaders, mut sent, mut proof) =
+        (Leaders::new(CHAIN, 2, true), Sent::default(), vec![]);
+    let lie = Conduct::Lie("equivocation");
+    let withhold = Conduct::Withhold;
+    for (slot, conduct) in
+        [(HONEST, Conduct::Honest), (LYING, lie), (WITHHELD, withhold), (HOARDED, withhold)]
+    {
+        let (mut signed, sets) = leaders.produce(slot, conduct);
+        for set in &mut signed.sets {
+            (set.first_sent_us, set.enough_sent_us) = (slot * SLOT_US, slot * SLOT_US);
+        }
+        if slot == LYING {
+            proof = vec![sets[3][0].to_vec(), sets[4][40].to_vec()];
+        }
+        sent.fragments.extend(sets.iter().flatten().map(|it| xxh3_64(it)));
+        sent.slots.insert(slot, signed);
+    }
+    (sent, proof)
+}
+
+fn faultless() -> Record {
+    let (sent, proof) = leaders_record();
+    let sets = &sent.slots[&HONEST].sets;
+    let block = proto::Block {
+        slot: HONEST,
+        id: sets[1].root.into(),
+        parent_slot: sets[0].parent_slot,
+        parent_id: sets[0].chained_root.into(),
+        bytes: (sets[0].bytes + sets[1].bytes) as u64,
+    };
+    let conflict = proto::Conflict { slot: LYING, set: 96, kind: "equivocation".into(), proof };
+    let abandoned = proto::Abandoned { slot: LYING, reason: "conflict".into() };
+    let dropped = |slot, reason: &str| {
+        let (held, reason) = (sent.slots[&slot].sets[2].starved_at.unwrap(), reason.into());
+        event(Kind::Drop(proto::DroppedSet { slot, set: 64, reason, held, needed: None }))
+    };
+    let events = [
+        (HONEST, range(HONEST, &sets[0])),
+        (HONEST, range(HONEST, &sets[1])),
+        (HONEST, event(Kind::Block(block))),
+        (LYING, event(Kind::Conflict(conflict))),
+        (LYING, event(Kind::Abandoned(abandoned))),
+        (105, dropped(WITHHELD, "pressure")),
+        (109, dropped(HOARDED, "shutdown")),
+    ];
+    let mut entries = vec![Entry { at_us: 0, seen: Seen::Opened { run: 0, log_changed: false } }];
+    for (seq, (slot, got)) in (1..).zip(events) {
+        let at_us = slot * SLOT_US + MS;
+        entries.push(Entry { at_us, seen: Seen::Event(Got { seq, unix_us: at_us, ..got }) });
+    }
+    let life = |role| Life { role, start: Start::Oldest(Oldest {}), entries: entries.clone() };
+    let forwarded = sent.fragments.iter().copied().collect();
+    let run = Run {
+        up_us: Some(MS),
+        stopped_us: STOP_US,
+        stopped_cleanly: true,
+        forwarded,
+        ..Run::default()
+    };
+    let lives = vec![life(Role::Prompt), life(Role::Fickle)];
+    let node = NodeRecord { runs: vec![run], disturbed: vec![], lives };
+    Record { chain: CHAIN, sent, nodes: vec![node] }
+}
+
+fn broken(record: &Record) -> Vec<&'static str> {
+    let nodes = record.nodes.len();
+    let scenario =
+        Scenario { nodes, timed: true, must_exercise: &[], ..Name::QuickNode.scenario() };
+    let mut findings = Findings::default();
+    super::all(record, &scenario, &mut findings);
+    findings.broken()
+}
+
+fn entries(record: &mut Record) -> &mut Vec<Entry> {
+    &mut record.nodes[0].lives[0].entries
+}
+
+fn got(record: &mut Record, at: usize) -> &mut Got {
+    let Seen::Event(got) = &mut entries(record)[at].seen else { panic!("not an event") };
+    got
+}
+
+fn append(record: &mut Record, got: Got, at_us: u64) {
+    let seq = entries(record).len() as u64;
+    entries(record).push(Entry { at_us, seen: Seen::Event(Got { seq, unix_us: at_us, ..got }) });
+}
+
+/// Starts the node again, and has it log something.
+fn restart(record: &mut Record, disk: Disk, started_us: u64, kind: Kind) {
+    record.nodes[0].runs.push(Run { started_us, disk, ..Run::default() });
+    append(record, event(kind), started_us);
+}
+
+fn overload() -> Kind {
+    Kind::Overload(proto::Overload::default())
+}
+
+/// Changes one field of the event at an index.
+macro_rules! edit {
+    ($record:ident[$at:expr], $kind:ident, |$it:ident| $change:expr) => {{
+        let Some(Kind::$kind($it)) = &mut got($record, $at).kind else { panic!("another kind") };
+        $change;
+    }};
+}
+
+#[test]
+fn a_faultless_record_passes() {
+    assert_eq!(broken(&faultless()), [""; 0]);
+}
+
+type Doctor = fn(&mut Record);
+
+fn assert_caught(cases: &[(&str, Doctor)]) {
+    for (count, (promise, doctor)) in cases.iter().enumerate() {
+        let mut record = faultless();
+        doctor(&mut record);
+        let broken = broken(&record);
+        assert!(broken.contains(promise), "case {count}: {promise} is not in {broken:?}");
+    }
+}
+
+#[test]
+fn wrong_answers_are_caught() {
+    assert_caught(&[
+        ("exact-bytes", |r| got(r, FIRST_RANGE).digest ^= 1),
+        ("exact-bytes", |r| edit!(r[FIRST_RANGE], Range, |it| it.root[0] ^= 1)),
+        ("exact-bytes", |r| edit!(r[SECOND_RANGE], Range, |it| it.batch_ends.clear())),
+        ("in-order", |r| entries(r).swap(FIRST_RANGE, SECOND_RANGE)),
+        ("whole-block", |r| _ = entries(r).remove(SECOND_RANGE)),
+        ("whole-block", |r| edit!(r[BLOCK], Block, |it| it.parent_id[0] ^= 1)),
+        ("gapless", |r| got(r, NEWER_DROP).seq += 1),
+        ("same-seq", |r| got(r, BLOCK).unix_us += 1),
+        ("no-skip", |r| _ = r.nodes[0].lives[1].entries.remove(SECOND_RANGE)),
+        ("from-slot", |r| r.nodes[0].lives[1].start = Start::FromSlot(LYING)),
+        ("one-ending", |r| _ = entries(r).remove(ABANDONED)),
+        ("one-ending", |r| edit!(r[ABANDONED], Abandoned, |it| it.slot = HONEST)),
+        ("one-ending", |r| append(r, range(HONEST, &r.sent.slots[&HONEST].sets[0]), STOP_US)),
+        ("no-conflicted", |r| append(r, range(LYING, &r.sent.slots[&LYING].sets[0]), STOP_US)),
+        ("no-splice", |r| {
+            r.sent.slots.get_mut(&HONEST).unwrap().sets[0].root[0] ^= 1;
+            edit!(r[FIRST_RANGE], Range, |it| it.root[0] ^= 1);
+        }),
+        ("no-accusation", |r| edit!(r[CONFLICT], Conflict, |it| it.slot = HONEST)),
+        ("no-accusation", |r| edit!(r[CONFLICT], Conflict, |it| it.kind = "chain".into())),
+        ("no-accusation", |r| edit!(r[OLDER_DROP], Drop, |it| it.set = 640)),
+        ("proofs", |r| edit!(r[CONFLICT], Conflict, |it| it.proof.clear())),
+        ("proofs", |r| edit!(r[CONFLICT], Conflict, |it| it.proof[0] = it.proof[1].clone())),
+        ("proofs", |r| edit!(r[CONFLICT], Conflict, |it| it.proof[0][300] ^= 1)),
+        ("relay", |r| r.nodes[0].runs[0].forwarded.push(0)),
+        ("relay", |r| r.nodes[0].runs[0].forwarded.extend_from_within(..1)),
+    ]);
+}
+
+#[test]
+fn silence_and_lateness_are_caught() {
+    assert_caught(&[
+        ("complete", |r| _ = entries(r).remove(BLOCK)),
+        ("conflicts", |r| _ = entries(r).remove(CONFLICT)),
+        ("drops", |r| _ = entries(r).remove(NEWER_DROP)),
+        ("oldest-first", |r| {
+            let (older, newer) = (got(r, OLDER_DROP).clone(), got(r, NEWER_DROP).clone());
+            (got(r, OLDER_DROP).kind, got(r, NEWER_DROP).kind) = (newer.kind, older.kind);
+            edit!(r[OLDER_DROP], Drop, |it| it.reason = "pressure".into());
+        }),
+        ("latency", |r| entries(r).iter_mut().for_each(|entry| entry.at_us += 50 * MS)),
+        ("latency", |r| entries(r).truncate(FIRST_RANGE)),
+        ("no-overload", |r| append(r, event(overload()), STOP_US)),
+        ("overload", |r| (0..2).for_each(|it| append(r, event(overload()), STOP_US + it))),
+        ("start-time", |r| r.nodes[0].runs[0].up_us = Some(2 * SECOND)),
+        ("too-old", |r| {
+            let seen =
+                Seen::Refused { name: "too_old".into(), oldest_slot: Some(1), oldest_seq: Some(8) };
+            r.nodes[0].lives[1].entries.push(Entry { at_us: STOP_US, seen });
+        }),
+    ]);
+}
+
+#[test]
+fn bad_restarts_are_caught() {
+    fn resume(record: &mut Record, log_changed: bool) {
+        entries(record).push(Entry { at_us: STOP_US, seen: Seen::Opened { run: 1, log_changed } });
+    }
+    assert_caught(&[
+        ("restart", |r| restart(r, Disk::Own, STOP_US, Kind::Restart(proto::Restart {}))),
+        ("restart", |r| {
+            r.nodes[0].runs[0].stopped_cleanly = false;
+            restart(r, Disk::Own, STOP_US, overload());
+        }),
+        ("gap", |r| restart(r, Disk::Own, STOP_US + 60 * SECOND, overload())),
+        ("log-changed", |r| {
+            restart(r, Disk::Own, STOP_US, overload());
+            resume(r, true);
+        }),
+        ("log-changed", |r| {
+            restart(r, Disk::Empty, STOP_US, overload());
+            resume(r, false);
+        }),
+        ("caught-up", |r| {
+            let mut peer = faultless().nodes.remove(0);
+            peer.runs.push(Run { started_us: STOP_US, disk: Disk::Empty, ..Run::default() });
+            let later = Got { seq: 1, unix_us: STOP_US + 1, ..event(overload()) };
+            let seen = [Seen::Opened { run: 1, log_changed: false }, Seen::Event(later)];
+            let entries = seen.map(|seen| Entry { at_us: STOP_US, seen }).into();
+            peer.lives.push(Life {
+                role: Role::Newcomer,
+                start: Start::Oldest(Oldest {}),
+                entries,
+            });
+            r.nodes.push(peer);
+        }),
+    ]);
+}

@@ -1,0 +1,199 @@
+//! Consumers on a stock gRPC client. They write down all that they get, and judge none of it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::{sleep, timeout};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Status, Streaming};
+
+use crate::leader::Chain;
+use crate::proto::subscribe_request::{Live, Oldest, Start};
+use crate::proto::{self, EventBatch, event::Kind, keelway_client::KeelwayClient};
+use crate::record::{Entry, Got, Life, Role, SECOND, Seen, now_us};
+
+const RETRY: Duration = Duration::from_millis(10);
+
+/// What the consumers of one node share with whoever starts and stops it.
+#[derive(Default)]
+pub struct Link {
+    pub url: String,
+    /// The number of the node's current process. It changes before the next one starts.
+    pub run: AtomicUsize,
+    pub finished: AtomicBool,
+    /// The prompt consumer's last `seq` and open slots.
+    pub last_seq: AtomicU64,
+    pub open_slots: Mutex<BTreeSet<u64>>,
+}
+
+impl Link {
+    pub fn new(url: String) -> Arc<Self> {
+        Arc::new(Self { url, ..Self::default() })
+    }
+
+    pub fn client(&self) -> KeelwayClient<Channel> {
+        let mut endpoint = Endpoint::from_shared(self.url.clone())
+            .expect("the URL is well formed")
+            .initial_stream_window_size(4 << 20)
+            .initial_connection_window_size(4 << 20)
+            .connect_timeout(Duration::from_secs(1));
+        if self.url.starts_with("http") {
+            // A machine that loses power closes no connection.
+            endpoint = endpoint.http2_keep_alive_interval(Duration::from_millis(300));
+        }
+        KeelwayClient::new(endpoint.connect_lazy())
+    }
+
+    pub async fn status(&self) -> Option<proto::NodeStatus> {
+        let reply =
+            timeout(Duration::from_secs(2), self.client().status(proto::StatusRequest {})).await;
+        Some(reply.ok()?.ok()?.into_inner())
+    }
+
+    pub async fn subscribe(
+        &self,
+        start: Start,
+    ) -> Result<(Streaming<EventBatch>, EventBatch), Status> {
+        let request = proto::SubscribeRequest { start: Some(start) };
+        let mut stream = self.client().subscribe(request).await?.into_inner();
+        let first = stream.message().await?.ok_or_else(|| Status::aborted("no first batch"))?;
+        Ok((stream, first))
+    }
+}
+
+pub fn trailer(status: &Status, name: &str) -> Option<String> {
+    Some(status.metadata().get(name)?.to_str().ok()?.to_owned())
+}
+
+/// Runs consumers of one role, one after another, on a thread of their own.
+pub fn spawn(link: &Arc<Link>, role: Role, chain: Chain, sleeper_s: u64) -> JoinHandle<Vec<Life>> {
+    let rng = SmallRng::seed_from_u64(chain.seed + role as u64);
+    let mut consumer = Consumer { link: link.clone(), role, rng, sleeper_s, lives: Vec::new() };
+    thread::spawn(move || {
+        let link = consumer.link.clone();
+        let finished = async {
+            while !link.finished.load(SeqCst) {
+                sleep(10 * RETRY).await;
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.expect("a runtime starts").block_on(async {
+            tokio::select! { () = consumer.run(chain) => {}, () = finished => {} }
+        });
+        consumer.lives
+    })
+}
+
+struct Consumer {
+    link: Arc<Link>,
+    role: Role,
+    rng: SmallRng,
+    sleeper_s: u64,
+    lives: Vec<Life>,
+}
+
+enum After {
+    Resume,
+    Leave,
+}
+
+impl Consumer {
+    async fn run(&mut self, chain: Chain) {
+        let mut start = Start::Oldest(Oldest {});
+        loop {
+            let named_slot = self.live(start).await;
+            if matches!(self.role, Role::Prompt | Role::Newcomer) {
+                return;
+            }
+            let recent = chain.slot_at(now_us()) - self.rng.random_range(0..40);
+            start = match (named_slot, self.rng.random_range(0..3)) {
+                (Some(slot), _) if self.role != Role::Visitor => Start::FromSlot(slot),
+                (_, 0) => Start::Oldest(Oldest {}),
+                (_, 1) => Start::Live(Live {}),
+                _ => Start::FromSlot(recent),
+            };
+            sleep(Duration::from_millis(if self.role == Role::Visitor { 700 } else { 10 })).await;
+        }
+    }
+
+    /// Returns the slot that the node named, if it ended with `too_old`.
+    async fn live(&mut self, mut start: Start) -> Option<u64> {
+        self.lives.push(Life { role: self.role, start: start.clone(), entries: Vec::new() });
+        loop {
+            let status = match self.read(&mut start).await {
+                Ok(After::Resume) => continue,
+                Ok(After::Leave) => return None,
+                Err(status) => status,
+            };
+            if let Some(name) = trailer(&status, "keelway-error") {
+                let number = |name| trailer(&status, name)?.parse().ok();
+                let oldest_slot = number("keelway-oldest-slot");
+                let retry = matches!(&*name, "catching_up" | "stopping" | "busy");
+                let oldest_seq = number("keelway-oldest-seq");
+                self.note(now_us(), Seen::Refused { name, oldest_slot, oldest_seq });
+                if !retry {
+                    return oldest_slot;
+                }
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Reads from one connection, keeping `start` at the place to resume from.
+    async fn read(&mut self, start: &mut Start) -> Result<After, Status> {
+        let run = self.link.run.load(SeqCst);
+        let (mut stream, mut batch) = self.link.subscribe(start.clone()).await?;
+        if run != self.link.run.load(SeqCst) {
+            // There is no telling which process answered.
+            return Ok(After::Resume);
+        }
+        let opened_us = now_us();
+        self.note(opened_us, Seen::Opened { run, log_changed: batch.log_changed });
+        let (hang_up_us, mut taken) = (opened_us + self.rng.random_range(0..SECOND), 0);
+        loop {
+            let at_us = now_us();
+            for mut event in batch.events {
+                *start = Start::Cursor(std::mem::take(&mut event.cursor));
+                let logged_us = event.unix_us;
+                self.take(at_us, event.into());
+                taken += 1;
+                match self.role {
+                    Role::Visitor if taken > 1500 || at_us > hang_up_us => return Ok(After::Leave),
+                    Role::Newcomer if logged_us > opened_us => return Ok(After::Leave),
+                    Role::Fickle if at_us > hang_up_us && self.rng.random_bool(0.3) => {
+                        sleep(Duration::from_millis(self.rng.random_range(0..700))).await;
+                        return Ok(After::Resume);
+                    }
+                    Role::Sleeper if taken % 500 == 20 => {
+                        sleep(Duration::from_secs(self.sleeper_s)).await;
+                    }
+                    _ => {}
+                }
+            }
+            *start = Start::Cursor(batch.cursor);
+            batch = stream.message().await?.ok_or_else(|| Status::aborted("the stream ended"))?;
+        }
+    }
+
+    fn take(&mut self, at_us: u64, got: Got) {
+        if self.role == Role::Prompt {
+            self.link.last_seq.store(got.seq, SeqCst);
+            let mut open = self.link.open_slots.lock();
+            match (&got.kind, got.slot()) {
+                (Some(Kind::Range(_)), Some(slot)) => _ = open.insert(slot),
+                (Some(Kind::Block(_) | Kind::Abandoned(_)), Some(slot)) => _ = open.remove(&slot),
+                _ => {}
+            }
+        }
+        self.note(at_us, Seen::Event(got));
+    }
+
+    fn note(&mut self, at_us: u64, seen: Seen) {
+        self.lives.last_mut().expect("a life has begun").entries.push(Entry { at_us, seen });
+    }
+}

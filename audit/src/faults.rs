@@ -1,0 +1,159 @@
+//! Does one thing to the nodes, undoes it, and waits until they say that they are ready.
+//! In a cluster node 0 keeps its disk, so whatever it delivered is owed to every other node.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use rand::{Rng, seq::SliceRandom};
+use tokio::process::Command;
+use tokio::time::sleep;
+
+use crate::consumer::trailer;
+use crate::findings::hold;
+use crate::proto::subscribe_request::{Oldest, Start};
+use crate::record::{Disk, Role, SECOND, now_us};
+use crate::run::Audit;
+use crate::scenario::Fault;
+
+impl Audit {
+    pub async fn inflict(&mut self, fault: Fault) -> Result<()> {
+        let count = self.nodes.len();
+        let one = self.rng.random_range(usize::from(count > 1)..count);
+        let everyone = matches!(fault, Fault::KillAll | Fault::Partition);
+        let hit = if everyone { 0..count } else { one..one + 1 };
+        if matches!(fault, Fault::Wipe | Fault::WipeAlone) {
+            // Events that are wiped before anyone reads them can't be owed to a consumer.
+            self.idle(2000..2001).await;
+        }
+        let from_us = now_us();
+        match fault {
+            Fault::Kill | Fault::KillAll => {
+                for node in hit.clone() {
+                    self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
+                }
+                self.idle(0..if count > 1 { 3000 } else { 60 }).await;
+                hit.clone().try_for_each(|node| self.start(node, Disk::Own))?;
+            }
+            Fault::KillTwice => {
+                self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
+                self.nodes[one].start(Disk::Own)?;
+                self.idle(1..40).await;
+                self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
+                self.start(one, Disk::Own)?;
+            }
+            Fault::Terminate => {
+                self.nodes[one].stop(SIGTERM, &mut self.findings).await?;
+                self.start(one, Disk::Own)?;
+            }
+            Fault::Outage => {
+                self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
+                sleep(Duration::from_micros(self.setup.scenario.window_us() + 3 * SECOND)).await;
+                self.start(one, Disk::Own)?;
+            }
+            Fault::Pause => {
+                self.nodes[one].signal(SIGSTOP)?;
+                self.idle(50..2500).await;
+                self.nodes[one].signal(SIGCONT)?;
+            }
+            Fault::Wipe => self.wipe(one).await?,
+            Fault::WipeAlone => self.wipe_alone(one).await?,
+            Fault::RollBack => self.roll_back(one).await?,
+            Fault::Partition => {
+                let mut side: Vec<_> = (0..count).collect();
+                side.shuffle(&mut self.rng);
+                side.truncate(self.rng.random_range(1..=count / 2));
+                self.cut_off(&side).await?;
+                self.idle(3000..12_000).await;
+                heal().await?;
+            }
+        }
+        for node in hit.clone() {
+            self.nodes[node].wait(false).await?;
+        }
+        for node in hit {
+            self.nodes[node].wait(true).await?;
+            self.nodes[node].record.disturbed.push(from_us..now_us());
+        }
+        Ok(())
+    }
+
+    pub async fn idle(&mut self, ms: std::ops::Range<u64>) {
+        sleep(Duration::from_millis(self.rng.random_range(ms))).await;
+    }
+
+    fn start(&mut self, node: usize, disk: Disk) -> Result<()> {
+        self.nodes[node].start(disk)?;
+        if self.nodes.len() > 1 {
+            self.add_consumer(node, Role::Newcomer);
+        }
+        Ok(())
+    }
+
+    async fn wipe(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
+        fs::remove_dir_all(&self.nodes[node].data)?;
+        self.start(node, Disk::Empty)
+    }
+
+    async fn wipe_alone(&mut self, node: usize) -> Result<()> {
+        self.cut_off(&[node]).await?;
+        self.wipe(node).await?;
+        self.nodes[node].wait(false).await?;
+        // Longer than a node takes to give up on silent peers.
+        for _ in 0..12 {
+            let link = &self.nodes[node].link;
+            let refusal = link.subscribe(Start::Oldest(Oldest {})).await.err();
+            let name = refusal.and_then(|status| trailer(&status, "keelway-error"));
+            let status = link.status().await.map(|it| (it.ready, it.not_ready_reason));
+            let kept = name.as_deref() == Some("catching_up")
+                && status.as_ref().is_some_and(|(ready, why)| !ready && !why.is_empty());
+            hold!(self.findings, "unready", kept, "lone node {node} gave {name:?}, {status:?}");
+            self.idle(500..501).await;
+        }
+        heal().await
+    }
+
+    async fn roll_back(&mut self, node: usize) -> Result<()> {
+        let (data, snapshot) = (self.nodes[node].data.clone(), self.setup.folder.join("snapshot"));
+        self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
+        copy(&data, &snapshot).await?;
+        self.start(node, Disk::Own)?;
+        self.nodes[node].wait(true).await?;
+        self.idle(2000..4000).await;
+        self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
+        fs::remove_dir_all(&data)?;
+        fs::rename(snapshot, data)?;
+        self.start(node, Disk::Snapshot)
+    }
+
+    async fn cut_off(&self, side: &[usize]) -> Result<()> {
+        let addresses = |inside: bool| {
+            let nodes = self.nodes.iter().filter(|node| side.contains(&node.number) == inside);
+            nodes.map(|node| node.address.ip().to_string()).collect::<Vec<_>>().join(", ")
+        };
+        let (us, them) = (addresses(true), addresses(false));
+        let rules = format!(
+            "table ip audit {{ chain cut {{ type filter hook input priority 0; \
+             ip saddr {{ {us} }} ip daddr {{ {them} }} drop; \
+             ip saddr {{ {them} }} ip daddr {{ {us} }} drop; }}; }}"
+        );
+        succeed(Command::new("nft").arg(rules)).await
+    }
+}
+
+async fn heal() -> Result<()> {
+    succeed(Command::new("nft").arg("delete table ip audit")).await
+}
+
+async fn copy(from: &Path, to: &Path) -> Result<()> {
+    succeed(Command::new("cp").arg("-a").args([from, to])).await
+}
+
+async fn succeed(command: &mut Command) -> Result<()> {
+    let exit = command.status().await.with_context(|| format!("can't run {command:?}"))?;
+    ensure!(exit.success(), "{command:?} failed: {exit}");
+    Ok(())
+}

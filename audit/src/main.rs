@@ -1,0 +1,125 @@
+//! Holds real Keelway nodes to their promises, knowing only the documents and the protocol file.
+//! Exits with 0 if every promise was kept, 1 if not, and 2 if the audit itself could not run.
+
+mod check;
+mod consumer;
+mod faults;
+mod findings;
+mod leader;
+mod node;
+mod probes;
+mod record;
+mod remote;
+mod run;
+mod scenario;
+mod traffic;
+mod wire;
+
+mod proto {
+    tonic::include_proto!("keelway.v1");
+}
+
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+
+use leader::Chain;
+use scenario::{Fault, Name};
+
+/// Holds real Keelway nodes to their promises, from outside
+#[derive(Parser)]
+enum Arguments {
+    /// Runs scenarios on this machine, all at once
+    Run {
+        /// The program under test
+        keelway: PathBuf,
+        #[arg(default_values = ["quick-node", "quick-cluster"])]
+        scenarios: Vec<Name>,
+        /// Decides the keys, the blocks and the faults
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Where the nodes' folders go
+        #[arg(long, default_value_os_t = std::env::temp_dir())]
+        under: PathBuf,
+    },
+    /// Runs one node for `watch`. Anyone who reaches the TCP port can use the node's API
+    Serve {
+        /// The program under test
+        keelway: PathBuf,
+        #[arg(long)]
+        data_dir: PathBuf,
+        /// The address for fragments (UDP) and for the API (TCP)
+        #[arg(long)]
+        listen: SocketAddr,
+        #[command(flatten)]
+        chain: Chain,
+    },
+    /// Loads and checks a node on another machine while that machine loses power
+    Watch {
+        /// HOST:PORT of `serve`
+        node: String,
+        /// Sets in each block
+        #[arg(long, default_value_t = 200)]
+        sets: usize,
+        /// How many power losses to wait for
+        #[arg(long, default_value_t = 20)]
+        losses: usize,
+        /// How long to wait for them
+        #[arg(long, default_value_t = 500)]
+        seconds: u64,
+        #[command(flatten)]
+        chain: Chain,
+    },
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    match perform(Arguments::parse()).await {
+        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+async fn perform(arguments: Arguments) -> Result<bool> {
+    match arguments {
+        Arguments::Run { keelway, scenarios, seed, under } => {
+            if scenarios.iter().any(|name| name.scenario().has(Fault::Partition)) {
+                enter_own_network()?;
+            }
+            let mut audits = tokio::task::JoinSet::new();
+            for name in scenarios {
+                let (keelway, under) = (keelway.clone(), std::path::absolute(&under)?);
+                audits.spawn(async move { run::audit(name, keelway, seed, &under).await });
+            }
+            audits.join_all().await.into_iter().try_fold(true, |all, one| Ok(one? && all))
+        }
+        Arguments::Serve { keelway, data_dir, listen, chain } => {
+            remote::serve(keelway, data_dir, listen, chain).await.map(|()| true)
+        }
+        Arguments::Watch { node, sets, losses, seconds, chain } => {
+            remote::watch(&node, chain, sets, losses, seconds).await
+        }
+    }
+}
+
+/// Starts this program again in a network namespace, so that partitions touch nothing else.
+fn enter_own_network() -> Result<()> {
+    const MARK: &str = "KEELWAY_AUDIT_HAS_OWN_NETWORK";
+    if std::env::var_os(MARK).is_some() {
+        return Ok(());
+    }
+    let error = Command::new("unshare")
+        .args(["--map-root-user", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"])
+        .arg(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1))
+        .env(MARK, "1")
+        .exec();
+    Err(error).context("partitions need unshare, ip and nft")
+}

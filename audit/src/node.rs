@@ -1,0 +1,206 @@
+//! One `keelway run` process after another on one data folder.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use nix::sys::signal::{Signal, kill};
+use nix::sys::socket::{setsockopt, sockopt::RcvBuf};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use tokio::process::{Child, Command};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::consumer::Link;
+use crate::findings::{Findings, hold};
+use crate::leader::Chain;
+use crate::record::{Disk, NodeRecord, Run, SECOND, now_us};
+use crate::scenario::Scenario;
+use crate::wire::CHAIN_VERSION;
+
+const PATIENCE_US: u64 = 30 * SECOND;
+
+/// What all nodes of one audit have in common.
+pub struct Setup {
+    pub keelway: PathBuf,
+    pub folder: PathBuf,
+    pub chain: Chain,
+    pub scenario: Scenario,
+}
+
+impl Setup {
+    pub fn schedule(&self) -> PathBuf {
+        self.folder.join("schedule.json")
+    }
+
+    pub fn command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(&self.keelway);
+        command.args(words).arg("--schedule").arg(self.schedule());
+        command.kill_on_drop(true).stdin(Stdio::null());
+        command
+    }
+
+    pub fn run_command(&self, listen: SocketAddr, data: &Path, chain_version: u16) -> Command {
+        let mut command = self.command(&["run"]);
+        command.arg("--data-dir").arg(data).args([
+            format!("--listen={listen}"),
+            format!("--chain-version={chain_version}"),
+            format!("--genesis-unix-ms={}", self.chain.genesis_unix_ms),
+            format!("--window-behind={}", self.scenario.window_behind),
+            format!("--memory-limit={}MiB", self.scenario.memory_limit_mib),
+            format!("--log-limit={}MiB", self.scenario.log_limit_mib),
+        ]);
+        command
+    }
+}
+
+pub struct Node {
+    pub number: usize,
+    pub address: SocketAddr,
+    pub data: PathBuf,
+    pub link: Arc<Link>,
+    pub record: NodeRecord,
+    pub peak_rss_mib: u64,
+    setup: Arc<Setup>,
+    child: Option<Child>,
+    forwarded: Arc<Mutex<Vec<u64>>>,
+    listener: Option<JoinHandle<()>>,
+}
+
+impl Node {
+    pub fn new(setup: &Arc<Setup>, number: usize, address: SocketAddr) -> Self {
+        let data = setup.folder.join(format!("data{number}"));
+        Self {
+            number,
+            address,
+            link: Link::new(format!("unix://{}/api.sock", data.display())),
+            data,
+            record: NodeRecord::default(),
+            peak_rss_mib: 0,
+            setup: setup.clone(),
+            child: None,
+            forwarded: Arc::default(),
+            listener: None,
+        }
+    }
+
+    pub fn start(&mut self, disk: Disk) -> Result<()> {
+        let file = |name: &str| self.setup.folder.join(name);
+        let mut command = self.setup.run_command(self.address, &self.data, CHAIN_VERSION);
+        let stderr = file(&format!("stderr{}.txt", self.number));
+        command.stderr(File::options().create(true).append(true).open(stderr)?);
+        if self.setup.scenario.nodes > 1 {
+            command.arg("--peers").arg(file("peers.txt"));
+            command.arg("--identity").arg(file(&format!("identity{}.json", self.number)));
+        }
+        if self.setup.scenario.varied {
+            command.arg(format!("--forward-to={}", self.listen_to_relay()?));
+        }
+        self.link.run.store(self.record.runs.len(), SeqCst);
+        let run = Run { started_us: now_us(), stopped_us: u64::MAX, disk, ..Run::default() };
+        self.record.runs.push(run);
+        let keelway = self.setup.keelway.display();
+        self.child = Some(command.spawn().with_context(|| format!("can't start {keelway}"))?);
+        Ok(())
+    }
+
+    /// Each run has a port of its own, so that no packet is put down to the wrong one.
+    fn listen_to_relay(&mut self) -> Result<SocketAddr> {
+        let socket = UdpSocket::bind((self.address.ip(), 0))?;
+        setsockopt(&socket, RcvBuf, &(8 << 20))?;
+        socket.set_nonblocking(true)?;
+        let (address, socket) = (socket.local_addr()?, tokio::net::UdpSocket::from_std(socket)?);
+        self.forwarded = Arc::default();
+        let forwarded = self.forwarded.clone();
+        self.listener = Some(tokio::spawn(async move {
+            let mut packet = [0; 2048];
+            while let Ok(length) = socket.recv(&mut packet).await {
+                forwarded.lock().push(xxhash_rust::xxh3::xxh3_64(&packet[..length]));
+            }
+        }));
+        Ok(address)
+    }
+
+    /// Waits until the node answers, and if `ready` until it has caught up.
+    pub async fn wait(&mut self, ready: bool) -> Result<()> {
+        let (number, since_us) = (self.number, now_us());
+        loop {
+            let status = self.link.status().await;
+            if let Some(exit) = self.child.as_mut().context("not started")?.try_wait()? {
+                bail!("node {number} ended by itself: {exit}");
+            }
+            if let Some(status) = &status {
+                self.run().up_us.get_or_insert(now_us());
+                if status.ready || !ready {
+                    return Ok(());
+                }
+            }
+            if now_us() > since_us + PATIENCE_US {
+                let reason = status.map(|status| status.not_ready_reason);
+                bail!("node {number} is not ready after 30 s: {reason:?}");
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill(Pid::from_raw(self.pid()? as i32), signal)?)
+    }
+
+    pub async fn stop(&mut self, signal: Signal, findings: &mut Findings) -> Result<()> {
+        let (number, scenario) = (self.number, self.setup.scenario.clone());
+        let peak_kib = self.peak_rss_kib().with_context(|| format!("node {number} has died"))?;
+        self.peak_rss_mib = self.peak_rss_mib.max(peak_kib >> 10);
+        let within = peak_kib <= scenario.memory_limit_mib << 10;
+        hold!(findings, "memory-limit", within, "node {number} reached {peak_kib} KiB");
+        let signalled_us = now_us();
+        self.signal(signal)?;
+        let mut child = self.child.take().context("not started")?;
+        let exit = timeout(Duration::from_micros(PATIENCE_US), child.wait()).await;
+        let exit = exit.with_context(|| format!("node {number} ignores {signal}"))??;
+        if signal == Signal::SIGTERM {
+            let took_us = now_us() - signalled_us;
+            let kept = exit.success() && (took_us <= 2 * SECOND || !scenario.timed);
+            hold!(findings, "sigterm", kept, "node {number}: {exit} after {took_us} µs");
+        }
+        self.listener.take().inspect(|listener| listener.abort());
+        let forwarded = std::mem::take(&mut *self.forwarded.lock());
+        let run = self.run();
+        (run.stopped_us, run.stopped_cleanly) = (signalled_us, exit.success());
+        run.forwarded = forwarded;
+        // A kill can come between a commit and the trim that follows it. The largest commit is
+        // the share of memory that holds sets which are not durable yet.
+        let commit_bytes = if exit.success() { 0 } else { (scenario.memory_limit_mib << 20) / 8 };
+        let bytes = folder_bytes(&self.data);
+        let within = bytes <= (scenario.log_limit_mib << 20) + commit_bytes;
+        hold!(findings, "log-limit", within, "node {number} left {bytes} bytes after {signal}");
+        Ok(())
+    }
+
+    fn run(&mut self) -> &mut Run {
+        self.record.runs.last_mut().expect("it was started")
+    }
+
+    fn pid(&self) -> Result<u32> {
+        self.child.as_ref().and_then(Child::id).context("the node is not running")
+    }
+
+    fn peak_rss_kib(&self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid().ok()?)).ok()?;
+        let line = status.lines().find(|line| line.starts_with("VmHWM:"))?;
+        line.split_whitespace().nth(1)?.parse().ok()
+    }
+}
+
+fn folder_bytes(data: &Path) -> u64 {
+    let folders = ["log", "slots"].into_iter().flat_map(|name| fs::read_dir(data.join(name)));
+    let files = folders.flatten().flatten().flat_map(|entry| entry.metadata());
+    files.map(|file| (file.ino(), file.len())).collect::<HashMap<_, _>>().values().sum()
+}

@@ -1,0 +1,243 @@
+//! What leaders signed and sent, what was done to the nodes, and what consumers got.
+//! Times are microseconds since 1970 on the auditor's clock.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crate::leader::Chain;
+use crate::proto::{Event, event::Kind, subscribe_request::Start};
+use crate::wire::Root;
+
+pub const MS: u64 = 1000;
+pub const SECOND: u64 = 1000 * MS;
+pub const SLOT_US: u64 = 400 * MS;
+
+pub fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).expect("it is after 1970").as_micros() as u64
+}
+
+pub struct Record {
+    pub chain: Chain,
+    pub sent: Sent,
+    pub nodes: Vec<NodeRecord>,
+}
+
+#[derive(Default)]
+pub struct Sent {
+    pub slots: BTreeMap<u64, SignedSlot>,
+    /// A hash of every authentic fragment, where relay is checked.
+    pub fragments: HashSet<u64>,
+    /// Packets sent in each whole second since 1970.
+    pub packets: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Honest,
+    /// Sends too little of one set.
+    Withhold,
+    /// Sends one fragment too few of each of many sets.
+    Hoard,
+    /// Breaks the rule with this conflict kind, and no other.
+    Lie(&'static str),
+}
+
+pub struct SignedSlot {
+    pub conduct: Conduct,
+    pub sets: Vec<SignedSet>,
+}
+
+#[derive(Clone, Default)]
+pub struct SignedSet {
+    pub start: u32,
+    pub end: u32,
+    pub root: Root,
+    pub chained_root: Root,
+    pub parent_slot: u64,
+    pub ends_block: bool,
+    pub bytes: usize,
+    pub digest: u128,
+    pub batch_ends: Vec<u32>,
+    /// This is the set that breaks the rule.
+    pub culprit: bool,
+    /// How many positions were sent, if fewer than k.
+    pub starved_at: Option<u32>,
+    /// When node 0 was sent its first fragment, or 0.
+    pub first_sent_us: u64,
+    /// When node 0 was sent its k-th position, or the last of fewer, or 0.
+    pub enough_sent_us: u64,
+}
+
+impl SignedSlot {
+    /// From the first send until every set had enough, unless some were never sent.
+    pub fn sending(&self) -> Option<Range<u64>> {
+        let first = self.sets.iter().map(|set| set.first_sent_us).min()?;
+        let last = self.sets.iter().map(|set| set.enough_sent_us).max()?;
+        self.sets.iter().all(|set| set.enough_sent_us > 0).then_some(first..last)
+    }
+
+    /// The sets of the version whose last root is `id`, in order.
+    pub fn version(&self, id: &[u8]) -> Vec<&SignedSet> {
+        let by_root: HashMap<_, _> = self.sets.iter().map(|set| (&set.root[..], set)).collect();
+        let back = |set: &&SignedSet| by_root.get(&set.chained_root[..]).copied();
+        let mut sets: Vec<_> = std::iter::successors(by_root.get(id).copied(), back).collect();
+        sets.reverse();
+        sets
+    }
+}
+
+#[derive(Default)]
+pub struct NodeRecord {
+    pub runs: Vec<Run>,
+    /// When the node was down, paused, cut off or catching up.
+    pub disturbed: Vec<Range<u64>>,
+    pub lives: Vec<Life>,
+}
+
+/// One process.
+#[derive(Clone, Debug, Default)]
+pub struct Run {
+    pub started_us: u64,
+    /// When it first answered, if it did.
+    pub up_us: Option<u64>,
+    pub stopped_us: u64,
+    pub stopped_cleanly: bool,
+    pub disk: Disk,
+    /// A hash of each packet that reached this run's `forward-to` address.
+    pub forwarded: Vec<u64>,
+}
+
+/// What a run found in its data folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Disk {
+    #[default]
+    Own,
+    Empty,
+    Snapshot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    /// Reads everything from the first event on, as fast as it can.
+    Prompt,
+    /// Stalls, and hangs up in the middle of batches.
+    Fickle,
+    /// Stalls until the log has wrapped.
+    Sleeper,
+    /// Starts somewhere, reads a little and leaves.
+    Visitor,
+    /// Asks from the moment of a start, and reads what the node had when it first agreed.
+    Newcomer,
+}
+
+/// One consumer from its first subscription on, through all resumes.
+#[derive(Clone)]
+pub struct Life {
+    pub role: Role,
+    pub start: Start,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub at_us: u64,
+    pub seen: Seen,
+}
+
+#[derive(Clone, Debug)]
+pub enum Seen {
+    Opened { run: usize, log_changed: bool },
+    Event(Got),
+    Refused { name: String, oldest_slot: Option<u64>, oldest_seq: Option<u64> },
+}
+
+/// An event without its cursor. A range's data is replaced by its size and hash.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Got {
+    pub seq: u64,
+    pub unix_us: u64,
+    pub kind: Option<Kind>,
+    pub bytes: usize,
+    pub digest: u128,
+}
+
+impl From<Event> for Got {
+    fn from(mut event: Event) -> Self {
+        let data = match &mut event.kind {
+            Some(Kind::Range(range)) => std::mem::take(&mut range.data),
+            _ => Default::default(),
+        };
+        let (bytes, digest) = (data.len(), xxhash_rust::xxh3::xxh3_128(&data));
+        Self { seq: event.seq, unix_us: event.unix_us, kind: event.kind, bytes, digest }
+    }
+}
+
+impl Got {
+    pub fn slot(&self) -> Option<u64> {
+        match self.kind.as_ref()? {
+            Kind::Range(it) => Some(it.slot),
+            Kind::Block(it) => Some(it.slot),
+            Kind::Abandoned(it) => Some(it.slot),
+            Kind::Conflict(it) => Some(it.slot),
+            Kind::Drop(it) => Some(it.slot),
+            Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => None,
+        }
+    }
+}
+
+impl Life {
+    /// Each event with the time at which the consumer had it.
+    pub fn events(&self) -> impl Iterator<Item = (u64, &Got)> {
+        self.entries.iter().filter_map(|entry| match &entry.seen {
+            Seen::Event(got) => Some((entry.at_us, got)),
+            _ => None,
+        })
+    }
+
+    pub fn kinds(&self) -> impl Iterator<Item = (&Got, &Kind)> {
+        self.events().filter_map(|(_, got)| Some((got, got.kind.as_ref()?)))
+    }
+
+    /// The `block` events by slot, with the times at which they were had and logged.
+    pub fn blocks(&self) -> BTreeMap<u64, (u64, &Got)> {
+        let blocks = self.events().filter(|(_, got)| matches!(got.kind, Some(Kind::Block(_))));
+        blocks.filter_map(|(at_us, got)| Some((got.slot()?, (at_us, got)))).collect()
+    }
+}
+
+impl NodeRecord {
+    pub fn prompt(&self) -> &Life {
+        self.lives.iter().find(|life| life.role == Role::Prompt).expect("each node has one")
+    }
+
+    pub fn undisturbed(&self, time: Range<u64>) -> bool {
+        self.disturbed.iter().all(|fault| fault.end < time.start || time.end < fault.start)
+    }
+
+    /// The last run that had started by then.
+    pub fn run_at(&self, at_us: u64) -> usize {
+        self.runs.partition_point(|run| run.started_us <= at_us).saturating_sub(1)
+    }
+
+    /// The run that began the log which `run` writes.
+    pub fn log_of(&self, run: usize) -> usize {
+        self.runs[..=run].iter().rposition(|run| run.disk != Disk::Own).unwrap_or(0)
+    }
+}
+
+impl std::fmt::Display for Got {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "#{} at {}: ", self.seq, self.unix_us)?;
+        match &self.kind {
+            Some(Kind::Range(it)) => write!(out, "slot {} range {}..{}", it.slot, it.start, it.end),
+            Some(Kind::Block(it)) => write!(out, "slot {} block", it.slot),
+            Some(Kind::Abandoned(it)) => write!(out, "slot {} abandoned, {}", it.slot, it.reason),
+            Some(Kind::Conflict(it)) => {
+                let (slot, set, count) = (it.slot, it.set, it.proof.len());
+                write!(out, "slot {slot} set {set} {} with {count} fragments", it.kind)
+            }
+            other => write!(out, "{other:?}"),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! One audit on this machine: calm, faults, calm, probes, and then the check of the record.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::thread::JoinHandle;
+
+use anyhow::Result;
+use nix::sys::signal::Signal::SIGTERM;
+use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
+
+use crate::consumer::{self, Link};
+use crate::findings::{Findings, hold};
+use crate::leader::{Chain, base58};
+use crate::node::{Node, Setup};
+use crate::proto::event::Kind;
+use crate::record::{Disk, Life, Record, Role, SECOND, Seen, Sent, now_us};
+use crate::scenario::{Fault, Name};
+use crate::traffic::Traffic;
+use crate::wire::CHAIN_VERSION;
+use crate::{check, probes};
+
+pub struct Audit {
+    pub setup: Arc<Setup>,
+    pub nodes: Vec<Node>,
+    pub rng: SmallRng,
+    pub findings: Findings,
+    /// When more was sent to a paused node than its sockets hold.
+    pub flooded_us: Option<u64>,
+    consumers: Vec<(usize, JoinHandle<Vec<Life>>)>,
+}
+
+/// Prints the findings, and says whether every promise was kept. If not, the folder stays.
+pub async fn audit(name: Name, keelway: PathBuf, seed: u64, under: &Path) -> Result<bool> {
+    let mut folder = tempfile::Builder::new().prefix("keelway-audit-").tempdir_in(under)?;
+    let (chain, scenario) = (Chain::in_progress(seed), name.scenario());
+    let setup = Arc::new(Setup { keelway, folder: folder.path().into(), chain, scenario });
+    let mut audit = Audit::new(&setup)?;
+    let mut sent = Sent::default();
+    let outcome = audit.drive(&mut sent).await;
+    hold!(audit.findings, "keeps-running", outcome.is_ok(), "{outcome:?}");
+    let (record, mut findings) = audit.finish(sent);
+    if outcome.is_ok() {
+        check::all(&record, &setup.scenario, &mut findings);
+        probes::verify_proofs(&setup, &record, &mut findings).await?;
+    }
+    let passed = findings.report(&format!("{name:?}, seed {seed}"));
+    if !passed {
+        folder.disable_cleanup(true);
+        write_record(&record, &setup.folder.join("record.txt"))?;
+        println!("The record and the nodes' files are in {}", setup.folder.display());
+    }
+    Ok(passed)
+}
+
+impl Audit {
+    fn new(setup: &Arc<Setup>) -> Result<Self> {
+        setup.chain.write_schedule(&setup.schedule())?;
+        // Loopback addresses of its own keep audits that run at once apart.
+        let [a, b] = [rand::random_range(1..255), rand::random()];
+        let (mut nodes, mut peers) = (Vec::new(), String::new());
+        for number in 0..setup.scenario.nodes {
+            let address = SocketAddr::from(([127, a, b, number as u8 + 1], 7117));
+            let key = setup.chain.key("node", number as u64);
+            let identity = setup.folder.join(format!("identity{number}.json"));
+            let mut file =
+                File::options().write(true).create_new(true).mode(0o600).open(identity)?;
+            write!(file, "{:?}", key.to_keypair_bytes())?;
+            peers += &format!("{} {address} {}\n", base58(&key), 100 * (number + 1));
+            nodes.push(Node::new(setup, number, address));
+        }
+        fs::write(setup.folder.join("peers.txt"), peers)?;
+        Ok(Self {
+            setup: setup.clone(),
+            nodes,
+            rng: SmallRng::seed_from_u64(setup.chain.seed),
+            findings: Findings::default(),
+            flooded_us: None,
+            consumers: Vec::new(),
+        })
+    }
+
+    pub fn add_consumer(&mut self, node: usize, role: Role) {
+        let (link, setup) = (&self.nodes[node].link, &self.setup);
+        let thread = consumer::spawn(link, role, setup.chain, setup.scenario.sleeper_s);
+        self.consumers.push((node, thread));
+    }
+
+    async fn drive(&mut self, sent: &mut Sent) -> Result<()> {
+        let scenario = self.setup.scenario.clone();
+        self.nodes.iter_mut().try_for_each(|node| node.start(Disk::Empty))?;
+        for node in &mut self.nodes {
+            node.wait(false).await?;
+        }
+        for node in 0..scenario.nodes {
+            self.nodes[node].wait(true).await?;
+            for role in [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor] {
+                self.add_consumer(node, role);
+            }
+        }
+        let addresses = self.nodes.iter().map(|node| node.address).collect();
+        let host = self.nodes[0].link.clone();
+        let traffic = Traffic::start(self.setup.chain, &scenario, addresses, host)?;
+        let outcome = self.disturb(&traffic).await;
+        *sent = traffic.finish().await;
+        outcome?;
+        if scenario.nodes == 1 {
+            self.count_packets().await?;
+        } else {
+            self.fetch_by_id(sent).await;
+        }
+        self.expect_refusal(CHAIN_VERSION).await?;
+        self.settle(2 * scenario.window_us()).await;
+        // A last start shows what the clean stop logged.
+        self.inflict(Fault::Terminate).await?;
+        self.settle(0).await;
+        for node in &mut self.nodes {
+            node.stop(SIGTERM, &mut self.findings).await?;
+        }
+        self.expect_refusal(CHAIN_VERSION + 1).await?;
+        for node in &self.nodes {
+            probes::verify_log(&self.setup, &node.data, &mut self.findings).await?;
+        }
+        Ok(())
+    }
+
+    async fn disturb(&mut self, traffic: &Traffic) -> Result<()> {
+        let scenario = self.setup.scenario.clone();
+        let calm_ms = scenario.calm_s * 1000..scenario.calm_s * 1000 + 1;
+        let repeated = scenario.faults.iter().flat_map(|&(fault, count)| vec![fault; count]);
+        let mut faults: Vec<_> = repeated.collect();
+        faults.shuffle(&mut self.rng);
+        // Only a clean stop obliges the node to list the sets that it held in the calm.
+        faults.insert(0, Fault::Terminate);
+        self.idle(calm_ms.clone()).await;
+        let mut done = BTreeMap::<_, usize>::new();
+        for fault in faults {
+            self.inflict(fault).await?;
+            *done.entry(fault).or_default() += 1;
+            self.idle(0..2 * scenario.mean_fault_gap_ms).await;
+        }
+        self.findings.figures.push(format!("faults: {done:?}"));
+        traffic.only_honest();
+        self.idle(calm_ms).await;
+        Ok(())
+    }
+
+    async fn settle(&mut self, expiry_us: u64) {
+        for node in &self.nodes {
+            settle(&node.link, expiry_us, &mut self.findings).await;
+        }
+    }
+
+    fn finish(mut self, sent: Sent) -> (Record, Findings) {
+        self.nodes.iter().for_each(|node| node.link.finished.store(true, SeqCst));
+        for (node, thread) in self.consumers {
+            self.nodes[node].record.lives.extend(thread.join().expect("panics abort"));
+        }
+        if let Some(flooded_us) = self.flooded_us {
+            let reported = self.nodes[0].record.prompt().kinds().any(|(got, kind)| {
+                got.unix_us > flooded_us
+                    && matches!(kind, Kind::Overload(it) if it.lost_at_socket > 0)
+            });
+            hold!(self.findings, "overload", reported, "no event after a flood of a paused node");
+        }
+        let peak_mib = self.nodes.iter().map(|node| node.peak_rss_mib).max().unwrap_or(0);
+        self.findings.figures.push(format!("peak memory: {peak_mib} MiB"));
+        let nodes = self.nodes.into_iter().map(|node| node.record).collect();
+        (Record { chain: self.setup.chain, sent, nodes }, self.findings)
+    }
+}
+
+/// Waits until the prompt consumer has all that the node logged, and its slots have ended.
+pub async fn settle(link: &Link, expiry_us: u64, findings: &mut Findings) {
+    let deadline_us = now_us() + expiry_us + 10 * SECOND;
+    loop {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        let next_seq = link.status().await.and_then(|status| Some(status.log?.next_seq));
+        let last_seq = link.last_seq.load(SeqCst);
+        let current = next_seq.is_some_and(|next| last_seq + 1 >= next);
+        if current && link.open_slots.lock().is_empty() || now_us() > deadline_us {
+            return hold!(findings, "streams-all", current, "at {last_seq} of {next_seq:?}");
+        }
+    }
+}
+
+/// Writes the record for people, without hashes and proofs.
+pub fn write_record(record: &Record, path: &Path) -> Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    for (slot, signed) in &record.sent.slots {
+        writeln!(file, "sent slot {slot} {:?} {:?}", signed.conduct, signed.sending())?;
+    }
+    for (number, node) in record.nodes.iter().enumerate() {
+        for (count, run) in node.runs.iter().enumerate() {
+            let (time, clean) = (run.started_us..run.stopped_us, run.stopped_cleanly);
+            writeln!(file, "node {number} run {count} {time:?} {:?} clean {clean}", run.disk)?;
+        }
+        writeln!(file, "node {number} disturbed {:?}", node.disturbed)?;
+        for (count, life) in node.lives.iter().enumerate() {
+            writeln!(file, "node {number} consumer {count} {:?} {:?}", life.role, life.start)?;
+            for entry in &life.entries {
+                let what = match &entry.seen {
+                    Seen::Event(got) => got.to_string(),
+                    other => format!("{other:?}"),
+                };
+                writeln!(file, "n{number} c{count} {} {what}", entry.at_us)?;
+            }
+        }
+    }
+    Ok(file.flush()?)
+}

@@ -1,0 +1,169 @@
+//! The workloads and faults that the audit runs, and what each must have put to the test.
+
+use crate::record::SLOT_US;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Name {
+    /// A short run of one node, for two cores
+    QuickNode,
+    /// A short run of four nodes, for two cores
+    QuickCluster,
+    /// One node at full load, through 210 kills
+    Load,
+    /// One node with little memory, lying leaders, wipes and an outage
+    Hostile,
+    /// Seven nodes with kills, wipes and partitions
+    Cluster,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Kill,
+    /// A kill, and a second one while the node mends its log.
+    KillTwice,
+    KillAll,
+    Terminate,
+    Pause,
+    Wipe,
+    /// A wipe of a node that then can't reach any peer.
+    WipeAlone,
+    RollBack,
+    /// Down for longer than the window.
+    Outage,
+    Partition,
+}
+
+#[derive(Clone)]
+pub struct Scenario {
+    pub nodes: usize,
+    pub sets_per_block: usize,
+    /// Lying leaders, all shapes, sets without parity, and a check of relay.
+    pub varied: bool,
+    pub hoarders: bool,
+    pub bogus_per_slot: usize,
+    pub sender_threads: usize,
+    pub window_behind: u64,
+    pub memory_limit_mib: u64,
+    pub log_limit_mib: u64,
+    /// Seconds without faults, at the start and again at the end.
+    pub calm_s: u64,
+    pub faults: &'static [(Fault, usize)],
+    pub mean_fault_gap_ms: u64,
+    pub sleeper_s: u64,
+    /// Whether promises of speed are held too. They need a machine with cores to spare.
+    pub timed: bool,
+    pub least_packets_per_s: u64,
+    /// Checks that must have had something to look at.
+    pub must_exercise: &'static [&'static str],
+}
+
+impl Scenario {
+    pub fn window_us(&self) -> u64 {
+        self.window_behind * SLOT_US
+    }
+
+    pub fn has(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|&(it, _)| it == fault)
+    }
+}
+
+impl Name {
+    pub fn scenario(self) -> Scenario {
+        use Fault::*;
+        let quick = Scenario {
+            nodes: 1,
+            sets_per_block: 8,
+            varied: true,
+            hoarders: false,
+            bogus_per_slot: 100,
+            sender_threads: 1,
+            window_behind: 15,
+            memory_limit_mib: 192,
+            log_limit_mib: 4,
+            calm_s: 7,
+            faults: &[(Kill, 8), (KillTwice, 1), (Pause, 1), (Wipe, 1), (RollBack, 1)],
+            mean_fault_gap_ms: 400,
+            sleeper_s: 12,
+            timed: false,
+            least_packets_per_s: 0,
+            must_exercise: &["exact-bytes", "same-seq", "restart", "proofs", "relay", "counted"],
+        };
+        match self {
+            Self::QuickNode => quick,
+            Self::QuickCluster => Scenario {
+                nodes: 4,
+                sets_per_block: 4,
+                window_behind: 40,
+                log_limit_mib: 64,
+                calm_s: 4,
+                faults: &[(Kill, 3), (KillAll, 1), (Wipe, 1), (RollBack, 1)],
+                must_exercise: &["exact-bytes", "complete", "caught-up", "fetch", "log-changed"],
+                ..quick
+            },
+            Self::Load => Scenario {
+                sets_per_block: 1300,
+                varied: false,
+                bogus_per_slot: 20_000,
+                sender_threads: 6,
+                window_behind: 150,
+                memory_limit_mib: 512,
+                log_limit_mib: 1024,
+                calm_s: 25,
+                faults: &[(Kill, 190), (KillTwice, 10), (Pause, 12), (Terminate, 5)],
+                mean_fault_gap_ms: 750,
+                sleeper_s: 20,
+                timed: true,
+                least_packets_per_s: 297_000,
+                must_exercise: &["exact-bytes", "same-seq", "latency", "too-old", "counted"],
+                ..quick
+            },
+            Self::Hostile => Scenario {
+                sets_per_block: 100,
+                hoarders: true,
+                bogus_per_slot: 4000,
+                sender_threads: 2,
+                window_behind: 25,
+                log_limit_mib: 64,
+                calm_s: 25,
+                faults: &[
+                    (Kill, 30),
+                    (KillTwice, 4),
+                    (Terminate, 8),
+                    (Pause, 4),
+                    (Wipe, 3),
+                    (RollBack, 3),
+                    (Outage, 1),
+                ],
+                mean_fault_gap_ms: 1200,
+                timed: true,
+                must_exercise: &["proofs", "drops", "oldest-first", "gap", "relay", "log-changed"],
+                ..quick
+            },
+            Self::Cluster => Scenario {
+                nodes: 7,
+                sets_per_block: 60,
+                bogus_per_slot: 4000,
+                window_behind: 75,
+                memory_limit_mib: 256,
+                log_limit_mib: 256,
+                calm_s: 10,
+                faults: &[
+                    (Kill, 16),
+                    (KillTwice, 3),
+                    (KillAll, 2),
+                    (Terminate, 2),
+                    (Pause, 3),
+                    (Wipe, 4),
+                    (WipeAlone, 2),
+                    (RollBack, 4),
+                    (Partition, 4),
+                ],
+                mean_fault_gap_ms: 1200,
+                sleeper_s: 70,
+                timed: true,
+                must_exercise: &["complete", "caught-up", "unready", "fetch", "proofs", "relay"],
+                ..quick
+            },
+        }
+    }
+}

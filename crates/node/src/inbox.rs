@@ -20,7 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use crate::udp::BATCH_BYTES;
 
 /// Room for handed-over packets. The owner holds as much again while it works on them.
-const HANDED_OVER_BYTES: usize = 1 << 20;
+const HANDED_OVER_BYTES: usize = 1280 << 10;
 
 /// Packets that reached another thread's socket, copied end to end.
 #[derive(Default)]

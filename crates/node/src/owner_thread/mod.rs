@@ -24,7 +24,7 @@ use crate::inbox::Mail;
 use crate::udp::{BATCH, Batch, QueueState, queue_state};
 
 /// An owner is helped by this many of the threads before it, and its inbox has room for them all.
-const HELPERS: usize = 4;
+const HELPERS: usize = 5;
 const IDLE_WAIT: Duration = Duration::from_secs(3600);
 /// How long a stop goes on reading packets that have already come.
 const LAST_READS: Duration = Duration::from_millis(200);
@@ -35,8 +35,6 @@ pub struct OwnerThread {
     owner: Owner,
     output: Output,
     relay: Option<Relay>,
-    /// The owner whose socket is looked at next is this far beyond the following one.
-    neighbour: usize,
     backlog: Backlog,
     traffic: Traffic,
     /// Packets for which their owner's inbox had no room.
@@ -54,7 +52,7 @@ enum Turn {
 impl OwnerThread {
     pub fn new(core: Arc<Core>, index: usize, owner: Owner, relay: Option<Relay>) -> Self {
         let (output, backlog, traffic, not_handed_over) = Default::default();
-        Self { core, index, owner, output, relay, neighbour: 0, backlog, traffic, not_handed_over }
+        Self { core, index, owner, output, relay, backlog, traffic, not_handed_over }
     }
 
     /// Runs until the node stops, then reports each incomplete set as dropped.
@@ -66,7 +64,7 @@ impl OwnerThread {
         let mut is_dense = false;
         while !core.is_stopping() {
             let turn = self.turn(batch, mail)?;
-            if turn == Turn::MoreToDo || self.help_neighbour(batch)? {
+            if turn == Turn::MoreToDo || self.help_neighbours(batch)? {
                 continue;
             }
             if turn == Turn::CaughtUp && is_dense {
@@ -129,28 +127,26 @@ impl OwnerThread {
         })
     }
 
-    /// Looks at one other socket, and takes a batch from it if it needs that. Returns whether it did.
-    fn help_neighbour(&mut self, batch: &mut Batch) -> io::Result<bool> {
-        let (core, owners) = (&self.core, self.core.inboxes.len());
-        let neighbour = (self.index + 1 + self.neighbour) % owners;
-        let socket = &core.port.sockets[neighbour];
-        let queue =
-            if neighbour == self.index { QueueState::default() } else { queue_state(socket)? };
-        let helps = pace::needs_help(queue)
-            && core.inboxes[neighbour].has_room_for(HELPERS)
-            && !core.reports.is_saturated()
-            && batch.receive(socket)? > 0;
-        if !helps {
-            self.neighbour = (self.neighbour + 1) % (owners - 1).clamp(1, HELPERS);
-            return Ok(false);
+    /// Screens a batch from each neighbour's socket that needs it. Returns whether any did.
+    fn help_neighbours(&mut self, batch: &mut Batch) -> io::Result<bool> {
+        let (core, index, mut helped) = (self.core.clone(), self.index, false);
+        let owners = core.inboxes.len();
+        for neighbour in (1..owners).take(HELPERS).map(|ahead| (index + ahead) % owners) {
+            let socket = &core.port.sockets[neighbour];
+            if pace::needs_help(queue_state(socket)?)
+                && core.inboxes[neighbour].has_room_for(HELPERS)
+                && !core.reports.is_saturated()
+                && batch.receive(socket)? > 0
+            {
+                let (now, is_shedding) = (core.now(), core.shedding[neighbour].load(Relaxed));
+                let load = if is_shedding { Load::Behind } else { Load::Normal };
+                let packets = self.unpack(batch, now);
+                let authentic = self.owner.screen(&packets, now, load);
+                self.hand_over(authentic);
+                helped = true;
+            }
         }
-        let now = self.core.now();
-        let load =
-            if self.core.shedding[neighbour].load(Relaxed) { Load::Behind } else { Load::Normal };
-        let packets = self.unpack(batch, now);
-        let authentic = self.owner.screen(&packets, now, load);
-        self.hand_over(authentic);
-        Ok(true)
+        Ok(helped)
     }
 
     fn unpack<'a>(&mut self, batch: &'a Batch, now: Now) -> Vec<Packet<'a>> {

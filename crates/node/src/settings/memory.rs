@@ -22,9 +22,9 @@ const LEAST_SHARED_BYTES: u64 = 32 * MIB;
 
 /// The ceilings that keep a node under its memory limit.
 ///
-/// What the fixed parts leave is shared out: 30% to signature tables, 35% to incomplete sets (and
-/// whatever the tables can't use), 10% to the queue before the log, 8% to the log's two caches and 5%
-/// to more spare sets. The last 12% covers the allocator's slack and batches on their way to consumers.
+/// What the fixed parts leave is shared out: 72% to signature tables and incomplete sets (the tables
+/// take what they can use, up to 40%), 9% to the queue before the log, 6% to the log's two caches and
+/// 3% to more spare sets. The last 10% covers the allocator's slack and batches for consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     /// Sets that are not recovered yet. Near this, the oldest are dropped.
@@ -51,15 +51,15 @@ impl MemoryPlan {
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         }
         let percent = |share| (settings.memory_limit.0 - fixed) / 100 * share;
-        let tables = percent(30).min(slots * SLOT_TABLE_BYTES);
+        let tables = percent(40).min(slots * SLOT_TABLE_BYTES);
         Ok(Self {
             sets: MemoryLimits {
-                incomplete_bytes: (percent(65) - tables) as usize,
-                spare_sets: (LEAST_SPARE_SETS + percent(5) / SPARE_SET_BYTES) as usize,
+                incomplete_bytes: (percent(72) - tables) as usize,
+                spare_sets: (LEAST_SPARE_SETS + percent(3) / SPARE_SET_BYTES) as usize,
             },
             signature_table_bytes: tables as usize,
-            ledger_queue_bytes: percent(10) as usize,
-            log_cache_bytes: percent(4) as usize,
+            ledger_queue_bytes: percent(9) as usize,
+            log_cache_bytes: percent(3) as usize,
         })
     }
 }

@@ -13,7 +13,7 @@ use keelway_fragment::{
 };
 
 use super::round::Standing;
-use super::{Load, Output, Owner, Packet};
+use super::{Load, Output, Owner, Packet, triage};
 use crate::{Now, Outcome};
 
 const ROUNDS: usize = 3;
@@ -132,9 +132,11 @@ impl Owner {
         if load == Load::Behind {
             rooted.iter().for_each(|fragment| self.triage.note_sighting(fragment));
         }
+        let mut on_trust = triage::CHECKS_ON_TRUST;
         let (arrivals, checks): (Vec<_>, Vec<_>) = (strangers.iter().zip(rooted))
             .filter(|((arrival, _), rooted)| {
-                load != Load::Behind || self.triage.is_promising(rooted, arrival.packet.origin, now)
+                load != Load::Behind
+                    || self.triage.is_promising(rooted, arrival.packet.origin, now, &mut on_trust)
             })
             .map(|(&(arrival, leader), rooted)| (arrival, (rooted, leader)))
             .unzip();

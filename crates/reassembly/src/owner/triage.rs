@@ -15,6 +15,8 @@ use super::Origin;
 /// At 500,000 forgeries a second an entry lasts 16 ms, longer than a set takes to arrive.
 const TABLE_LEN: usize = 8192;
 const POSITIONS_TO_EARN_A_CHECK: u32 = 4;
+/// In one batch. Clean addresses are free to a forger, and all are clean when a flood begins.
+pub(super) const CHECKS_ON_TRUST: u32 = 8;
 const DIRTY_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
@@ -48,12 +50,22 @@ impl Triage {
         sighting.positions |= 1 << (rooted.fragment().position() % 32);
     }
 
-    pub fn is_promising(&self, rooted: &Rooted<'_>, origin: Origin, now: Duration) -> bool {
+    /// `on_trust` counts down the checks that a clean address alone can still earn in this batch.
+    pub fn is_promising(
+        &self,
+        rooted: &Rooted<'_>,
+        origin: Origin,
+        now: Duration,
+        on_trust: &mut u32,
+    ) -> bool {
         let (place, fingerprint) = self.locate(rooted);
         let sighting = self.sightings[place];
         let widely_seen = sighting.fingerprint == fingerprint
             && sighting.positions.count_ones() >= POSITIONS_TO_EARN_A_CHECK;
-        widely_seen || self.source(origin).is_none_or(|source| self.dirty_until[source] <= now)
+        let Some(source) = self.source(origin).filter(|_| !widely_seen) else { return true };
+        let trusted = self.dirty_until[source] <= now && *on_trust > 0;
+        *on_trust -= u32::from(trusted);
+        trusted
     }
 
     pub fn note_forgery(&mut self, rooted: &Rooted<'_>, origin: Origin, now: Duration) {

@@ -17,6 +17,8 @@ const FIRST_SLOT: u64 = 1000;
 const SETTLING_SLOTS: u64 = 2;
 const CALM_SLOTS: u64 = 4;
 const CLUSTER_ONE_IN: u32 = 5;
+const LONG_STORM_ONE_IN: u32 = 8;
+const LONG_STORM_EXTRA_SLOTS: u64 = 40;
 
 /// One run's sizes, leaders and faults.
 #[derive(Clone, Debug)]
@@ -77,8 +79,17 @@ impl Scenario {
         };
         if rng.random_ratio(1, CLUSTER_ONE_IN) {
             scenario.make_cluster(rng);
+        } else if rng.random_ratio(1, LONG_STORM_ONE_IN) {
+            scenario.make_log_wrap_within_window();
         }
         scenario
+    }
+
+    /// Old blocks are then replayed after every record of them, their closing too, has been trimmed.
+    fn make_log_wrap_within_window(&mut self) {
+        self.storm_ends += LONG_STORM_EXTRA_SLOTS;
+        self.chain.slots.end += LONG_STORM_EXTRA_SLOTS;
+        (self.window.behind, self.log_bytes) = (100, 768 << 10);
     }
 
     /// Up to a third of the nodes are hostile. Window and log keep the whole run, so that all of it

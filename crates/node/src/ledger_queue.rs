@@ -1,8 +1,8 @@
 //! The way into the ledger thread.
 //!
 //! No report may be lost and no owner may wait, so the bound works at the source: while the bytes
-//! that are not yet durable exceed it, owners open no new set. What can still come then is the sets
-//! that were already being collected, and those have a bound of their own.
+//! that are not yet durable exceed it, owners open no new set. They also take only a bounded number of
+//! fragments for the sets that are open, so little more can come.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;

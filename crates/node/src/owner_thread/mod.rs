@@ -189,6 +189,7 @@ impl OwnerThread {
     /// Reports go first, so that whoever sees a packet counted can also wait for its effects.
     fn publish(&mut self) {
         self.core.reports.push(&mut self.output.reports);
+        self.output.commands.drain(..).for_each(|command| self.core.send_command(command));
         if let Some(relay) = &self.relay {
             relay.pass_on(self.index, &mut self.output.relay);
         }

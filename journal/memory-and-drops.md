@@ -49,3 +49,17 @@ for as many slots as the log reaches, each with its own reserve. Those slots now
 A conflict with an incomplete set needs its fragments, and a dropped set has none. Keeping one for each would be
 1.2 kB × 16,384 a slot. They go into the log with the drop instead. This also makes a conflict across a clean
 restart provable, which nothing had asked for.
+
+## Two attacks that worked
+
+Both were run against a live node, once each way, with one parity fragment for each set.
+
+**Dropped sets were larger than finished ones.** The plan counts 340 bytes a set, but a dropped set kept its
+collecting state and a list of log positions. With 2,200 sets in each of 125 slots and a limit of 192 MiB, peak
+memory was 181 MiB, and 197 MiB once a consumer read the backlog. A dropped set now keeps two positions in place:
+one record for its best data fragment, and one for parity. The peaks are 151 and 167 MiB.
+
+**Eight slots emptied the pool.** With 16,000 open sets in each, an honest block of 2,000 sets stopped short, at about
+its reserve. Slots with over 4,096 sets now leave a third of the pool alone, and that block completes. By
+arithmetic it takes about 19 hostile slots in the window to empty the default pool now. Blocks of up to 1,536 sets
+never need it.

@@ -67,6 +67,11 @@ impl Claim {
         }
     }
 
+    /// Only what every fragment of the set shows.
+    pub(crate) fn bare(self) -> Self {
+        Self { least_k: 1, coding: None, parent_offset: None, ends_block: false, ..self }
+    }
+
     /// Both claims' facts. They must be about one root.
     pub(crate) fn widened(self, other: &Self) -> Self {
         Self {

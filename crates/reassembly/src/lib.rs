@@ -22,7 +22,7 @@ mod window;
 
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
-pub use memory::{MemoryBudget, MemoryLimits, SET_BOOKKEEPING_BYTES, SETS_RESERVED_PER_SLOT};
+pub use memory::{MemoryBudget, MemoryLimits, SETS_RESERVED_PER_SLOT};
 pub use message::{Command, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
 pub use owner::{

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 /// Every slot has room to track this many sets, whatever other leaders do. A 40 MB block has 1,300.
 pub const SETS_RESERVED_PER_SLOT: usize = 1536;
 
-/// What owner and sequencer together keep for a finished set until its slot is closed.
-pub const SET_BOOKKEEPING_BYTES: usize = 340;
+/// A slot with more sets than this leaves a third of the spare sets to slots with fewer.
+const MANY_SETS: usize = 4096;
 
 /// The most that one fragment adds to the reports: a claim with two witnesses, and its part of a set.
 const REPORT_BYTES_PER_FRAGMENT: usize = 4608;
@@ -92,8 +92,11 @@ impl MemoryBudget {
         SETS_RESERVED_PER_SLOT / owners + if owners > 1 { 16 } else { 0 }
     }
 
-    pub(crate) fn has_spare_set(&self) -> bool {
-        self.spare_sets_used.load(Relaxed) < self.limits.spare_sets
+    /// Whether there is one for a slot of which one owner already tracks `sets`.
+    pub(crate) fn has_spare_set(&self, sets: usize) -> bool {
+        let (all, is_many) =
+            (self.limits.spare_sets, sets * self.oldest_tickets.len() >= MANY_SETS);
+        self.spare_sets_used.load(Relaxed) < if is_many { all / 3 * 2 } else { all }
     }
 
     pub(crate) fn take_spare_set(&self) {

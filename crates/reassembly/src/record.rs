@@ -22,7 +22,7 @@ pub enum Record {
     /// What is kept of a set that was dropped or failed. The blob is the fragments that show the
     /// claim, for [`decode_fragments`](crate::decode_fragments).
     Remnant {
-        /// What its fragments showed.
+        /// What the blob shows. Earlier records of the set may show more.
         claim: Claim,
         /// A failed set is never tried again.
         failed: bool,

@@ -186,3 +186,23 @@ fn two_fragments_show_a_bad_set_across_owners_slots_and_restarts() {
         assert_eq!(rig.story(9).replace('d', ""), "cA");
     }
 }
+
+#[test]
+fn evidence_that_came_in_pieces_outlasts_any_order_of_drops() {
+    use ConflictKind::*;
+    for kind in [Overlap, ParityOverlap, Chain, PastEnd, Parent] {
+        let [first, second] = lie(kind);
+        for seed in 0..24 {
+            // An overlap shows in data alone, and then only in the data that reaches furthest.
+            let mut pieces = first.fragments[..if kind == Overlap { 4 } else { 5 }].to_vec();
+            pieces.shuffle(&mut rng(seed));
+            let mut rig = Rig::new();
+            for piece in pieces.chunks(1 + seed as usize % 2) {
+                rig.send(piece);
+                rig.stop_and_start();
+            }
+            rig.send(&glimpse(&second));
+            assert_eq!(rig.proven_conflicts(), [kind], "seed {seed}");
+        }
+    }
+}

@@ -96,3 +96,14 @@ fn open_sets_can_not_fill_the_queue_of_a_stalled_log_without_bound() {
     sets.iter().for_each(|set| rig.send(set.parity()));
     rig.assert_delivered(&sets);
 }
+
+#[test]
+fn slots_of_very_many_sets_leave_spare_sets_for_a_block_of_small_ones() {
+    let memory = MemoryLimits { spare_sets: 6_000, ..MemoryLimits::default() };
+    let mut rig = Rig::with(Setup { memory, ..Setup::default() });
+    let parity = |sets: &[Set]| sets.iter().map(|set| set.parity()[0].clone()).collect::<Vec<_>>();
+    rig.send(&parity(&block(20, &[Shape { k: 1, m: 1 }; 8_000])[1..]));
+    let honest = block(9, &[Shape { k: 1, m: 1 }; 3_000]);
+    rig.send(&parity(&honest));
+    rig.assert_delivered(&honest);
+}

@@ -116,8 +116,8 @@ impl Sets {
 
     /// Whether one more set of this slot may be tracked.
     pub fn has_room_in(&self, slot: u64) -> bool {
-        self.slots.get(&slot).map_or(0, HashMap::len) < self.memory.sets_reserved_per_owner()
-            || self.memory.has_spare_set()
+        let sets = self.slots.get(&slot).map_or(0, HashMap::len);
+        sets < self.memory.sets_reserved_per_owner() || self.memory.has_spare_set(sets)
     }
 
     pub fn insert(&mut self, key: SetKey, tracked: Tracked) {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
 
-use super::slot::{Body, Set, Slot};
+use super::slot::{Body, Remnants, Set, Slot};
 use super::{Sequencer, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
@@ -122,14 +122,19 @@ impl Sequencer {
                     whole.fragments().into_iter().skip(last_data).take(2).collect()
                 })
             }
-            Some(Body::Partial(partial)) => (partial.remnants.iter())
-                .filter_map(|&position| decode_fragments(&store.blob(position)?).ok())
-                .flatten()
-                .filter_map(|bytes| {
-                    Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf())
-                })
-                .chain(partial.witnesses.iter().cloned())
-                .collect(),
+            Some(body) => {
+                let mut fragments: Vec<_> = (body.remnants().iter().flat_map(Remnants::positions))
+                    .filter_map(|position| decode_fragments(&store.blob(position)?).ok())
+                    .flatten()
+                    .filter_map(|bytes| {
+                        Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf())
+                    })
+                    .collect();
+                if let Body::Partial(partial) = body {
+                    fragments.extend_from_slice(&partial.witnesses);
+                }
+                fragments
+            }
             None => Vec::new(),
         }
     }

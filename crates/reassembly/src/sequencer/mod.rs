@@ -24,7 +24,7 @@ use keelway_log::Position;
 pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
 use self::roots::Roots;
-use self::slot::{Body, Ending, Slot, Stage};
+use self::slot::{Body, Ending, Set, Slot};
 use crate::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MemoryLimits, Now,
     Record, Report, SlotSet, Witnessed, encode_fragments,
@@ -95,7 +95,7 @@ impl Sequencer {
             Report::Failed { facts, proof } => self.take_failure(*facts, proof, turn),
             Report::EndOfBatch => self.settle(now, turn.store),
             Report::Dropped { key, held, reason } => {
-                self.log_remnant(key, Stage::Dropped, turn);
+                self.log_remnant(key, false, turn);
                 self.report_drop(key, held, reason, turn);
             }
         }
@@ -170,7 +170,7 @@ impl Sequencer {
     fn take_failure(&mut self, facts: Witnessed, proof: Vec<FragmentBuf>, turn: &mut Turn<'_>) {
         let key = facts.claim.key;
         if self.admit(facts.claim, facts.witnesses, turn) {
-            self.log_remnant(key, Stage::Failed, turn);
+            self.log_remnant(key, true, turn);
             self.report_conflict(ConflictKind::BadSet, key, None, proof, turn);
         }
     }
@@ -210,25 +210,26 @@ impl Sequencer {
         !self.slots.contains_key(&slot) && self.closed.contains(slot)
     }
 
+    fn set_mut(&mut self, key: SetKey) -> Option<&mut Set> {
+        self.slots.get_mut(&key.slot)?.sets.get_mut(&key.index).map(|set| &mut **set)
+    }
+
     fn note_progress(&mut self, key: SetKey, held: Positions, now: Duration) {
-        if let Some(partial) = self.slots.get_mut(&key.slot).and_then(|s| s.partial(key.index)) {
-            partial.stage = Stage::Collecting(held);
-            partial.last_progress = now;
+        if let Some(partial) = self.set_mut(key).and_then(|set| set.body.collecting()) {
+            (partial.held, partial.last_progress) = (held, now);
         }
     }
 
     /// Moves an incomplete set's evidence from memory to the log.
-    fn log_remnant(&mut self, key: SetKey, stage: Stage, turn: &mut Turn<'_>) {
-        let Some(set) = self.slots.get_mut(&key.slot).and_then(|s| s.sets.get_mut(&key.index))
-        else {
-            return;
-        };
-        let Body::Partial(partial) = &mut set.body else { return };
-        let (failed, witnesses) = (stage == Stage::Failed, std::mem::take(&mut partial.witnesses));
-        partial.stage = stage;
+    fn log_remnant(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
+        let Some(set) = self.set_mut(key) else { return };
+        let Some(partial) = set.body.collecting() else { return };
+        let witnesses = std::mem::take(&mut partial.witnesses);
+        set.body = Body::Gone(partial.remnants);
         if failed || !witnesses.is_empty() {
-            let record = Record::Remnant { claim: set.claim, failed };
-            self.append(record, encode_fragments(&witnesses), turn);
+            let shown = witnesses.iter().map(|one| Claim::of_fragment(one.view(), set.claim.root));
+            let claim = shown.fold(set.claim.bare(), |claim, one| claim.widened(&one));
+            self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
         }
     }
 

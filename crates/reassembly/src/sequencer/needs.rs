@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelway_fragment::{Coding, Positions};
 
 use super::Sequencer;
-use super::slot::{Body, Ending, Slot, Stage};
+use super::slot::{Body, Ending, Slot};
 use crate::{ConflictKind, Window};
 
 /// How a slot stands here.
@@ -36,7 +36,7 @@ pub struct IncompleteSet {
     pub held: Positions,
     /// Its shape, if known.
     pub coding: Option<Coding>,
-    /// The monotonic time of the last news of it.
+    /// The monotonic time of the last news of it. Zero, if it was dropped.
     pub last_progress: Duration,
 }
 
@@ -91,14 +91,12 @@ fn needs_of(slot: u64, state: &Slot) -> SlotNeeds {
             missing.push(covered_to..index);
         }
         covered_to = set.claim.end();
-        if let Body::Partial(partial) = &set.body {
-            let held = match partial.stage {
-                Stage::Collecting(held) => held,
-                Stage::Dropped | Stage::Failed => Positions::default(),
-            };
-            let (coding, last_progress) = (set.claim.coding, partial.last_progress);
-            incomplete.push(IncompleteSet { index, held, coding, last_progress });
-        }
+        let (held, last_progress) = match &set.body {
+            Body::Partial(partial) => (partial.held, partial.last_progress),
+            Body::Gone(_) => Default::default(),
+            Body::Whole { .. } => continue,
+        };
+        incomplete.push(IncompleteSet { index, held, coding: set.claim.coding, last_progress });
     }
     SlotNeeds {
         slot,

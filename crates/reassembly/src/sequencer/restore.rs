@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_log::Position;
 
 use super::roots::Roots;
-use super::slot::{Body, Ending, Stage};
+use super::slot::Ending;
 use super::{Sequencer, SequencerCounters};
 use crate::{Command, Event, LoggedSet, MemoryLimits, Record, SlotSet};
 
@@ -106,10 +106,7 @@ impl Sequencer {
             key: set.claim.key,
             root: set.claim.root,
             signature: set.claim.signature,
-            finished: match &set.body {
-                Body::Whole { .. } => true,
-                Body::Partial(partial) => partial.stage == Stage::Failed,
-            },
+            finished: set.body.remnants().is_none_or(|remnants| remnants.failed),
         }));
     }
 

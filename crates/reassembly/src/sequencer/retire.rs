@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelway_fragment::SetKey;
 
-use super::slot::{Body, Ending, Slot, Stage};
+use super::slot::{Body, Ending, Slot};
 use super::{Sequencer, Store, Turn};
 use crate::{
     AbandonReason, Claim, Command, DropReason, Event, Now, Record, SETS_RESERVED_PER_SLOT, Window,
@@ -65,9 +65,7 @@ impl Sequencer {
         let Some(state) = self.slots.get(&slot) else { return };
         let incomplete: Vec<_> = (state.sets.iter())
             .filter_map(|(&index, set)| match &set.body {
-                Body::Partial(partial) if let Stage::Collecting(held) = partial.stage => {
-                    Some((SetKey { slot, index }, held))
-                }
+                Body::Partial(partial) => Some((SetKey { slot, index }, partial.held)),
                 _ => None,
             })
             .collect();

@@ -16,24 +16,75 @@ pub(super) enum Ending {
     Abandoned,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Stage {
-    Collecting(Positions),
-    Dropped,
-    Failed,
+/// A set that an owner is collecting.
+#[derive(Default)]
+pub(super) struct Partial {
+    pub held: Positions,
+    pub last_progress: Duration,
+    /// Fragments that show what `remnants` do not.
+    pub witnesses: Vec<FragmentBuf>,
+    pub remnants: Remnants,
 }
 
-/// A set that is not recovered, and where the fragments that show its claim are.
-pub(super) struct Partial {
-    pub stage: Stage,
-    pub last_progress: Duration,
-    pub witnesses: Vec<FragmentBuf>,
-    pub remnants: Vec<Position>,
+/// The records of earlier drops that between them show a set's claim: never more than two.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Remnants {
+    /// For data and for parity. Without `Option`s, a dropped set is no larger than a whole one.
+    positions: [Position; 2],
+    are_set: [bool; 2],
+    /// A failed set is never tried again.
+    pub failed: bool,
+}
+
+impl Remnants {
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.positions.into_iter().zip(self.are_set).filter_map(|(at, is_set)| is_set.then_some(at))
+    }
+
+    /// `shown` is what the record's own fragments show, and `known` all that is known of the set.
+    fn add(&mut self, position: Position, shown: &Claim, known: &Claim) {
+        let has_best_data = shown.parent_offset.is_some()
+            && (!self.are_set[0]
+                || shown.ends_block
+                || (known.coding.is_none() && shown.least_k == known.least_k));
+        for (place, is_needed) in [has_best_data, shown.coding.is_some()].into_iter().enumerate() {
+            if is_needed {
+                (self.positions[place], self.are_set[place]) = (position, true);
+            }
+        }
+    }
 }
 
 pub(super) enum Body {
     Partial(Box<Partial>),
-    Whole { position: Position, bytes: u32, received_unix_us: u64 },
+    /// Dropped or failed.
+    Gone(Remnants),
+    Whole {
+        position: Position,
+        bytes: u32,
+        received_unix_us: u64,
+    },
+}
+
+impl Body {
+    pub fn remnants(&self) -> Option<Remnants> {
+        match self {
+            Self::Partial(partial) => Some(partial.remnants),
+            Self::Gone(remnants) => Some(*remnants),
+            Self::Whole { .. } => None,
+        }
+    }
+
+    /// The set's state as one that is being collected, for the first time or again.
+    pub fn collecting(&mut self) -> Option<&mut Partial> {
+        if let Self::Gone(remnants) = *self {
+            *self = Self::Partial(Box::new(Partial { remnants, ..Partial::default() }));
+        }
+        match self {
+            Self::Partial(partial) => Some(partial),
+            Self::Gone(_) | Self::Whole { .. } => None,
+        }
+    }
 }
 
 pub(super) struct Set {
@@ -72,18 +123,13 @@ impl Slot {
         let mut is_new = false;
         let set = self.sets.entry(index).or_insert_with(|| {
             is_new = true;
-            let partial = Partial {
-                stage: Stage::Dropped,
-                last_progress: Duration::ZERO,
-                witnesses: Vec::new(),
-                remnants: Vec::new(),
-            };
-            Box::new(Set { claim, body: Body::Partial(Box::new(partial)), conflicted: false })
+            Box::new(Set { claim, body: Body::Gone(Remnants::default()), conflicted: false })
         });
         let widened = set.claim.widened(&claim);
         // A set that comes back after a drop may show less than the log already holds of it.
-        if let Body::Partial(partial) = &mut set.body
-            && (is_new || widened != set.claim)
+        if (is_new || widened != set.claim)
+            && !witnesses.is_empty()
+            && let Some(partial) = set.body.collecting()
         {
             partial.witnesses = witnesses;
         }
@@ -98,13 +144,6 @@ impl Slot {
             self.parent_set.get_or_insert(index);
         }
         set
-    }
-
-    pub fn partial(&mut self, index: u32) -> Option<&mut Partial> {
-        match &mut self.sets.get_mut(&index)?.body {
-            Body::Partial(partial) => Some(partial),
-            Body::Whole { .. } => None,
-        }
     }
 
     pub fn before(&self, index: u32) -> Option<&Set> {
@@ -180,9 +219,11 @@ impl Slot {
                     Body::Whole { position, bytes, received_unix_us };
             }
             Record::Remnant { claim, failed } => {
-                if let Body::Partial(partial) = &mut self.file(claim, Vec::new()).body {
-                    partial.stage = if failed { Stage::Failed } else { Stage::Dropped };
-                    partial.remnants.push(position);
+                let set = self.file(claim, Vec::new());
+                if let Some(mut remnants) = set.body.remnants() {
+                    remnants.add(position, &claim, &set.claim);
+                    remnants.failed |= failed;
+                    set.body = Body::Gone(remnants);
                 }
             }
             Record::Event { event, .. } => self.note_event(event),

@@ -30,6 +30,10 @@ use clap::Parser;
 use leader::Chain;
 use scenario::{Fault, Name};
 
+// Fragments are made on one thread and freed on another, 200 MB a second.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Holds real Keelway nodes to their promises, from outside
 #[derive(Parser)]
 enum Arguments {

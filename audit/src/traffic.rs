@@ -86,7 +86,10 @@ impl Traffic {
             runtime: tokio::runtime::Handle::current(),
             host,
         };
-        threads.push(thread::spawn(move || planner.run(&lanes)));
+        let (produced, blocks) = mpsc::sync_channel(1);
+        threads.push(thread::spawn(move || planner.run(blocks, &lanes)));
+        let (for_leaders, scenario) = (shared.clone(), scenario.clone());
+        threads.push(thread::spawn(move || lead(chain, &scenario, &for_leaders, &produced)));
         Ok(Self { shared, threads })
     }
 
@@ -140,6 +143,32 @@ fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], to
     }
 }
 
+type Produced = (u64, SignedSlot, Vec<Vec<Bytes>>);
+
+/// Has each slot's leader act, a little ahead of time.
+fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSender<Produced>) {
+    let mut leaders = Leaders::new(chain, scenario.sets_per_block, scenario.varied);
+    let mut misconduct = [Conduct::Withhold].into_iter().chain(LIES.map(Conduct::Lie)).cycle();
+    for slot in chain.slot_at(now_us()) + SLOTS_ENCODED_AHEAD.. {
+        let begin_us = chain.start_us(slot) - SLOTS_ENCODED_AHEAD * SLOT_US;
+        thread::sleep(Duration::from_micros(begin_us.saturating_sub(now_us())));
+        if shared.no_more_slots.load(Relaxed) {
+            return;
+        }
+        let conduct = match slot % 10 {
+            // A leader that a busy machine has made late misses its slot.
+            _ if now_us() > chain.start_us(slot) => continue,
+            _ if !scenario.varied || shared.only_honest.load(Relaxed) => Conduct::Honest,
+            1 | 5 | 7 => misconduct.next().expect("it cycles"),
+            3 if scenario.hoarders => Conduct::Hoard,
+            9 => continue,
+            _ => Conduct::Honest,
+        };
+        let (signed, sets) = leaders.produce(slot, conduct);
+        out.send((slot, signed, sets)).expect("the planner outlives the leaders");
+    }
+}
+
 struct Planner {
     chain: Chain,
     scenario: Scenario,
@@ -151,24 +180,10 @@ struct Planner {
 }
 
 impl Planner {
-    fn run(mut self, lanes: &[mpsc::Sender<Vec<Shot>>]) {
+    fn run(mut self, blocks: mpsc::Receiver<Produced>, lanes: &[mpsc::Sender<Vec<Shot>>]) {
         let varied = self.scenario.varied;
-        let mut leaders = Leaders::new(self.chain, self.scenario.sets_per_block, varied);
-        let mut misconduct = [Conduct::Withhold].into_iter().chain(LIES.map(Conduct::Lie)).cycle();
-        for slot in self.chain.slot_at(now_us()) + 3.. {
-            let begin_us = self.chain.start_us(slot) - SLOTS_ENCODED_AHEAD * SLOT_US;
-            thread::sleep(Duration::from_micros(begin_us.saturating_sub(now_us())));
-            if self.shared.no_more_slots.load(Relaxed) {
-                return;
-            }
-            let conduct = match slot % 10 {
-                _ if !varied || self.shared.only_honest.load(Relaxed) => Conduct::Honest,
-                1 | 5 | 7 => misconduct.next().expect("it cycles"),
-                3 if self.scenario.hoarders => Conduct::Hoard,
-                9 => continue,
-                _ => Conduct::Honest,
-            };
-            let (signed, sets) = leaders.produce(slot, conduct);
+        for (slot, signed, sets) in blocks {
+            let conduct = signed.conduct;
             let hosted = self.scenario.nodes > 1 && conduct == Conduct::Honest && slot % 4 != 2;
             if !hosted {
                 self.broadcast(slot, &signed, &sets);

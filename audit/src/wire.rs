@@ -40,6 +40,8 @@ pub struct Draft {
 pub struct Coded {
     draft: Draft,
     fragments: Vec<Vec<u8>>,
+    /// Each leaf's hash as far as the chained root, which leaves little to do in chain order.
+    leaves: Vec<Sha256>,
     truth: SignedSet,
 }
 
@@ -113,18 +115,19 @@ impl Draft {
             batch_ends,
             ..SignedSet::default()
         };
-        Coded { draft: self, fragments, truth }
+        let leaves = fragments.iter().map(|it| leaf(&it[..proof_offset(it) - 32])).collect();
+        Coded { draft: self, fragments, leaves, truth }
     }
 }
 
 impl Coded {
     /// Chains, hashes and signs the set. Returns its fragments in order of position.
     pub fn seal(mut self, chained_root: Root, key: &SigningKey) -> (SignedSet, Vec<Bytes>) {
-        let mut level = Vec::new();
-        for fragment in &mut self.fragments {
+        let mut level = Vec::<Root>::new();
+        for (fragment, leaf) in self.fragments.iter_mut().zip(self.leaves) {
             let proof = proof_offset(fragment);
             fragment[proof - 32..proof].copy_from_slice(&chained_root);
-            level.push(leaf(fragment));
+            level.push(leaf.chain_update(chained_root).finalize().into());
         }
         for depth in 0..self.draft.height() {
             for (position, fragment) in self.fragments.iter_mut().enumerate() {
@@ -188,7 +191,8 @@ pub fn authentic_root(fragment: &[u8], key: &SigningKey) -> Option<Root> {
         false => number(83, 2) + number(87, 2),
     };
     let proof = fragment[proof_offset(fragment)..].chunks(20).take(usize::from(fragment[64] & 15));
-    let root = proof.enumerate().fold(leaf(fragment), |node, (depth, sibling)| {
+    let leaf: Root = leaf(&fragment[..proof_offset(fragment)]).finalize().into();
+    let root = proof.enumerate().fold(leaf, |node, (depth, sibling)| {
         if position >> depth & 1 == 0 { join(&node, sibling) } else { join(sibling, &node) }
     });
     key.verify_strict(&root, &fragment[..64].try_into().ok()?).ok().map(|()| root)
@@ -208,9 +212,8 @@ fn proof_offset(fragment: &[u8]) -> usize {
     length - relay_signature - 20 * usize::from(fragment[64] & 15)
 }
 
-fn leaf(fragment: &[u8]) -> Root {
-    let signed = &fragment[64..proof_offset(fragment)];
-    Sha256::new_with_prefix(b"\x00SOLANA_MERKLE_SHREDS_LEAF").chain_update(signed).finalize().into()
+fn leaf(fragment_start: &[u8]) -> Sha256 {
+    Sha256::new_with_prefix(b"\x00SOLANA_MERKLE_SHREDS_LEAF").chain_update(&fragment_start[64..])
 }
 
 fn join(left: &[u8], right: &[u8]) -> Root {

@@ -35,7 +35,10 @@ pub(super) fn catching_up(record: &Record, scenario: &Scenario, findings: &mut F
                 _ => None,
             });
             let Some((started_us, served_us)) = opened else { continue };
-            let read_through = life.events().any(|(_, got)| got.unix_us > served_us);
+            // What it read from a later process says nothing of this one.
+            let opens = life.entries.iter().filter(|it| matches!(it.seen, Seen::Opened { .. }));
+            let read_through =
+                opens.count() == 1 && life.events().any(|(_, got)| got.unix_us > served_us);
             let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
             if !read_through || !steady {
                 continue;

@@ -46,8 +46,8 @@ fn main() {
         for batch in [1, 2, 3, 4, 8, 16, 32, 64] {
             time("forged", &mut verifier, &forged, batch, false);
         }
-        time("forged, 16 MiB budget", &mut fresh(16 << 20), &forged, 64, false);
-        time("forged, no key tables", &mut fresh(200 << 10), &forged[..20_000], 64, false);
+        time("forged, 4 MiB budget", &mut fresh(4 << 20), &forged, 64, false);
+        time("forged, no key tables", &mut fresh(250 << 10), &forged[..20_000], 64, false);
         for batch in [1, 8] {
             time("honest, from a fresh state", &mut fresh(BUDGET_BYTES), &honest, batch, true);
         }

@@ -29,8 +29,8 @@ impl Check<'_> {
 
 /// Checks signatures in batches. Clones share their tables and the budget for them.
 ///
-/// Keys that are checked often get a table of 222 KiB, which makes their checks several times as
-/// cheap. Nothing is allocated for tables until traffic calls for it. 41 MiB holds the tables of
+/// Keys that are checked often get a table of 48 KiB, which makes their checks several times as
+/// cheap. Nothing is allocated for tables until traffic calls for it. 9 MiB holds the tables of
 /// 167 leaders.
 #[derive(Clone)]
 pub struct Verifier {

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha512};
 
 /// Room for no table, for the base point's only, for three keys, and for everything.
-const BUDGETS_BYTES: [usize; 4] = [0, 200 << 10, 900 << 10, 64 << 20];
+const BUDGETS_BYTES: [usize; 4] = [0, 250 << 10, 400 << 10, 64 << 20];
 
 #[derive(Clone, Copy, Debug)]
 struct Case {

@@ -3,7 +3,6 @@
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-use std::ops::Range;
 
 use keelway_kernels::CpuPath;
 use sha2::{Digest, Sha512};
@@ -13,7 +12,7 @@ use super::equation::{self, Equation};
 use super::field::{Lanes, MAX_LANES};
 use super::ifma::Ifma;
 use super::sha512::{self, Message};
-use super::table::{self, Entry, Radix, Table};
+use super::table::{self, Combs, Entry};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Backend {
@@ -70,24 +69,18 @@ impl Backend {
     }
 
     /// See [`table::fill`].
-    pub fn fill(
-        self,
-        point: &[u8; 32],
-        radix: Radix,
-        rows: Range<usize>,
-        entries: &mut Vec<Entry>,
-    ) -> bool {
-        dispatch!(self, table::fill(point: &[u8; 32], radix: Radix, rows: Range<usize>, entries: &mut Vec<Entry>) -> bool)
+    pub fn fill(self, point: &[u8; 32], combs: Combs, entries: &mut Vec<Entry>) -> bool {
+        dispatch!(self, table::fill(point: &[u8; 32], combs: Combs, entries: &mut Vec<Entry>) -> bool)
     }
 
     /// See [`equation::solve_with_tables`].
-    pub fn solve_with_tables(self, equations: &[Equation], base: Table, verdicts: &mut [bool]) {
-        dispatch!(self, equation::solve_with_tables(equations: &[Equation], base: Table, verdicts: &mut [bool]) -> ())
+    pub fn solve_with_tables(self, equations: &[Equation], base: &[Entry], verdicts: &mut [bool]) {
+        dispatch!(self, equation::solve_with_tables(equations: &[Equation], base: &[Entry], verdicts: &mut [bool]) -> ())
     }
 
     /// See [`equation::solve_by_doubling`].
-    pub fn solve_by_doubling(self, group: &[Equation], base: Table, verdicts: &mut [bool]) {
-        dispatch!(self, equation::solve_by_doubling(group: &[Equation], base: Table, verdicts: &mut [bool]) -> ())
+    pub fn solve_by_doubling(self, group: &[Equation], base: &[Entry], verdicts: &mut [bool]) {
+        dispatch!(self, equation::solve_by_doubling(group: &[Equation], base: &[Entry], verdicts: &mut [bool]) -> ())
     }
 }
 

@@ -16,27 +16,14 @@ use parking_lot::{Mutex, RwLock};
 
 use super::backend::Backend;
 use super::equation::negated;
-use super::table::{Entry, Radix, Table};
+use super::table::{BASE_COMBS, Entry, KEY_COMBS};
 
-/// 222 KiB a key, so 36 MiB for the 167 leaders of a window.
-pub const KEY_RADIX: Radix = Radix::new(7);
-/// 129 KiB.
-pub const SMALL_BASE_RADIX: Radix = Radix::new(6);
-/// 4.1 MiB, for half the additions.
-pub const LARGE_BASE_RADIX: Radix = Radix::new(12);
-
-/// With less than this, key tables are the better use of the budget.
-const BUDGET_FOR_LARGE_BASE_BYTES: usize = 40 << 20;
-/// This many keys in use at once mean a flood.
-const TABLES_FOR_LARGE_BASE: usize = 16;
 const MAX_TABLES: usize = 1024;
 const MAX_COUNTED_KEYS: usize = 4096;
 
 const COUNTING_PERIOD: Duration = Duration::from_secs(1);
-/// Higher than for later tables, so that a node with light traffic builds none.
-const USES_FOR_FIRST_TABLE: u32 = 64;
 /// About where checks without a table have cost as much as building one.
-const USES_FOR_TABLE: u32 = 16;
+const USES_FOR_TABLE: u32 = 8;
 const USES_TO_DISPLACE: u32 = 512;
 /// Less than a slot, so that the leader before last is idle.
 const IDLE_AFTER: Duration = Duration::from_millis(300);
@@ -50,9 +37,7 @@ type Key = [u8; 32];
 pub struct Cache {
     backend: Backend,
     key_capacity: usize,
-    allows_large_base: bool,
-    small_base: OnceLock<Vec<Entry>>,
-    large_base: OnceLock<Vec<Entry>>,
+    base: OnceLock<Vec<Entry>>,
     tables: RwLock<Arc<KeyTables>>,
     builder: Mutex<Builder>,
 }
@@ -73,8 +58,6 @@ struct Builder {
     period_start: Duration,
     /// Counts against the budget until the last reader lets go and the next table takes its memory.
     evicted: Option<Arc<KeyTable>>,
-    large_base: Vec<Entry>,
-    large_base_rows: usize,
 }
 
 /// The clock for the `now` arguments.
@@ -101,18 +84,13 @@ impl KeyTables {
 }
 
 impl Cache {
-    /// None if the budget has no room even for the small table of the base point.
+    /// None if the budget has no room even for the table of the base point.
     pub fn new(backend: Backend, budget_bytes: usize) -> Option<Self> {
-        let allows_large_base = budget_bytes >= BUDGET_FOR_LARGE_BASE_BYTES;
-        let large_base_bytes = if allows_large_base { LARGE_BASE_RADIX.table_bytes() } else { 0 };
-        let key_bytes =
-            budget_bytes.checked_sub(SMALL_BASE_RADIX.table_bytes() + large_base_bytes)?;
+        let key_bytes = budget_bytes.checked_sub(BASE_COMBS.table_bytes())?;
         Some(Self {
             backend,
-            key_capacity: (key_bytes / KEY_RADIX.table_bytes()).min(MAX_TABLES),
-            allows_large_base,
-            small_base: OnceLock::new(),
-            large_base: OnceLock::new(),
+            key_capacity: (key_bytes / KEY_COMBS.table_bytes()).min(MAX_TABLES),
+            base: OnceLock::new(),
             tables: RwLock::default(),
             builder: Mutex::default(),
         })
@@ -122,38 +100,24 @@ impl Cache {
         self.tables.read().clone()
     }
 
-    /// The best table of the base point that there is.
-    pub fn base(&self) -> Table<'_> {
-        if let Some(entries) = self.large_base.get() {
-            return Table { radix: LARGE_BASE_RADIX, entries };
-        }
-        let radix = SMALL_BASE_RADIX;
-        let entries = self.small_base.get_or_init(|| {
-            let mut entries = radix.empty_table();
-            self.backend.fill(
-                ED25519_BASEPOINT_COMPRESSED.as_bytes(),
-                radix,
-                0..radix.rows(),
-                &mut entries,
-            );
+    /// The table of the base point.
+    pub fn base(&self) -> &[Entry] {
+        self.base.get_or_init(|| {
+            let mut entries = Vec::new();
+            self.backend.fill(ED25519_BASEPOINT_COMPRESSED.as_bytes(), BASE_COMBS, &mut entries);
             entries
-        });
-        Table { radix, entries }
+        })
     }
 
     /// The bytes of the finished tables.
     pub fn bytes(&self) -> usize {
-        self.key_tables().0.len() * KEY_RADIX.table_bytes()
-            + self.small_base.get().map_or(0, |_| SMALL_BASE_RADIX.table_bytes())
-            + self.large_base.get().map_or(0, |_| LARGE_BASE_RADIX.table_bytes())
+        self.key_tables().0.len() * KEY_COMBS.table_bytes()
+            + self.base.get().map_or(0, |_| BASE_COMBS.table_bytes())
     }
 
     /// Counts checks that had no table, and builds what has been earned. No key may have small order.
     pub fn note_misses(&self, keys: &[&Key], now: Duration) {
-        let wants_large_base = self.allows_large_base
-            && self.large_base.get().is_none()
-            && self.tables.read().0.len() >= TABLES_FOR_LARGE_BASE;
-        if keys.is_empty() && !wants_large_base {
+        if keys.is_empty() {
             return;
         }
         let Some(mut builder) = self.builder.try_lock() else { return };
@@ -178,9 +142,6 @@ impl Cache {
                 may_build = started.elapsed() < BUILDING_TIME;
             }
         }
-        if may_build && wants_large_base {
-            self.extend_large_base(&mut builder);
-        }
     }
 
     /// Memory for a table of `key`, new or taken from another key, if it should get one now.
@@ -192,7 +153,7 @@ impl Cache {
         now: Duration,
     ) -> Option<Vec<Entry>> {
         let tables = self.key_tables();
-        if tables.0.contains_key(key) || (tables.0.is_empty() && uses < USES_FOR_FIRST_TABLE) {
+        if tables.0.contains_key(key) {
             return None;
         }
         if builder.evicted.is_none() {
@@ -206,7 +167,7 @@ impl Cache {
                 .least_recently_used()
                 .filter(|(_, last_used)| displaces || now.saturating_sub(*last_used) >= IDLE_AFTER);
             let Some((victim, _)) = victim else {
-                return has_room.then(|| KEY_RADIX.empty_table());
+                return has_room.then(Vec::new);
             };
             drop(tables);
             builder.evicted = self.publish(|tables| tables.remove(&victim));
@@ -218,7 +179,7 @@ impl Cache {
     }
 
     fn build_key_table(&self, mut entries: Vec<Entry>, key: &Key, now: Duration) {
-        if self.backend.fill(&negated(key), KEY_RADIX, 0..KEY_RADIX.rows(), &mut entries) {
+        if self.backend.fill(&negated(key), KEY_COMBS, &mut entries) {
             let table = KeyTable { entries, last_used_ms: AtomicU64::new(now.as_millis() as u64) };
             self.publish(|tables| tables.insert(*key, Arc::new(table)));
         }
@@ -231,24 +192,5 @@ impl Cache {
         // Named, so that it is dropped after the lock is released.
         let _replaced = std::mem::replace(&mut *self.tables.write(), Arc::new(tables));
         outcome
-    }
-
-    /// Adds one row.
-    fn extend_large_base(&self, builder: &mut Builder) {
-        let (radix, row) = (LARGE_BASE_RADIX, builder.large_base_rows);
-        if row == 0 {
-            builder.large_base = radix.empty_table();
-        }
-        if row < radix.rows() {
-            self.backend.fill(
-                ED25519_BASEPOINT_COMPRESSED.as_bytes(),
-                radix,
-                row..row + 1,
-                &mut builder.large_base,
-            );
-            builder.large_base_rows += 1;
-        } else {
-            self.large_base.get_or_init(|| std::mem::take(&mut builder.large_base));
-        }
     }
 }

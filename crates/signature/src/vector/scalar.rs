@@ -11,6 +11,12 @@ pub fn parse(bytes: &[u8; 32]) -> Option<Words> {
     words::overflowing_sub(scalar, ORDER).1.then_some(scalar)
 }
 
+/// The scalar, plus L if that makes it odd. The base point's multiple stays the same.
+#[inline(always)]
+pub fn made_odd(scalar: Words) -> Words {
+    words::wrapping_add(scalar, ORDER.map(|word| word & (scalar[0] & 1).wrapping_sub(1)))
+}
+
 /// A little-endian digest modulo L.
 pub fn reduce(digest: &[u8; 64]) -> Words {
     // 2^252 = -c, so each fold flips the sign. They leave 385, 258 and 131 bits.

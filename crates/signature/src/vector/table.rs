@@ -1,12 +1,12 @@
-//! Tables of multiples of a point, which turn a scalar multiplication into one addition a digit.
+//! Tables of multiples of a point P, for the signed comb method of Lim and Lee, and of Hamburg.
 //!
-//! With digits of w bits, row i holds 1 to 2^(w-1) times 2^(w i) P. Digits are signed, except the
-//! last, whose row is twice as long. The digits sum to the scalar exactly, not just modulo the group
-//! order, so a table is right for a point of mixed order too.
+//! An odd scalar is a sum of 256 terms, each plus or minus 2^i. They form 8 columns of 32 teeth:
+//! column c holds the terms 2^(c + 8 j). The teeth are split among a few combs, and a table holds
+//! every signed sum of each comb's teeth. So a multiplication takes 7 doublings, and one addition
+//! for each comb and column. The terms sum to the scalar exactly, not just modulo the group order,
+//! so a table is right for a point of mixed order too.
 
-use std::ops::Range;
-
-use super::field::{Element, Lanes, MAX_LANES};
+use super::field::{Element, Lanes, MAX_LANES, Mask};
 use super::point::{Addend, Point, Scaled};
 use super::words::{self, Words};
 
@@ -21,91 +21,65 @@ pub struct Entry {
 
 pub static IDENTITY: Entry = Entry { sum: words::HALF, difference: words::HALF, product: [0; 4] };
 
-/// Vectors of points that share one inversion while a table is filled.
-const VECTORS_PER_INVERSION: usize = 32;
+pub const COLUMNS: usize = 8;
 
-/// How a scalar is cut into digits.
+/// The number of teeth in each comb, lowest first. They add up to 32, and each is at least 4.
 #[derive(Clone, Copy)]
-pub struct Radix {
-    pub bits: usize,
-    /// Half the radix at each signed digit. Adding it settles all carries between digits at once.
-    offset: Words,
-}
+pub struct Combs(pub &'static [usize]);
 
-/// A scalar below the group order, cut into digits.
-pub struct Digits {
-    radix: Radix,
-    bytes: [u8; 40],
-}
+/// 48 KiB, so that the tables of a window's 167 leaders stay in the last cache.
+pub const KEY_COMBS: Combs = Combs(&[8, 8, 8, 8]);
+/// 240 KiB.
+pub const BASE_COMBS: Combs = Combs(&[11, 11, 10]);
 
-/// A filled table.
-#[derive(Clone, Copy)]
-pub struct Table<'a> {
-    pub radix: Radix,
-    pub entries: &'a [Entry],
-}
-
-impl Radix {
-    pub const fn new(bits: usize) -> Self {
-        assert!(252 % bits == 0 && 1 << (bits - 1) >= MAX_LANES);
-        let mut offset = [0; 4];
-        let mut bit = bits - 1;
-        while bit < 251 {
-            offset[bit / 64] |= 1 << (bit % 64);
-            bit += bits;
+impl Combs {
+    /// The sums in which a comb's last tooth is positive, comb by comb, and then P itself.
+    pub const fn table_len(self) -> usize {
+        let (mut len, mut comb) = (1, 0);
+        while comb < self.0.len() {
+            len += 1 << (self.0[comb] - 1);
+            comb += 1;
         }
-        Self { bits, offset }
-    }
-
-    pub const fn rows(self) -> usize {
-        252 / self.bits
-    }
-
-    /// Where a row starts in the table, or for `rows()` where the table ends.
-    pub const fn row_start(self, row: usize) -> usize {
-        (row + (row == self.rows()) as usize) << (self.bits - 1)
+        len
     }
 
     pub const fn table_bytes(self) -> usize {
-        self.row_start(self.rows()) * size_of::<Entry>()
+        self.table_len() * size_of::<Entry>()
     }
 
-    /// Room for a whole table. Its pages cost nothing until rows are written to them.
-    pub fn empty_table(self) -> Vec<Entry> {
-        Vec::with_capacity(self.row_start(self.rows()))
-    }
-
+    /// Calls `take` with each comb's number, its entry for `column`, and whether to subtract that.
     #[inline(always)]
-    pub fn digits(self, scalar: Words) -> Digits {
-        let [a, b, c, d] = words::wrapping_add(scalar, self.offset);
-        Digits { radix: self, bytes: bytemuck::cast([a, b, c, d, 0]) }
-    }
-}
-
-impl Digits {
-    #[inline(always)]
-    pub fn at(&self, row: usize) -> isize {
-        let bits = self.radix.bits;
-        let (byte, shift) = (row * bits / 8 % 32, row * bits % 8);
-        let window =
-            (bytemuck::pod_read_unaligned::<u32>(&self.bytes[byte..byte + 4]) >> shift) as isize;
-        if (row + 1) * bits == 252 {
-            window
-        } else {
-            (window & ((1 << bits) - 1)) - (1 << (bits - 1))
+    pub fn look_up<'a>(
+        self,
+        table: &'a [Entry],
+        mut column: u32,
+        mut take: impl FnMut(usize, &'a Entry, bool),
+    ) {
+        let (table, mut start) = (&table[..self.table_len()], 0);
+        for (comb, teeth) in self.0.iter().enumerate() {
+            let sums = 1 << (teeth - 1);
+            let flip = (column >> (teeth - 1) & 1).wrapping_sub(1);
+            take(comb, &table[start + ((column ^ flip) as usize & (sums - 1))], flip != 0);
+            (column, start) = (column >> teeth, start + sums);
         }
     }
 }
 
-impl<'a> Table<'a> {
-    /// The entry for the magnitude of a digit.
-    #[inline(always)]
-    pub fn entry(&self, row: usize, digit: isize) -> &'a Entry {
-        match digit.unsigned_abs() {
-            0 => &IDENTITY,
-            multiple => &self.entries[(row << (self.radix.bits - 1)) + multiple - 1],
-        }
-    }
+/// The columns of `scalar | 1`, highest first. A set bit is a positive tooth.
+#[inline(always)]
+pub fn columns([a, b, c, d]: Words) -> [u32; COLUMNS] {
+    // With n = (scalar >> 1) + 2^255, the sum of (2 n_i - 1) 2^i is 2 n - (2^256 - 1).
+    let signs = [a >> 1 | b << 63, b >> 1 | c << 63, c >> 1 | d << 63, d >> 1 | 1 << 63];
+    std::array::from_fn(|column| {
+        let teeth = signs.map(|word| lowest_bits(word >> (COLUMNS - 1 - column)));
+        u32::from_le_bytes(teeth)
+    })
+}
+
+/// The lowest bit of each byte.
+#[inline(always)]
+pub fn lowest_bits(bytes: u64) -> u8 {
+    ((bytes & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
 }
 
 /// Loads one entry for each lane.
@@ -118,56 +92,55 @@ pub fn load<V: Lanes>(entries: [&Entry; MAX_LANES]) -> Addend<V> {
     }
 }
 
-/// Adds rows to the table of a compressed point, which must hold the rows before them.
-/// False if it is not a curve point.
+/// Replaces `table` with that of a compressed point. False if it is not a curve point.
 #[inline(always)]
-pub fn fill<V: Lanes>(
-    point: &[u8; 32],
-    radix: Radix,
-    rows: Range<usize>,
-    table: &mut Vec<Entry>,
-) -> bool {
+pub fn fill<V: Lanes>(point: &[u8; 32], combs: Combs, table: &mut Vec<Entry>) -> bool {
     let (point, on_curve) = Point::<V>::decompress(&[*point; MAX_LANES]);
     if on_curve == 0 {
         return false;
     }
-    // Lane i holds i + 1 times the row's unit, so doubling the vector starts the next row.
-    let (identity, once) = (Point::identity().scaled(), point.scaled());
-    let mut row_head = point;
-    for lane in 1..V::LANES {
-        row_head = row_head.add(&identity.blend(u8::MAX << lane, &once), 0);
-    }
-
-    table.resize(radix.row_start(rows.end), IDENTITY);
-    let mut unwritten = &mut table[radix.row_start(rows.start)..];
-    let mut pending = Vec::with_capacity(VECTORS_PER_INVERSION);
-    for row in 0..rows.end {
-        if row >= rows.start {
-            let stride = row_head.permute(0, V::LANES - 1).scaled();
-            let mut multiples = row_head;
-            for vector in 0..(radix.row_start(row + 1) - radix.row_start(row)) / V::LANES {
-                if vector > 0 {
-                    multiples = multiples.add(&stride, 0);
-                }
-                pending.push(multiples.scaled());
-                if pending.len() == VECTORS_PER_INVERSION
-                    || pending.len() * V::LANES == unwritten.len()
-                {
-                    let entries;
-                    (entries, unwritten) = unwritten.split_at_mut(pending.len() * V::LANES);
-                    write_entries(&pending, entries);
-                    pending.clear();
-                }
+    table.clear();
+    table.reserve_exact(combs.table_len() + V::LANES);
+    let (mut tooth, lane_bits) = (point, V::LANES.ilog2() as usize);
+    let (mut strides, mut sums, mut scaled) = (Vec::new(), Vec::new(), Vec::new());
+    for &teeth in combs.0 {
+        // The lanes of the first vector differ in the lowest teeth. Only the last tooth is positive in all.
+        let mut first = Point::identity();
+        for number in 0..teeth {
+            let negative = match number {
+                _ if number < lane_bits => [0x55, 0x33, 0x0F][number],
+                _ if number < teeth - 1 => Mask::MAX,
+                _ => 0,
+            };
+            first = first.add(&tooth.scaled(), negative);
+            tooth = tooth.doubled(1);
+            if negative == Mask::MAX {
+                strides.push(tooth.scaled());
+            }
+            tooth = tooth.doubled(COLUMNS - 1);
+        }
+        sums.push(first);
+        for stride in strides.drain(..) {
+            for earlier in 0..sums.len() {
+                sums.push(sums[earlier].add(&stride, 0));
             }
         }
-        row_head = row_head.doubled(radix.bits);
+        for sum in sums.drain(..) {
+            scaled.push(sum.scaled());
+        }
+        append_entries(&scaled, table);
+        scaled.clear();
     }
+    append_entries(&[point.scaled()], table);
+    table.truncate(combs.table_len());
     true
 }
 
 /// Scales points to 2 z = 1 with one inversion, by Montgomery's trick.
 #[inline(always)]
-fn write_entries<V: Lanes>(points: &[Scaled<V>], entries: &mut [Entry]) {
+fn append_entries<V: Lanes>(points: &[Scaled<V>], table: &mut Vec<Entry>) {
+    let start = table.len();
+    table.resize(start + points.len() * V::LANES, IDENTITY);
     let mut products_before = Vec::with_capacity(points.len());
     let mut product = Element::splat(words::ONE);
     for point in points {
@@ -175,7 +148,7 @@ fn write_entries<V: Lanes>(points: &[Scaled<V>], entries: &mut [Entry]) {
         product = (product * point.twice_z).carry();
     }
     let mut inverse = product.inverse();
-    for (index, entries) in entries.chunks_exact_mut(V::LANES).enumerate().rev() {
+    for (index, entries) in table[start..].chunks_exact_mut(V::LANES).enumerate().rev() {
         let Scaled { addend, twice_z } = &points[index];
         let scale = (inverse * products_before[index]).carry();
         inverse = (inverse * *twice_z).carry();

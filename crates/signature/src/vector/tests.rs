@@ -11,9 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha512};
 
 use super::backend::Backend;
-use super::cache::{KEY_RADIX, LARGE_BASE_RADIX, SMALL_BASE_RADIX};
 use super::equation::{Equation, negated};
-use super::table::{Entry, Radix, Table};
+use super::table::{BASE_COMBS, Combs, Entry, KEY_COMBS};
 use super::words::{self, Words};
 use super::{Engine, scalar};
 use crate::{Check, Keypair, PublicKey, Signature};
@@ -41,10 +40,9 @@ fn rough_words<const N: usize>(random: &mut ChaCha8Rng) -> [u64; N] {
     })
 }
 
-fn table_of(backend: Backend, point: &[u8; 32], radix: Radix) -> Vec<Entry> {
-    let mut entries = radix.empty_table();
-    assert!(backend.fill(point, radix, 0..1, &mut entries));
-    assert!(backend.fill(point, radix, 1..radix.rows(), &mut entries));
+fn table_of(backend: Backend, point: &[u8; 32], combs: Combs) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    assert!(backend.fill(point, combs, &mut entries));
     entries
 }
 
@@ -125,11 +123,9 @@ fn sums_are_exact_for_extreme_scalars_and_keys_of_mixed_order() {
             cases.push((**s, **k, (-sum).compress().0, false));
         }
         let expected: Vec<_> = cases.iter().map(|case| case.3).collect();
-        for (backend, radix) in
-            backends().flat_map(|it| [(it, SMALL_BASE_RADIX), (it, LARGE_BASE_RADIX)])
-        {
-            let base = Table { radix, entries: &table_of(backend, &base_point, radix) };
-            let key_entries = table_of(backend, &negated(&key), KEY_RADIX);
+        for backend in backends() {
+            let base = &table_of(backend, &base_point, BASE_COMBS);
+            let key_entries = table_of(backend, &negated(&key), KEY_COMBS);
             let equations: Vec<_> = (cases.iter().enumerate())
                 .map(|(index, (s, k, r, _))| Equation {
                     index,
@@ -140,7 +136,7 @@ fn sums_are_exact_for_extreme_scalars_and_keys_of_mixed_order() {
                     k: words::from_bytes(k.as_bytes()),
                 })
                 .collect();
-            for batch in [1, 2, 7, 64] {
+            for batch in [1, 2, 3, 4, 5, 7, 9, 64] {
                 let mut verdicts = vec![false; cases.len()];
                 equations
                     .chunks(batch)
@@ -165,10 +161,7 @@ fn unreduced_r_and_keys_off_the_curve_fail_where_the_sum_would_match() {
         (encode([3, 0, 0, 0]), encode([u64::MAX - 15, u64::MAX, u64::MAX, u64::MAX >> 1]));
     let off_the_curve = encode([2, 0, 0, 0]);
     for backend in backends() {
-        let base = Table {
-            radix: SMALL_BASE_RADIX,
-            entries: &table_of(backend, &base_point, SMALL_BASE_RADIX),
-        };
+        let base = &table_of(backend, &base_point, BASE_COMBS);
         for (key, s, k, r, expected) in [
             (negated(&y_is_3), 0, 1, y_is_3, true),
             (negated(&y_is_p_plus_3), 0, 1, y_is_3, true),
@@ -192,7 +185,7 @@ fn decompression_accepts_what_dalek_accepts() {
         let bytes = bytemuck::cast(y);
         let expected = curve25519_dalek::edwards::CompressedEdwardsY(bytes).decompress().is_some();
         for backend in backends() {
-            assert_eq!(backend.fill(&bytes, KEY_RADIX, 0..0, &mut Vec::new()), expected, "{y:x?}");
+            assert_eq!(backend.fill(&bytes, KEY_COMBS, &mut Vec::new()), expected, "{y:x?}");
         }
     }
 }
@@ -215,7 +208,7 @@ impl Traffic {
     }
 
     fn with_room_for(tables: usize, keys: u8) -> Option<Self> {
-        Self::new(keys, SMALL_BASE_RADIX.table_bytes() + tables * KEY_RADIX.table_bytes())
+        Self::new(keys, BASE_COMBS.table_bytes() + tables * KEY_COMBS.table_bytes())
     }
 
     fn check(&self, keys: impl IntoIterator<Item = usize>, now_ms: u64) {
@@ -236,12 +229,12 @@ impl Traffic {
 }
 
 #[test]
-fn light_traffic_builds_no_key_table() {
+fn keys_that_are_seldom_used_get_no_table() {
     let Some(traffic) = Traffic::new(167, 256 << 20) else { return };
     for now_ms in (0..8000).step_by(10) {
-        traffic.check([now_ms as usize / 400, now_ms as usize % 167], now_ms);
+        traffic.check([now_ms as usize / 40 % 167, now_ms as usize % 167], now_ms);
     }
-    assert!(traffic.engine.table_bytes() <= SMALL_BASE_RADIX.table_bytes());
+    assert!(traffic.engine.table_bytes() <= BASE_COMBS.table_bytes());
 }
 
 #[test]
@@ -256,13 +249,12 @@ fn leaders_in_turn_share_two_tables() {
 
 #[test]
 fn a_flood_gets_all_its_tables_within_the_budget() {
-    let budget_bytes = 41 << 20;
+    let budget_bytes = 9 << 20;
     let Some(traffic) = Traffic::new(167, budget_bytes) else { return };
     for round in 0..600 {
         traffic.check((0..64).map(|index| (64 * round + index) % 167), round as u64);
     }
     assert_eq!(traffic.keys_with_tables().len(), 167);
-    assert_eq!(traffic.engine.cache.base().radix.bits, LARGE_BASE_RADIX.bits);
     assert!(traffic.engine.table_bytes() <= budget_bytes);
 }
 

@@ -61,5 +61,5 @@ one record for its best data fragment, and one for parity. The peaks are 151 and
 
 **Eight slots emptied the pool.** With 16,000 open sets in each, an honest block of 2,000 sets stopped short, at about
 its reserve. Slots with over 4,096 sets now leave a third of the pool alone, and that block completes. By
-arithmetic it takes about 19 hostile slots in the window to empty the default pool now. Blocks of up to 1,536 sets
-never need it.
+arithmetic it takes about 19 hostile slots in the window to empty the default pool now. A 40 MB block in 32:32 sets
+fits in its reserve.

@@ -173,12 +173,22 @@ impl Cursor {
         self.closed.insert(slot..=slot);
     }
 
-    /// Whether the consumer has yet to hear of one of these slots. Those from before its time don't count.
-    pub(crate) fn lacks_any(&self, slots: RangeInclusive<u64>) -> bool {
+    /// Whether the consumer has yet to hear of a slot that ended before this checkpoint.
+    pub(crate) fn lacks_slots_before(&self, checkpoint: &Checkpoint) -> bool {
+        let before = &checkpoint.sequencer;
+        before.closed.runs().chain(before.ended.runs()).any(|slots| self.lacks_any(slots))
+    }
+
+    /// Slots from before the consumer's time don't count.
+    fn lacks_any(&self, slots: RangeInclusive<u64>) -> bool {
         let lowest_known = self.closed.first().map_or(0, |run| *run.start());
         let slots = (*slots.start()).max(lowest_known).max(self.from_slot)..=*slots.end();
         !slots.is_empty()
-            && self.closed.gaps(&slots).flatten().any(|slot| !self.open.contains_key(&slot))
+            && self
+                .closed
+                .gaps(&slots)
+                .flatten()
+                .any(|slot| !self.open.contains_key(&slot) && !self.ended.contains(&slot))
     }
 
     pub(crate) fn remembers_conflicts_of(&self, slot: u64) -> bool {

@@ -114,12 +114,16 @@ fn at_cursor(log: &LogReader, mut cursor: Cursor) -> Result<Place, Fault> {
         until_seq: head.marks.last().map_or(0, |run| run.first_seq),
         until_unix_us: cursor.unix_us,
     });
-    let (_, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
-    if trimmed.closed.runs().chain(trimmed.ended.runs()).any(|slots| cursor.lacks_any(slots)) {
+    let (_, trimmed) = oldest_checkpoint(log)?;
+    if cursor.lacks_slots_before(&trimmed) {
         return Err(Fault::Trimmed { seq: 0 });
     }
-    let place = seek_seq(log, shared_until_seq.unwrap_or(0).max(trimmed.next_seq), cursor)?;
-    Ok(Place { log_changed: true, ..place })
+    let from_seq = shared_until_seq.unwrap_or(0).max(trimmed.sequencer.next_seq);
+    match seek_seq(log, from_seq, cursor) {
+        // That event was kept a moment ago, and the check above may pass for a later one too.
+        Err(Fault::Trimmed { .. }) => Err(Fault::Overtaken),
+        place => Ok(Place { log_changed: true, ..place? }),
+    }
 }
 
 /// The log's state at its end.

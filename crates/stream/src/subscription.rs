@@ -7,7 +7,7 @@ use keelway_reassembly::Record;
 use prost::Message;
 
 use crate::{
-    cursor::Cursor,
+    cursor::{Backlog, Cursor},
     fault::{Fault, oldest_checkpoint},
     select::{LOST, Logged, abandon, select},
     start::{Place, locate},
@@ -161,10 +161,15 @@ impl Subscription {
         Ok(())
     }
 
-    /// The segment being read is gone. That is no loss if it had no more events.
+    /// The segment being read is gone. That is no loss if it had no more events, or if it was only
+    /// being read again after a change of log and had no slot that the consumer lacks.
     fn step_over_trim(&mut self, log: &LogReader) -> Result<(), Fault> {
         let (oldest, checkpoint) = oldest_checkpoint(log)?;
-        if checkpoint.sequencer.next_seq != self.cursor.next_seq {
+        let next_seq = checkpoint.sequencer.next_seq;
+        let is_reread = matches!(self.cursor.backlog, Some(Backlog::Shared { until_seq, .. }) if next_seq <= until_seq);
+        let is_no_loss = next_seq == self.cursor.next_seq
+            || (is_reread && !self.cursor.lacks_slots_before(&checkpoint));
+        if !is_no_loss {
             return Err(Fault::Trimmed { seq: 0 });
         }
         self.cursor.enter(&checkpoint);

@@ -228,3 +228,24 @@ fn a_slot_whose_first_ranges_the_new_log_trimmed_goes_on_only_if_it_chains() {
         assert!(consumer.ended[&100] == expected);
     }
 }
+
+#[test]
+fn a_trim_during_the_rereading_of_a_rolled_back_log_costs_nothing() {
+    let (mut node, mut consumer) = (TestNode::new(16 * SEGMENT_BYTES), Consumer::default());
+    let slots = |range: std::ops::Range<u64>| range.filter(|slot| slot % 10 != 0);
+    for slot in slots(1..200) {
+        node.send_blocks([slot]);
+        consumer.catch_up(&node);
+    }
+    let copy = node.disk.snapshot();
+    node.restart(|_| {});
+    consumer.catch_up(&node);
+
+    node.restart(|disk| disk.rollback(&copy));
+    let oldest = node.log().segments().start;
+    let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+    node.send_blocks(slots(200..215));
+    assert!(node.log().segments().start > oldest && oldest > 0);
+    drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    consumer.assert_has_blocks(slots(1..215));
+}

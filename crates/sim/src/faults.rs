@@ -52,7 +52,7 @@ impl Node {
             }
             Fault::FailedSync => {
                 self.disk.fail_sync_after(at.rng.random_range(0..6));
-                self.ailments.sync_may_fail = true;
+                self.ailments.sync_may_fail += 1;
             }
             Fault::FullDisk => {
                 self.disk
@@ -120,6 +120,6 @@ pub(crate) struct Ailments {
     pub behind_until: Duration,
     pub clock_wrong_until: Duration,
     pub clock_error_ms: i64,
-    pub sync_may_fail: bool,
+    pub sync_may_fail: u32,
     pub power_goes_after_restart: bool,
 }

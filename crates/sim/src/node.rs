@@ -286,9 +286,10 @@ impl Node {
             }
         } else if error.is_disk_full() && at.now < self.ailments.full_until {
             self.kill(until);
-        } else if self.ailments.sync_may_fail
-            && matches!(error, LedgerError::Log(LogError::Io { .. }))
+        } else if self.ailments.sync_may_fail > 0
+            && matches!(&error, LedgerError::Log(LogError::Io { cause, .. }) if cause.to_string() == "simulated sync failure")
         {
+            self.ailments.sync_may_fail -= 1;
             at.tally.note("stop after a failed sync");
             self.kill(until);
         } else if self.history.has_rotted {

@@ -1,0 +1,41 @@
+# The seeded simulator
+
+## The problem
+
+The faults that matter are rare orders of events: a kill between a write and its sync, then a power cut after the
+restart; a rollback while a consumer is in the middle of a slot. Real processes reach a few hundred such orders an
+hour. The simulator reaches about ten runs a second on each core, with some thirty faults in each.
+
+## Decisions
+
+**Production code only.** It drives the real owners, sequencer, log, subscriptions, relay routes, repairer and server.
+Only the disk, the clock and the wires are fakes. Threads, sockets, TLS and the node's queues are therefore outside it, and are
+left to the node's tests, the testnet and the audit.
+
+**Each run has only some kinds of fault.** With all sixteen on, a wipe soon erases whatever a rare fault had set up.
+
+**The log is checked apart from the consumers.** A cursor filters out repeats, so a log that delivered a set twice would
+look right to every consumer.
+
+**It counts what it reached.** The quick test fails if no run got as far as, say, a drop under pressure.
+
+## What it found
+
+In the product, nothing; the core's own tests came first, and it was reading and real processes that found the
+later bugs. Every failure so far was in the simulator's model, and each change to it was checked by a reviewer who
+had not written it.
+
+| Failure | Cause |
+| --- | --- |
+| 12 of 100 seeds: blocks without parity never completed | First guess: timers ran only every 25 ms. Fixing that changed nothing. The model called the node saturated whenever a commit was due, on a healthy disk too. |
+| 7 of 12,000: a full disk at a clean stop | Room was freed only in the step after the stop. |
+| 2 of 12,000: a consumer lacked a block that its node had | It had given up on a rotten log, and subscribed live after the node had caught up. |
+
+The review found one mend too loose: after one injected sync failure, any I/O error was excused for the rest of the run.
+
+## What it missed
+
+- A block could complete ahead of evidence that came in the same batch. The simulator's lies each break one rule, and it does not
+  know when evidence arrived. A brute-force oracle in review found 31 wrong cases in 1,074.
+- Trimming could overtake a consumer that was rereading a rolled-back log, which was then refused as too old. In the simulator a
+  read and a trim never overlap. The audit of real processes found it.

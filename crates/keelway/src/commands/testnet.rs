@@ -1,5 +1,7 @@
 //! `keelway testnet`.
 
+mod stand_in;
+
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -51,6 +53,10 @@ enum Step {
     Report(ReportArgs),
     /// Write test traffic to a pcap file, with its schedule
     Capture(capture::Options),
+    /// Write a schedule in which `testnet lead` leads every slot
+    Schedule(stand_in::ScheduleArgs),
+    /// Stand in for a validator: submit a block in every slot to a node that you started
+    Lead(stand_in::LeadArgs),
 }
 
 #[derive(clap::Args)]
@@ -128,6 +134,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 Plan::new(&args.options, Machines::Hosts(args.hosts), args.port, start_unix_ms)?;
             println!("{}", serde_json::to_string(&plan)?);
         }
+        Some(Step::Schedule(args)) => stand_in::write_schedule(args)?,
+        Some(Step::Lead(args)) => stand_in::lead(args)?,
         Some(Step::Capture(options)) => {
             println!("{}", serde_json::to_string(&capture::write(&options)?)?)
         }

@@ -150,7 +150,8 @@ impl PeerList {
     /// Reads the text of a list.
     pub fn parse(text: &str) -> Result<Self, PeerListError> {
         let mut peers = Vec::new();
-        for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+        for (number, line) in (1..).zip(lines) {
             let line = line.split('#').next().unwrap_or_default().trim();
             if !line.is_empty() {
                 peers.push(Peer::parse(line).map_err(|cause| format!("line {number}: {cause}"))?);

@@ -1,6 +1,7 @@
 //! The owners, the sequencer and the log together, on a simulated disk and clock.
 
 mod conflicts;
+mod copies;
 mod data_alone;
 mod forgers;
 mod memory;

@@ -1,6 +1,7 @@
 //! Relay, repair, catching up and fetch by id between running nodes.
 
 mod hostile;
+mod promises;
 mod rig;
 
 use std::collections::BTreeSet;

@@ -1,5 +1,6 @@
 //! Subscriptions over logs that the production pipeline wrote.
 
 mod changed_log;
+mod no_skips;
 mod rig;
 mod same_log;

@@ -1,0 +1,127 @@
+//! Promises that span a restart, the peers and the identity key.
+
+use std::sync::Arc;
+
+use keelway_node::proto::Kind;
+use keelway_node::{Keypair, Settings};
+use keelway_peers::net::Endpoint;
+use keelway_reassembly::{ConflictKind, verify_proof};
+use keelway_signature::{PublicKey, Signature, Signer};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+
+use crate::rig::{Block, CHAIN, Rig, TIP, events_until, key};
+
+#[tokio::test]
+async fn a_stored_proof_reaches_consumers_and_peers_after_a_restart() {
+    for is_clean in [true, false] {
+        let mut rig = Rig::new(2);
+        let slot = TIP - 100;
+        let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+        alone.set_tip(Some(TIP));
+        // No set is whole, so the proof is all that can show the peer the conflict.
+        let evidence = [0, 1].map(|version| Block::new(slot, 1, version).fragments().remove(0));
+        alone.submit_fragments(evidence.to_vec()).await.unwrap();
+        events_until(&alone, |kind| matches!(kind, Kind::Conflict(_))).await;
+        let before_the_stop = rig.disks[0].snapshot();
+        alone.stop().unwrap();
+        if !is_clean {
+            rig.disks[0].rollback(&before_the_stop);
+        }
+
+        (0..2).for_each(|node| rig.start(node));
+        rig.until_ready().await;
+        let schedule = keelway_node::Schedule::from_leaders([(slot, key(0).public())]);
+        for node in rig.nodes.values() {
+            let events = events_until(node, |kind| matches!(kind, Kind::Conflict(_))).await;
+            let proof = events.iter().find_map(|kind| match kind {
+                Kind::Conflict(conflict) => Some(&conflict.proof),
+                _ => None,
+            });
+            verify_proof(ConflictKind::Equivocation, slot, proof.unwrap(), &schedule, CHAIN)
+                .unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_hole_is_repaired_behind_newer_complete_blocks() {
+    let mut rig = Rig::new(2);
+    let blocks = |slots: std::ops::Range<u64>| slots.map(|slot| Block::new(TIP - 140 + slot, 3, 0));
+    let whole: Vec<_> = blocks(0..8).collect();
+    let mut holed: Vec<_> = blocks(0..8).collect();
+    // Each of the 7 ways to lack some of three sets, and then a complete block.
+    for (kept, block) in holed.iter_mut().enumerate() {
+        let mut bits = (0..3).map(|bit| kept >> bit & 1 == 1);
+        block.sets.retain(|_| bits.next().unwrap());
+    }
+    rig.preload(0, &whole.iter().collect::<Vec<_>>()).await;
+    rig.preload(1, &holed.iter().collect::<Vec<_>>()).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    for block in &whole {
+        rig.all_deliver(block).await;
+    }
+    assert_eq!(rig.nodes[&1].status().recoveries, 12, "only the missing sets");
+}
+
+#[tokio::test]
+async fn the_hosts_fragments_are_checked_like_any_others() {
+    let rig = Rig::running(2).await;
+    let block = Block::new(TIP, 1, 0);
+    let spoil = |fragment: bytes::Bytes| {
+        let mut forged = fragment.to_vec();
+        forged[200] ^= 1;
+        forged.into()
+    };
+    let forged = block.fragments().into_iter().map(spoil).collect();
+    rig.nodes[&0].submit_fragments(forged).await.unwrap();
+    rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
+    rig.all_deliver(&block).await;
+    let refused = |node| {
+        let outcomes = rig.nodes[&node].status().outcomes;
+        outcomes["bad_signature"] + outcomes["bad_proof"]
+    };
+    assert_eq!((refused(0), refused(1)), (64, 0));
+}
+
+/// Keeps all that it is asked to sign.
+struct Witness(Keypair, Mutex<Vec<Vec<u8>>>);
+
+impl Signer for Witness {
+    fn public(&self) -> PublicKey {
+        self.0.public()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.1.lock().push(message.to_vec());
+        self.0.sign(message)
+    }
+}
+
+#[tokio::test]
+async fn a_handshake_signs_nothing_that_could_pass_as_a_root() {
+    let witnesses = [0, 1].map(|node| Arc::new(Witness(key(node), Mutex::default())));
+    let [client, server] = witnesses.clone().map(|witness| Endpoint::new(witness, CHAIN));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let connecting = client.connect(key(1).public(), listener.local_addr().unwrap());
+    let accepting = async { server.accept(listener.accept().await.unwrap().0).await };
+    let (connected, accepted) = tokio::join!(connecting, accepting);
+    assert!(connected.is_ok() && accepted.is_ok());
+    for witness in witnesses {
+        let signed = witness.1.lock();
+        assert!(!signed.is_empty());
+        assert!(signed.iter().all(|message| message.starts_with(&[b' '; 64])));
+    }
+}
+
+#[tokio::test]
+async fn an_embedded_node_catches_no_signal() {
+    let _rig = Rig::running(2).await;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+    let caught = u64::from_str_radix(mask.trim(), 16).unwrap();
+    // Rust's runtime catches these two to report a stack overflow. The C library has some above 31.
+    let others = (1..32).filter(|signal| ![libc::SIGSEGV, libc::SIGBUS].contains(signal));
+    assert_eq!(others.filter(|signal| caught >> (signal - 1) & 1 == 1).count(), 0, "{mask}");
+}

@@ -20,7 +20,7 @@ use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
 use crate::{check, run};
 
-const CALM_US: u64 = 8 * SECOND;
+const CALM_US: u64 = 12 * SECOND;
 
 fn scenario() -> Scenario {
     Scenario {
@@ -60,7 +60,8 @@ pub async fn serve(
     }
 }
 
-/// Loads and reads a node that `serve` runs, until it has come back `losses` times.
+/// Loads and reads a node that `serve` runs, until it has come back `losses` times or more,
+/// and has then stayed up.
 pub async fn watch(
     node: &str,
     chain: Chain,
@@ -77,12 +78,12 @@ pub async fn watch(
     let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
     let consumers = roles.map(|role| consumer::spawn(&link, role, chain, scenario.sleeper_s));
     let traffic = Traffic::start(chain, &scenario, vec![address], link.clone())?;
-    let mut until_us = now_us() + most_s * SECOND;
+    let until_us = now_us() + most_s * SECOND;
     while now_us() < until_us {
         observe(&link, &mut record, &mut answered_us).await;
-        if record.runs.len() > losses {
-            traffic.only_honest();
-            until_us = until_us.min(now_us() + CALM_US);
+        let last = record.runs.last().filter(|_| record.runs.len() > losses);
+        if last.is_some_and(|run| answered_us > run.started_us + CALM_US) {
+            break;
         }
         sleep(Duration::from_millis(20)).await;
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
 
-use crate::message::{Answer, Holding, Proof, Request};
+use crate::message::{Answer, Holding, MAX_REPLY_FRAGMENTS, Proof, Request};
 
 /// The most ranges in one answer, and in one slot of it. The rest is offered at a later poll.
 const MAX_ANSWER_RANGES: usize = 65_536;
@@ -46,13 +46,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             Answer::Holdings(holdings)
         }
         Request::Sets { slot, indices, held } => {
-            let mut fragments = Vec::new();
-            for set in store.sets(*slot, indices.clone()) {
-                let held = held.iter().find(|(index, _)| *index == set.key().index);
-                fragments.extend(completing(&set, held.map(|held| held.1).unwrap_or_default()));
-            }
-            fragments.truncate(crate::message::MAX_REPLY_FRAGMENTS);
-            Answer::Fragments(fragments)
+            join_sets(rebuild_sets(store, *slot, indices.clone(), held))
         }
         Request::Proofs { slot, kinds } => {
             let mut proofs = store.proofs(*slot);
@@ -64,6 +58,27 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
         }
         Request::TakeProof(_) => Answer::Taken,
     }
+}
+
+/// For each set that meets `indices`: its index, and the fragments that complete it.
+pub(crate) fn rebuild_sets(
+    store: &(impl Store + ?Sized),
+    slot: u64,
+    indices: Range<u32>,
+    held: &[(u32, Positions)],
+) -> Vec<(u32, Vec<Bytes>)> {
+    let rebuild = |set: &WholeSet| {
+        let held = held.iter().find(|(index, _)| *index == set.key().index);
+        (set.key().index, completing(set, held.map(|held| held.1).unwrap_or_default()))
+    };
+    store.sets(slot, indices).iter().map(rebuild).collect()
+}
+
+/// One answer from [`rebuild_sets`] of neighbouring ranges, which may share a set.
+pub(crate) fn join_sets(mut sets: Vec<(u32, Vec<Bytes>)>) -> Answer {
+    sets.dedup_by_key(|(index, _)| *index);
+    let fragments = sets.into_iter().flat_map(|(_, fragments)| fragments);
+    Answer::Fragments(fragments.take(MAX_REPLY_FRAGMENTS).collect())
 }
 
 /// The set with `root` and those before it, last first, until they cover `indices` indices.
@@ -120,7 +135,7 @@ impl RateLimit {
         self.paid_until <= now
     }
 
-    /// Charges for `request`, whose answer took `bytes`, and `work` of a thread's time.
+    /// Charges for `request`, whose answer took `bytes`, and a worker for the time `work`.
     pub fn charge(
         &mut self,
         request: &Request,

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -20,7 +21,7 @@ use super::{Host, Receiver, Sender, Service};
 use crate::counters::Counter;
 use crate::message::{Answer, Call, Reply, Request};
 use crate::repair::Readiness;
-use crate::serve::{RateLimit, answer};
+use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
 
 const HANDSHAKES: usize = 128;
 const CONNECTIONS: usize = 512;
@@ -28,8 +29,10 @@ const CONNECTIONS: usize = 512;
 const CONNECTIONS_PER_PEER: usize = 1 + super::CONCURRENT_FETCHES;
 /// Answers that wait in memory for a peer to read them.
 const UNSENT_ANSWERS: usize = 32;
-/// Threads that read the log and rebuild fragments.
+/// Requests that read the log at one time.
 const WORKERS: usize = 2;
+/// Most of the time for a set goes on waiting for the disk, so a request is spread over threads.
+const INDICES_PER_THREAD: u32 = 128;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 /// Partners are polled every few seconds, so a connection this quiet is dead.
 const IDLE_TIME: Duration = Duration::from_secs(30);
@@ -176,11 +179,19 @@ impl<H: Host> Server<H> {
             return Ok((answer(request, parts.host.log()), Duration::ZERO));
         }
         let _worker = self.workers.acquire().await.map_err(io::Error::other)?;
-        let (service, request) = (self.service.clone(), request.clone());
-        let work = move || {
-            let began = service.now();
-            (answer(&request, service.parts.host.log()), service.now() - began)
+        let began = self.service.now();
+        let answer = if let Request::Sets { slot, indices, held } = &**request {
+            let rebuild = |start| {
+                let (service, slot, held) = (self.service.clone(), *slot, held.clone());
+                let part = start..indices.end.min(start + INDICES_PER_THREAD);
+                spawn_blocking(move || rebuild_sets(service.parts.host.log(), slot, part, &held))
+            };
+            let parts = indices.clone().step_by(INDICES_PER_THREAD as usize).map(rebuild);
+            join_sets(try_join_all(parts).await?.into_iter().flatten().collect())
+        } else {
+            let (service, request) = (self.service.clone(), request.clone());
+            spawn_blocking(move || answer(&request, service.parts.host.log())).await?
         };
-        Ok(spawn_blocking(work).await?)
+        Ok((answer, self.service.now() - began))
     }
 }

@@ -15,6 +15,17 @@ const LIVE_SLOTS: usize = 2;
 /// No partner is asked for more once all together have this many data indices open: 40 MB.
 const MAX_OPEN_INDICES: u32 = 32_768;
 
+/// A partner with this many indices of a slot open is getting through it quickly.
+const STREAMING_INDICES: u32 = 2048;
+
+/// Whether a partner may join in on a slot that another is streaming. Partners that take turns
+/// within a slot each read all of it from disk, because their logs read ahead.
+#[derive(Clone, Copy, PartialEq)]
+enum Sharing {
+    Avoided,
+    Allowed,
+}
+
 impl Repairer {
     pub(super) fn ask(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         let offered = self.partners.iter().flat_map(|partner| partner.offers.keys().copied());
@@ -23,17 +34,26 @@ impl Repairer {
         slots.dedup();
         let live = LIVE_SLOTS.min(slots.len());
         slots.rotate_right(live);
-        for slot in slots {
-            if self.partners.iter().all(|p| p.offers.is_empty() || p.room().is_none()) {
-                break;
-            }
-            if let Some(mine) = view.slots.get(&slot) {
-                self.ask_for_slot(slot, mine, now, out);
+        for sharing in [Sharing::Avoided, Sharing::Allowed] {
+            for slot in &slots {
+                if self.partners.iter().all(|p| p.offers.is_empty() || p.room().is_none()) {
+                    return;
+                }
+                if let Some(mine) = view.slots.get(slot) {
+                    self.ask_for_slot(*slot, mine, sharing, now, out);
+                }
             }
         }
     }
 
-    fn ask_for_slot(&mut self, slot: u64, mine: &SlotView, now: Duration, out: &mut Vec<Action>) {
+    fn ask_for_slot(
+        &mut self,
+        slot: u64,
+        mine: &SlotView,
+        sharing: Sharing,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
         let Some(plan) = self.plans.get(&slot) else { return };
         if !plan.is_stalled() && self.catch_up.is_none() {
             return;
@@ -47,6 +67,13 @@ impl Repairer {
             }
             if self.partners.iter().map(Partner::open_indices).sum::<u32>() >= MAX_OPEN_INDICES {
                 return;
+            }
+            let streams = |(other, partner): (usize, &Partner)| {
+                let open = partner.requests.iter().filter(|r| r.slot == slot && r.is_reserved(now));
+                other != at && open.map(OpenRequest::indices).sum::<u32>() >= STREAMING_INDICES
+            };
+            if sharing == Sharing::Avoided && self.partners.iter().enumerate().any(streams) {
+                continue;
             }
             let mut taken = Taken::held_in(mine);
             for (other, partner) in self.partners.iter().enumerate() {

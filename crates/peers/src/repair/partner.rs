@@ -45,7 +45,7 @@ pub(super) struct OpenRequest {
 }
 
 impl OpenRequest {
-    fn indices(&self) -> u32 {
+    pub fn indices(&self) -> u32 {
         match &self.want {
             Want::Sets(indices) => indices.end - indices.start,
             Want::Rival | Want::Proofs(_) => MIN_ALLOWANCE,

@@ -34,6 +34,8 @@ pub(crate) enum Fault {
     StallConsumer,
     /// Splits a cluster in two at random.
     Partition,
+    /// The machine is destroyed, and one with an empty disk and another address takes its place.
+    Replace,
 }
 
 impl Node {
@@ -71,6 +73,10 @@ impl Node {
                 }
             },
             Fault::Wipe => self.wipe(until),
+            Fault::Replace => {
+                self.wipe(until);
+                at.network.move_node(self.index, at.now..=until + (until - at.now), at.rng);
+            }
             Fault::BitRot => {
                 self.disk.rot();
                 self.history.lineage += 1;

@@ -18,7 +18,7 @@ use keelway_reassembly::{Origin, RelayFilter, Window};
 use keelway_stream::archive::Archive;
 use rand::Rng;
 
-use crate::network::{Delivery, Link, node_at};
+use crate::network::{Delivery, Link};
 use crate::scenario::CHAIN_VERSION;
 use crate::world::Moment;
 
@@ -61,6 +61,14 @@ impl Member {
         }
     }
 
+    pub fn reload(&mut self, list: Arc<PeerList>, at: &mut Moment<'_>) {
+        at.tally.note("peer list reloaded");
+        let me = at.scenario.seed.identity(self.index).public();
+        self.routes = Routes::new(Some((list.clone(), me)), Vec::new());
+        self.repairer.set_list(list.clone(), &mut self.actions);
+        (self.list, self.due) = (list, at.now);
+    }
+
     pub fn is_ready(&self) -> bool {
         *self.repairer.readiness() == Readiness::Ready
     }
@@ -86,8 +94,10 @@ impl Member {
                 self.routes.addresses(&fragment, is_own, tip, &mut addresses);
             }
             let bytes = Bytes::from(fragment.bytes);
-            for to in addresses.drain(..) {
-                at.network.relay(self.index, node_at(to), bytes.clone(), at.now, at.rng);
+            for address in addresses.drain(..) {
+                if let Some(to) = at.network.node_at(address) {
+                    at.network.relay(self.index, to, bytes.clone(), at.now, at.rng);
+                }
             }
         }
         Ok(())
@@ -145,7 +155,8 @@ impl Member {
     }
 
     fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) {
-        let Some(server) = self.list.find(&peer).map(|peer| node_at(peer.address)) else { return };
+        let address = self.list.find(&peer).map(|peer| peer.address);
+        let Some(server) = address.and_then(|address| at.network.node_at(address)) else { return };
         let link =
             *self.links.entry(peer).or_insert_with(|| at.network.connect(self.index, server));
         at.network.carry(link, Delivery::Call(link, call), at.now);

@@ -1,11 +1,13 @@
 //! Datagrams, and connections that deliver in order or not at all.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_peers::{Call, Reply};
+use keelway_peers::{Call, PeerList, Reply};
 use keelway_reassembly::Origin;
 use rand::Rng;
 
@@ -29,6 +31,11 @@ pub(crate) enum Delivery {
 pub(crate) struct Network {
     /// For each node, by time of arrival.
     in_flight: Vec<BTreeMap<Duration, Vec<Delivery>>>,
+    /// Where the nodes really are. A single node has no list.
+    list: Option<Arc<PeerList>>,
+    /// For each node, when its operator hands it that list.
+    list_due: Vec<Duration>,
+    moves: u32,
     one_way: Duration,
     /// The share of relayed datagrams lost.
     pub loss: f64,
@@ -38,23 +45,49 @@ pub(crate) struct Network {
     links: u64,
 }
 
-/// The address that the peer list gives a node.
+/// The address that the peer list first gives a node. Its port never changes.
 pub(crate) fn address(node: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 10_000 + node as u16))
 }
 
-pub(crate) fn node_at(address: SocketAddr) -> usize {
+fn node_of(address: SocketAddr) -> usize {
     usize::from(address.port() - 10_000)
 }
 
 impl Network {
-    pub fn new(nodes: usize, one_way: Duration, loss: f64) -> Self {
+    pub fn new(list: Option<Arc<PeerList>>, one_way: Duration, loss: f64) -> Self {
+        let nodes = list.as_ref().map_or(1, |list| list.peers().len());
         Self {
+            list,
+            list_due: vec![Duration::ZERO; nodes],
             in_flight: (0..nodes).map(|_| BTreeMap::new()).collect(),
             one_way,
             loss,
             ..Self::default()
         }
+    }
+
+    /// Nobody is at an address that a node has moved from.
+    pub fn node_at(&self, address: SocketAddr) -> Option<usize> {
+        let peers = self.list.as_ref()?.peers();
+        peers.iter().any(|peer| peer.address == address).then(|| node_of(address))
+    }
+
+    /// Gives a node a new address. Each of the others learns of it at its own time in `told`.
+    pub fn move_node(&mut self, node: usize, told: RangeInclusive<Duration>, rng: &mut impl Rng) {
+        let Some(list) = &mut self.list else { return };
+        self.moves += 1;
+        let mut peers = list.peers().to_vec();
+        for peer in peers.iter_mut().filter(|peer| node_of(peer.address) == node) {
+            peer.address.set_ip(Ipv4Addr::from(Ipv4Addr::LOCALHOST.to_bits() + self.moves).into());
+        }
+        *list = Arc::new(PeerList::new(peers).expect("only an address has changed"));
+        self.list_due.fill_with(|| rng.random_range(told.clone()));
+    }
+
+    /// The newest list, if `node` has been handed it.
+    pub fn list_for(&self, node: usize, now: Duration) -> Option<&Arc<PeerList>> {
+        self.list.as_ref().filter(|_| now >= self.list_due[node])
     }
 
     /// For senders that are not nodes, and for a node's own host and repair.
@@ -101,9 +134,10 @@ impl Network {
         std::mem::replace(&mut self.in_flight[node], later).into_values().flatten().collect()
     }
 
-    /// Ends loss and partitions, and forgets the packets that the storm delayed.
+    /// Ends loss, partitions and stale lists, and forgets the packets that the storm delayed.
     pub fn calm(&mut self) {
         (self.loss, self.partition) = Default::default();
+        self.list_due.fill(Duration::ZERO);
         let deliveries = self.in_flight.iter_mut().flat_map(BTreeMap::values_mut);
         deliveries.for_each(|due| {
             due.retain(|one| !matches!(one, Delivery::Packet(_, Origin::Network(_))))

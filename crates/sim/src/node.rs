@@ -77,6 +77,7 @@ impl Node {
     /// Does one step's work on what has arrived. A node that is not awake loses it.
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.make_room_if_due(at.now);
+        self.reload_if_due(at);
         let just_started = self.run.is_none() && at.now >= self.ailments.down_until;
         if just_started {
             self.start(at)?;
@@ -126,6 +127,17 @@ impl Node {
             self.cut_power(at.now);
         }
         Ok(())
+    }
+
+    fn reload_if_due(&mut self, at: &mut Moment<'_>) {
+        if let (Some(own), Some(list)) = (&mut self.peers, at.network.list_for(self.index, at.now))
+            && !Arc::ptr_eq(own, list)
+        {
+            *own = list.clone();
+            if let Some(Run { member: Some(member), .. }) = &mut self.run {
+                member.reload(own.clone(), at);
+            }
+        }
     }
 
     /// Handles calls and replies, and returns the packets.

@@ -53,7 +53,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         now: Duration::ZERO,
         scenario,
         truth: &Truth::new(&scenario.chain),
-        network: &mut Network::new(count, scenario.one_way, scenario.weather.loss),
+        network: &mut Network::new(list, scenario.one_way, scenario.weather.loss),
         rng: &mut rng,
         tally: &mut tally,
     };

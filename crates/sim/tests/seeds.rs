@@ -17,6 +17,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "consumer resumed on another log",
         "crash at a write or sync",
         "drop: pressure",
+        "peer list reloaded",
         "stop after a failed sync",
     ] {
         assert!(tally.count(reached) > 0, "no run got to: {reached}");

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -17,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use crate::udp::BATCH_BYTES;
+use crate::udp::{BATCH_BYTES, Queue, SOCKETS_PER_OWNER};
 
 /// Room for handed-over packets. The owner holds as much again while it works on them.
 const HANDED_OVER_BYTES: usize = 1280 << 10;
@@ -142,10 +141,12 @@ impl Inbox {
         mail.parcel = if with_parcel { contents.parcels.pop_front() } else { None };
     }
 
-    /// Sleeps until the bell rings, the socket holds a packet, or the time is up.
-    pub fn wait(&self, socket: &UdpSocket, timeout: Duration) {
-        let mut sources =
-            [PollFd::new(&self.bell, PollFlags::IN), PollFd::new(socket, PollFlags::IN)];
+    /// Sleeps until the bell rings, the queue holds a packet, or the time is up.
+    pub fn wait(&self, queue: &Queue, timeout: Duration) {
+        let mut sources: [_; 1 + SOCKETS_PER_OWNER] = std::array::from_fn(|source| match source {
+            0 => PollFd::new(&self.bell, PollFlags::IN),
+            _ => PollFd::new(&queue.0[source - 1], PollFlags::IN),
+        });
         // An interrupted wait is only an early turn.
         let _ = poll(&mut sources, timeout.try_into().ok().as_ref());
         if !sources[0].revents().is_empty() {

@@ -1,4 +1,4 @@
-//! One owner, fed from its own socket and its inbox.
+//! One owner, fed from its own sockets and its inbox.
 //!
 //! The thread waits for nothing but packets: not for the disk, another owner or a consumer. Idle,
 //! it sleeps in `poll`. Under load it naps between turns, because waking for each packet costs more
@@ -21,7 +21,7 @@ use self::pace::Backlog;
 pub use self::traffic::Traffic;
 use crate::core::Core;
 use crate::inbox::Mail;
-use crate::udp::{BATCH, Batch, QueueState, queue_state};
+use crate::udp::{Batch, QueueState, SOCKETS_PER_OWNER};
 
 /// An owner is helped by this many of the threads before it, and its inbox has room for them all.
 const HELPERS: usize = 5;
@@ -58,9 +58,9 @@ impl OwnerThread {
     /// Runs until the node stops, then reports each incomplete set as dropped.
     pub fn run(mut self) -> io::Result<()> {
         let core = self.core.clone();
-        let (socket, inbox) = (&core.port.sockets[self.index], &core.inboxes[self.index]);
+        let (queue, inbox) = (&core.port.queues[self.index], &core.inboxes[self.index]);
         let (batch, mail) = (&mut Batch::new(), &mut Mail::default());
-        let nap = pace::nap_length(core.port.buffer_bytes, core.inboxes.len());
+        let nap = pace::nap_length(core.port.buffer_bytes, core.inboxes.len() * SOCKETS_PER_OWNER);
         let mut is_dense = false;
         while !core.is_stopping() {
             let turn = self.turn(batch, mail)?;
@@ -71,7 +71,7 @@ impl OwnerThread {
                 std::thread::sleep(pace::until_next_beat(core.now().monotonic, nap));
             } else {
                 let since = Instant::now();
-                inbox.wait(socket, self.time_to_deadline());
+                inbox.wait(queue, self.time_to_deadline());
                 // A nap after a lone packet would only add a wake-up.
                 is_dense = since.elapsed() < nap;
             }
@@ -84,9 +84,9 @@ impl OwnerThread {
     }
 
     fn turn(&mut self, batch: &mut Batch, mail: &mut Mail) -> io::Result<Turn> {
-        let socket = &self.core.port.sockets[self.index];
-        let is_full = batch.receive(socket)? == BATCH;
-        let queue = if is_full { queue_state(socket)? } else { QueueState::default() };
+        let queue = &self.core.port.queues[self.index];
+        let is_full = batch.receive(queue)?;
+        let queue = if is_full { queue.state()? } else { QueueState::default() };
         if pace::needs_help(queue) {
             let owners = self.core.inboxes.len();
             let helpers =
@@ -132,31 +132,33 @@ impl OwnerThread {
         let (core, index, mut helped) = (self.core.clone(), self.index, false);
         let owners = core.inboxes.len();
         for neighbour in (1..owners).take(HELPERS).map(|ahead| (index + ahead) % owners) {
-            let socket = &core.port.sockets[neighbour];
-            if pace::needs_help(queue_state(socket)?)
+            let queue = &core.port.queues[neighbour];
+            if pace::needs_help(queue.state()?)
                 && core.inboxes[neighbour].has_room_for(HELPERS)
                 && !core.reports.is_saturated()
-                && batch.receive(socket)? > 0
             {
+                batch.receive(queue)?;
                 let (now, is_shedding) = (core.now(), core.shedding[neighbour].load(Relaxed));
                 let load = if is_shedding { Load::Behind } else { Load::Normal };
                 let packets = self.unpack(batch, now);
                 let authentic = self.owner.screen(&packets, now, load);
                 self.hand_over(authentic);
-                helped = true;
+                helped |= !packets.is_empty();
             }
         }
         Ok(helped)
     }
 
     fn unpack<'a>(&mut self, batch: &'a Batch, now: Now) -> Vec<Packet<'a>> {
-        let packets: Vec<_> = (batch.iter())
+        let mut packets: Vec<_> = (batch.iter())
             .map(|datagram| Packet {
                 bytes: datagram.bytes,
                 origin: Origin::Network(datagram.source),
                 received_unix: datagram.received_unix.unwrap_or(now.unix),
             })
             .collect();
+        // The sockets' shares are merged back into the order of arrival.
+        packets.sort_by_key(|packet| packet.received_unix);
         if let Some(last) = packets.last() {
             self.traffic.last_datagram_unix = Some(last.received_unix);
         }

@@ -11,6 +11,8 @@ const LONGEST_NAP: Duration = Duration::from_millis(1);
 const BURST_BYTES_PER_US: u32 = 1152;
 /// About three batches.
 const HELP_BYTES: u32 = 900_000;
+/// About 1,800 packets, which a flooded thread works off in 10 ms.
+const LONG_BYTES: u32 = 4 << 20;
 /// Batches over which the trend of a backlog is judged.
 const TREND_BATCHES: u32 = 2;
 
@@ -44,8 +46,8 @@ pub struct Backlog {
 impl Backlog {
     /// Call it for each batch. `delay` is how long the batch's packets were queued.
     pub fn load(&mut self, queue: QueueState, delay: Duration) -> Load {
-        let eighths = queue.queued_bytes.div_ceil((queue.limit_bytes / 8).max(1));
-        if eighths <= 1 || (eighths <= 2 && !self.is_growing) {
+        let long_bytes = LONG_BYTES.min(queue.limit_bytes / 4);
+        if queue.queued_bytes <= if self.is_growing { long_bytes / 2 } else { long_bytes } {
             *self = Self::default();
             return Load::Normal;
         }
@@ -54,7 +56,8 @@ impl Backlog {
             self.earlier_delay = delay;
         }
         self.batches = self.batches.wrapping_add(1);
-        if self.is_growing || eighths > 6 { Load::Behind } else { Load::Normal }
+        let nearly_full = queue.queued_bytes > queue.limit_bytes / 4 * 3;
+        if self.is_growing || nearly_full { Load::Behind } else { Load::Normal }
     }
 }
 

@@ -16,8 +16,8 @@ const SLOT_BYTES: u64 = 540_000;
 const SPARE_SET_BYTES: u64 = 450;
 /// Room for two slots with the most sets allowed.
 const LEAST_SPARE_SETS: u64 = 40_000;
-/// A table for the leader of each slot, and for the base point its share of 4 MiB.
-const SLOT_TABLE_BYTES: u64 = 256 << 10;
+/// A table for the leader of each slot, and for the base point its share of 240 KiB.
+const SLOT_TABLE_BYTES: u64 = 56 << 10;
 const LEAST_SHARED_BYTES: u64 = 32 * MIB;
 
 /// The ceilings that keep a node under its memory limit.

@@ -6,10 +6,13 @@ use keelway_fragment::offset;
 use keelway_reassembly::Router;
 use libc::{
     BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_K, BPF_LD, BPF_LDX, BPF_LSH, BPF_MEM, BPF_MISC,
-    BPF_MOD, BPF_MUL, BPF_OR, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_X, BPF_XOR, sock_filter,
+    BPF_MOD, BPF_MUL, BPF_OR, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_W, BPF_X, BPF_XOR, SKF_AD_OFF,
+    SKF_AD_RANDOM, sock_filter,
 };
 
-/// Returns the index of the owner's socket, in the order of binding.
+use super::SOCKETS_PER_OWNER;
+
+/// Returns the index of a random one of the owner's sockets, in the order of binding.
 pub fn program(router: &Router) -> Vec<sock_filter> {
     let [a, b, c] = router.multipliers();
     let mut program = load_little_endian(offset::SLOT);
@@ -25,6 +28,11 @@ pub fn program(router: &Router) -> Vec<sock_filter> {
         with_constant(BPF_MUL, c),
         with_constant(BPF_RSH, 16),
         with_constant(BPF_MOD, router.owners() as u32),
+        with_constant(BPF_MUL, SOCKETS_PER_OWNER as u32),
+        copy_to_x(),
+        step(BPF_LD | BPF_W | BPF_ABS, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+        with_constant(BPF_MOD, SOCKETS_PER_OWNER as u32),
+        with_x(BPF_ADD),
         step(BPF_RET | BPF_A, 0),
     ]);
     program

@@ -7,8 +7,11 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-/// Datagrams taken by one `recvmmsg`.
+use super::{Queue, SOCKETS_PER_OWNER};
+
+/// Datagrams taken from a queue at once.
 pub const BATCH: usize = 128;
+const SHARE: usize = BATCH / SOCKETS_PER_OWNER;
 /// Bytes kept of a datagram. What follows a fragment never affects a verdict, so the rest is cut.
 const DATAGRAM_BYTES: usize = 1280;
 pub const BATCH_BYTES: usize = BATCH * DATAGRAM_BYTES;
@@ -52,12 +55,18 @@ impl Batch {
         Self { bytes: vec![0; BATCH_BYTES], envelopes, headers, len: 0 }
     }
 
-    /// Replaces the batch by what the socket holds now, without waiting. Returns how many that is.
-    pub fn receive(&mut self, socket: &UdpSocket) -> io::Result<usize> {
+    /// Replaces the batch by an equal share from each socket, without waiting. Returns whether any
+    /// may hold more.
+    pub fn receive(&mut self, queue: &Queue) -> io::Result<bool> {
         self.len = 0;
-        let buffers = self.bytes.chunks_exact_mut(DATAGRAM_BYTES);
+        queue.0.iter().try_fold(false, |more, socket| Ok(more | (self.add_share(socket)? == SHARE)))
+    }
+
+    fn add_share(&mut self, socket: &UdpSocket) -> io::Result<usize> {
+        let headers = &mut self.headers[self.len..][..SHARE];
+        let buffers = self.bytes.chunks_exact_mut(DATAGRAM_BYTES).skip(self.len);
         for ((header, envelope), buffer) in
-            self.headers.iter_mut().zip(&mut self.envelopes).zip(buffers)
+            headers.iter_mut().zip(&mut self.envelopes[self.len..]).zip(buffers)
         {
             envelope.buffer.iov_base = buffer.as_mut_ptr().cast();
             envelope.buffer.iov_len = buffer.len();
@@ -69,18 +78,18 @@ impl Batch {
             header.msg_control = (&raw mut envelope.timestamp).cast();
             header.msg_controllen = size_of::<Timestamp>() as _;
         }
-        let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
-        // SAFETY: there are BATCH headers, and each points at buffers of the stated sizes that
+        let (fd, headers) = (socket.as_raw_fd(), headers.as_mut_ptr());
+        // SAFETY: there are SHARE headers, and each points at buffers of the stated sizes that
         // `self` owns and that nothing else uses during the call.
         let count = unsafe {
-            libc::recvmmsg(fd, headers, BATCH as _, libc::MSG_DONTWAIT as _, std::ptr::null_mut())
+            libc::recvmmsg(fd, headers, SHARE as _, libc::MSG_DONTWAIT as _, std::ptr::null_mut())
         };
-        match usize::try_from(count).map_err(|_| io::Error::last_os_error()) {
-            Ok(count) => self.len = count,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
-        }
-        Ok(self.len)
+        let count = match usize::try_from(count).map_err(|_| io::Error::last_os_error()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            count => count?,
+        };
+        self.len += count;
+        Ok(count)
     }
 
     pub fn len(&self) -> usize {

@@ -14,7 +14,8 @@ use super::Origin;
 
 /// At 500,000 forgeries a second an entry lasts 16 ms, longer than a set takes to arrive.
 const TABLE_LEN: usize = 8192;
-const POSITIONS_TO_EARN_A_CHECK: u32 = 4;
+/// An honest set loses the positions before this one, on each thread that screens it.
+const POSITIONS_TO_EARN_A_CHECK: u32 = 2;
 /// In one batch. Clean addresses are free to a forger, and all are clean when a flood begins.
 pub(super) const CHECKS_ON_TRUST: u32 = 8;
 const DIRTY_FOR: Duration = Duration::from_secs(1);

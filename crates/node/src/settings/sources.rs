@@ -24,10 +24,19 @@ impl SettingsArgs {
 
     /// Defaults, then the file, then the flags, checked to be enough to run a node.
     pub fn load(&self) -> Result<Settings, SettingsError> {
-        match self.load_partial()? {
+        let checked = match self.load_partial()? {
             (settings, missing) if missing.is_empty() => settings.validate().map(|()| settings),
             (_, missing) => Err(SettingsError::Missing(missing[0])),
-        }
+        };
+        checked.map_err(|error| match (&error, self.config()) {
+            (SettingsError::Invalid { name, .. }, _) if self.has_flag(name) => error,
+            (_, Some(path)) => SettingsError::File { path: path.into(), cause: error.to_string() },
+            (_, None) => error,
+        })
+    }
+
+    fn has_flag(&self, name: &str) -> bool {
+        self.0.try_contains_id(&name.replace('-', "_")).unwrap_or(false)
     }
 
     /// Like [`load`](Self::load) but unchecked, with the names of required settings not given.
@@ -36,8 +45,7 @@ impl SettingsArgs {
         settings
             .update_from_arg_matches(&self.0)
             .map_err(|error| SettingsError::Invalid { name: "flags", cause: error.to_string() })?;
-        let given =
-            |name: &str| in_file.contains_key(name) || self.0.contains_id(&name.replace('-', "_"));
+        let given = |name: &str| in_file.contains_key(name) || self.has_flag(name);
         Ok((settings, REQUIRED.into_iter().filter(|name| !given(name)).collect()))
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_api::{Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, proto};
-use keelway_fragment::{Root, Schedule, ScheduleError};
-use keelway_reassembly::TipSource;
+use keelway_fragment::{Fragment, Root, Schedule, ScheduleError};
+use keelway_reassembly::{TipSource, Window};
 
 use crate::cluster::Cluster;
 use crate::core::Core;
@@ -36,7 +36,10 @@ impl NodeHandle {
 
     /// Takes the host's own fragments. They are verified, logged and delivered like any others, and
     /// never turned away for load: the call waits instead, until the owners have worked on them all.
+    ///
+    /// If any is malformed, outside the window or unscheduled, the call is refused and takes none.
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        self.check_admissible(&fragments).map_err(Refusal::Invalid)?;
         self.cluster.submit(fragments).await;
         if self.core.is_stopping() { Err(Refusal::Stopping) } else { Ok(()) }
     }
@@ -118,6 +121,23 @@ impl NodeHandle {
     /// Begins a clean stop and returns at once. [`Node::wait`](crate::Node::wait) says when it is done.
     pub fn request_stop(&self) {
         self.core.request_stop(None);
+    }
+
+    /// The owners would only count these, and the host would believe that its block had gone out.
+    fn check_admissible(&self, fragments: &[Bytes]) -> Result<(), String> {
+        let (Window { first, last, .. }, schedule) = (self.core.window(), self.core.schedule());
+        for (number, bytes) in fragments.iter().enumerate() {
+            let fragment = Fragment::parse(bytes, self.core.settings.chain_version);
+            let slot =
+                fragment.map_err(|why| format!("fragment {number} is refused: {why}"))?.slot();
+            if !(first..=last).contains(&slot) {
+                return Err(format!(
+                    "slot {slot} is outside the window, {first} to {last}; check the clock or set the tip"
+                ));
+            }
+            schedule.leader(slot).ok_or_else(|| format!("slot {slot} is not in the schedule"))?;
+        }
+        Ok(())
     }
 
     /// Past epochs are let go, or a year of them would outgrow the memory limit.

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use keelway_node::{Keypair, Node, Refusal, Schedule, Settings};
 
-use crate::rig::{Rig, TIP, events_until, is_block};
+use crate::rig::{Rig, TIP, counted, events_until, is_block};
 
 #[test]
 fn a_second_node_on_the_same_folder_or_port_is_refused() {
@@ -52,15 +52,32 @@ async fn the_root_holds_the_tail_of_the_window() {
     let rig = Rig::new(1);
     let (node, slot) = (rig.start(), TIP - 200);
     let fragments = rig.block(slot, 1).fragments();
-    node.submit_fragments(fragments.clone()).await.unwrap();
+    rig.send(&node, &fragments);
     assert_eq!(node.status().outcomes["too_old"], 64);
     assert_eq!(node.set_root(Some(slot)).first, slot);
     node.submit_fragments(fragments).await.unwrap();
     node.flush().await.unwrap();
     let status = node.status();
-    assert_eq!((status.last_block_slot, status.last_packet_unix_ms), (Some(slot), None));
+    assert_eq!(status.last_block_slot, Some(slot));
     assert_eq!(node.set_root(None).first, TIP - 150);
     assert!(!node.set_tip(None).tip_from_host);
+}
+
+#[tokio::test]
+async fn a_submission_that_the_owners_would_discard_is_refused_whole() {
+    let rig = Rig::new(1);
+    let (node, good) = (rig.start(), rig.block(TIP, 1).fragments());
+    for (bad, cause) in [
+        (rig.block(TIP + 17, 1).fragments(), "outside the window"),
+        (rig.block(TIP + 11, 1).fragments(), "not in the schedule"),
+        (vec!["short".into()], "fragment 64"),
+    ] {
+        let refusal = node.submit_fragments([good.clone(), bad].concat()).await.unwrap_err();
+        assert!(matches!(&refusal, Refusal::Invalid(why) if why.contains(cause)), "{refusal}");
+    }
+    node.submit_fragments(good).await.unwrap();
+    let status = node.status();
+    assert_eq!((counted(&status), status.last_packet_unix_ms), (64, None));
 }
 
 #[tokio::test]

@@ -42,7 +42,8 @@ so these test the planner alone.
 ## Found on running nodes
 
 - **A conflicted slot differed for ever.** Nodes abandon it with different sets in hand, so every poll's answer
-  listed it. Such a slot is now fingerprinted and offered by its proofs alone.
+  could list it. Such a slot is now fingerprinted and offered by its proofs alone. The gain was small: at 50 nodes
+  with lying leaders, a node's incoming peer traffic fell from 13.9 to 12.4 kB/s.
 - **A rate limit could be shed by reconnecting.** An account was forgotten as soon as its peer could be served
   again, which is up to 200 ms before its debt is paid. A test that reconnects for each request caught it.
 - **With `tip = "host"`, a node would have been ready at once**, having caught up with the empty window that it

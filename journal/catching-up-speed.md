@@ -1,0 +1,39 @@
+# How fast a node catches up
+
+A node that was down for 30 s at full load is 3 GB behind, and has 30 s. Every figure here comes from a
+32-core machine that was busy with other work (load average 40 to 150), with all nodes on one disk.
+
+## Without live traffic
+
+`KEELWAY_CPU=avx512 cargo bench -p keelway-node --bench catch_up`: an empty node takes 721 MB of blocks from
+three peers.
+
+| Version | MB/s | Read from disk by the peers |
+| --- | --- | --- |
+| One thread for each request; partners take turns within a slot | 135 to 144 | not measured |
+| A request spread over four threads | 147 and 180 | 2,770 MB |
+| The same, with logs in memory | 231 | none |
+| Each fast partner has a slot of its own | 223 | 1,330 MB |
+
+The rate stayed near 140 MB/s whatever the machine's load, which pointed at a limit in the design. Timing each
+request showed 7.7 ms in the worker for 15 sets, against 0.6 ms to send and almost no wait for the rate limit.
+
+The first guess was the latency of reading sets one after another, and threads helped only a little. The cause
+was the log's read-ahead: three partners were asked for alternate 600 kB of one slot, so each read all of it.
+At 223 MB/s of blocks, the three peers are near their default `serve-rate` of 100 MiB/s each on the wire.
+
+A 40 MB block is fetched by id from peers in 0.55 to 0.92 s.
+
+## Beside live traffic
+
+`keelway testnet --nodes 4 --load full --faults kill --fault-nodes 1 --fault-seconds 30 --fault-gap 4
+--seconds 56 --settle 15 --node-arg=--log-limit=4500MiB`
+
+| Load | Result |
+| --- | --- |
+| `--scale 0.25`, before the two changes above | 560 of 560 blocks; caught up in 23.3 s; peers' p99 68 to 80 ms |
+| Full, five tries, one of them with three nodes | No violation, but never caught up in the 37 s or more that were left |
+
+The full-load tries show nothing either way about the target. The senders were up to 2 to 14 s late, and the
+nodes were already missing 50 ms before the fault. The last try, on the final code, had a median sync of 11 ms
+and moved 2.06 GB to the restarted node. It needs a quiet machine, or a disk for each node.

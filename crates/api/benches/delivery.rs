@@ -207,6 +207,21 @@ fn backlog(socket: &Path, set_bytes: usize) -> String {
     )
 }
 
+/// The same backlog with no socket, as a host that embeds the node reads it.
+async fn in_process(feed: &Feed, sets: u64) -> String {
+    let (began, mut bytes, mut left) = (Instant::now(), 0, sets);
+    let mut subscriber = feed.subscribe(Start::Oldest).await.unwrap();
+    while left > 0 {
+        for event in subscriber.next_batch().await.unwrap().events {
+            if let Some(Kind::Range(range)) = event.kind {
+                (bytes, left) = (bytes + range.data.len(), left.saturating_sub(1));
+            }
+        }
+    }
+    let gigabytes = bytes as f64 / 1e9;
+    format!("in process, {gigabytes:.1} GB: {:.2} GB/s", gigabytes / began.elapsed().as_secs_f64())
+}
+
 fn main() {
     let folder = tempfile::tempdir().unwrap();
     let socket = &folder.path().join(proto::SOCKET_NAME);
@@ -217,6 +232,9 @@ fn main() {
     let server =
         spawn("server", Server::bind(socket).unwrap().serve(Arc::new(NoHost), feed.clone()));
     for _ in 0..3 {
+        for sets in [BACKLOG_SETS / 10, BACKLOG_SETS] {
+            println!("{}", block_on(in_process(&feed, sets)));
+        }
         println!("{}", backlog(socket, set_bytes));
         live(&mut writer, &feed, socket, "live at 100 MB/s");
         let busy = Mutex::new(());
@@ -224,7 +242,7 @@ fn main() {
             let _until_live_ends = busy.lock();
             scope.spawn(|| {
                 while busy.try_lock().is_err() {
-                    backlog(socket, set_bytes);
+                    println!("beside live, {}", backlog(socket, set_bytes));
                 }
             });
             live(&mut writer, &feed, socket, "live beside a backlog");

@@ -10,8 +10,6 @@ use keelway_reassembly::{
 
 use crate::{Checkpoint, Mark, decode_record};
 
-const RECORDS_PER_READ: usize = 4096;
-
 /// Why a ledger can't open or go on.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LedgerError {
@@ -215,20 +213,16 @@ fn restore(
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
     let mut sequencer = Sequencer::new(settings.log.chain_version, settings.memory, snapshot);
     let mut last_record = None;
-    let mut next = first.map(Position::start_of);
-    while let Some(from) = next {
-        let page = reader.entries(from, RECORDS_PER_READ)?;
-        for entry in &page.entries {
-            let record = decode_record(entry)?;
-            if let Record::Started { mark } = record
-                && Some(entry.position.segment()) == newest
-            {
-                marks.push(Mark { mark, first_seq: sequencer.next_seq() });
-            }
-            sequencer.note_record(&record, entry.position);
-            last_record = Some(record);
+    reader.visit_entries(first.unwrap_or_default(), |entry| {
+        let record = decode_record(entry)?;
+        if let Record::Started { mark } = record
+            && Some(entry.position.segment()) == newest
+        {
+            marks.push(Mark { mark, first_seq: sequencer.next_seq() });
         }
-        next = (!page.entries.is_empty()).then_some(page.next);
-    }
+        sequencer.note_record(&record, entry.position);
+        last_record = Some(record);
+        Ok::<_, LedgerError>(())
+    })?;
     Ok((sequencer, marks, last_record))
 }

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+mod bulk;
 mod real;
 mod sim;
 
+pub(crate) use bulk::BULK_READ_BYTES;
 pub use real::RealDisk;
 pub use sim::{SimDisk, Snapshot};
 

@@ -174,7 +174,11 @@ impl Work {
         let (file, extent) = (self.folder.segment(segment)?, self.folder.extent(segment)?);
         match stored_index(&file, extent)? {
             Some(_) => Ok(()),
-            None => self.write_index(segment, extent, &Scan::of_sealed(&file, extent)?.index),
+            None => self.write_index(
+                segment,
+                extent,
+                &Scan::of_sealed(&file, extent, bytes::Bytes::new())?.index,
+            ),
         }
     }
 

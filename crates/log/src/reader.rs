@@ -3,6 +3,8 @@
 //! A segment can be trimmed, and its file reused, in the middle of a read. The checksums then
 //! fail, and the error becomes [`LogError::Trimmed`].
 
+mod listing;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -41,6 +43,8 @@ pub struct Page {
 pub struct LogReader {
     shared: Arc<Shared>,
     memory_only: bool,
+    /// A sealed segment's number and commits, from [`Self::holding`].
+    held: Option<(u64, Bytes)>,
 }
 
 struct Shared {
@@ -103,12 +107,21 @@ impl LogReader {
                 caches: Mutex::default(),
             }),
             memory_only: false,
+            held: None,
         }
     }
 
     /// A reader that never waits for the disk, and fails with [`LogError::NotInMemory`] instead.
     pub fn memory_only(&self) -> Self {
-        Self { shared: self.shared.clone(), memory_only: true }
+        Self { memory_only: true, ..self.clone() }
+    }
+
+    /// A reader that holds all of a sealed segment in memory, for a caller that goes over it more
+    /// than once. If the segment can't be read whole, its parts are read as usual.
+    pub fn holding(&self, segment: u64) -> Self {
+        let read = || self.file(segment)?.read(0, self.shared.folder.extent(segment)?.end as usize);
+        let commits = (segment + 1 < self.segments().end).then(read).and_then(Result::ok);
+        Self { held: commits.map(|commits| (segment, commits)), ..self.clone() }
     }
 
     /// The chain that the log belongs to.
@@ -123,8 +136,7 @@ impl LogReader {
 
     /// A position after every durable record, and before every later one.
     pub fn end(&self) -> Position {
-        let durable = self.shared.durable.lock();
-        Position::new(durable.segments.end.saturating_sub(1), durable.end)
+        self.shared.durable.lock().end()
     }
 
     /// The error that names the file and offset of `position` as damaged.
@@ -185,14 +197,12 @@ impl LogReader {
         if let Some((_, blob)) = durable.blobs.find(position, |blob| blob.0) {
             return Ok(blob.clone());
         }
-        // Bytes past the durable end will change, so they must not be cached.
-        let readable_end = match (position.segment() + 1).cmp(&durable.segments.end) {
-            std::cmp::Ordering::Less => u32::MAX,
-            std::cmp::Ordering::Equal if position.offset() < durable.end => durable.end,
-            _ => return Err(LogError::NoRecord(position)),
-        };
+        let durable_end = durable.end();
         drop(durable);
-        self.read_blob(position, readable_end).map_err(|error| self.unless_trimmed(position, error))
+        if position >= durable_end {
+            return Err(LogError::NoRecord(position));
+        }
+        self.read_blob(position, durable_end).map_err(|error| self.unless_trimmed(position, error))
     }
 
     /// Checks every head and meta of a sealed segment, which [`Self::entries`] takes from its index.
@@ -201,15 +211,21 @@ impl LogReader {
         if segment + 1 >= self.segments().end {
             return Ok(());
         }
-        let check =
-            || Scan::of_sealed(&self.file(segment)?, self.shared.folder.extent(segment)?).map(drop);
+        let held = self.held_from(Position::start_of(segment)).unwrap_or_default();
+        let check = || {
+            Scan::of_sealed(&self.file(segment)?, self.shared.folder.extent(segment)?, held)
+                .map(drop)
+        };
         check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
     }
 
-    fn read_blob(&self, position: Position, readable_end: u32) -> Result<Bytes, LogError> {
+    fn read_blob(&self, position: Position, durable_end: Position) -> Result<Bytes, LogError> {
         let secret = self.shared.folder.secret;
         let file = || self.file(position.segment());
-        let read = |len| self.shared.read_ahead.bytes_at(position, len, readable_end, file);
+        let read = |len| match self.held_from(position) {
+            Some(rest) => Ok(rest),
+            None => self.shared.read_ahead.bytes_at(position, len, durable_end, file),
+        };
         let start = read(RECORD_HEAD_BYTES + MAX_META_BYTES)?;
         let head =
             RecordHead::parse(secret, position, &start).ok_or_else(|| self.damaged(position))?;
@@ -219,6 +235,11 @@ impl LogReader {
             Some(blob) if head.matches(secret, position, blob) => Ok(record.slice(range)),
             _ => Err(self.damaged(position)),
         }
+    }
+
+    fn held_from(&self, position: Position) -> Option<Bytes> {
+        let (_, commits) = self.held.as_ref().filter(|held| held.0 == position.segment())?;
+        Some(commits.slice(commits.len().min(position.offset() as usize)..))
     }
 
     fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
@@ -240,7 +261,7 @@ impl LogReader {
         let (file, extent) = (self.file(segment)?, self.shared.folder.extent(segment)?);
         let index = Arc::new(match stored_index(&file, extent)? {
             Some(index) => index,
-            None => Scan::of_sealed(&file, extent)?.index,
+            None => Scan::of_sealed(&file, extent, Bytes::new())?.index,
         });
         self.shared.caches.lock().indexes.insert(segment, index.clone());
         Ok(index)
@@ -302,6 +323,10 @@ impl LogReader {
 }
 
 impl Durable {
+    fn end(&self) -> Position {
+        Position::new(self.segments.end.saturating_sub(1), self.end)
+    }
+
     fn check_kept(&self, position: Position) -> Result<(), LogError> {
         let oldest = Position::start_of(self.segments.start);
         if position < oldest { Err(LogError::Trimmed { oldest }) } else { Ok(()) }

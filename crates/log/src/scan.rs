@@ -5,12 +5,11 @@
 
 use bytes::Bytes;
 
+use crate::disk::BULK_READ_BYTES;
 use crate::folder::SegmentFile;
 use crate::format::{COMMIT_HEAD_BYTES, CommitHead, Extent, RecordHead};
 use crate::index::Index;
 use crate::{BLOCK_BYTES, LogError};
-
-const CHUNK_BYTES: usize = 1 << 20;
 
 pub struct Scan<'a> {
     file: &'a SegmentFile,
@@ -45,9 +44,9 @@ impl<'a> Scan<'a> {
         Ok(scan)
     }
 
-    /// Rebuilds a sealed segment's index.
-    pub fn of_sealed(file: &'a SegmentFile, extent: Extent) -> Result<Self, LogError> {
-        let mut scan = Self::new(file)?;
+    /// Rebuilds a sealed segment's index. `read` is as much of its start as the caller has read.
+    pub fn of_sealed(file: &'a SegmentFile, extent: Extent, read: Bytes) -> Result<Self, LogError> {
+        let mut scan = Self { chunk: read, ..Self::new(file)? };
         while scan.end < extent.end && scan.walk_commit()? {}
         if scan.end == extent.end { Ok(scan) } else { Err(file.folder.damaged(file.at(scan.end))) }
     }
@@ -73,7 +72,7 @@ impl<'a> Scan<'a> {
         }
         let left = self.size.saturating_sub(offset.into()) as usize;
         (self.chunk, self.chunk_start) =
-            (self.file.read(offset, len.max(CHUNK_BYTES).min(left))?, offset);
+            (self.file.read(offset, len.max(BULK_READ_BYTES).min(left))?, offset);
         Ok(self.chunk.clone())
     }
 

@@ -4,6 +4,8 @@ use std::{
     collections::HashMap,
     fmt,
     io::{self, Write},
+    sync::mpsc,
+    thread,
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -11,6 +13,9 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 
 use crate::{Event, Kind, Range};
+
+/// Hashing this takes a few times as long as starting a thread.
+const LEAST_BYTES_FOR_A_THREAD: usize = 384 << 10;
 
 /// Which form to print.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,19 +104,49 @@ impl Printer {
 
     /// Writes one line, or nothing for a kind of event that this version does not know.
     pub fn print(&mut self, event: &Event, out: &mut impl Write) -> io::Result<()> {
+        self.print_with(event, sha256_of, out)
+    }
+
+    /// [Prints](Self::print) each event. JSON hashes every byte for its range and again for its
+    /// block, so for a large batch a second thread does the first.
+    pub fn print_all(&mut self, events: &[Event], out: &mut impl Write) -> io::Result<()> {
+        let mut ranges = events.iter().filter_map(|event| match &event.kind {
+            Some(Kind::Range(range)) => Some(range),
+            _ => None,
+        });
+        let bytes: usize = ranges.clone().map(|range| range.data.len()).sum();
+        if self.style == Style::Human || bytes < LEAST_BYTES_FOR_A_THREAD {
+            return events.iter().try_for_each(|event| self.print(event, out));
+        }
+        thread::scope(|scope| {
+            let (sender, hashes) = mpsc::sync_channel(events.len());
+            let hash = move || ranges.try_for_each(|range| sender.send(sha256_of(range)));
+            // Without the thread, no hash comes and this one does the work.
+            _ = thread::Builder::new().spawn_scoped(scope, hash);
+            let next_hash = |range: &Range| hashes.recv().unwrap_or_else(|_| sha256_of(range));
+            events.iter().try_for_each(|event| self.print_with(event, next_hash, out))
+        })
+    }
+
+    fn print_with(
+        &mut self,
+        event: &Event,
+        hash: impl Fn(&Range) -> String,
+        out: &mut impl Write,
+    ) -> io::Result<()> {
         let Some(kind) = &event.kind else { return Ok(()) };
         match self.style {
             Style::Human => writeln!(out, "{:>8}  {kind}", event.seq),
             Style::Json => {
                 let line =
-                    Line { seq: event.seq, fields: self.fields(kind), cursor: &event.cursor };
+                    Line { seq: event.seq, fields: self.fields(kind, hash), cursor: &event.cursor };
                 serde_json::to_writer(&mut *out, &line)?;
                 writeln!(out)
             }
         }
     }
 
-    fn fields<'a>(&mut self, kind: &'a Kind) -> Fields<'a> {
+    fn fields<'a>(&mut self, kind: &'a Kind, hash: impl Fn(&Range) -> String) -> Fields<'a> {
         match kind {
             Kind::Range(range) => {
                 self.hash_into_block(range);
@@ -121,7 +156,7 @@ impl Printer {
                     end: range.end,
                     root: hex::encode(&range.root),
                     bytes: range.data.len(),
-                    sha256: hex::encode(Sha256::digest(&range.data)),
+                    sha256: hash(range),
                     chained_root: hex::encode(&range.chained_root),
                     parent_slot: range.parent_slot,
                     batch_ends: &range.batch_ends,
@@ -174,6 +209,10 @@ impl Printer {
             self.open_slots.insert(range.slot, (range.end, hash.chain_update(&range.data)));
         }
     }
+}
+
+fn sha256_of(range: &Range) -> String {
+    hex::encode(Sha256::digest(&range.data))
 }
 
 impl fmt::Display for Kind {
@@ -258,6 +297,21 @@ mod tests {
         let line = block_line_after(&[(0, 2, "a"), (2, 5, "bc")]);
         assert_eq!((&line["event"], &line["sha256"]), (&"block".into(), &SHA256_OF_ABC.into()));
         assert_eq!(line.get("cursor"), None);
+    }
+
+    #[test]
+    fn a_large_batch_prints_as_its_events_do_one_by_one() {
+        let range = |start: u32| {
+            let data = vec![start as u8; LEAST_BYTES_FOR_A_THREAD / 2].into();
+            Kind::Range(Range { start, end: start + 1, data, ..Range::default() })
+        };
+        let events = [range(0), range(1), Kind::Block(Block::default()), range(0)]
+            .map(|kind| Event { kind: Some(kind), ..Event::default() });
+        let (mut together, mut singly) = (Vec::new(), Vec::new());
+        Printer::new(Style::Json).print_all(&events, &mut together).unwrap();
+        let mut printer = Printer::new(Style::Json);
+        events.iter().for_each(|event| printer.print(event, &mut singly).unwrap());
+        assert_eq!(String::from_utf8(together), String::from_utf8(singly));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! `keelway tail`: prints a running node's events as they come.
 
 use std::{
-    io::{self, BufWriter, Write},
+    io::{self, Write},
     path::PathBuf,
     process::ExitCode,
 };
@@ -53,7 +53,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(follow(args))
+    // The worker reads the socket while this thread prints.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    runtime?.block_on(follow(args))
 }
 
 async fn follow(args: Args) -> anyhow::Result<ExitCode> {
@@ -66,7 +69,7 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
     let mut events =
         args.node.client()?.subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
     let mut printer = Printer::new(if args.json { Style::Json } else { Style::Human });
-    let (mut out, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
+    let (mut out, mut lines) = (io::stdout().lock(), Vec::new());
     loop {
         let batch = events.next_batch().await?;
         if batch.log_changed {
@@ -74,12 +77,10 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
                 "keelway: the node's log was wiped or rolled back; each slot goes on from where it was"
             );
         }
-        for event in &batch.events {
-            // Only whole lines are written, so that a kill leaves a last line whose cursor can be used.
-            line.clear();
-            printer.print(event, &mut line)?;
-            out.write_all(&line)?;
-        }
+        // Only whole lines are written, so that a kill leaves a last line whose cursor can be used.
+        lines.clear();
+        printer.print_all(&batch.events, &mut lines)?;
+        out.write_all(&lines)?;
         out.flush()?;
     }
 }

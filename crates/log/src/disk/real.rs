@@ -11,11 +11,15 @@ use bytes::Bytes;
 use rustix::fs::{Advice, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
+use super::bulk::{BULK_READ_BYTES, BulkBuffers};
 use super::{BLOCK_BYTES, Blocks, Disk, DiskFile};
 use crate::LogError;
 
 /// A process that was just killed keeps its lock until its last write returns.
 const LOCK_PATIENCE: Duration = Duration::from_millis(300);
+
+/// A commit may have to wait behind one such read.
+const MOST_TRANSFER_BYTES: usize = 512 << 10;
 
 /// A folder on a real file system.
 pub struct RealDisk {
@@ -24,6 +28,7 @@ pub struct RealDisk {
     writable: bool,
     direct: bool,
     opened: Instant,
+    bulk_buffers: Arc<BulkBuffers>,
 }
 
 impl RealDisk {
@@ -50,9 +55,14 @@ impl RealDisk {
     pub fn open_read_only(path: impl AsRef<Path>) -> Result<Self, LogError> {
         let path = path.as_ref().to_owned();
         match File::open(&path) {
-            Ok(folder) => {
-                Ok(Self { path, folder, writable: false, direct: true, opened: Instant::now() })
-            }
+            Ok(folder) => Ok(Self {
+                path,
+                folder,
+                writable: false,
+                direct: true,
+                opened: Instant::now(),
+                bulk_buffers: Arc::default(),
+            }),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
                 Err(LogError::NoLog { folder: path })
             }
@@ -70,7 +80,7 @@ impl RealDisk {
         options.read(true).write(self.writable).create(create).mode(0o640);
         let file = options.open(self.path.join(name))?;
         let direct = self.direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
-        Ok(Arc::new(RealFile { file, direct }))
+        Ok(Arc::new(RealFile { file, direct, bulk_buffers: self.bulk_buffers.clone() }))
     }
 }
 
@@ -147,6 +157,7 @@ impl Disk for RealDisk {
 struct RealFile {
     file: File,
     direct: bool,
+    bulk_buffers: Arc<BulkBuffers>,
 }
 
 impl RealFile {
@@ -159,6 +170,23 @@ impl RealFile {
             }
             result => result,
         }
+    }
+
+    /// Returns how much was read, which is less than asked only at the end of the file.
+    fn read_into(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
+        let mut done = 0;
+        // A part of a block means the end of the file, and a direct read could not go on from there.
+        while done < blocks.len() && done % BLOCK_BYTES == 0 {
+            let end = blocks.len().min(done + MOST_TRANSFER_BYTES);
+            let part = &mut blocks[done..end];
+            match self.or_buffered(|| self.file.read_at(part, offset + done as u64)) {
+                Ok(0) => break,
+                Ok(read) => done += read,
+                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(done)
     }
 
     fn write_with_dsync(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
@@ -200,18 +228,13 @@ impl DiskFile for RealFile {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let mut blocks = Blocks::zeroed(len);
-        let mut done = 0;
-        // A part of a block means the end of the file, and a direct read could not go on from there.
-        while done < len && done % BLOCK_BYTES == 0 {
-            match self.or_buffered(|| self.file.read_at(&mut blocks[done..], offset + done as u64))
-            {
-                Ok(0) => break,
-                Ok(read) => done += read,
-                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                Err(cause) => return Err(cause),
-            }
+        if (BULK_READ_BYTES / 2 + 1..=BULK_READ_BYTES).contains(&len) {
+            let mut buffer = self.bulk_buffers.take()?;
+            let done = self.read_into(offset, &mut buffer.as_mut()[..len])?;
+            return Ok(Bytes::from_owner(buffer).slice(..done));
         }
+        let mut blocks = Blocks::zeroed(len);
+        let done = self.read_into(offset, &mut blocks)?;
         Ok(Bytes::from_owner(blocks).slice(..done))
     }
 

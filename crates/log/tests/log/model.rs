@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_log::{Log, LogError, LogReader, Options, Position, SimDisk};
+use keelway_log::{Entry, Log, LogError, LogReader, Options, Position, SimDisk};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -124,6 +124,16 @@ impl Model {
         }
         self.in_doubt.clear();
         let oldest = reader.segments().start;
+        let mut visited = Vec::new();
+        let note = |entry: &Entry| {
+            visited.push(entry.clone());
+            Ok::<_, LogError>(())
+        };
+        reader.visit_entries(oldest, note).unwrap();
+        assert_eq!(
+            visited,
+            reader.entries(Position::start_of(oldest), usize::MAX).unwrap().entries
+        );
         assert!(oldest <= self.kept_from, "segment {} was lost", self.kept_from);
         let expected = self.committed.range(Position::start_of(oldest)..);
         assert!(

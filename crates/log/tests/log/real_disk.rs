@@ -84,7 +84,7 @@ fn readers_race_a_wrapping_writer() {
 fn a_backlog_reads_the_same_with_chunks_fetched_ahead() {
     let folder = tempfile::tempdir().unwrap();
     let options =
-        Options { segment_bytes: 12 << 20, cache_bytes: 4 << 20, ..Options::new(7, 1 << 30) };
+        Options { segment_bytes: 12 << 20, cache_bytes: 8 << 20, ..Options::new(7, 1 << 30) };
     let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), options).unwrap();
     let mut model = Model::new(5);
     model.most_blob_bytes = 100_000;
@@ -93,4 +93,25 @@ fn a_backlog_reads_the_same_with_chunks_fetched_ahead() {
         model.check(&log.reader());
     }
     assert!(log.reader().segments().count() > 1);
+
+    let open = || LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap())).unwrap();
+    let records = model.committed.iter().filter(|(position, _)| position.offset() > 0);
+    for reader in [open(), open().holding(0)] {
+        reader.check_segment(0).unwrap();
+        assert!(records.clone().rev().all(|(at, (_, blob))| reader.blob(*at).unwrap() == blob));
+    }
+}
+
+#[test]
+fn many_segments_are_listed_in_order_and_a_failure_ends_the_listing() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options { limit_bytes: 1 << 30, ..TINY };
+    let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), options).unwrap();
+    let mut model = Model::new(6);
+    model.write(&mut log, 300).unwrap();
+    let reader = log.reader();
+    assert!(reader.segments().count() > 32);
+    model.check(&reader);
+    let listed = reader.visit_entries(3, |entry| Err(LogError::NoRecord(entry.position)));
+    assert!(matches!(listed, Err(LogError::NoRecord(position)) if position.segment() == 3));
 }

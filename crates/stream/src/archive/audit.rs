@@ -113,14 +113,14 @@ impl Audit {
 /// Checks every checksum in a segment of any log.
 pub fn audit_checksums(reader: &LogReader, segment: u64) -> Audit {
     let mut audit = Audit::default();
-    audit.read(reader, segment, |_, _, _| {});
+    audit.read(&reader.holding(segment), segment, |_, _, _| {});
     audit
 }
 
 /// Checks a segment of a node's log: checksums, signatures, proofs, the numbering of events, and
 /// that each range names a set with its root.
 pub fn audit_segment(reader: &LogReader, segment: u64, schedule: &Schedule) -> Audit {
-    let mut audit = Audit::default();
+    let (mut audit, reader) = (Audit::default(), &reader.holding(segment));
     let first_seq =
         |segment| Checkpoint::read(reader, segment).map(|checkpoint| checkpoint.sequencer.next_seq);
     let mut next_seq = audit.passed(first_seq(segment));

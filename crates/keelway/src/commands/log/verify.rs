@@ -13,7 +13,8 @@ use keelway_stream::archive::{Audit, SUMMARY_FOLDER, audit_checksums, audit_segm
 use super::folder::Folder;
 use crate::commands::{units, verdict};
 
-const MOST_THREADS: usize = 16;
+/// Each holds a segment of up to 32 MiB.
+const MOST_THREADS: usize = 8;
 const MOST_FAULTS_SHOWN: usize = 100;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 

@@ -1,0 +1,57 @@
+//! Lists many segments at once, as a restart does.
+//!
+//! Each sealed segment costs two small reads, one after the other. Several threads wait for those,
+//! a little ahead of the caller, so that a slow disk delays the listing far less.
+
+use std::sync::mpsc;
+
+use super::{Entry, LogReader};
+use crate::{LogError, Position};
+
+const MOST_THREADS: u64 = 8;
+/// Fewer are not worth a thread.
+const LEAST_SEGMENTS_PER_THREAD: u64 = 4;
+
+impl LogReader {
+    /// Visits every entry from the start of segment `first` on, in order, until one fails.
+    /// Segments that start meanwhile are left out.
+    pub fn visit_entries<E: From<LogError>>(
+        &self,
+        first: u64,
+        mut visit: impl FnMut(&Entry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let end = self.segments().end;
+        let threads = match self.shared.folder.disk.allows_threads() {
+            true => (end.saturating_sub(first) / LEAST_SEGMENTS_PER_THREAD).min(MOST_THREADS),
+            false => 0,
+        };
+        std::thread::scope(|scope| {
+            let start_thread = |number| {
+                let (sender, listings) = mpsc::sync_channel(0);
+                let mut own = (first + number..end).step_by(threads as usize);
+                let list = move || own.try_for_each(|it| sender.send(self.entries_of(it)));
+                // Without the thread, the caller lists its segments.
+                _ = std::thread::Builder::new()
+                    .name("log-listing".into())
+                    .spawn_scoped(scope, list);
+                listings
+            };
+            let listings: Vec<_> = (0..threads).map(start_thread).collect();
+            let mut turns = listings.iter().cycle();
+            (first..end).try_for_each(|segment| {
+                let listed = turns.next().and_then(|listings| listings.recv().ok());
+                listed.unwrap_or_else(|| self.entries_of(segment))?.iter().try_for_each(&mut visit)
+            })
+        })
+    }
+
+    fn entries_of(&self, segment: u64) -> Result<Vec<Entry>, LogError> {
+        let (from, mut entries) = (Position::start_of(segment), Vec::new());
+        if !self.list_newest(from, usize::MAX, &mut entries)? {
+            let index = self.sealed_index(segment);
+            let index = index.map_err(|error| self.unless_trimmed(from, error))?;
+            index.list(from, usize::MAX, &mut entries);
+        }
+        Ok(entries)
+    }
+}

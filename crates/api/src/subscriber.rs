@@ -11,7 +11,7 @@ use tokio::{
     task::JoinHandle,
 };
 
-/// One of the log's largest reads.
+/// Keeps the socket busy while the reading thread waits for the disk.
 const BATCHES_READ_AHEAD: usize = 4;
 
 type Read = Result<EventBatch, Refusal>;

@@ -41,15 +41,8 @@ impl<T> Recent<T> {
         }
     }
 
-    /// Finds a value, and makes it the newest.
-    pub fn renew(&mut self, is_it: impl Fn(&T) -> bool, now: Duration) -> Option<&T> {
-        let item = self.items.remove(self.items.iter().rposition(|item| is_it(&item.value))?)?;
-        self.items.push_back(Item { added: now, ..item });
-        self.items.back().map(|item| &item.value)
-    }
-
     /// Oldest first.
-    pub fn values(&self) -> impl Iterator<Item = &T> {
+    pub fn values(&self) -> impl DoubleEndedIterator<Item = &T> {
         self.items.iter().map(|item| &item.value)
     }
 

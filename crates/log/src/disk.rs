@@ -12,7 +12,7 @@ mod bulk;
 mod real;
 mod sim;
 
-pub(crate) use bulk::BULK_READ_BYTES;
+pub(crate) use bulk::{BULK_READ_BYTES, memory_for_read};
 pub use real::RealDisk;
 pub use sim::{SimDisk, Snapshot};
 

@@ -1,48 +1,40 @@
-//! Reads segments in chunks that suit the way they are being read.
+//! Reads segments in chunks, since direct I/O gets no help from the kernel.
 //!
-//! Direct I/O gets no help from the kernel here. A lone read takes little more than it needs.
-//! Reading on, in either direction, doubles each chunk. Once forward chunks are full-sized, threads
-//! fetch the next ones, across the ends of segments too, while the caller works through the last.
+//! A caller that knows what it will need says so, and threads fetch just that while it works.
+//! Otherwise a lone read takes little more than it needs, and reading on, in either direction,
+//! doubles each chunk.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::cache::{BySegment, Recent};
-use crate::disk::BULK_READ_BYTES;
+use crate::cache::Recent;
+use crate::disk::{BULK_READ_BYTES, memory_for_read};
 use crate::folder::{Folder, SegmentFile};
 use crate::{BLOCK_BYTES, LogError, Position};
 
-/// Enough for a usual record.
+/// Enough for a usual record. A gap up to this long costs less to read than to skip.
 const LEAST_CHUNK_BYTES: usize = 40 << 10;
-/// A cache with no room for chunks of this size belongs to a log too small to need threads.
-const LEAST_FETCHED_BYTES: usize = 1 << 20;
-/// Backward chunks stop at this part of a full one: about what a peer asks for at a time.
-const BACKWARD_SHARE: usize = 4;
-const MOST_CHUNKS: usize = 64;
-const CHUNKS_AHEAD: usize = 2;
+/// The most that is read on a guess: about what a peer asks for at a time.
+const MOST_GUESSED_BYTES: usize = 512 << 10;
+/// A smaller cache belongs to a log too small to need threads.
+const LEAST_CACHE_BYTES_TO_FETCH: usize = 4 * BULK_READ_BYTES;
+const MOST_CHUNKS: usize = 512;
 /// Each has one read in flight, and a commit may have to wait behind them all.
-const FETCHERS: usize = 2;
-const WAITING_FETCHES: usize = 8;
+const FETCHERS: usize = 3;
 
-/// Room for every chunk that can be kept.
-pub const AMPLE_CACHE_BYTES: usize = MOST_CHUNKS * BULK_READ_BYTES;
+/// For a reader that has no memory limit to keep.
+pub const AMPLE_CACHE_BYTES: usize = 64 << 20;
 
 pub struct ReadAhead {
-    chunks: Arc<Chunks>,
-    /// Started when first needed. They end when this is dropped.
-    fetchers: OnceLock<mpsc::SyncSender<Fetch>>,
-}
-
-struct Chunks {
     folder: Folder,
     cache_bytes: usize,
-    full_chunk_bytes: usize,
-    kept: Mutex<Recent<Arc<Chunk>>>,
-    /// Where sealed segments' commits end. It only steers fetching.
-    sealed_ends: Mutex<BySegment<u32, 16>>,
+    chunks: Mutex<Recent<Arc<Chunk>>>,
+    /// Started when first needed. They end when this is dropped.
+    fetchers: OnceLock<mpsc::SyncSender<Weak<Chunk>>>,
 }
 
 /// Whoever needs it first reads it, and anyone else waits for that.
@@ -50,14 +42,7 @@ struct Chunk {
     start: Position,
     len: usize,
     bytes: OnceLock<Result<Bytes, LogError>>,
-    /// Set in a long run of reads, until the first use of this chunk has asked for the next ones.
-    leads_on: AtomicBool,
-}
-
-/// A request for the chunks from `from` on.
-struct Fetch {
-    from: Position,
-    durable_end: Position,
+    is_used: AtomicBool,
 }
 
 impl Chunk {
@@ -65,12 +50,8 @@ impl Chunk {
         self.start.offset() as usize
     }
 
-    fn end(&self) -> Position {
-        advanced(self.start, self.len)
-    }
-
     fn holds(&self, position: Position) -> bool {
-        (self.start..self.end()).contains(&position)
+        (self.start..advanced(self.start, self.len)).contains(&position)
             && !self.bytes.get().is_some_and(Result::is_err)
     }
 
@@ -81,17 +62,7 @@ impl Chunk {
 
 impl ReadAhead {
     pub fn new(folder: Folder, cache_bytes: usize) -> Self {
-        // The chunk in use, the one before it, and those ahead.
-        let room =
-            (cache_bytes / (2 + CHUNKS_AHEAD)).clamp(BACKWARD_SHARE * BLOCK_BYTES, BULK_READ_BYTES);
-        let chunks = Chunks {
-            folder,
-            cache_bytes,
-            full_chunk_bytes: 1 << room.ilog2(),
-            kept: Mutex::default(),
-            sealed_ends: Mutex::default(),
-        };
-        Self { chunks: Arc::new(chunks), fetchers: OnceLock::new() }
+        Self { folder, cache_bytes, chunks: Mutex::default(), fetchers: OnceLock::new() }
     }
 
     /// At least `len` bytes from `position`, unless the file or the log ends first. Bytes from
@@ -104,16 +75,26 @@ impl ReadAhead {
         durable_end: Position,
         file: impl Fn() -> Result<SegmentFile, LogError>,
     ) -> Result<Bytes, LogError> {
+        // Empty only at the end of the file.
+        let rest_of_chunk = |position: Position, wanted| {
+            let chunk = self.find_or_guess(position, wanted, durable_end);
+            chunk.is_used.store(true, Ordering::Relaxed);
+            let loaded = match chunk.bytes.get() {
+                Some(loaded) => loaded,
+                None => chunk.load(&file()?),
+            };
+            let bytes = loaded.as_ref().map_err(LogError::clone)?;
+            Ok(bytes.slice(bytes.len().min(position.offset() as usize - chunk.offset())..))
+        };
         let len = len.min(readable_bytes(position, durable_end));
-        let first = self.rest_of_chunk(position, len, durable_end, &file)?;
+        let first: Bytes = rest_of_chunk(position, len)?;
         if first.len() >= len {
             return Ok(first);
         }
         let mut joined = Vec::with_capacity(len);
         joined.extend_from_slice(&first);
         while let lacking @ 1.. = len - joined.len() {
-            let next = advanced(position, joined.len());
-            let more = self.rest_of_chunk(next, lacking, durable_end, &file)?;
+            let more = rest_of_chunk(advanced(position, joined.len()), lacking)?;
             if more.is_empty() {
                 break;
             }
@@ -122,128 +103,90 @@ impl ReadAhead {
         Ok(joined.into())
     }
 
-    pub fn forget_old_chunks(&self) {
-        self.chunks.shrink(&mut self.chunks.kept.lock());
+    pub fn can_fetch(&self) -> bool {
+        self.cache_bytes >= LEAST_CACHE_BYTES_TO_FETCH && self.folder.disk.allows_threads()
     }
 
-    /// Empty only at the end of the file.
-    fn rest_of_chunk(
-        &self,
-        position: Position,
-        wanted: usize,
-        durable_end: Position,
-        file: impl Fn() -> Result<SegmentFile, LogError>,
-    ) -> Result<Bytes, LogError> {
-        let chunk = self.chunks.find_or_plan(position, wanted, durable_end);
-        if chunk.leads_on.swap(false, Ordering::Relaxed) {
-            let fetchers = self.fetchers.get_or_init(|| start_fetchers(&self.chunks));
-            // If they are busy or fail, each chunk's reader loads it.
-            _ = fetchers.try_send(Fetch { from: chunk.end(), durable_end });
+    /// Starts to read these positions and lengths, as far as there is room.
+    pub fn fetch(&self, mut wanted: Vec<(Position, usize)>, durable_end: Position) {
+        wanted.sort_unstable();
+        let mut chunks = self.chunks.lock();
+        let mut spans: Vec<Range<Position>> = Vec::new();
+        for (position, len) in wanted {
+            let end = advanced(position, len.min(readable_bytes(position, durable_end)));
+            if chunks.values().any(|it| it.holds(position) && end <= advanced(it.start, it.len)) {
+                continue;
+            }
+            match spans.last_mut() {
+                Some(last)
+                    if position <= advanced(last.end, LEAST_CHUNK_BYTES)
+                        && end <= advanced(last.start, BULK_READ_BYTES) =>
+                {
+                    last.end = last.end.max(end);
+                }
+                _ => spans.push(block_of(position)..end),
+            }
         }
-        let loaded = match chunk.bytes.get() {
-            Some(loaded) => loaded,
-            None => chunk.load(&file()?),
-        };
-        let bytes = loaded.as_ref().map_err(LogError::clone)?;
-        Ok(bytes.slice(bytes.len().min(position.offset() as usize - chunk.offset())..))
+        // Or many readers at once would push out each other's chunks before their use.
+        let unused = chunks.values().filter(|chunk| !chunk.is_used.load(Ordering::Relaxed));
+        let mut unused_bytes: usize = unused.map(|chunk| chunk.len).sum();
+        for span in spans {
+            let len = readable_bytes(span.start, span.end);
+            unused_bytes += len;
+            if unused_bytes > self.cache_bytes / 4 * 3 {
+                break;
+            }
+            let fetchers = self.fetchers.get_or_init(|| start_fetchers(&self.folder));
+            // If they are busy or fail, the chunk's reader loads it.
+            _ = fetchers.try_send(Arc::downgrade(&self.plan(&mut chunks, span.start, len)));
+        }
     }
-}
 
-impl Chunks {
-    fn find_or_plan(&self, position: Position, wanted: usize, durable_end: Position) -> Arc<Chunk> {
-        let mut kept = self.kept.lock();
-        if let Some(chunk) = kept.renew(|chunk| chunk.holds(position), self.folder.disk.now()) {
+    pub fn forget_old_chunks(&self) {
+        self.shrink(&mut self.chunks.lock());
+    }
+
+    fn find_or_guess(&self, position: Position, wanted: usize, end: Position) -> Arc<Chunk> {
+        let mut chunks = self.chunks.lock();
+        let last = advanced(position, wanted.saturating_sub(1));
+        let found = chunks.values().rev().find(|chunk| chunk.holds(position) && chunk.holds(last));
+        if let Some(chunk) = found.or_else(|| chunks.values().find(|chunk| chunk.holds(position))) {
             return chunk.clone();
         }
-        let (segment, offset) = (position.segment(), position.offset() as usize);
-        let near = || kept.values().filter(|chunk| chunk.start.segment() == segment);
-        let before =
-            near().filter(|it| (it.len..=2 * it.len).contains(&offset.wrapping_sub(it.offset())));
-        let after = near().filter(|it| (1..=it.len).contains(&it.offset().wrapping_sub(offset)));
-        let block = offset / BLOCK_BYTES * BLOCK_BYTES;
+        let (offset, block) = (position.offset() as usize, block_of(position).offset() as usize);
+        let near = || chunks.values().filter(|chunk| chunk.start.segment() == position.segment());
+        let before = near().filter(|it| offset.wrapping_sub(it.offset()) <= 2 * it.len);
+        let after = near().filter(|it| it.offset().wrapping_sub(offset) <= it.len);
+        let bounded = |len: usize| len.min(MOST_GUESSED_BYTES).min(self.cache_bytes / 4);
         let (start, len) = match (before.map(|it| it.len).max(), after.min_by_key(|it| it.start)) {
+            (Some(len), _) => (block, bounded(2 * len)),
             (None, Some(after)) => {
-                let len = (2 * after.len).min(self.full_chunk_bytes / BACKWARD_SHARE);
-                let start = after.offset().saturating_sub(len).min(block);
+                let start = after.offset().saturating_sub(bounded(2 * after.len)).min(block);
                 (start, after.offset() - start)
             }
-            (Some(len), _) if len > self.full_chunk_bytes / 4 => (block, self.full_chunk_bytes),
-            (Some(len), _) => (block, 2 * len),
-            (None, None) => (block, LEAST_CHUNK_BYTES.min(self.full_chunk_bytes)),
+            (None, None) => (block, bounded(LEAST_CHUNK_BYTES)),
         };
-        let in_long_run = start == block && len == self.full_chunk_bytes;
-        let (len, start) = (len.max(offset + wanted - start), Position::new(segment, start as u32));
-        self.plan(&mut kept, start, len.min(readable_bytes(start, durable_end)), in_long_run)
+        let end_offset = (start + len).max(offset + wanted);
+        let start = block_of(Position::new(position.segment(), start as u32));
+        let len = (end_offset - start.offset() as usize).min(readable_bytes(start, end));
+        self.plan(&mut chunks, start, len)
     }
 
-    fn plan(
-        &self,
-        kept: &mut Recent<Arc<Chunk>>,
-        start: Position,
-        len: usize,
-        in_long_run: bool,
-    ) -> Arc<Chunk> {
-        let leads_on = in_long_run
-            && self.full_chunk_bytes >= LEAST_FETCHED_BYTES
-            && self.folder.disk.allows_threads();
+    fn plan(&self, chunks: &mut Recent<Arc<Chunk>>, start: Position, len: usize) -> Arc<Chunk> {
         let len = len.next_multiple_of(BLOCK_BYTES);
-        let chunk =
-            Arc::new(Chunk { start, len, bytes: OnceLock::new(), leads_on: leads_on.into() });
-        kept.push(chunk.clone(), len, self.folder.disk.now());
-        self.shrink(kept);
+        let chunk = Arc::new(Chunk { start, len, bytes: OnceLock::new(), is_used: false.into() });
+        chunks.push(chunk.clone(), memory_for_read(len), self.folder.disk.now());
+        self.shrink(chunks);
         chunk
     }
 
-    fn shrink(&self, kept: &mut Recent<Arc<Chunk>>) {
-        kept.shrink(self.cache_bytes, MOST_CHUNKS, self.folder.disk.now());
+    fn shrink(&self, chunks: &mut Recent<Arc<Chunk>>) {
+        chunks.shrink(self.cache_bytes, MOST_CHUNKS, self.folder.disk.now());
     }
+}
 
-    /// Loads those of the next chunks that no one has planned yet.
-    fn fetch(&self, Fetch { mut from, durable_end }: Fetch) -> Result<(), LogError> {
-        for _ in 0..CHUNKS_AHEAD {
-            let mut end = self.end_of_commits(from.segment(), durable_end)?;
-            if from >= end && end != durable_end {
-                from = Position::start_of(from.segment() + 1);
-                end = self.end_of_commits(from.segment(), durable_end)?;
-            }
-            let len = readable_bytes(from, end).min(self.full_chunk_bytes);
-            // A reader this close to the end finds the rest among the newest blobs.
-            if end == durable_end && len < self.full_chunk_bytes {
-                break;
-            }
-            let mut kept = self.kept.lock();
-            if let Some(planned) = kept.values().find(|chunk| chunk.holds(from)) {
-                from = planned.end();
-                continue;
-            }
-            // Or several runs at once would push out each other's chunks before their use.
-            let unused = kept.values().filter(|chunk| chunk.leads_on.load(Ordering::Relaxed));
-            if unused.map(|chunk| chunk.len).sum::<usize>() + len > self.cache_bytes / 2 {
-                break;
-            }
-            let chunk = self.plan(&mut kept, from, len, true);
-            drop(kept);
-            chunk.load(&self.folder.segment(from.segment())?);
-            from = chunk.end();
-        }
-        Ok(())
-    }
-
-    fn end_of_commits(&self, segment: u64, durable_end: Position) -> Result<Position, LogError> {
-        if segment >= durable_end.segment() {
-            return Ok(durable_end);
-        }
-        let known = self.sealed_ends.lock().get(segment);
-        let end = match known {
-            Some(end) => end,
-            None => {
-                let end = self.folder.extent(segment)?.end;
-                self.sealed_ends.lock().insert(segment, end);
-                end
-            }
-        };
-        Ok(Position::new(segment, end))
-    }
+fn block_of(position: Position) -> Position {
+    Position::new(position.segment(), position.offset() / BLOCK_BYTES as u32 * BLOCK_BYTES as u32)
 }
 
 /// Stays in the segment.
@@ -258,15 +201,22 @@ fn readable_bytes(position: Position, end: Position) -> usize {
     last.saturating_sub(position.offset()) as usize
 }
 
-fn start_fetchers(chunks: &Arc<Chunks>) -> mpsc::SyncSender<Fetch> {
-    let (sender, receiver) = mpsc::sync_channel(WAITING_FETCHES);
+fn start_fetchers(folder: &Folder) -> mpsc::SyncSender<Weak<Chunk>> {
+    let (sender, receiver) = mpsc::sync_channel::<Weak<Chunk>>(MOST_CHUNKS);
     let receiver = Arc::new(Mutex::new(receiver));
     for _ in 0..FETCHERS {
-        let (chunks, receiver) = (chunks.clone(), receiver.clone());
-        let requests = std::iter::from_fn(move || receiver.lock().recv().ok());
-        // A reader meets the same error, and reports it.
-        let work = move || requests.for_each(|fetch| _ = chunks.fetch(fetch));
-        _ = std::thread::Builder::new().name("log-read-ahead".into()).spawn(work);
+        let (folder, receiver) = (folder.clone(), receiver.clone());
+        let planned = std::iter::from_fn(move || receiver.lock().recv().ok());
+        let fetch = move || {
+            for chunk in planned.filter_map(|chunk| chunk.upgrade()) {
+                if !chunk.is_used.load(Ordering::Relaxed)
+                    && let Ok(file) = folder.segment(chunk.start.segment())
+                {
+                    chunk.load(&file);
+                }
+            }
+        };
+        _ = std::thread::Builder::new().name("log-read-ahead".into()).spawn(fetch);
     }
     sender
 }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::cache::{BySegment, Recent};
+use crate::disk::BULK_READ_BYTES;
 use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead};
 use crate::index::Index;
@@ -203,6 +204,30 @@ impl LogReader {
             return Err(LogError::NoRecord(position));
         }
         self.read_blob(position, durable_end).map_err(|error| self.unless_trimmed(position, error))
+    }
+
+    /// Whether [`Self::prefetch`] does anything.
+    pub fn can_prefetch(&self) -> bool {
+        !self.memory_only && self.shared.read_ahead.can_fetch()
+    }
+
+    /// Starts to read blobs that will be wanted soon, each given with its length or a little more.
+    /// It never waits for the disk, and a wrong hint costs only time.
+    pub fn prefetch(&self, blobs: impl IntoIterator<Item = (Position, usize)>) {
+        if !self.can_prefetch() {
+            return;
+        }
+        let mut wanted: Vec<_> = blobs.into_iter().collect();
+        let durable = self.shared.durable.lock();
+        let on_disk_only = Position::start_of(durable.segments.start)
+            ..durable.blobs.values().next().map_or(durable.end(), |oldest| oldest.0);
+        let durable_end = durable.end();
+        drop(durable);
+        wanted.retain_mut(|(position, len)| {
+            *len = BULK_READ_BYTES.min(*len) + RECORD_HEAD_BYTES + MAX_META_BYTES;
+            on_disk_only.contains(position)
+        });
+        self.shared.read_ahead.fetch(wanted, durable_end);
     }
 
     /// Checks every head and meta of a sealed segment, which [`Self::entries`] takes from its index.

@@ -31,6 +31,9 @@ pub use self::summary_store::{
 pub use self::walk::walk;
 use self::walk::{first_segment_of, replay_start};
 
+/// About 3 MB of usual sets.
+const SETS_PER_PREFETCH: usize = 96;
+
 /// What the log holds of one slot.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {
@@ -191,7 +194,14 @@ impl Archive {
         &self,
         sets: Vec<ArchivedSet>,
     ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> {
-        let read = sets.into_iter().map(|set| self.set(set.position));
+        // Each group is asked for one group ahead of its use.
+        let read = (0..sets.len()).map(move |number| {
+            if number % SETS_PER_PREFETCH == 0 && sets.len() > 1 {
+                let ahead = sets.iter().skip(number).take(2 * SETS_PER_PREFETCH);
+                self.reader.prefetch(ahead.map(|set| (set.position, set.most_image_bytes())));
+            }
+            self.set(sets[number].position)
+        });
         read.filter(|read| !matches!(read, Err(LedgerError::Log(LogError::Trimmed { .. }))))
     }
 

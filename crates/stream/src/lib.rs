@@ -6,6 +6,7 @@
 pub mod archive;
 mod cursor;
 mod fault;
+mod lookahead;
 mod runs;
 mod select;
 mod start;

@@ -61,6 +61,11 @@ pub(crate) fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Ev
     proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
 }
 
+/// Whether the consumer, as it stands, would get this range's bytes. It is only a forecast.
+pub(crate) fn may_read_set(cursor: &Cursor, logged: &Logged) -> bool {
+    is_wanted(cursor, logged) && logged.event.slot().is_some_and(|slot| !cursor.is_closed(slot))
+}
+
 fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
     let is_from_slot = match *event {
         Event::Gap { end, .. } => end > cursor.from_slot,

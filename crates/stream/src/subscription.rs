@@ -9,6 +9,7 @@ use prost::Message;
 use crate::{
     cursor::{Backlog, Cursor},
     fault::{Fault, oldest_checkpoint},
+    lookahead::Lookahead,
     select::{LOST, Logged, abandon, select},
     start::{Place, locate},
 };
@@ -38,6 +39,7 @@ pub struct Subscription {
     log: LogReader,
     cursor: Cursor,
     position: Position,
+    lookahead: Lookahead,
     /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
@@ -69,7 +71,15 @@ impl Subscription {
         let Place { cursor, position, log_changed } =
             locate(&log, start).map_err(|fault| fault.into_refusal(&log))?;
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
-        Ok(Self { log, cursor, position, greeting, expired_below_slot: 0, gives_cursors: true })
+        Ok(Self {
+            log,
+            cursor,
+            position,
+            lookahead: Lookahead::default(),
+            greeting,
+            expired_below_slot: 0,
+            gives_cursors: true,
+        })
     }
 
     /// Leaves every cursor empty, for a reader that never resumes. A cursor costs time for each open slot.
@@ -128,6 +138,7 @@ impl Subscription {
                 }
                 page => page?,
             };
+            self.lookahead.keep_ahead(log, &self.cursor, self.position);
             for entry in &page.entries {
                 self.take(log, entry, batch)?;
                 self.position = entry.position.after();

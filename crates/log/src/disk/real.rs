@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustix::fs::{Advice, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use super::bulk::{BULK_READ_BYTES, BulkBuffers};
+use super::bulk::{BULK_READ_BYTES, BulkBuffers, memory_for_read};
 use super::{BLOCK_BYTES, Blocks, Disk, DiskFile};
 use crate::LogError;
 
@@ -19,7 +19,7 @@ use crate::LogError;
 const LOCK_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A commit may have to wait behind one such read.
-const MOST_TRANSFER_BYTES: usize = 512 << 10;
+const MOST_TRANSFER_BYTES: usize = 256 << 10;
 
 /// A folder on a real file system.
 pub struct RealDisk {
@@ -228,9 +228,9 @@ impl DiskFile for RealFile {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        if (BULK_READ_BYTES / 2 + 1..=BULK_READ_BYTES).contains(&len) {
-            let mut buffer = self.bulk_buffers.take()?;
-            let done = self.read_into(offset, &mut buffer.as_mut()[..len])?;
+        if memory_for_read(len) == BULK_READ_BYTES {
+            let mut buffer = self.bulk_buffers.take();
+            let done = self.read_into(offset, &mut buffer.blocks[..len])?;
             return Ok(Bytes::from_owner(buffer).slice(..done));
         }
         let mut blocks = Blocks::zeroed(len);

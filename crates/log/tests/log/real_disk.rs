@@ -96,7 +96,13 @@ fn a_backlog_reads_the_same_with_chunks_fetched_ahead() {
 
     let open = || LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap())).unwrap();
     let records = model.committed.iter().filter(|(position, _)| position.offset() > 0);
-    for reader in [open(), open().holding(0)] {
+    let hinted = |scale: fn(usize) -> usize| {
+        let reader = open();
+        reader.prefetch(records.clone().step_by(2).map(|(at, (_, blob))| (*at, scale(blob.len()))));
+        reader.prefetch([(Position::from(u64::MAX), 1), (Position::from(12_345), usize::MAX)]);
+        reader
+    };
+    for reader in [open(), open().holding(0), hinted(|len| len), hinted(|len| len / 2)] {
         reader.check_segment(0).unwrap();
         assert!(records.clone().rev().all(|(at, (_, blob))| reader.blob(*at).unwrap() == blob));
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_fragment::Root;
+use keelway_fragment::{DATA_BYTES, Root};
 use keelway_log::Position;
 use keelway_reassembly::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record, SlotSet};
 
@@ -66,6 +66,11 @@ impl ArchivedSet {
     /// One past its last data index.
     pub fn end(self) -> u32 {
         self.start() + u32::from(self.k)
+    }
+
+    /// An image is shorter than its data fragments.
+    pub(super) fn most_image_bytes(self) -> usize {
+        usize::from(self.k) * DATA_BYTES
     }
 
     pub(super) fn may_have_root(self, root: &Root) -> bool {

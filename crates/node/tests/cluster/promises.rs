@@ -10,7 +10,7 @@ use keelway_signature::{PublicKey, Signature, Signer};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use crate::rig::{Block, CHAIN, Rig, TIP, events_until, key};
+use crate::rig::{Block, CHAIN, Rig, TIP, events_until, key, until};
 
 #[tokio::test]
 async fn a_stored_proof_reaches_consumers_and_peers_after_a_restart() {
@@ -83,6 +83,16 @@ async fn the_hosts_fragments_are_checked_like_any_others() {
         outcomes["bad_signature"] + outcomes["bad_proof"]
     };
     assert_eq!((refused(0), refused(1)), (64, 0));
+}
+
+#[tokio::test]
+async fn a_node_of_another_chain_says_why_no_peer_will_do() {
+    let mut rig = Rig::new(2);
+    rig.start(0);
+    rig.settings.chain_version += 1;
+    rig.start(1);
+    let says_why = || rig.nodes[&1].readiness().unwrap_err().contains("another chain version");
+    until("it says why", says_why).await;
 }
 
 /// Keeps all that it is asked to sign.

@@ -103,7 +103,8 @@ impl Endpoint {
         }
         let stream = socket.connect(address).await?;
         stream.set_nodelay(true)?;
-        let stream = self.connector.connect(ServerName::from(address.ip()), stream).await?.into();
+        let handshake = self.connector.connect(ServerName::from(address.ip()), stream);
+        let stream = handshake.await.map_err(in_plain_words)?.into();
         match proven_key(&stream)? {
             key if key == identity => Ok(split(stream)),
             key => Err(io::Error::other(format!("it has the identity {key}, not {identity}"))),
@@ -125,6 +126,16 @@ impl Endpoint {
 }
 
 type Stream = TlsStream<TcpStream>;
+
+/// Operators see this error in `keelway status`, where TLS's name for it would tell them nothing.
+fn in_plain_words(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+            io::Error::other("it has another chain version or peer protocol version")
+        }
+        _ => error,
+    }
+}
 
 fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
     let (_, state) = stream.get_ref();

@@ -27,7 +27,14 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
-    let fix = "wait; if it lasts, check the peer list and that the peers' TCP ports are open";
+    let window = status.window.unwrap_or_default();
+    let fix = if disk_full(status).is_some() {
+        "free room on the disk first"
+    } else if window.tip_from_host && window.tip == 0 {
+        "have the host validator set the tip, or set tip = \"clock\""
+    } else {
+        "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
+    };
     (!status.ready).then(|| Finding::fail("not_ready", &status.not_ready_reason, fix))
 }
 
@@ -133,7 +140,11 @@ fn receiving(interval: &Interval) -> Finding {
         let seen = format!("the newest block is of slot {slot}");
         return wrong_tip(status, seen, slot, tip_then, Finding::warn);
     }
-    Finding::ok("receiving", format!("{:.1} blocks/s", interval.per_second(|status| status.blocks)))
+    let detail = match interval.rise(|status| status.blocks) {
+        0 => format!("the last block came {} ago", span(Duration::from_millis(age_ms))),
+        _ => format!("{:.1} blocks/s", interval.per_second(|status| status.blocks)),
+    };
+    Finding::ok("receiving", detail)
 }
 
 fn wrong_tip(

@@ -91,3 +91,16 @@ fn the_nodes_own_troubles_are_added() {
     let packets = [HONEST, (Outcome::TurnedAway, 5)];
     assert_eq!(names(&packets, stalled), ["no_blocks", "disk_full", "overloaded"]);
 }
+
+#[test]
+fn an_unready_node_is_sent_to_what_holds_it_up() {
+    let fix = |status| {
+        let finding = not_ready(&NodeStatus { ready: false, ..status });
+        serde_json::to_string(&finding).unwrap()
+    };
+    let log = Some(LogStatus { disk_stalled: true, ..LogStatus::default() });
+    let window = Some(Window { tip_from_host: true, ..Window::default() });
+    assert!(fix(quiet()).contains("TCP ports"));
+    assert!(fix(NodeStatus { log, ..quiet() }).contains("free room"));
+    assert!(fix(NodeStatus { window, ..quiet() }).contains("set the tip"));
+}

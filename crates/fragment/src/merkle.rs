@@ -35,10 +35,14 @@ pub(crate) fn cut(digest: &Digest) -> Node {
 /// Orders `node`, the ancestor at `level` of the leaf at `position`, and its sibling.
 #[inline]
 pub(crate) fn pair(node: &Node, sibling: &Node, position: u8, level: usize) -> Pair {
-    let side = usize::from(position >> level & 1);
+    let (left, right) = std::hint::select_unpredictable(
+        position >> level & 1 == 0,
+        (node, sibling),
+        (sibling, node),
+    );
     let mut pair = [0; 2 * NODE_BYTES];
-    let halves = pair.as_chunks_mut().0;
-    (halves[side], halves[side ^ 1]) = (*node, *sibling);
+    pair[..NODE_BYTES].copy_from_slice(left);
+    pair[NODE_BYTES..].copy_from_slice(right);
     pair
 }
 

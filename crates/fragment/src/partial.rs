@@ -15,7 +15,7 @@ use crate::{
 
 /// Room grows in these steps: few copies for a usual set, and at most four times what is held.
 /// All the data and one parity fragment, which is what comes without loss, just fill a step.
-const ROOM_STEPS: [usize; 6] = [1, 2, 9, 33, MAX_SHARDS as usize + 1, MAX_POSITIONS];
+const ROOM_STEPS: [usize; 5] = [1, 8, 33, MAX_SHARDS as usize + 1, MAX_POSITIONS];
 
 /// What became of a fragment that was put to a [`PartialSet`]. Only `Added` changes the set.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -98,7 +98,8 @@ impl Owner {
         let mut hashed = Vec::with_capacity(work.len());
         hash_leaves(&fragments, &mut hashed);
 
-        let (mut strangers, mut leaves) = (Vec::new(), Vec::new());
+        let count = work.iter().filter(|(_, it)| matches!(it, Standing::Stranger(_))).count();
+        let (mut strangers, mut leaves) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for (&(arrival, standing), hashed) in work.iter().zip(hashed) {
             match standing {
                 Standing::Member => {
@@ -133,20 +134,23 @@ impl Owner {
             rooted.iter().for_each(|fragment| self.triage.note_sighting(fragment));
         }
         let mut on_trust = triage::CHECKS_ON_TRUST;
-        let (arrivals, checks): (Vec<_>, Vec<_>) = (strangers.iter().zip(rooted))
-            .filter(|((arrival, _), rooted)| {
-                load != Load::Behind
-                    || self.triage.is_promising(rooted, arrival.packet.origin, now, &mut on_trust)
-            })
-            .map(|(&(arrival, leader), rooted)| (arrival, (rooted, leader)))
-            .unzip();
+        let mut arrivals = Vec::with_capacity(rooted.len());
+        let mut checks = Vec::with_capacity(rooted.len());
+        for (&(arrival, leader), rooted) in strangers.iter().zip(&rooted) {
+            if load != Load::Behind
+                || self.triage.is_promising(rooted, arrival.packet.origin, now, &mut on_trust)
+            {
+                arrivals.push(arrival);
+                checks.push((*rooted, leader));
+            }
+        }
         self.counters[Outcome::TurnedAway] += (strangers.len() - checks.len()) as u64;
 
         let mut verdicts = Vec::with_capacity(checks.len());
         authenticate(&checks, &mut self.verifier, &mut verdicts);
         let mut passed = Vec::new();
-        for ((arrival, (rooted, _)), verdict) in arrivals.into_iter().zip(&checks).zip(verdicts) {
-            match verdict {
+        for ((arrival, (rooted, _)), verdict) in arrivals.into_iter().zip(&checks).zip(&verdicts) {
+            match *verdict {
                 Some(authentic) => passed.push((arrival, authentic)),
                 None => {
                     if load == Load::Behind {

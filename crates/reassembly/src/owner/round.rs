@@ -63,7 +63,8 @@ impl Owner {
         may_wait: bool,
     ) -> Vec<(Arrival<'a>, Standing)> {
         let (mut work, mut settled) = (Vec::with_capacity(waiting.len()), Counters::default());
-        let (mut groups, mut fingerprints) = (Vec::<Group>::new(), Vec::new());
+        let mut groups = Vec::<Group>::with_capacity(waiting.len());
+        let mut fingerprints = Vec::with_capacity(waiting.len());
         waiting.retain(|arrival| {
             let (fragment, print) = (arrival.fragment, fingerprint(arrival.fragment));
             let is_own = |(other, group): (&u32, &Group)| {

@@ -23,7 +23,7 @@ const MAX_COUNTED_KEYS: usize = 4096;
 
 const COUNTING_PERIOD: Duration = Duration::from_secs(1);
 /// About where checks without a table have cost as much as building one.
-const USES_FOR_TABLE: u32 = 8;
+const USES_FOR_TABLE: u32 = 4;
 const USES_TO_DISPLACE: u32 = 512;
 /// Less than a slot, so that the leader before last is idle.
 const IDLE_AFTER: Duration = Duration::from_millis(300);

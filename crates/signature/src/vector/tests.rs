@@ -229,12 +229,14 @@ impl Traffic {
 }
 
 #[test]
-fn keys_that_are_seldom_used_get_no_table() {
+fn light_traffic_builds_tables_for_its_leaders_only() {
     let Some(traffic) = Traffic::new(167, 256 << 20) else { return };
     for now_ms in (0..8000).step_by(10) {
-        traffic.check([now_ms as usize / 40 % 167, now_ms as usize % 167], now_ms);
+        traffic.check([now_ms as usize / 400, now_ms as usize % 167], now_ms);
+        let tables = traffic.keys_with_tables();
+        let has_led = |key: &usize| *key <= now_ms as usize / 400;
+        assert!(tables.len() <= 3 && tables.iter().all(has_led), "{tables:?}");
     }
-    assert!(traffic.engine.table_bytes() <= BASE_COMBS.table_bytes());
 }
 
 #[test]

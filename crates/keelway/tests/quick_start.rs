@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
@@ -17,7 +18,7 @@ impl Drop for Running {
 }
 
 #[test]
-fn the_stand_in_leads_a_chain_and_withholds_what_it_is_told_to() {
+fn the_stand_in_outlasts_an_epoch_leads_a_chain_and_withholds_what_it_is_told_to() {
     let folder = tempfile::tempdir().unwrap();
     let keelway = |args: &str| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
@@ -30,11 +31,17 @@ fn the_stand_in_leads_a_chain_and_withholds_what_it_is_told_to() {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis();
     let init = format!("init --listen 127.0.0.1:0 --chain-version 7 --genesis-unix-ms {now_ms}");
     assert_eq!(code(&init), Some(0));
-    let schedule = "testnet schedule schedules/0.json --slots 1000";
+    let schedule = "testnet schedule schedules/0.json --slots 1";
     assert_eq!((code(schedule), code(schedule)), (Some(0), Some(2)), "it replaces no file");
 
-    let _leader = start("testnet lead --config keelway.toml --withhold-every 3");
-    let _node = start("run --config keelway.toml --window-behind 3");
+    let mut lead = keelway("testnet lead --config keelway.toml --withhold-every 3");
+    let mut leader = Running(lead.stderr(Stdio::piped()).spawn().unwrap());
+    let node = start("run --config keelway.toml --window-behind 3");
+    let mut complaints = BufReader::new(leader.0.stderr.take().unwrap()).lines();
+    assert!(complaints.any(|line| line.unwrap().contains("schedule")));
+    assert_eq!(code("testnet schedule schedules/1.json --first-slot 1 --slots 1000"), Some(0));
+    kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
+
     let mut tail = start("tail --config keelway.toml --json");
     let (mut last_block, mut links, mut withheld) = (None::<Value>, 0, 0);
     for line in BufReader::new(tail.0.stdout.take().unwrap()).lines() {
@@ -48,7 +55,7 @@ fn the_stand_in_leads_a_chain_and_withholds_what_it_is_told_to() {
             let is_child = |parent: &Value| parent["id"] == event["parent_id"];
             links += usize::from(last_block.as_ref().is_some_and(is_child));
             last_block = Some(event);
-        } else if event["event"] == "drop" && slot % 3 == 0 {
+        } else if event["event"] == "drop" && slot.is_multiple_of(3) {
             withheld += 1;
         }
         if links >= 2 && withheld >= 1 {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use keelway_client::{Client, Error};
+use keelway_client::{Client, Error, Refusal};
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Root, Schedule, Shape};
 
 use crate::commands::tail::NodeArgs;
@@ -54,13 +54,16 @@ pub struct LeadArgs {
     withhold_every: Option<NonZeroU64>,
 }
 
-/// Runs until it is stopped, and waits for a node that is down.
+/// Runs until it is stopped, and waits for a node that is down or whose schedule has run out.
 pub fn lead(args: LeadArgs) -> anyhow::Result<()> {
     let client = args.node.client()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     loop {
         let Err(error) = runtime.block_on(follow_tip(&client, args.withhold_every));
-        ensure!(error.is_temporary(), error);
+        ensure!(
+            error.is_temporary() || matches!(error, Error::Refused(Refusal::Invalid(_))),
+            error
+        );
         eprintln!("keelway: waiting: {error}");
         std::thread::sleep(Duration::from_secs(1));
     }

@@ -11,8 +11,8 @@ const LONGEST_NAP: Duration = Duration::from_millis(1);
 const BURST_BYTES_PER_US: u32 = 1152;
 /// About three batches.
 const HELP_BYTES: u32 = 900_000;
-/// About 1,800 packets, which a flooded thread works off in 10 ms.
-const LONG_BYTES: u32 = 4 << 20;
+/// About 900 packets, which a flooded thread works off in 7 ms.
+const LONG_BYTES: u32 = 2 << 20;
 /// Batches over which the trend of a backlog is judged.
 const TREND_BATCHES: u32 = 2;
 

@@ -37,16 +37,28 @@ impl Link {
     }
 
     pub fn client(&self) -> KeelwayClient<Channel> {
-        let mut endpoint = Endpoint::from_shared(self.url.clone())
+        let endpoint = Endpoint::from_shared(self.url.clone())
             .expect("the URL is well formed")
             .initial_stream_window_size(4 << 20)
             .initial_connection_window_size(4 << 20)
             .connect_timeout(Duration::from_secs(1));
-        if self.url.starts_with("http") {
-            // A machine that loses power closes no connection.
-            endpoint = endpoint.http2_keep_alive_interval(Duration::from_millis(300));
-        }
         KeelwayClient::new(endpoint.connect_lazy())
+    }
+
+    /// Gives up waiting once another process runs: a machine that loses power closes nothing.
+    async fn unless_replaced<T>(
+        &self,
+        run: usize,
+        call: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let mut call = std::pin::pin!(call);
+        loop {
+            match timeout(10 * RETRY, &mut call).await {
+                Ok(answer) => return answer,
+                Err(_) if run != self.run.load(SeqCst) => return Err(Status::aborted("replaced")),
+                Err(_) => {}
+            }
+        }
     }
 
     pub async fn status(&self) -> Option<proto::NodeStatus> {
@@ -147,7 +159,9 @@ impl Consumer {
     /// Reads from one connection, keeping `start` at the place to resume from.
     async fn read(&mut self, start: &mut Start) -> Result<After, Status> {
         let run = self.link.run.load(SeqCst);
-        let (mut stream, mut batch) = self.link.subscribe(start.clone()).await?;
+        let link = self.link.clone();
+        let (mut stream, mut batch) =
+            link.unless_replaced(run, link.subscribe(start.clone())).await?;
         if run != self.link.run.load(SeqCst) {
             // There is no telling which process answered.
             return Ok(After::Resume);
@@ -176,7 +190,8 @@ impl Consumer {
                 }
             }
             *start = Start::Cursor(batch.cursor);
-            batch = stream.message().await?.ok_or_else(|| Status::aborted("the stream ended"))?;
+            let next = link.unless_replaced(run, stream.message()).await?;
+            batch = next.ok_or_else(|| Status::aborted("the stream ended"))?;
         }
     }
 

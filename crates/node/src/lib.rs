@@ -45,7 +45,7 @@
 //! # }
 //! ```
 //!
-//! Inside, each owner thread reads its own socket and holds a share of the sets. One ledger thread
+//! Inside, each owner thread reads its own sockets and holds a share of the sets. One ledger thread
 //! orders and logs what they recover, and subscribers read the log.
 //!
 //! ```text

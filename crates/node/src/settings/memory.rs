@@ -10,6 +10,10 @@ const MIB: u64 = 1 << 20;
 const PROGRAM_BYTES: u64 = 28 * MIB;
 /// An owner's receive buffers, its inbox and its scratch space for recovery.
 const OWNER_BYTES: u64 = 3 * MIB;
+/// Fragments that wait to be relayed or forwarded.
+const RELAY_BYTES: u64 = 20_000_000;
+/// Peers' answers that are on their way to the owners.
+const REPAIR_BYTES: u64 = 40_000_000;
 /// Roots and claims of one slot's sets, which outlive the sets: 90 MB for 167 slots.
 const SLOT_BYTES: u64 = 540_000;
 /// The same for each set of a slot that has more sets than the largest honest block.
@@ -43,7 +47,12 @@ impl MemoryPlan {
         let slots = u64::from(settings.window_behind) + 1 + u64::from(settings.window_ahead);
         let owners = settings.owner_count() as u64;
         let bookkeeping = slots * SLOT_BYTES + LEAST_SPARE_SETS * SPARE_SET_BYTES;
-        let fixed = PROGRAM_BYTES + owners * OWNER_BYTES + bookkeeping;
+        let cluster = match (&settings.peers, &settings.forward_to[..]) {
+            (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
+            (None, []) => 0,
+            (None, _) => RELAY_BYTES,
+        };
+        let fixed = PROGRAM_BYTES + owners * OWNER_BYTES + bookkeeping + cluster;
         let least = Size::mib((fixed + LEAST_SHARED_BYTES).div_ceil(MIB));
         if settings.memory_limit < least {
             let cause =

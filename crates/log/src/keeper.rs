@@ -68,6 +68,8 @@ struct Work {
     /// The writer is waiting, so filling should stop.
     hurry: AtomicBool,
     spare: Mutex<Option<Spare>>,
+    /// A trimmed segment whose file a full disk would not let go. Later ones must wait for it.
+    unretired: Mutex<Option<u64>>,
     failure: Mutex<Option<LogError>>,
 }
 
@@ -82,6 +84,7 @@ impl Keeper {
             segment_bytes,
             hurry: false.into(),
             spare: None.into(),
+            unretired: None.into(),
             failure: None.into(),
         };
         if let Some(file) = spare {
@@ -183,7 +186,9 @@ impl Work {
     }
 
     fn retire(&self, segments: Range<u64>, mut reuse_as: Option<u64>) -> Result<(), LogError> {
-        for segment in segments {
+        let first = self.unretired.lock().unwrap_or(segments.start);
+        for segment in first..segments.end {
+            *self.unretired.lock() = Some(segment);
             // On a full disk even a rename can fail, and removing is what helps.
             let reused =
                 reuse_as.take().filter(|&spare| self.folder.rename(segment, spare).is_ok());
@@ -196,6 +201,7 @@ impl Work {
                 self.adopt(self.folder.segment(spare)?)?;
             }
         }
+        *self.unretired.lock() = None;
         Ok(())
     }
 

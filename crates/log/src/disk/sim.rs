@@ -104,6 +104,7 @@ struct State {
     crashed: bool,
     syncs_until_failure: Option<u64>,
     capacity_bytes: Option<u64>,
+    refuses_name_changes: bool,
 }
 
 impl State {
@@ -127,6 +128,10 @@ impl State {
         self.boot += 1;
         self.crashed = false;
         self.crash_at_step = None;
+    }
+
+    fn check_room_for_names(&self) -> io::Result<()> {
+        if self.refuses_name_changes { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn named(&self, name: &str) -> io::Result<FileId> {
@@ -164,6 +169,7 @@ impl SimDisk {
             crashed: false,
             syncs_until_failure: None,
             capacity_bytes: None,
+            refuses_name_changes: false,
         })))
     }
 
@@ -210,6 +216,11 @@ impl SimDisk {
     /// Refuses to grow the files past this many bytes in all; `None` makes room again.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Has renaming and removing find the disk full, as a copy-on-write file system can.
+    pub fn refuse_name_changes(&self, refuses: bool) {
+        self.0.lock().refuses_name_changes = refuses;
     }
 
     /// The length of all files together.
@@ -301,6 +312,7 @@ impl Disk for SimDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.0.lock();
         state.step()?;
+        state.check_room_for_names()?;
         let file = state.named(from)?;
         state.change_name(file, Some(from), Some(to));
         Ok(())
@@ -309,6 +321,7 @@ impl Disk for SimDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut state = self.0.lock();
         state.step()?;
+        state.check_room_for_names()?;
         let file = state.named(name)?;
         state.change_name(file, Some(name), None);
         Ok(())

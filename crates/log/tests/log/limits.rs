@@ -129,3 +129,20 @@ fn tiny_records_do_not_spend_the_limit_on_empty_room() {
     let stored_bytes_each = 21 + 30 + 8 + 30;
     assert!(kept.entries.len() * stored_bytes_each > options.limit_bytes as usize / 2);
 }
+
+#[test]
+fn a_removal_that_finds_the_disk_full_leaves_no_gap() {
+    let (disk, mut model) = (SimDisk::new(1), Model::new(1));
+    let mut log = open(&disk).unwrap();
+    model.write(&mut log, 60).unwrap();
+    let stuck = log.reader().segments().start;
+    disk.refuse_name_changes(true);
+    while log.reader().segments().start == stuck {
+        model.write(&mut log, 1).unwrap();
+    }
+    disk.refuse_name_changes(false);
+    model.write(&mut log, 60).unwrap();
+    drop(log);
+    model.check(&open(&disk).unwrap().reader());
+    assert!(disk.used_bytes() <= TINY.limit_bytes);
+}

@@ -62,7 +62,8 @@ pub(crate) enum Backlog {
 pub(crate) struct OpenSlot {
     next_index: u32,
     last_root: RootPrefix,
-    /// The position is from an earlier log, and this one has not shown that it knows the slot.
+    /// The position is from an earlier log or a trimmed stretch, and the log has not shown since
+    /// that it knows the slot.
     pub orphaned: bool,
 }
 
@@ -135,6 +136,29 @@ impl Cursor {
     pub(crate) fn enter(&mut self, checkpoint: &Checkpoint) {
         self.mark = checkpoint.marks.last().map_or(0, |run| run.mark);
         self.move_to(checkpoint.sequencer.next_seq);
+    }
+
+    /// Moves on to the oldest checkpoint, unless events that the consumer needs were trimmed before it.
+    /// A backlog has few of those. Its slots that trimming cuts into are left as orphans.
+    pub(crate) fn step_over_trim(&mut self, oldest: &Checkpoint) -> bool {
+        let before = &oldest.sequencer;
+        if self.next_seq != before.next_seq {
+            let is_no_loss = match self.backlog {
+                None => false,
+                Some(Backlog::BeforeLive { until_seq }) => before.next_seq <= until_seq,
+                Some(Backlog::Shared { until_seq, .. }) => {
+                    before.next_seq <= until_seq && !self.lacks_slots_before(oldest)
+                }
+            };
+            if !is_no_loss {
+                return false;
+            }
+            for (&slot, position) in &mut self.open {
+                position.orphaned |= before.has_begun(slot);
+            }
+        }
+        self.enter(oldest);
+        true
     }
 
     /// Moves past one event.

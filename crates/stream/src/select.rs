@@ -115,10 +115,13 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                     return Ok(Choice::Skip);
                 }
                 Fit::Diverged => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
-                Fit::Ahead if at.is_untouched() => return Err(trimmed),
+                Fit::Ahead if at.is_untouched() && !at.orphaned => return Err(trimmed),
                 Fit::Ahead => return Ok(Choice::Abandon { slot, reason: LOST }),
             }
             let image = match log.blob(set) {
+                Err(LogError::Trimmed { .. }) if at.orphaned => {
+                    return Ok(Choice::Abandon { slot, reason: LOST });
+                }
                 Err(LogError::Trimmed { .. }) => return Err(trimmed),
                 image => image?,
             };
@@ -138,7 +141,7 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             })
         }
         Event::Block { slot, id, parent_slot, parent_id, end, bytes } => {
-            match cursor.open.get(&slot).filter(|at| !at.is_untouched()) {
+            match cursor.open.get(&slot).filter(|at| !at.is_untouched() || at.orphaned) {
                 None => return Err(trimmed),
                 Some(at) if at.is_at(end, &id) => cursor.end_slot(slot),
                 Some(at) if at.is_before(end) => return Ok(Choice::Abandon { slot, reason: LOST }),

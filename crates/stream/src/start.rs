@@ -11,7 +11,7 @@ use keelway_proto::{Refusal, Start};
 use keelway_reassembly::{Event, Record, SequencerSnapshot};
 
 use crate::{
-    cursor::{Backlog, Cursor, OpenSlot},
+    cursor::{Backlog, Cursor},
     fault::{Fault, oldest_checkpoint},
 };
 
@@ -66,14 +66,19 @@ fn at_live(log: &LogReader) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
     cursor.note_ended(head.before.closed.runs().chain(head.before.ended.runs()));
     cursor.note_ended(head.ended.iter().map(|&slot| slot..=slot));
-    cursor.open.extend(head.open.iter().map(|&slot| (slot, OpenSlot::default())));
     if head.open.is_empty() {
         return seek(log, head.segment, head.next_seq, cursor);
     }
     cursor.backlog = Some(Backlog::BeforeLive { until_seq: head.next_seq });
     let none_begun =
         |before: &SequencerSnapshot| !head.open.iter().any(|&slot| before.has_begun(slot));
-    seek(log, last_segment_where(log, none_begun)?.min(head.segment), 0, cursor)
+    let segment = last_segment_where(log, none_begun)?.min(head.segment);
+    // Trimming may have cut into an open slot since the head was read.
+    let before = Checkpoint::read(log, segment)?.sequencer;
+    for slot in head.open {
+        cursor.open.entry(slot).or_default().orphaned = before.has_begun(slot);
+    }
+    seek(log, segment, 0, cursor)
 }
 
 fn at_slot(log: &LogReader, slot: u64) -> Result<Place, Fault> {
@@ -103,7 +108,11 @@ fn at_cursor(log: &LogReader, mut cursor: Cursor) -> Result<Place, Fault> {
     }
     let head = Head::read(log)?;
     let shared_until_seq = head.end_of_run(cursor.mark);
+    let (_, trimmed) = oldest_checkpoint(log)?;
     if shared_until_seq.is_some_and(|end| cursor.next_seq <= end) {
+        if cursor.next_seq < trimmed.sequencer.next_seq && !cursor.step_over_trim(&trimmed) {
+            return Err(Fault::Trimmed { seq: 0 });
+        }
         return seek_seq(log, cursor.next_seq, cursor);
     }
 
@@ -114,16 +123,11 @@ fn at_cursor(log: &LogReader, mut cursor: Cursor) -> Result<Place, Fault> {
         until_seq: head.marks.last().map_or(0, |run| run.first_seq),
         until_unix_us: cursor.unix_us,
     });
-    let (_, trimmed) = oldest_checkpoint(log)?;
     if cursor.lacks_slots_before(&trimmed) {
         return Err(Fault::Trimmed { seq: 0 });
     }
     let from_seq = shared_until_seq.unwrap_or(0).max(trimmed.sequencer.next_seq);
-    match seek_seq(log, from_seq, cursor) {
-        // That event was kept a moment ago, and the check above may pass for a later one too.
-        Err(Fault::Trimmed { .. }) => Err(Fault::Overtaken),
-        place => Ok(Place { log_changed: true, ..place? }),
-    }
+    Ok(Place { log_changed: true, ..seek_seq(log, from_seq, cursor)? })
 }
 
 /// The log's state at its end.
@@ -216,9 +220,16 @@ fn last_segment_where(
     Ok(left.start)
 }
 
+/// Moves the cursor to an event that was kept a moment ago.
 fn seek_seq(log: &LogReader, seq: u64, cursor: Cursor) -> Result<Place, Fault> {
     let place = seek(log, last_segment_where(log, |before| before.next_seq <= seq)?, seq, cursor)?;
-    if place.cursor.next_seq == seq { Ok(place) } else { Err(Fault::Trimmed { seq: 0 }) }
+    if place.cursor.next_seq == seq {
+        Ok(place)
+    } else if oldest_checkpoint(log)?.1.sequencer.next_seq > seq {
+        Err(Fault::Overtaken)
+    } else {
+        Err(log.damaged(place.position).into())
+    }
 }
 
 /// Moves the cursor to the first event from `segment` on whose number is at least `least_seq`.

@@ -7,7 +7,7 @@ use keelway_reassembly::Record;
 use prost::Message;
 
 use crate::{
-    cursor::{Backlog, Cursor},
+    cursor::Cursor,
     fault::{Fault, oldest_checkpoint},
     lookahead::Lookahead,
     select::{LOST, Logged, abandon, select},
@@ -130,7 +130,7 @@ impl Subscription {
 
     /// Returns whether it reached the end of the log.
     fn fill(&mut self, log: &LogReader, batch: &mut Filling) -> Result<bool, Fault> {
-        for _ in 0..READS_PER_POLL {
+        'reads: for _ in 0..READS_PER_POLL {
             let page = match log.entries(self.position, ENTRIES_PER_READ).map_err(Fault::from) {
                 Err(Fault::Overtaken) => {
                     self.step_over_trim(log)?;
@@ -140,7 +140,11 @@ impl Subscription {
             };
             self.lookahead.keep_ahead(log, &self.cursor, self.position);
             for entry in &page.entries {
-                self.take(log, entry, batch)?;
+                match self.take(log, entry, batch) {
+                    // The next read steps over the trim, or refuses.
+                    Err(Fault::Overtaken) => continue 'reads,
+                    taken => taken?,
+                }
                 self.position = entry.position.after();
                 if batch.is_full() {
                     return Ok(false);
@@ -172,18 +176,12 @@ impl Subscription {
         Ok(())
     }
 
-    /// The segment being read is gone. That is no loss if it had no more events, or if it was only
-    /// being read again after a change of log and had no slot that the consumer lacks.
+    /// The segment being read is gone.
     fn step_over_trim(&mut self, log: &LogReader) -> Result<(), Fault> {
         let (oldest, checkpoint) = oldest_checkpoint(log)?;
-        let next_seq = checkpoint.sequencer.next_seq;
-        let is_reread = matches!(self.cursor.backlog, Some(Backlog::Shared { until_seq, .. }) if next_seq <= until_seq);
-        let is_no_loss = next_seq == self.cursor.next_seq
-            || (is_reread && !self.cursor.lacks_slots_before(&checkpoint));
-        if !is_no_loss {
+        if !self.cursor.step_over_trim(&checkpoint) {
             return Err(Fault::Trimmed { seq: 0 });
         }
-        self.cursor.enter(&checkpoint);
         self.position = Position::start_of(oldest);
         Ok(())
     }

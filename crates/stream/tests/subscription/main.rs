@@ -2,5 +2,6 @@
 
 mod changed_log;
 mod no_skips;
+mod rereading;
 mod rig;
 mod same_log;

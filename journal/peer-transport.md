@@ -22,3 +22,11 @@ so only the proof of keys matters here.
 
 Every bound on connections turns out the oldest holder and never refuses a newcomer. Otherwise anyone could
 fill the handshake seats, sit still, and shut out the listed peers.
+
+That rule had two holes, each shown by a test in `crates/peers/tests/server.rs` before it was closed:
+
+- With 128 seats and 1,000 accepts a second, a stranger turned out every handshake after 128 ms, which shut out
+  distant peers. Listed IP addresses now have seats and a rate of their own. Others are refused above their rate,
+  since pausing for them would fill the kernel's accept queue. A flood from a listed address still has the old effect.
+- A peer's fourth connection cancelled its first in the middle of a request, which was then never charged, while its
+  work went on. A request now runs to its charge in a task of its own, and a peer has three of those at most.

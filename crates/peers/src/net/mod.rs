@@ -1,5 +1,6 @@
 //! The peer protocol on real sockets, as tokio tasks around the core.
 
+mod door;
 mod driver;
 mod fetcher;
 mod seats;

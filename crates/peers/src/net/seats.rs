@@ -28,8 +28,4 @@ impl Seats {
         self.taken.push_back(holder);
         seat
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.taken.iter().all(oneshot::Sender::is_closed)
-    }
 }

@@ -8,14 +8,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::door::Door;
 use super::seats::Seats;
 use super::{Host, Receiver, Sender, Service};
 use crate::counters::Counter;
@@ -23,7 +25,6 @@ use crate::message::{Answer, Call, Reply, Request};
 use crate::repair::Readiness;
 use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
 
-const HANDSHAKES: usize = 128;
 const CONNECTIONS: usize = 512;
 /// One for repair, and one for each fetch.
 const CONNECTIONS_PER_PEER: usize = 1 + super::CONCURRENT_FETCHES;
@@ -36,9 +37,7 @@ const INDICES_PER_THREAD: u32 = 128;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 /// Partners are polled every few seconds, so a connection this quiet is dead.
 const IDLE_TIME: Duration = Duration::from_secs(30);
-/// Anyone can start a handshake, and it costs about 0.3 ms. This keeps them under a third of a core.
-const ACCEPTS_PER_PAUSE: u32 = 10;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(10);
 
 struct Server<H> {
     service: Arc<Service<H>>,
@@ -52,6 +51,8 @@ struct Server<H> {
 struct Account {
     connections: Seats,
     limit: RateLimit,
+    /// For requests that are not charged yet. Each connection and each such request holds a reference.
+    turns: Arc<Semaphore>,
 }
 
 pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: TcpListener) {
@@ -63,26 +64,30 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
         accounts: Mutex::default(),
         workers: Semaphore::new(WORKERS),
     });
-    let mut handshakes = Seats::new(HANDSHAKES);
+    let mut door = Door::new();
     let mut tasks = JoinSet::new();
     loop {
-        for _ in 0..ACCEPTS_PER_PAUSE {
-            // An error here means no descriptors, or a peer that has gone. Both pass.
-            let Ok((stream, _)) = listener.accept().await else { break };
-            while tasks.try_join_next().is_some() {}
-            let (server, seat) = (server.clone(), handshakes.take());
-            tasks.spawn(async move {
-                let admitted = tokio::select! {
-                    admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
-                    _ = seat => None,
-                };
-                match admitted {
-                    Some((peer, sender, receiver)) => server.attend(peer, sender, receiver).await,
-                    None => server.service.count(Counter::RefusedConnections, 1),
-                }
-            });
-        }
-        sleep(ACCEPT_PAUSE).await;
+        // An error here means no descriptors, or a peer that has gone. Both pass.
+        let Ok((stream, from)) = listener.accept().await else {
+            sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+            continue;
+        };
+        while tasks.try_join_next().is_some() {}
+        let Some(seat) = door.seat_for(from.ip(), server.service.list()).await else {
+            server.service.count(Counter::RefusedConnections, 1);
+            continue;
+        };
+        let server = server.clone();
+        tasks.spawn(async move {
+            let admitted = tokio::select! {
+                admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
+                _ = seat => None,
+            };
+            match admitted {
+                Some((peer, sender, receiver)) => server.attend(peer, sender, receiver).await,
+                None => server.service.count(Counter::RefusedConnections, 1),
+            }
+        });
     }
 }
 
@@ -101,53 +106,56 @@ impl<H: Host> Server<H> {
         self.service.list().index_of(&admitted.0).map(|_| admitted)
     }
 
-    async fn attend(&self, peer: PublicKey, sender: Sender<Reply>, receiver: Receiver<Call>) {
+    async fn attend(
+        self: &Arc<Self>,
+        peer: PublicKey,
+        sender: Sender<Reply>,
+        receiver: Receiver<Call>,
+    ) {
         let now = self.service.now();
-        let own_seat = {
+        let (own_seat, turns) = {
             let mut accounts = self.accounts.lock();
-            accounts.retain(|_, kept| !kept.connections.is_empty() || !kept.limit.is_paid(now));
+            accounts
+                .retain(|_, kept| Arc::strong_count(&kept.turns) > 1 || !kept.limit.is_paid(now));
             let new = || Account {
                 connections: Seats::new(CONNECTIONS_PER_PEER),
                 limit: RateLimit::default(),
+                turns: Arc::new(Semaphore::new(CONNECTIONS_PER_PEER)),
             };
-            accounts.entry(peer).or_insert_with(new).connections.take()
+            let account = accounts.entry(peer).or_insert_with(new);
+            (account.connections.take(), account.turns.clone())
         };
         let seat = self.connections.lock().take();
         tokio::select! {
-            _ = self.serve(peer, sender, receiver) => {}
+            _ = self.serve(peer, turns, sender, receiver) => {}
             _ = own_seat => {}
             _ = seat => {}
         }
     }
 
     async fn serve(
-        &self,
+        self: &Arc<Self>,
         peer: PublicKey,
+        turns: Arc<Semaphore>,
         mut sender: Sender<Reply>,
         mut receiver: Receiver<Call>,
     ) -> io::Result<()> {
         let service = &self.service;
         loop {
-            let (Call { id, request }, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
+            let (call, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
             service.count(Counter::ReceivedBytes, bytes);
             if service.list().index_of(&peer).is_none() {
                 return Ok(());
             }
+            let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
             let opens_at = self.with_limit(&peer, |limit| limit.opens_at());
             if opens_at > service.now() {
                 service.count(Counter::ThrottledRequests, 1);
                 sleep_until(service.started + opens_at).await;
             }
-            let request = Arc::new(request);
-            let (answer, work) = self.answer(&request).await?;
-            let reply = Reply { id, answer };
-            let frame = crate::Message::encode(&reply);
-            drop(reply);
-            // Charged before it is sent, or hanging up would make requests free.
-            let (bytes, rate) = (frame.len(), service.parts.serve_bytes_per_s);
-            self.with_limit(&peer, |limit| {
-                limit.charge(&request, bytes, work, rate, service.now())
-            });
+            // A task of its own, so that turning this connection out can't make the work free.
+            let frame = tokio::spawn(self.clone().reply_and_charge(peer, call, turn)).await??;
+            let bytes = frame.len();
             let seat = self.unsent.lock().take();
             tokio::select! {
                 sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
@@ -156,6 +164,21 @@ impl<H: Host> Server<H> {
             service.count(Counter::SentBytes, bytes);
             service.count(Counter::ServedRequests, 1);
         }
+    }
+
+    /// A reply is charged before it is sent, or hanging up would make requests free.
+    async fn reply_and_charge(
+        self: Arc<Self>,
+        peer: PublicKey,
+        Call { id, request }: Call,
+        _turn: OwnedSemaphorePermit,
+    ) -> io::Result<Bytes> {
+        let request = Arc::new(request);
+        let (answer, work) = self.answer(&request).await?;
+        let frame = crate::Message::encode(&Reply { id, answer });
+        let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
+        self.with_limit(&peer, |limit| limit.charge(&request, frame.len(), work, rate, now));
+        Ok(frame)
     }
 
     fn with_limit<T: Default>(

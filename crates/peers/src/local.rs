@@ -63,6 +63,8 @@ impl LocalLog {
 
 impl Store for LocalLog {
     fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)> {
+        // Repair refreshes it too, often enough that this reads only memory.
+        self.read(self.archive.refresh());
         slots.filter_map(|slot| Some((slot, self.holding(slot)?))).collect()
     }
 

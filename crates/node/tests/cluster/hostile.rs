@@ -1,7 +1,8 @@
 //! A running node against peers that speak the protocol with real keys, and abuse it.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelway_node::settings::Size;
@@ -10,6 +11,8 @@ use keelway_peers::{Answer, Call, Holding, Message, Reply, Request};
 use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 use rand::{Rng, SeedableRng};
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use crate::rig::{Block, CHAIN, Rig, TIP, endpoint, key, until};
 
@@ -74,6 +77,18 @@ async fn a_node_that_is_catching_up_gives_peers_nothing() {
     let sets = Request::Sets { slot: TIP, indices: 0..32, held: Vec::new() };
     for request in [poll(), sets, Request::Chain { slot: TIP, root: block.id(), indices: 32 }] {
         assert_eq!(ask(&mut connection, request).await.unwrap(), Answer::CatchingUp);
+    }
+}
+
+#[tokio::test]
+async fn a_poll_is_told_of_all_that_is_durable() {
+    let rig = serving(Rig::new(3), &Block::new(TIP, 1, 0)).await;
+    let mut connection = connect(&rig, &endpoint(2), 0).await.unwrap();
+    for held in 2..10 {
+        rig.nodes[&0].submit_fragments(Block::new(TIP - held, 1, 0).fragments()).await.unwrap();
+        rig.nodes[&0].flush().await.unwrap();
+        let Ok(Answer::Holdings(slots)) = ask(&mut connection, poll()).await else { panic!() };
+        assert_eq!(slots.len() as u64, held);
     }
 }
 
@@ -175,4 +190,60 @@ async fn lie_to(
         };
         sender.send(&Reply { id, answer }).await?;
     }
+}
+
+#[tokio::test]
+async fn a_near_peer_that_trickles_does_not_spoil_a_distant_peers_answers() {
+    const SETS: usize = 30;
+    let old = Block::new(600, SETS, 0);
+    let rig = Rig::new(4);
+    rig.preload(0, &[&old]).await;
+    let mut rig = serving(rig, &Block::new(601, 1, 0)).await;
+    let (mut source, mut images) = (connect(&rig, &endpoint(2), 0).await.unwrap(), Vec::new());
+    for set in old.sets.iter().rev() {
+        let request = Request::Chain { slot: 600, root: set.root, indices: 1 };
+        let Ok(Answer::Chain(mut image)) = ask(&mut source, request).await else { panic!() };
+        images.push((set.root, image.remove(0)));
+    }
+    rig.stop(0);
+
+    // Each time the distant peer is asked, the near one gets one set in ahead of its answer.
+    let (images, trickled) = (Arc::new(images), Arc::new(AtomicUsize::new(0)));
+    let (distant_is_asked, near_is_ahead) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
+    for (peer, is_near) in [(2, true), (3, false)] {
+        let listener = TcpListener::bind(rig.peers[peer].address).await.unwrap();
+        let shared =
+            (images.clone(), trickled.clone(), distant_is_asked.clone(), near_is_ahead.clone());
+        let serve = move |stream| {
+            let (images, trickled, distant_is_asked, near_is_ahead) = shared.clone();
+            async move {
+                let (_, mut sender, mut receiver) = endpoint(peer).accept(stream).await.ok()?;
+                let mut has_answered = false;
+                while let Request::Chain { root, .. } = receiver.receive().await.ok()?.0.request {
+                    if is_near {
+                        if std::mem::replace(&mut has_answered, true) {
+                            near_is_ahead.notify_one();
+                        }
+                        distant_is_asked.notified().await;
+                        trickled.fetch_add(1, Relaxed);
+                    } else {
+                        distant_is_asked.notify_one();
+                        let _ = timeout(Duration::from_secs(1), near_is_ahead.notified()).await;
+                    }
+                    let sets = images.iter().skip_while(|(of, _)| *of != root);
+                    let sets = sets.take(if is_near { 1 } else { 16 });
+                    let answer = Answer::Chain(sets.map(|(_, image)| image.clone()).collect());
+                    sender.send(&Reply { id: 0, answer }).await.ok()?;
+                }
+                Some(())
+            }
+        };
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(serve(stream));
+            }
+        });
+    }
+    assert!(rig.nodes[&1].fetch_block(600, old.id()).await.unwrap().pieces.concat() == old.bytes);
+    assert!(trickled.load(Relaxed) < SETS / 2, "{trickled:?} sets came one by one");
 }

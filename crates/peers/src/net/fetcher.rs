@@ -121,11 +121,14 @@ async fn ask<H: Host>(
         if sets.first().map(CheckedSet::root) != wanted {
             return Ok(());
         }
-        if shared.lock().block.wanted_root() != wanted {
-            stand_by(shared).await;
-        } else if shared.lock().add(sets) {
+        let is_overtaken = shared.lock().block.wanted_root() != wanted;
+        let has_added = shared.lock().add(sets);
+        if has_added {
             add_from_log(service, shared).await?;
-        } else {
+        }
+        if is_overtaken && shared.lock().block.wanted_root().is_some() {
+            stand_by(shared).await;
+        } else if !has_added {
             return Ok(());
         }
     }
@@ -142,10 +145,10 @@ async fn stand_by(shared: &Mutex<Shared>) {
 }
 
 impl Shared {
-    /// Returns whether any set was added.
+    /// Adds the sets that no other peer gave first, and returns whether there were any.
     fn add(&mut self, sets: Vec<CheckedSet>) -> bool {
-        let before = self.indices;
-        for set in sets {
+        let (before, wanted) = (self.indices, self.block.wanted_root());
+        for set in sets.into_iter().skip_while(|set| Some(set.root()) != wanted) {
             let indices = set.indices();
             if !self.block.add(set) {
                 break;

@@ -1,0 +1,56 @@
+//! One owner checking packets on behalf of another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape, Verifier};
+use keelway_reassembly::{
+    Counters, Load, MemoryBudget, MemoryLimits, Now, Origin, Outcome, Owner, OwnerSettings, Packet,
+    Window,
+};
+
+/// Screens 100 forgeries aimed at a set, then two of its own fragments, each from a new address.
+fn screen_a_flood(load: Load) -> Counters {
+    let leader = Keypair::from_seed([1; 32]);
+    let plan = BlockPlan { chain_version: 7, slot: 5, parent_offset: 1, parent_id: [0; 32] };
+    let set = BlockEncoder::new(plan).finish(&leader, Shape { k: 32, m: 32 }, b"x").next().unwrap();
+    let honest = &set.fragments[..2];
+    let forge = |change: u8| {
+        let mut forgery = honest[0].clone();
+        forgery[200] ^= change;
+        forgery
+    };
+    let datagrams: Vec<_> = (1..=100).map(forge).chain(honest.iter().cloned()).collect();
+    let packets: Vec<_> = (datagrams.iter().zip(1..))
+        .map(|(bytes, port)| Packet {
+            bytes,
+            origin: Origin::Network(([127, 0, 0, 1], port).into()),
+            received_unix: Duration::ZERO,
+        })
+        .collect();
+    let mut owner = Owner::new(OwnerSettings {
+        index: 0,
+        chain_version: 7,
+        seed: 1,
+        memory: Arc::new(MemoryBudget::new(MemoryLimits::default(), 1)),
+        verifier: Verifier::new(0),
+        schedule: Arc::new(Schedule::from_leaders([(5, leader.public())])),
+        window: Window::EVERYTHING,
+        relay: None,
+    });
+    let passed = owner.screen(&packets, Now::default(), load);
+    assert!(passed.iter().map(|packet| packet.bytes).eq(honest));
+    assert_eq!((owner.incomplete_sets(), owner.counters().packets()), (0, 100));
+    owner.counters()
+}
+
+#[test]
+fn only_authentic_fragments_pass_and_the_rest_are_counted() {
+    assert_eq!(screen_a_flood(Load::Normal)[Outcome::BadSignature], 100);
+}
+
+#[test]
+fn behind_clean_addresses_earn_few_checks_and_a_root_at_two_positions_earns_one() {
+    let counters = screen_a_flood(Load::Behind);
+    assert_eq!((counters[Outcome::BadSignature], counters[Outcome::TurnedAway]), (8, 92));
+}

@@ -1,0 +1,67 @@
+# Floods, and a flood aimed at one set
+
+Figures are from `keelway testnet --nodes 1 --load full --seconds 6 --attack ...` on a quiet 32-core EPYC VM, on
+the AVX2 path; each cell is one run. A lone node has no repair, and a set's fragments arrive together, so any
+overflow of a socket loses a block.
+
+## The problem
+
+The router's key keeps a sender from choosing an owner, but not from choosing one set. Then 500,000 forgeries a
+second reach one thread, which can't even read and hash that many.
+
+| Option | Verdict |
+| --- | --- |
+| Steer by signature too | Not built. Most honest packets would need a hand-over, always. |
+| Reprogram the kernel's steering for hot keys | Not built. It needs a detector, and a sender can change keys faster. |
+| **Threads with time to spare read the flooded sockets too** | Chosen. They pass on only what is authentic, so a set still has one owner. |
+
+## The steps
+
+| Commit | Change | Blocks of 15 | Lost at the socket |
+| --- | --- | --- | --- |
+| 2af106b | 4 owners, no help | 0 | 1,469,000 |
+| 2af106b | Helpers check every signature | 0 | 394,000 |
+| 2af106b | The same with 6 owners | 5 | 154,000 |
+| 25774ea | Helpers shed too, with the owner's triage | 7, 9 | 74,000, 102,000 |
+| 239b6b3 | Helpers look at all neighbours on each turn; clean addresses earn 8 checks a batch | 13, 14 | 40,000, 37,000 |
+| 7197b09 | Four sockets an owner; a root needs 2 positions, not 4 | 14, 15 | 19,000, 0 |
+| 0008e40 | Shedding starts at 900 queued packets, not 1,800 | 14, 13, 14 | 10,000, 26,000, 14,000 |
+
+- Helpers first looked at one neighbour a turn, to save system calls. Once the flooded queue dipped, they came back
+  to it 4 ms later, and the socket held 6 ms.
+- The buffer limit is for each socket, so four sockets hold four times as much without root. The kernel picks among
+  them at random, and the reader sorts a batch by receive time.
+- Shedding was taken to be harmless, until a run with replays lost a block with no socket drop at all. The likely
+  cause: each screening thread turned away a set's first three positions. No run has done it since it became one.
+- The last step was for `bogus-wide`, whose median was 14 to 23 ms, and 3 to 14 ms after it.
+
+## When to shed
+
+The first rule was a socket more than half full. On a busy machine that turned away 351 packets at plain full load:
+the thread had only been kept waiting, and was catching up fast. Now a queue must be long and growing, or nearly
+full. Growth is judged by the packets' age, because the kernel gives back buffer space in steps.
+
+## Where it stands
+
+All with `--memory-limit 256MiB`, but for `flood`, which was pinned to 6 cores. The first three rows are at 0008e40,
+the rest at 7197b09. No run had a violation, and none peaked above 93 MiB.
+
+| Beside full load | Blocks | Delivery p99, ms | Cores |
+| --- | --- | --- | --- |
+| 500,000 bogus keys a second, wide | 15, 15, 15 of 15 | 43, 49, 78 | 6.2–6.4 |
+| The same at one set | 14, 13, 14 of 15 | never | 6.1–6.2 |
+| 700,000 forged and replayed (`flood`) | 14, 14, 14 of 15 | never | 5.9 |
+| 100,000 replays | 15, 15 of 15 | 28, 113 | 2.6–2.9 |
+| Sets that never finish | all | 8.7 | 2.4 |
+| 60 MB without its first set | all | 15 | 2.4 |
+| 16,384 one-fragment sets | all | 9.0 | 2.5 |
+| Data prefixes | all | 17 | 2.5 |
+| A stalled consumer | all | 7.0 | 2.4 |
+
+So on this CPU the two heaviest floods still cost a lone node a block or two, and 50 ms is not always held. In each of
+those runs the longest delay fell in the first second, when the flood meets a node with no signature tables and
+untouched memory. That the lost blocks are from that second too is a guess. A quiet machine with AVX-512, where a check
+costs a fifth as much, was not at hand.
+
+Next: build the window's tables at the start, sight signatures before hashing so that a shed packet costs only its
+read, and hold shed packets in a small ring until their root is proven, so that shedding loses nothing.

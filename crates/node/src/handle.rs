@@ -57,6 +57,9 @@ impl NodeHandle {
             // Peers can make up for a damaged log too.
             missing => self.cluster.fetch(slot, id).await.map_or(missing, |sets| Ok(Some(sets)))?,
         };
+        if sets.is_none() && self.core.is_stopping() {
+            return Err(Refusal::Stopping);
+        }
         let not_found =
             || Refusal::NotFound(format!("no block of slot {slot} with that id was found"));
         sets.and_then(|sets| fetch::assemble(&sets)).ok_or_else(not_found)

@@ -247,3 +247,12 @@ async fn a_near_peer_that_trickles_does_not_spoil_a_distant_peers_answers() {
     assert!(rig.nodes[&1].fetch_block(600, old.id()).await.unwrap().pieces.concat() == old.bytes);
     assert!(trickled.load(Relaxed) < SETS / 2, "{trickled:?} sets came one by one");
 }
+
+#[tokio::test]
+async fn a_fetch_that_a_stop_cuts_short_does_not_deny_the_block() {
+    let mut rig = serving(Rig::new(3), &Block::new(TIP, 1, 0)).await;
+    let _silent = TcpListener::bind(rig.peers[2].address).await.unwrap();
+    let node = rig.nodes[&1].handle();
+    let (fetched, ()) = tokio::join!(node.fetch_block(600, [1; 32]), async { rig.stop(1) });
+    assert_eq!(fetched.err(), Some(keelway_node::Refusal::Stopping));
+}

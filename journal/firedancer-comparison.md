@@ -28,6 +28,33 @@ The profile of those runs: sums from tables 42%, SHA-256 16%, checks before thei
 building tables 3%, SHA-512 2%. Each run starts with no tables, and the full-load capture has only 47,295 forgeries
 to spread their cost over. The signature benchmark puts that cost at about 75 ms, or 14% of the full-load run.
 
+## After comb tables
+
+Commit 097b1e2 ([signature-combs.md](signature-combs.md)), with the same captures: about a second of traffic each,
+warm-up included. One trial run could pick a Firedancer build that noise had favoured, so on honest traffic and
+at full load each build now gets the best of five. Median and range of five pairs.
+
+| Traffic | Machine load | Firedancer | Keelway | Ratio of each pair | Target |
+| --- | --- | --- | --- | --- | --- |
+| Honest, µs a set | 38 | 115 (103 to 120) | 47.3 (45.2 to 52.8) | 2.28 (2.20 to 2.54) | 2; aim of 2.5 missed |
+| | 105 | 202 (191 to 203) | 83.5 (78.2 to 85.2) | 2.42 (2.39 to 2.57) | |
+| Forged, µs a packet | 100 | 28.8 (28.4 to 29.4) | 2.42 (2.25 to 2.45) | 12.0 (11.6 to 12.8) | 10 |
+| Full load, core-seconds for 300,000 packets | 35 | 1.64 (1.63 to 1.66) | 0.254 (0.249 to 0.255) | 6.51 (6.41 to 6.55) | 5 |
+| | 102 | 2.05 (2.04 to 2.06) | 0.401 (0.395 to 0.406) | 5.13 (5.03 to 5.16) | |
+
+A busy machine slows Keelway's vector code more than Firedancer's signature check, so full load has little margin there.
+
+Other shapes, against honest 32:32 in five interleaved runs at load 31:
+
+| Traffic | µs a set | For each fragment used | For each packet received |
+| --- | --- | --- | --- |
+| Honest 32:32 | 66.9 (65.1 to 75.6) | 1 | 1 |
+| Mixed shapes | 79.8 (79.4 to 81.4) | 1.12 (1.01 to 1.16) | 1.12 (1.02 to 1.17) |
+| Data alone | 60.5 (59.5 to 139) | 0.91 (0.80 to 2.13) | 2.18 (1.93 to 5.12) |
+
+The target of 2x holds for each fragment used. For each packet received, data alone misses it: the same work
+on a set is spread over 32 packets, and the honest capture has 77, of which 45 are cheap duplicates.
+
 ## What the comparison leaves out
 
 - Sockets, disk, relay and consumers, on both sides.
@@ -35,6 +62,8 @@ to spread their cost over. The signature benchmark puts that cost at about 75 ms
   page faults and table building are timed.
 - Keelway also checks the rules between sets and orders the output. Firedancer does that in other components, which are not timed.
 - Firedancer accepts only 32:32 sets, so other shapes are not compared. Its shipped depth is 32,768 sets.
-- Firedancer checks each packet as it comes. Keelway gets full batches from a capture, and spends up to 40 MiB on
+- Firedancer checks each packet as it comes. Keelway gets full batches from a capture, and spends 8 MiB on
   tables. Live batches are smaller: see [signature-checks.md](signature-checks.md).
+- Firedancer's timed loop prefetches packet headers four ahead. Keelway prefetches a batch's headers as it starts on it.
+- Keelway writes a rebuilt fragment's signature and proof only for relay, which is off here.
 - All forgeries name slots with no real sets, and no set is re-signed.

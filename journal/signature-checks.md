@@ -1,5 +1,7 @@
 # Checking signatures
 
+The window tables described here were later replaced: see [signature-combs.md](signature-combs.md).
+
 ## The problem
 
 Each forged packet costs one Ed25519 check, and full load has 50,000 a second under 167 keys.

@@ -1,5 +1,7 @@
 # Which keys get a table
 
+The window tables described here were later replaced: see [signature-combs.md](signature-combs.md).
+
 ## The problem
 
 A key's table is 222 KiB and cuts a check from 4 µs in a batch, or 40 µs alone, to 1 to 3 µs. A forger

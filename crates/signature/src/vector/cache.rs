@@ -22,7 +22,7 @@ const MAX_TABLES: usize = 1024;
 const MAX_COUNTED_KEYS: usize = 4096;
 
 const COUNTING_PERIOD: Duration = Duration::from_secs(1);
-/// About where checks without a table have cost as much as building one.
+/// Building one costs about as much as two lone checks without it, or sixteen in a batch.
 const USES_FOR_TABLE: u32 = 4;
 const USES_TO_DISPLACE: u32 = 512;
 /// Less than a slot, so that the leader before last is idle.

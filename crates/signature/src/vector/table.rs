@@ -27,7 +27,7 @@ pub const COLUMNS: usize = 8;
 #[derive(Clone, Copy)]
 pub struct Combs(pub &'static [usize]);
 
-/// 48 KiB, so that the tables of a window's 167 leaders stay in the last cache.
+/// 48 KiB, so 8 MiB for the 167 leaders of a window.
 pub const KEY_COMBS: Combs = Combs(&[8, 8, 8, 8]);
 /// 240 KiB.
 pub const BASE_COMBS: Combs = Combs(&[11, 11, 10]);

@@ -52,3 +52,16 @@ orphaning open slots, serving slots whose head was trimmed, and filtering by `en
 - Not checking what the new log had trimmed. A slot that straddled the cut raised the same error.
 
 Each now has its own test, which fails with the fault in place.
+
+## Trimming that overtakes a backlog
+
+A live start reads back to the oldest open slot, and a changed log is read again from its oldest segment. Both
+read where trimming happens. A review found two faults there, each shown first by a test in `rereading.rs`:
+
+- A live consumer got `too_old` when an old open slot was trimmed, though it was owed nothing else of that part.
+- The first fix for changed logs stepped over a trim but kept a half-read slot as sound. If the slot's end was
+  in the trimmed part, the consumer never heard how it ended.
+
+One rule, `Cursor::step_over_trim`, now serves both backlogs, and both an open subscription and a resume. The slots
+that the trim cuts into become orphans. Abandoning them on the spot was not built: a consumer that resumed between
+two of those events would have needed the same mark in its cursor anyway.

@@ -1,32 +1,23 @@
 //! `keelway tail` and `keelway fetch` as processes, against a node that is killed.
 
-use std::{
-    io::{BufRead, BufReader, Lines},
-    path::Path,
-    process::{Child, ChildStdout, Command, Stdio},
-};
+mod support;
+
+use std::io::{BufRead, BufReader, Lines};
+use std::path::Path;
+use std::process::{ChildStdout, Command, Stdio};
 
 use bytes::Bytes;
 use keelway_client::{Client, Start};
-use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Schedule, Shape};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
+use support::{Running, leader};
 
 const SLOT: u64 = 5;
 
-/// Ends with SIGKILL.
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
-
 fn keelway(folder: &Path, args: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
-    command.current_dir(folder).args(args.split(' ')).args(["--data-dir", "data"]);
+    let mut command = support::keelway(folder, args.split(' '));
+    command.args(["--data-dir", "data"]);
     command
 }
 
@@ -76,7 +67,7 @@ impl Tail {
 #[test]
 fn tail_waits_and_resumes_and_fetch_gives_the_same_block() {
     let folder = tempfile::tempdir().unwrap();
-    let (folder, leader) = (folder.path(), Keypair::from_seed([1; 32]));
+    let (folder, leader) = (folder.path(), leader());
     Schedule::from_leaders([(SLOT, leader.public())])
         .write_file(folder.join("schedule.json"))
         .unwrap();

@@ -1,13 +1,15 @@
 //! `slot`, `log verify` and `log reset`, run as a user runs them.
 
+mod support;
+
 use std::fs;
-use std::process::Command;
 use std::time::Duration;
 
 use keelway_capture::Writer;
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, Schedule, Shape};
 use keelway_log::RealDisk;
 use serde_json::{Value, json};
+use support::{keelway, leader};
 
 const REPLAY: &str =
     "replay in.pcap --schedule schedule.json --data-dir data --out out --chain-version";
@@ -17,7 +19,7 @@ struct Folder(tempfile::TempDir);
 impl Folder {
     /// Slot 1 is whole, slot 2 lacks most of its second set, and slot 3 has two versions.
     fn replayed() -> Self {
-        let (folder, leader) = (Self(tempfile::tempdir().unwrap()), Keypair::from_seed([1; 32]));
+        let (folder, leader) = (Self(tempfile::tempdir().unwrap()), leader());
         let schedule = Schedule::from_leaders((0..10).map(|slot| (slot, leader.public())));
         schedule.write_file(folder.0.path().join("schedule.json")).unwrap();
         let block = |slot, byte| {
@@ -49,8 +51,7 @@ impl Folder {
     /// Returns all that the command printed.
     #[track_caller]
     fn run(&self, arguments: &str, exit_code: i32) -> String {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
-        let output = command.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        let output = keelway(self.0.path(), arguments.split(' ')).output().unwrap();
         let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert_eq!(output.status.code(), Some(exit_code), "{printed}");
         printed
@@ -71,7 +72,7 @@ fn slot_explains_each_outcome_beside_a_node() {
     assert_eq!(folder.slot(2)["missing"], json!([{"start": 4, "end": 8}]));
 
     let text = folder.run("slot 2 --data-dir data --schedule schedule.json", 0);
-    let leader = Keypair::from_seed([1; 32]).public().to_string();
+    let leader = leader().public().to_string();
     for fact in ["Slot 2 is still open", &leader, "indices 4..8", "had 2 of the 4 fragments"] {
         assert!(text.contains(fact), "{text}");
     }

@@ -1,14 +1,17 @@
 //! `init`, `doctor` and `status`, against real files and a real node.
 
+mod support;
+
 use std::fs;
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Output, Stdio};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
 use serde_json::Value;
+use support::{Running, keelway, leader};
 use tempfile::TempDir;
 
 const CONFIG: [&str; 2] = ["--config", "my node/keelway.toml"];
@@ -16,18 +19,8 @@ const START_SLOT: u64 = 10_000;
 /// Only a broken program takes this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-fn keelway(folder: &Path, words: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
-    command.current_dir(folder).args(words);
-    command
-}
-
 fn run(folder: &Path, words: &[&str]) -> Output {
     keelway(folder, words).output().unwrap()
-}
-
-fn leader() -> Keypair {
-    Keypair::from_seed([1; 32])
 }
 
 /// A config for chain version 0, now in `START_SLOT`, with leaders for the slots below `end_slot`.
@@ -102,15 +95,6 @@ fn doctor_gives_the_fix_for_each_mistake() {
     }
 }
 
-struct Node(Child);
-
-impl Drop for Node {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 fn status(folder: &TempDir) -> Value {
     let output = run(folder.path(), &[&["status", "--json"], &CONFIG[..]].concat());
     let status: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -124,8 +108,8 @@ fn status(folder: &TempDir) -> Value {
 fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
     let folder = set_up(end_slot);
     assert_eq!(status(&folder)["findings"][0]["name"], "node");
-    let mut command = keelway(folder.path(), &[&["run"], &CONFIG[..]].concat());
-    let _node = Node(command.stderr(Stdio::null()).spawn().unwrap());
+    let mut command = keelway(folder.path(), [&["run"], &CONFIG[..]].concat());
+    let _node = Running(command.stderr(Stdio::null()).spawn().unwrap());
     let started = Instant::now();
     let mut answers = std::iter::repeat_with(|| status(&folder))
         .take_while(|_| started.elapsed() < PATIENCE)

@@ -1,28 +1,21 @@
 //! The quick start's stand-in validator, against a node that `init` set up.
 
+mod support;
+
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
+use std::process::Stdio;
 use std::time::SystemTime;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
+use support::Running;
 
 #[test]
 fn the_stand_in_outlasts_an_epoch_leads_a_chain_and_withholds_what_it_is_told_to() {
     let folder = tempfile::tempdir().unwrap();
     let keelway = |args: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
-        command.current_dir(folder.path()).args(args.split(' '));
+        let mut command = support::keelway(folder.path(), args.split(' '));
         command.stdout(Stdio::piped()).stderr(Stdio::null());
         command
     };
@@ -40,7 +33,7 @@ fn the_stand_in_outlasts_an_epoch_leads_a_chain_and_withholds_what_it_is_told_to
     let mut complaints = BufReader::new(leader.0.stderr.take().unwrap()).lines();
     assert!(complaints.any(|line| line.unwrap().contains("schedule")));
     assert_eq!(code("testnet schedule schedules/1.json --first-slot 1 --slots 1000"), Some(0));
-    kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
+    node.signal(Signal::HUP);
 
     let mut tail = start("tail --config keelway.toml --json");
     let (mut last_block, mut links, mut withheld) = (None::<Value>, 0, 0);

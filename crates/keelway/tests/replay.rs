@@ -1,5 +1,7 @@
 //! `replay`, `proof verify` and `bench core`, run as a user runs them.
 
+mod support;
+
 use std::fs;
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
@@ -9,19 +11,16 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use keelway_capture::Writer;
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, Schedule, Shape};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
+use support::{keelway, leader};
 
 const CHAIN: [&str; 4] = ["--schedule", "schedule.json", "--chain-version", "7"];
 const REPLAY: [&str; 7] = ["replay", "in.pcap", "--data-dir", "data", "--out", "out", "--json"];
 const FRAGMENTS_PER_SET: usize = 8;
 
 struct Folder(tempfile::TempDir);
-
-fn leader() -> Keypair {
-    Keypair::from_seed([1; 32])
-}
 
 fn payload(seed: u8, bytes: usize) -> Vec<u8> {
     (0..bytes).map(|at| (at % 251) as u8 ^ seed).collect()
@@ -57,8 +56,8 @@ impl Folder {
     }
 
     fn command(&self, words: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
-        command.current_dir(self.0.path()).args(words).args(CHAIN);
+        let mut command = keelway(self.0.path(), words);
+        command.args(CHAIN);
         command
     }
 

@@ -1,27 +1,20 @@
 //! `keelway run` as a process: its signals, exit codes, logs and readiness notice.
 
+mod support;
+
 use std::io::{BufRead, BufReader};
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use keelway_node::{Keypair, Schedule};
-use rustix::process::{Pid, Signal, kill_process};
+use keelway_node::Schedule;
+use rustix::process::Signal;
 use serde_json::Value;
-
-/// Killed if a test fails before it has stopped.
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
+use support::{Running, keelway, leader};
 
 fn write_schedule(folder: &Path, slot: u64) {
-    let schedule = Schedule::from_leaders([(slot, Keypair::from_seed([1; 32]).public())]);
+    let schedule = Schedule::from_leaders([(slot, leader().public())]);
     schedule.write_file(folder.join("schedule.json")).unwrap();
 }
 
@@ -29,8 +22,8 @@ fn run_in(folder: &Path) -> Command {
     let config = "listen = '127.0.0.1:0'\nschedule = 'schedule.json'\nchain-version = 7\n\
                   genesis-unix-ms = 0\ndata-dir = 'data'";
     std::fs::write(folder.join("node.toml"), config).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
-    command.args(["run", "--config"]).arg(folder.join("node.toml")).env_remove("NOTIFY_SOCKET");
+    let mut command = keelway(Path::new("."), ["run", "--config"]);
+    command.arg(folder.join("node.toml")).env_remove("NOTIFY_SOCKET");
     command
 }
 
@@ -54,7 +47,6 @@ fn it_announces_readiness_reloads_on_sighup_and_stops_on_sigterm() {
         let mut lines = lines.by_ref().map(|line| line.unwrap().parse::<Value>().unwrap());
         lines.find(|line| line["message"] == message).unwrap()
     };
-    let signal = |signal| kill_process(Pid::from_child(&node.0), signal).unwrap();
     assert_eq!(notice(), "READY=1");
 
     let second = run_in(folder).output().unwrap();
@@ -62,13 +54,13 @@ fn it_announces_readiness_reloads_on_sighup_and_stops_on_sigterm() {
     assert!(String::from_utf8_lossy(&second.stderr).contains("another process is using"));
 
     std::fs::write(folder.join("schedule.json"), "[").unwrap();
-    signal(Signal::HUP);
+    node.signal(Signal::HUP);
     assert!(logged("the reload changed nothing")["error"].to_string().contains("schedule.json"));
     write_schedule(folder, 6);
-    signal(Signal::HUP);
+    node.signal(Signal::HUP);
     assert_eq!(logged("reloaded")["schedule.last_slot"], 6);
 
-    signal(Signal::TERM);
+    node.signal(Signal::TERM);
     assert_eq!(notice(), "STOPPING=1");
     assert_eq!(node.0.wait().unwrap().code(), Some(0));
     assert!(!folder.join("data/api.sock").exists());

@@ -1,0 +1,37 @@
+//! The built program, as a process that a test owns.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::ffi::OsStr;
+use std::path::Path;
+use std::process::{Child, Command};
+
+use keelway_fragment::Keypair;
+use rustix::process::{Pid, Signal, kill_process};
+
+/// `keelway` with these words, run in `folder`.
+pub fn keelway(folder: &Path, words: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway"));
+    command.current_dir(folder).args(words);
+    command
+}
+
+pub fn leader() -> Keypair {
+    Keypair::from_seed([1; 32])
+}
+
+/// Ends with SIGKILL when dropped, so that a test that fails leaves no process.
+pub struct Running(pub Child);
+
+impl Running {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}

@@ -13,7 +13,7 @@ use hex::FromHex;
 use keelway_client::{Error, FetchedBlock, Kind, Refusal};
 use sha2::{Digest, Sha256};
 
-use super::tail::NodeArgs;
+use super::node::NodeArgs;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -11,6 +11,7 @@ mod fetch;
 mod findings;
 mod init;
 mod log;
+mod node;
 mod playback;
 mod proof;
 mod replay;

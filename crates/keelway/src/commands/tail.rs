@@ -1,38 +1,11 @@
 //! `keelway tail`: prints a running node's events as they come.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-    process::ExitCode,
-};
+use std::io::{self, Write};
+use std::process::ExitCode;
 
-use keelway_client::{Client, Printer, Start, Style};
-use keelway_node::Settings;
+use keelway_client::{Printer, Start, Style};
 
-/// Which node to talk to.
-#[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-pub struct NodeArgs {
-    /// The node's data folder
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
-    /// The node's API socket, if it is not in the data folder
-    #[arg(long, value_name = "PATH")]
-    api_socket: Option<PathBuf>,
-    /// The node's config file
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-}
-
-impl NodeArgs {
-    pub fn client(self) -> anyhow::Result<Client> {
-        Ok(match (self.config, self.api_socket) {
-            (Some(config), _) => Client::new(Settings::from_file(&config)?.api_socket_path()),
-            (_, Some(socket)) => Client::new(socket),
-            _ => Client::for_data_dir(self.data_dir.unwrap_or_default()),
-        })
-    }
-}
+use super::node::NodeArgs;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::findings::Finding;
-use super::tail::NodeArgs;
+use super::node::NodeArgs;
 use interval::Interval;
 
 const INTERVAL: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use keelway_client::{Client, Error, Refusal};
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Root, Schedule, Shape};
 
-use crate::commands::tail::NodeArgs;
+use crate::commands::node::NodeArgs;
 
 const BLOCK_BYTES: usize = 100_000;
 const EPOCH_SLOTS: u64 = 432_000;

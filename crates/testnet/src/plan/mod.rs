@@ -2,6 +2,7 @@
 //! keys, blocks and faults, so they need not talk to each other.
 
 mod faults;
+mod load;
 mod options;
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
@@ -14,34 +15,13 @@ use keelway_peers::{Peer, PeerList};
 use serde::{Deserialize, Serialize};
 
 pub use faults::{Fault, FaultKind};
+pub use load::Noise;
 pub use options::{Attack, Feed, Load, Options, seconds};
 
-use crate::CHAIN_VERSION;
-use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Lie, SLOT, Seed, Shapes, Weather};
+use crate::traffic::{Chain, Lie, SLOT, Weather};
 
 /// Far enough from slot 0 for a whole window of bogus keys.
 const FIRST_SLOT: u64 = 1000;
-/// 2,048 sets of 32:32 use up a slot's indices.
-const LARGEST_BLOCK_BYTES: usize = 63_000_000;
-/// Sets of mixed shapes use more parity indices and longer proofs.
-const LARGEST_MIXED_BLOCK_BYTES: usize = 55_000_000;
-/// 313 sets, which are 20,032 fragments.
-const BURST_BYTES: usize = 313 * 30_816;
-
-/// Hostile packets a second for each node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Noise {
-    /// Bogus keys over the whole window.
-    pub bogus: f64,
-    /// Bogus fragments with the key of one real set.
-    pub one_set: f64,
-    /// Real fragments with one part changed.
-    pub tampered: f64,
-    /// Real fragments of earlier slots.
-    pub replays: f64,
-    /// Malformed packets.
-    pub garbage: f64,
-}
 
 /// The machines of a test.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,7 +97,7 @@ impl Plan {
             "these faults need --seconds {}, or a shorter --fault-seconds or --fault-gap",
             needed.as_secs_f64()
         );
-        let (chain, weather) = traffic(options, is_cluster)?;
+        let (chain, weather) = load::traffic(options, is_cluster)?;
         let hosts = match &machines {
             Machines::Loopback(_) => 1,
             Machines::Hosts(hosts) => hosts.len().max(1),
@@ -139,7 +119,7 @@ impl Plan {
             feed,
             weather,
             block_span: if options.load == Load::Burst { Duration::from_millis(40) } else { SLOT },
-            noise: noise(options, nodes.div_ceil(hosts)),
+            noise: load::noise(options, nodes.div_ceil(hosts)),
             faults: faults::draw(options, honest)?,
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
@@ -321,73 +301,4 @@ impl Plan {
             (self.slot_start(slot), self.block_span)
         }
     }
-}
-
-fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weather)> {
-    let usual_bytes = match options.load {
-        Load::Light if options.nodes > 100 => 30_000,
-        Load::Light => 200_000,
-        Load::Full => FULL_BLOCK_BYTES,
-        Load::Burst => BURST_BYTES,
-    };
-    let largest = if options.shapes == Shapes::Mixed {
-        LARGEST_MIXED_BLOCK_BYTES
-    } else {
-        LARGEST_BLOCK_BYTES
-    };
-    let unscaled = options.block_bytes.map_or(usual_bytes, |size| size.0 as usize);
-    ensure!(unscaled <= largest, "--block-bytes can be at most {largest}");
-    let wanted = unscaled as f64 * options.scale;
-    let mut weather = Weather::FULL;
-    weather.packets_per_fragment *= (wanted / largest as f64).max(1.0);
-    if is_cluster || options.load == Load::Burst || options.shapes == Shapes::DataOnly {
-        weather = Weather::CALM;
-    }
-
-    let mut usual_lies = Vec::new();
-    if options.load == Load::Light {
-        usual_lies.extend(Lie::CONFLICTS);
-        // A split block is sent to every node from one place, which does not scale.
-        usual_lies.extend((is_cluster && (2..=250).contains(&options.nodes)).then_some(Lie::Split));
-    }
-    let lies = options.lies.clone().unwrap_or(usual_lies);
-    let slots = FIRST_SLOT..FIRST_SLOT + (options.seconds.as_micros() / SLOT.as_micros()) as u64;
-    let chain = Chain {
-        shapes: options.shapes,
-        block_every: if options.load == Load::Burst { 13 } else { 1 },
-        lie_every: options.lie_every.unwrap_or(if lies.iter().any(|lie| lie.is_flood()) {
-            8
-        } else {
-            3
-        }),
-        lies,
-        ..Chain::honest(Seed(options.seed), CHAIN_VERSION, slots, largest.min(wanted as usize))
-    };
-    Ok((chain, weather))
-}
-
-fn noise(options: &Options, nodes_per_host: usize) -> Noise {
-    // At light load a machine gets at most 3,500 hostile packets a second, however many nodes it has.
-    let light = options.scale * (10.0 / nodes_per_host as f64).min(1.0);
-    let mut rates = match options.load {
-        Load::Light => [200.0, 0.0, 50.0, 50.0, 50.0].map(|rate| rate * light),
-        Load::Full => [f64::from(FULL_BOGUS_PER_S) * options.scale, 0.0, 0.0, 0.0, 0.0],
-        Load::Burst => [0.0; 5],
-    };
-    let [bogus, one_set, tampered, replays, _] = &mut rates;
-    for attack in &options.attack {
-        match attack {
-            Attack::BogusWide => *bogus = bogus.max(500_000.0),
-            Attack::BogusOneSet => *one_set += 500_000.0,
-            Attack::Replays => *replays += 100_000.0,
-            Attack::Flood => {
-                *bogus += 400_000.0;
-                *tampered += 200_000.0;
-                *replays += 100_000.0;
-            }
-            Attack::StalledConsumer | Attack::BacklogReader => {}
-        }
-    }
-    let [bogus, one_set, tampered, replays, garbage] = rates.map(|rate| rate * options.noise);
-    Noise { bogus, one_set, tampered, replays, garbage }
 }

@@ -13,18 +13,15 @@ mod lies;
 mod seed;
 mod weather;
 
-use std::time::Duration;
-
 pub use block::{BlockPlan, Damage, Link, SetSpec, Shapes, SignedBlock};
 pub use chain::{Chain, ChainSigner};
 pub use content::Content;
 pub use forger::{Forger, SetIndices};
+pub use keelway_reassembly::SLOT_DURATION as SLOT;
 pub use lies::Lie;
 pub use seed::Seed;
 pub use weather::{Packet, Timeline, Weather};
 
-/// How long each leader has.
-pub const SLOT: Duration = Duration::from_millis(400);
 /// The size of a block at full load.
 pub const FULL_BLOCK_BYTES: usize = 40_000_000;
 /// Bogus set keys a second at full load.

@@ -1,9 +1,12 @@
 //! Look-ups by slot, summaries and audits, over a log that the real pipeline wrote.
 
+#[path = "subscription/rig.rs"]
+mod rig;
+
 use std::sync::Arc;
 
-use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape, Verifier};
-use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
+use keelway_ledger::{LedgerSettings, Pipeline};
 use keelway_log::{LogReader, Options, SimDisk};
 use keelway_reassembly::{
     AbandonReason, ConflictKind, DropReason, Load, MemoryLimits, Now, Origin, Packet, Window,
@@ -13,14 +16,10 @@ use keelway_stream::archive::{
     Archive, Audit, DropSummary, Ending, Holdings, Remembered, SlotSummary, SummaryWriter,
     audit_segment, recall,
 };
+use rig::{CHAIN, leader, open_pipeline};
 
-const CHAIN: u16 = 7;
 const SHAPE: Shape = Shape { k: 4, m: 4 };
 const ROOMY: u64 = 1 << 30;
-
-fn leader() -> Keypair {
-    Keypair::from_seed([1; 32])
-}
 
 fn schedule_of(leader: &Keypair) -> Schedule {
     Schedule::from_leaders((0..1000).map(|slot| (slot, leader.public())))
@@ -47,19 +46,9 @@ impl Node {
         let log = Options { segment_bytes: 64 << 10, ..Options::new(CHAIN, limit_bytes) };
         let memory = MemoryLimits::default();
         let settings = LedgerSettings { log, memory, mark: disk.steps() };
-        let ledger =
-            Ledger::open(Arc::new(disk.clone()), settings, window, Now::default()).unwrap();
-        let settings = PipelineSettings {
-            chain_version: CHAIN,
-            schedule: Arc::new(schedule_of(&leader())),
-            window,
-            owners: 1,
-            seed: 1,
-            memory,
-            verifier: Verifier::new(0),
-            relay: None,
-        };
-        let mut node = Self { disk, pipeline: Pipeline::new(settings, ledger) };
+        let pipeline =
+            open_pipeline(&disk, settings, schedule_of(&leader()), window, Now::default());
+        let mut node = Self { disk, pipeline };
         node.send(&[]);
         node
     }

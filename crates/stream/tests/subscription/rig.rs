@@ -1,6 +1,6 @@
 //! The production pipeline on a simulated disk, and a consumer that checks what it is given.
 
-#![allow(dead_code, reason = "the server's tests share this file")]
+#![allow(dead_code, reason = "the archive's and the server's tests share this file")]
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,7 +18,7 @@ pub const ROOMY_BYTES: u64 = 256 << 20;
 pub const SEGMENT_BYTES: u64 = 64 << 10;
 const SLOTS: u64 = 1000;
 
-fn leader() -> Keypair {
+pub fn leader() -> Keypair {
     Keypair::from_seed([1; 32])
 }
 
@@ -52,6 +52,27 @@ pub fn block(slot: u64) -> TestBlock {
     block_of(slot, &[(4, 0); 4])
 }
 
+/// One owner that relays nothing, and a ledger on `disk`.
+pub fn open_pipeline(
+    disk: &SimDisk,
+    settings: LedgerSettings,
+    schedule: Schedule,
+    window: Window,
+    now: Now,
+) -> Pipeline {
+    let owners = PipelineSettings {
+        chain_version: CHAIN,
+        schedule: Arc::new(schedule),
+        window,
+        owners: 1,
+        seed: 1,
+        memory: settings.memory,
+        verifier: Verifier::new(0),
+        relay: None,
+    };
+    Pipeline::new(owners, Ledger::open(Arc::new(disk.clone()), settings, window, now).unwrap())
+}
+
 pub struct TestNode {
     pub disk: SimDisk,
     pipeline: Option<Pipeline>,
@@ -83,21 +104,12 @@ impl TestNode {
         harm(&self.disk);
         self.starts += 1;
         self.now.unix += Duration::from_secs(1);
-        let (window, memory) = (Window::EVERYTHING, MemoryLimits::default());
-        let settings = LedgerSettings { log: self.options, memory, mark: self.starts };
-        let ledger = Ledger::open(Arc::new(self.disk.clone()), settings, window, self.now).unwrap();
         let key = leader().public();
-        let settings = PipelineSettings {
-            chain_version: CHAIN,
-            schedule: Arc::new(Schedule::from_leaders((1..SLOTS).map(|slot| (slot, key)))),
-            window,
-            owners: 1,
-            seed: 1,
-            memory,
-            verifier: Verifier::new(0),
-            relay: None,
-        };
-        self.pipeline = Some(Pipeline::new(settings, ledger));
+        let schedule = Schedule::from_leaders((1..SLOTS).map(|slot| (slot, key)));
+        let (log, memory) = (self.options, MemoryLimits::default());
+        let settings = LedgerSettings { log, memory, mark: self.starts };
+        self.pipeline =
+            Some(open_pipeline(&self.disk, settings, schedule, Window::EVERYTHING, self.now));
         self.commit();
     }
 

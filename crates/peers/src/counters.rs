@@ -2,11 +2,10 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use strum::{EnumCount, IntoStaticStr, VariantArray};
+use strum::EnumCount;
 
-/// One count. Its name in metrics is the variant's, in snake case.
-#[derive(Clone, Copy, Debug, EnumCount, IntoStaticStr, VariantArray)]
-#[strum(serialize_all = "snake_case")]
+/// One count.
+#[derive(Clone, Copy, Debug, EnumCount)]
 pub enum Counter {
     /// Datagrams sent down the tree or forwarded.
     RelayPackets,
@@ -60,10 +59,5 @@ impl Counters {
     /// One count.
     pub fn get(&self, counter: Counter) -> u64 {
         self.0[counter as usize].load(Relaxed)
-    }
-
-    /// All counts, with their names.
-    pub fn named(&self) -> Vec<(&'static str, u64)> {
-        Counter::VARIANTS.iter().map(|&counter| (counter.into(), self.get(counter))).collect()
     }
 }

@@ -127,11 +127,6 @@ impl Cursor {
         Self { chain_version, ..Self::default() }
     }
 
-    /// The sequence number of the next event to be read.
-    pub fn next_seq(&self) -> u64 {
-        self.next_seq
-    }
-
     /// Moves to the start of the segment that opens with this checkpoint.
     pub(crate) fn enter(&mut self, checkpoint: &Checkpoint) {
         self.mark = checkpoint.marks.last().map_or(0, |run| run.mark);

@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Runs whole-node benchmarks through `keelway testnet`, and prints one line for each.
+
+    bench/node.py full:60 flood:10 'full:6 --scale 2'
+
+Each argument is CASE:SECONDS, then any further flags. Times are in milliseconds.
+"""
+
+import argparse
+import csv
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+LONE = "--nodes 1 --load full"
+TIGHT = f"{LONE} --node-arg=--memory-limit=256MiB"
+CASES = {
+    "full": LONE,
+    "3-cores": f"{LONE} --pin 0,1,2",
+    "flood": f"{LONE} --attack flood --pin 0,1,2,3,4,5",
+    "burst": "--nodes 1 --load burst",
+    "mixed": f"{LONE} --shapes mixed",
+    "data-only": f"{LONE} --shapes data-only",
+    "backlog": f"{LONE} --attack backlog-reader",
+    "wide": f"{TIGHT} --attack bogus-wide",
+    "one-set": f"{TIGHT} --attack bogus-one-set",
+    "replays": f"{TIGHT} --attack replays",
+    "stalled": f"{TIGHT} --attack stalled-consumer",
+    "never-finish": f"{TIGHT} --lies never-finish",
+    "withhold": f"{TIGHT} --lies withhold-first",
+    "tiny-sets": f"{TIGHT} --lies tiny-sets",
+    "prefixes": f"{TIGHT} --lies data-prefixes",
+    "relay": "--nodes 4 --load full",
+    "catch-up": "--nodes 4 --load full --faults kill --fault-nodes 1 --fault-seconds 30"
+    " --fault-gap 4 --settle 15 --node-arg=--log-limit=8GiB",
+}
+HEADER = (
+    "case: kpackets/s blocks | delivery p50 p99 p99.9 max@second | block p99 | sync p99"
+    " | cores MiB | lost at socket, turned away | sender lag"
+)
+
+
+def figure(value: float | None) -> str:
+    return "inf" if value is None else f"{value:.{1 if value < 20 else 0}f}"
+
+
+def worst_second(intervals: Path) -> str:
+    with intervals.open() as file:
+        rows = [row for row in csv.DictReader(file) if row["max_ms"]]
+    return max(rows, key=lambda row: float(row["max_ms"]))["second"] if rows else "-"
+
+
+def describe(report: dict[str, Any], second: str) -> str:
+    delivery = " ".join(figure(value) for value in report["delivery_ms"].values())
+    parts = [
+        f"{report['packets_per_s'] / 1000:.0f}"
+        f" {report['blocks_complete']}/{report['blocks_expected']}",
+        f"{delivery}@{second}",
+        figure(report["block_ms"]["p99"]),
+        figure(report["sync_ms"]["p99"]),
+        f"{report['node_cores']} {report['node_rss_mib']:.0f}",
+        f"{report['socket_drops']} {report['outcomes'].get('turned_away', 0)}",
+        f"{report['sender_lag_ms']:.0f}",
+    ]
+    if report["quietest_cores"] < 0.1:
+        parts.append(f"idle {report['quietest_cores']}")
+    extras = ("violations", "packets_uncounted", "catch_up_ms", "backlog_mb_per_s")
+    return "|".join(parts + [f"{name} {report[name]}" for name in extras if report[name]])
+
+
+def measure(keelway: str, request: str) -> str:
+    case, *flags = request.split()
+    name, seconds = case.split(":")
+    with tempfile.TemporaryDirectory() as tables:
+        command = [keelway, "testnet", *CASES[name].split(), "--seconds", seconds, *flags]
+        result = subprocess.run(
+            [*command, "--json", "--csv", tables], capture_output=True, text=True, check=False
+        )
+        if not result.stdout:
+            return f"did not run: {result.stderr.strip()[-200:]}"
+        return describe(json.loads(result.stdout), worst_second(Path(tables, "intervals.csv")))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Cases: " + ", ".join(CASES))
+    parser.add_argument("requests", nargs="+", metavar="CASE:SECONDS")
+    parser.add_argument("--keelway", default="target/release/keelway")
+    parser.add_argument("--flags", default="", help="for every case")
+    parser.add_argument("--no-header", action="store_true")
+    args = parser.parse_args()
+    if not args.no_header:
+        print(HEADER)
+    for request in args.requests:
+        print(request, measure(args.keelway, f"{request} {args.flags}"), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -40,8 +40,6 @@ pub struct Core {
     pub inboxes: Vec<Inbox>,
     pub parcel_room: Arc<Semaphore>,
     pub memory: Arc<MemoryBudget>,
-    /// Which owners are turning packets away, so that their helpers do the same.
-    pub shedding: Vec<AtomicBool>,
     pub traffic: Vec<Mutex<Traffic>>,
 
     pub reports: LedgerQueue,

@@ -270,7 +270,6 @@ fn open(
         inboxes: (0..owners).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
         parcel_room: Arc::new(Semaphore::new(MOST_PARCELS)),
         memory: Arc::new(MemoryBudget::new(plan.sets, owners)),
-        shedding: (0..owners).map(|_| false.into()).collect(),
         traffic: (0..owners).map(|_| Mutex::default()).collect(),
         reports: LedgerQueue::new(plan.ledger_queue_bytes),
         history: Mutex::new(History::new(settings.log_limit.0)),

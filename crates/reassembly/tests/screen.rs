@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape, Verifier};
 use keelway_reassembly::{
-    Counters, Load, MemoryBudget, MemoryLimits, Now, Origin, Outcome, Owner, OwnerSettings, Packet,
-    Window,
+    Load, MemoryBudget, MemoryLimits, Now, Origin, Outcome, Owner, OwnerSettings, Packet, Window,
 };
 
 /// Screens 100 forgeries aimed at a set, then two of its own fragments, each from a new address.
-fn screen_a_flood(load: Load) -> Counters {
+/// Returns how many failed their check, and how many were shed.
+fn screen_a_flood(load: Load) -> (u64, usize) {
     let leader = Keypair::from_seed([1; 32]);
     let plan = BlockPlan { chain_version: 7, slot: 5, parent_offset: 1, parent_id: [0; 32] };
     let set = BlockEncoder::new(plan).finish(&leader, Shape { k: 32, m: 32 }, b"x").next().unwrap();
@@ -38,19 +38,19 @@ fn screen_a_flood(load: Load) -> Counters {
         window: Window::EVERYTHING,
         relay: None,
     });
-    let passed = owner.screen(&packets, Now::default(), load);
+    let mut shed = Vec::new();
+    let passed = owner.screen(&packets, Now::default(), load, &mut shed);
     assert!(passed.iter().map(|packet| packet.bytes).eq(honest));
-    assert_eq!((owner.incomplete_sets(), owner.counters().packets()), (0, 100));
-    owner.counters()
+    assert_eq!((owner.incomplete_sets(), owner.counters().packets() + shed.len() as u64), (0, 100));
+    (owner.counters()[Outcome::BadSignature], shed.len())
 }
 
 #[test]
 fn only_authentic_fragments_pass_and_the_rest_are_counted() {
-    assert_eq!(screen_a_flood(Load::Normal)[Outcome::BadSignature], 100);
+    assert_eq!(screen_a_flood(Load::Normal), (100, 0));
 }
 
 #[test]
 fn behind_clean_addresses_earn_few_checks_and_a_root_at_two_positions_earns_one() {
-    let counters = screen_a_flood(Load::Behind);
-    assert_eq!((counters[Outcome::BadSignature], counters[Outcome::TurnedAway]), (8, 92));
+    assert_eq!(screen_a_flood(Load::Behind), (8, 92));
 }

@@ -3,21 +3,23 @@
 //! The thread waits for nothing but packets: not for the disk, another owner or a consumer. Idle,
 //! it sleeps in `poll`. Under load it naps between turns, because waking for each packet costs more
 //! than the packet does, and a batch fills the vector lanes. With time to spare, it
-//! [screens](Owner::screen) packets for an owner that is falling behind.
+//! [screens](Owner::screen) packets for an owner that is falling behind, and then those that it
+//! has [put off](PutOff).
 
 mod pace;
+mod put_off;
 mod traffic;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::peek_key;
 use keelway_peers::relay::Relay;
 use keelway_reassembly::{Load, Now, Origin, Outcome, Output, Owner, Packet};
 
-use self::pace::Backlog;
+pub use self::put_off::PUT_OFF_BYTES;
+use self::put_off::PutOff;
 pub use self::traffic::Traffic;
 use crate::core::Core;
 use crate::inbox::Mail;
@@ -35,10 +37,10 @@ pub struct OwnerThread {
     owner: Owner,
     output: Output,
     relay: Option<Relay>,
-    backlog: Backlog,
+    put_off: PutOff,
     traffic: Traffic,
-    /// Packets for which their owner's inbox had no room.
-    not_handed_over: u64,
+    /// Packets for which there was no room, in their owner's inbox or among those put off.
+    left_out: u64,
 }
 
 /// What a turn found, which decides how long the next can wait.
@@ -51,8 +53,9 @@ enum Turn {
 
 impl OwnerThread {
     pub fn new(core: Arc<Core>, index: usize, owner: Owner, relay: Option<Relay>) -> Self {
-        let (output, backlog, traffic, not_handed_over) = Default::default();
-        Self { core, index, owner, output, relay, backlog, traffic, not_handed_over }
+        let (output, traffic, left_out) = Default::default();
+        let put_off = PutOff::new(core.inboxes.len());
+        Self { core, index, owner, output, relay, put_off, traffic, left_out }
     }
 
     /// Runs until the node stops, then reports each incomplete set as dropped.
@@ -64,7 +67,7 @@ impl OwnerThread {
         let mut is_dense = false;
         while !core.is_stopping() {
             let turn = self.turn(batch, mail)?;
-            if turn == Turn::MoreToDo || self.help_neighbours(batch)? {
+            if turn == Turn::MoreToDo || self.help_neighbours(batch)? || self.check_put_off() {
                 continue;
             }
             if turn == Turn::CaughtUp && is_dense {
@@ -77,7 +80,9 @@ impl OwnerThread {
             }
         }
         let since = Instant::now();
+        while since.elapsed() < LAST_READS && self.check_put_off() {}
         while self.turn(batch, mail)? != Turn::Idle && since.elapsed() < LAST_READS {}
+        self.left_out += self.put_off.len() as u64;
         self.owner.shut_down(&mut self.output);
         self.publish();
         Ok(())
@@ -102,9 +107,7 @@ impl OwnerThread {
 
         let now = self.core.now();
         let mut packets = self.unpack(batch, now);
-        let delay = packets.last().map(|packet| now.unix.saturating_sub(packet.received_unix));
-        let load = self.backlog.load(queue, delay.unwrap_or_default());
-        self.core.shedding[self.index].store(load == Load::Behind, Relaxed);
+        let load = pace::load(queue, delay(&packets, now));
         let least_load = if is_saturated { Load::Saturated } else { Load::Normal };
         let strays = packets.extract_if(.., |packet| self.owner_of(packet) != self.index).collect();
         self.hand_over(strays);
@@ -133,20 +136,36 @@ impl OwnerThread {
         let owners = core.inboxes.len();
         for neighbour in (1..owners).take(HELPERS).map(|ahead| (index + ahead) % owners) {
             let queue = &core.port.queues[neighbour];
-            if pace::needs_help(queue.state()?)
+            let state = queue.state()?;
+            if pace::needs_help(state)
                 && core.inboxes[neighbour].has_room_for(HELPERS)
                 && !core.reports.is_saturated()
             {
                 batch.receive(queue)?;
-                let (now, is_shedding) = (core.now(), core.shedding[neighbour].load(Relaxed));
-                let load = if is_shedding { Load::Behind } else { Load::Normal };
+                let now = core.now();
                 let packets = self.unpack(batch, now);
-                let authentic = self.owner.screen(&packets, now, load);
-                self.hand_over(authentic);
+                self.screen(&packets, now, pace::load(state, delay(&packets, now)));
                 helped |= !packets.is_empty();
             }
         }
         Ok(helped)
+    }
+
+    /// Screens a few of the packets that were shed. Returns whether there were any.
+    fn check_put_off(&mut self) -> bool {
+        let kept = self.put_off.take_oldest();
+        if !kept.is_empty() {
+            let packets: Vec<_> = kept.iter().map(put_off::Kept::packet).collect();
+            self.screen(&packets, self.core.now(), Load::Normal);
+        }
+        !kept.is_empty()
+    }
+
+    fn screen(&mut self, packets: &[Packet], now: Now, load: Load) {
+        let mut shed = Vec::new();
+        let authentic = self.owner.screen(packets, now, load, &mut shed);
+        self.hand_over(authentic);
+        self.left_out += self.put_off.keep(&shed) as u64;
     }
 
     fn unpack<'a>(&mut self, batch: &'a Batch, now: Now) -> Vec<Packet<'a>> {
@@ -175,12 +194,14 @@ impl OwnerThread {
         let left_out: usize = (packets.chunk_by(|a, b| self.owner_of(a) == self.owner_of(b)))
             .map(|share| self.core.inboxes[self.owner_of(&share[0])].hand_over(share))
             .sum();
-        self.not_handed_over += left_out as u64;
+        self.left_out += left_out as u64;
     }
 
     fn ingest(&mut self, packets: &[Packet], now: Now, load: Load) {
         let before = self.owner.counters();
-        self.owner.ingest(packets, now, load, &mut self.output);
+        let mut shed = Vec::new();
+        self.owner.ingest_or_shed(packets, now, load, &mut self.output, &mut shed);
+        self.left_out += self.put_off.keep(&shed) as u64;
         let after = self.owner.counters();
         let telling = [Outcome::WrongChainVersion, Outcome::TooOld, Outcome::TooNew];
         if telling.iter().any(|&outcome| after[outcome] > before[outcome]) {
@@ -199,7 +220,7 @@ impl OwnerThread {
             self.core.wake_owners();
         }
         self.traffic.counters = self.owner.counters();
-        self.traffic.counters[Outcome::TurnedAway] += self.not_handed_over;
+        self.traffic.counters[Outcome::TurnedAway] += self.left_out;
         *self.core.traffic[self.index].lock() = self.traffic;
     }
 
@@ -207,6 +228,11 @@ impl OwnerThread {
         let deadline = self.owner.next_deadline();
         deadline.map_or(IDLE_WAIT, |deadline| deadline.saturating_sub(self.core.now().monotonic))
     }
+}
+
+/// How long the newest of a batch's packets was queued.
+fn delay(packets: &[Packet], now: Now) -> Duration {
+    packets.last().map_or(Duration::ZERO, |packet| now.unix.saturating_sub(packet.received_unix))
 }
 
 impl Drop for OwnerThread {

@@ -4,6 +4,7 @@
 use keelway_reassembly::MemoryLimits;
 
 use super::{Settings, SettingsError, Size};
+use crate::owner_thread::PUT_OFF_BYTES;
 
 const MIB: u64 = 1 << 20;
 /// Code, stacks, the API, the schedule, the log's write buffer and fragments from the host.
@@ -52,7 +53,8 @@ impl MemoryPlan {
             (None, []) => 0,
             (None, _) => RELAY_BYTES,
         };
-        let fixed = PROGRAM_BYTES + owners * OWNER_BYTES + bookkeeping + cluster;
+        let fixed =
+            PROGRAM_BYTES + PUT_OFF_BYTES as u64 + owners * OWNER_BYTES + bookkeeping + cluster;
         let least = Size::mib((fixed + LEAST_SHARED_BYTES).div_ceil(MIB));
         if settings.memory_limit < least {
             let cause =

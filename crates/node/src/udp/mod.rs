@@ -13,7 +13,7 @@ use keelway_reassembly::Router;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
-pub use sys::{BATCH, BATCH_BYTES, Batch, QueueState};
+pub use sys::{BATCH, BATCH_BYTES, Batch, DATAGRAM_BYTES, QueueState};
 
 /// The receive buffer asked for on each socket. The kernel grants at most `net.core.rmem_max`, and
 /// doubles that for its own bookkeeping.

@@ -13,7 +13,7 @@ use super::{Queue, SOCKETS_PER_OWNER};
 pub const BATCH: usize = 128;
 const SHARE: usize = BATCH / SOCKETS_PER_OWNER;
 /// Bytes kept of a datagram. What follows a fragment never affects a verdict, so the rest is cut.
-const DATAGRAM_BYTES: usize = 1280;
+pub const DATAGRAM_BYTES: usize = 1280;
 pub const BATCH_BYTES: usize = BATCH * DATAGRAM_BYTES;
 
 /// The only control message that the socket is asked for.

@@ -27,12 +27,14 @@ pub(super) struct Arrival<'a> {
 
 impl Owner {
     /// Checks packets on behalf of another owner, which a flood is aimed at. Returns the authentic
-    /// ones, for that owner to take as usual, and counts the rest here. No set is touched.
+    /// ones, for that owner to take as usual, adds those left unchecked to `shed`, and counts the
+    /// rest here. No set is touched.
     pub fn screen<'a>(
         &mut self,
         packets: &'a [Packet<'a>],
         now: Now,
         load: Load,
+        shed: &mut Vec<Packet<'a>>,
     ) -> Vec<Packet<'a>> {
         let mut strangers = Vec::with_capacity(packets.len());
         for packet in packets {
@@ -48,7 +50,7 @@ impl Owner {
         let fragments: Vec<_> = strangers.iter().map(|(arrival, _)| arrival.fragment).collect();
         let mut leaves = Vec::with_capacity(fragments.len());
         hash_leaves(&fragments, &mut leaves);
-        let authentic = self.check_strangers(&strangers, &leaves, now.monotonic, load);
+        let authentic = self.check_strangers(&strangers, &leaves, now.monotonic, load, shed);
         authentic.into_iter().map(|(arrival, _)| *arrival.packet).collect()
     }
 
@@ -58,6 +60,7 @@ impl Owner {
         now: Duration,
         load: Load,
         out: &mut Output,
+        shed: &mut Vec<Packet<'a>>,
     ) {
         packets.iter().for_each(|packet| prefetch_header(packet.bytes));
         let mut waiting = Vec::with_capacity(packets.len());
@@ -72,7 +75,7 @@ impl Owner {
                 break;
             }
             let work = self.pick_round(&mut waiting, load, round < ROUNDS);
-            self.run_round(&work, now, load, out);
+            self.run_round(&work, now, load, out, shed);
             self.recover_touched(out);
         }
     }
@@ -87,12 +90,13 @@ impl Owner {
         }
     }
 
-    fn run_round(
+    fn run_round<'a>(
         &mut self,
-        work: &[(Arrival<'_>, Standing)],
+        work: &[(Arrival<'a>, Standing)],
         now: Duration,
         load: Load,
         out: &mut Output,
+        shed: &mut Vec<Packet<'a>>,
     ) {
         let fragments: Vec<_> = work.iter().map(|(arrival, _)| arrival.fragment).collect();
         let mut hashed = Vec::with_capacity(work.len());
@@ -113,20 +117,21 @@ impl Owner {
             }
         }
         if !strangers.is_empty() {
-            for (arrival, authentic) in self.check_strangers(&strangers, &leaves, now, load) {
+            for (arrival, authentic) in self.check_strangers(&strangers, &leaves, now, load, shed) {
                 let outcome = self.take_authentic(arrival, authentic, out);
                 self.counters[outcome] += 1;
             }
         }
     }
 
-    /// Returns the authentic ones, and counts the rest.
+    /// Returns the authentic ones, adds the unchecked to `shed`, and counts the rest.
     fn check_strangers<'a>(
         &mut self,
         strangers: &[(Arrival<'a>, PublicKey)],
         leaves: &[Hashed<'a>],
         now: Duration,
         load: Load,
+        shed: &mut Vec<Packet<'a>>,
     ) -> Vec<(Arrival<'a>, Authentic<'a>)> {
         let mut rooted = Vec::with_capacity(leaves.len());
         climb(leaves, &mut rooted);
@@ -142,9 +147,10 @@ impl Owner {
             {
                 arrivals.push(arrival);
                 checks.push((*rooted, leader));
+            } else {
+                shed.push(*arrival.packet);
             }
         }
-        self.counters[Outcome::TurnedAway] += (strangers.len() - checks.len()) as u64;
 
         let mut verdicts = Vec::with_capacity(checks.len());
         authenticate(&checks, &mut self.verifier, &mut verdicts);

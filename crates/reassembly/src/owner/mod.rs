@@ -60,7 +60,7 @@ pub struct Packet<'a> {
 pub enum Load {
     /// Check everything.
     Normal,
-    /// Packets are queueing: turn away unverified ones that are unlikely to be authentic.
+    /// Packets are queueing: shed unverified ones that are unlikely to be authentic.
     Behind,
     /// The log is not keeping up: turn away all unverified packets, so that no new set opens. Sets
     /// that are open get a limited number of further fragments.
@@ -174,9 +174,24 @@ impl Owner {
 
     /// Takes packets, in any number.
     pub fn ingest(&mut self, packets: &[Packet<'_>], now: Now, load: Load, out: &mut Output) {
+        let mut shed = Vec::new();
+        self.ingest_or_shed(packets, now, load, out, &mut shed);
+        self.counters[Outcome::TurnedAway] += shed.len() as u64;
+    }
+
+    /// Like [`Owner::ingest`], but the packets that [`Load::Behind`] leaves unchecked are added to
+    /// `shed` and not counted. The caller must bring them back or count them.
+    pub fn ingest_or_shed<'a>(
+        &mut self,
+        packets: &'a [Packet<'a>],
+        now: Now,
+        load: Load,
+        out: &mut Output,
+        shed: &mut Vec<Packet<'a>>,
+    ) {
         for batch in packets.chunks(BATCH) {
             let before = self.counters[Outcome::Accepted];
-            self.ingest_batch(batch, now.monotonic, load, out);
+            self.ingest_batch(batch, now.monotonic, load, out, shed);
             self.accepted_while_saturated = match load {
                 Load::Normal | Load::Behind => 0,
                 Load::Saturated => {

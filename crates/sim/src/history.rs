@@ -64,7 +64,8 @@ impl History {
     /// Takes what an opened log holds beyond the commits that returned: the one cut off by a crash.
     pub fn catch_up(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
         if self.has_rotted {
-            *self = Self::fresh(self.lineage, true);
+            // Rot in the last commit looks like a torn tail, and it is only now that the commit goes.
+            *self = Self::fresh(self.lineage + 1, true);
             return Ok(());
         }
         ensure!(log.end() >= self.read_to, "a commit that had returned was lost");

@@ -112,7 +112,7 @@ def restart(keelway: Keelway, fill_seconds: int) -> None:
 
 @contextmanager
 def two_nodes(keelway: Keelway, files: Path, chain_version: int) -> Iterator[list[Path]]:
-    """The test's node and an empty peer. The blocks are behind their window, and stay unrepaired."""
+    """The test's node and an empty peer. The blocks are behind the window, so none is repaired."""
     folders = [files / "node-0", files / "empty"]
     peers, commands = files / "two-peers.txt", []
     for folder in folders:

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 HOST = "127.0.0.1"
+START_IN = 3
 KILLS = 8
 SECONDS_BETWEEN_KILLS = 4.05  # Each start falls at another point of a 400 ms slot.
 SECONDS_DOWN = 1
@@ -49,7 +50,7 @@ class Keelway:
 
     def plan(self, *args: object) -> dict[str, Any]:
         fixed = ("--hosts", HOST, "--port", free_port(), "--nodes", 1, "--load", "full")
-        plan = json.loads(self.output("testnet", "plan", *fixed, "--start-in", 3, *args))
+        plan = json.loads(self.output("testnet", "plan", *fixed, "--start-in", START_IN, *args))
         return {**plan, "machines": {"loopback": HOST}}
 
     def test(self, plan: dict[str, Any]) -> tuple[tuple[object, ...], Path]:
@@ -90,8 +91,9 @@ def restart(keelway: Keelway, fill_seconds: int) -> None:
 
     with keelway.running(*args) as test:
         time.sleep(fill_seconds)
-        # `tail` resumes by cursor.
-        with keelway.running("tail", "--live", "--data-dir", data) as tail:
+        # `tail` resumes by cursor. With --live it would first read all slots left open by loss.
+        slot = plan["chain"]["slots"]["start"] + int((fill_seconds - START_IN) / 0.4)
+        with keelway.running("tail", "--from-slot", slot, "--data-dir", data) as tail:
             threading.Thread(target=note_events, args=[tail.stdout], daemon=True).start()
             print(test.communicate()[0], end="")
     # Times run from when a start is due, so from before the exec. Nothing at all is `inf`.

@@ -49,6 +49,10 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Reads `len` bytes, or fewer if the file ends first.
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// [Reads](Self::read) in parts so short that a commit is hardly held up behind one.
+    fn read_gently(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.read(offset, len)
+    }
     /// Writes without waiting for the bytes to be durable.
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()>;
     /// Writes, and returns once those bytes are durable.

@@ -181,6 +181,10 @@ impl SegmentFile {
         self.named("read", self.file.read(offset.into(), len.next_multiple_of(BLOCK_BYTES)))
     }
 
+    pub fn read_gently(&self, offset: u32, len: usize) -> Result<Bytes, LogError> {
+        self.named("read", self.file.read_gently(offset.into(), len.next_multiple_of(BLOCK_BYTES)))
+    }
+
     pub fn commit_head(&self, offset: u32) -> Result<Option<CommitHead>, LogError> {
         Ok(CommitHead::parse(self.folder.secret, self.at(offset), &self.read(offset, BLOCK_BYTES)?))
     }

@@ -56,7 +56,7 @@ impl Chunk {
     }
 
     fn load(&self, file: &SegmentFile) -> &Result<Bytes, LogError> {
-        self.bytes.get_or_init(|| file.read(self.start.offset(), self.len))
+        self.bytes.get_or_init(|| file.read_gently(self.start.offset(), self.len))
     }
 }
 

@@ -120,7 +120,8 @@ impl LogReader {
     /// A reader that holds all of a sealed segment in memory, for a caller that goes over it more
     /// than once. If the segment can't be read whole, its parts are read as usual.
     pub fn holding(&self, segment: u64) -> Self {
-        let read = || self.file(segment)?.read(0, self.shared.folder.extent(segment)?.end as usize);
+        let read =
+            || self.file(segment)?.read_gently(0, self.shared.folder.extent(segment)?.end as usize);
         let commits = (segment + 1 < self.segments().end).then(read).and_then(Result::ok);
         Self { held: commits.map(|commits| (segment, commits)), ..self.clone() }
     }

@@ -5,11 +5,13 @@
 
 use bytes::Bytes;
 
-use crate::disk::BULK_READ_BYTES;
 use crate::folder::SegmentFile;
 use crate::format::{COMMIT_HEAD_BYTES, CommitHead, Extent, RecordHead};
 use crate::index::Index;
 use crate::{BLOCK_BYTES, LogError};
+
+/// A restart waits for each of these reads in turn, so they are few.
+const CHUNK_BYTES: usize = 4 << 20;
 
 pub struct Scan<'a> {
     file: &'a SegmentFile,
@@ -72,7 +74,7 @@ impl<'a> Scan<'a> {
         }
         let left = self.size.saturating_sub(offset.into()) as usize;
         (self.chunk, self.chunk_start) =
-            (self.file.read(offset, len.max(BULK_READ_BYTES).min(left))?, offset);
+            (self.file.read(offset, len.max(CHUNK_BYTES).min(left))?, offset);
         Ok(self.chunk.clone())
     }
 

@@ -19,7 +19,7 @@ use crate::LogError;
 const LOCK_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A commit may have to wait behind one such read.
-const MOST_TRANSFER_BYTES: usize = 256 << 10;
+const GENTLE_READ_BYTES: usize = 256 << 10;
 
 /// A folder on a real file system.
 pub struct RealDisk {
@@ -172,12 +172,23 @@ impl RealFile {
         }
     }
 
+    fn read_in_parts(&self, offset: u64, len: usize, part_bytes: usize) -> io::Result<Bytes> {
+        if memory_for_read(len) == BULK_READ_BYTES {
+            let mut buffer = self.bulk_buffers.take();
+            let done = self.read_into(offset, &mut buffer.blocks[..len], part_bytes)?;
+            return Ok(Bytes::from_owner(buffer).slice(..done));
+        }
+        let mut blocks = Blocks::zeroed(len);
+        let done = self.read_into(offset, &mut blocks, part_bytes)?;
+        Ok(Bytes::from_owner(blocks).slice(..done))
+    }
+
     /// Returns how much was read, which is less than asked only at the end of the file.
-    fn read_into(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
+    fn read_into(&self, offset: u64, blocks: &mut [u8], part_bytes: usize) -> io::Result<usize> {
         let mut done = 0;
         // A part of a block means the end of the file, and a direct read could not go on from there.
         while done < blocks.len() && done % BLOCK_BYTES == 0 {
-            let end = blocks.len().min(done + MOST_TRANSFER_BYTES);
+            let end = blocks.len().min(done + part_bytes);
             let part = &mut blocks[done..end];
             match self.or_buffered(|| self.file.read_at(part, offset + done as u64)) {
                 Ok(0) => break,
@@ -228,14 +239,11 @@ impl DiskFile for RealFile {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        if memory_for_read(len) == BULK_READ_BYTES {
-            let mut buffer = self.bulk_buffers.take();
-            let done = self.read_into(offset, &mut buffer.blocks[..len])?;
-            return Ok(Bytes::from_owner(buffer).slice(..done));
-        }
-        let mut blocks = Blocks::zeroed(len);
-        let done = self.read_into(offset, &mut blocks)?;
-        Ok(Bytes::from_owner(blocks).slice(..done))
+        self.read_in_parts(offset, len, len)
+    }
+
+    fn read_gently(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.read_in_parts(offset, len, GENTLE_READ_BYTES)
     }
 
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {

@@ -1,10 +1,11 @@
 //! Questions put to the nodes once the traffic has ended, whose answers the stream can't show.
 
-use std::net::UdpSocket;
+use std::collections::HashMap;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rand::{Rng, RngCore};
@@ -20,11 +21,11 @@ use crate::record::{Conduct, Record, SECOND, Sent, SignedSet, now_us};
 use crate::run::Audit;
 use crate::wire::{self, CHAIN_VERSION};
 
-/// More than a paused node's sockets can hold.
-const PROBE_PACKETS: u64 = 60_000;
+/// Far more than a paused node's sockets can hold.
+const MOST_PROBE_PACKETS: u64 = 2_000_000;
 
 impl Audit {
-    /// Sends a known number of bad packets to a paused node, so that the kernel drops some.
+    /// Sends bad packets to a paused node until the kernel says that it has dropped some.
     pub async fn count_packets(&mut self) -> Result<()> {
         let link = self.nodes[0].link.clone();
         let counted = async || -> Result<u64> {
@@ -33,24 +34,32 @@ impl Audit {
         let (before, from_us) = (counted().await?, now_us());
         let (socket, tip) = (UdpSocket::bind("127.0.0.1:0")?, self.setup.chain.slot_at(from_us));
         self.nodes[0].signal(SIGSTOP)?;
-        for count in 0..PROBE_PACKETS {
+        let address = self.nodes[0].address;
+        let (dropped_before, mut dropped, mut sent) = (kernel_drops(address)?, 0, 0);
+        while dropped < 1000 {
+            ensure!(sent < MOST_PROBE_PACKETS, "the kernel drops nothing for a paused node");
             let slot = tip - self.rng.random_range(0..300);
             let mut packet = wire::bogus(slot, &[9; 32], &mut self.rng).to_vec();
-            if count % 2 == 0 {
+            if sent % 2 == 0 {
                 packet.resize(self.rng.random_range(0..3000), 0);
                 self.rng.fill_bytes(&mut packet);
             }
-            socket.send_to(&packet, self.nodes[0].address)?;
+            socket.send_to(&packet, address)?;
+            sent += 1;
+            if sent % 10_000 == 0 {
+                dropped = kernel_drops(address)?.saturating_sub(dropped_before);
+            }
         }
         self.nodes[0].signal(SIGCONT)?;
-        while counted().await? < before + PROBE_PACKETS && now_us() < from_us + 10 * SECOND {
+        let resumed_us = now_us();
+        while counted().await? < before + sent && now_us() < resumed_us + 10 * SECOND {
             self.idle(100..101).await;
         }
         self.idle(1500..1501).await;
         let count = counted().await? - before;
-        hold!(self.findings, "counted", count == PROBE_PACKETS, "{count} of {PROBE_PACKETS}");
+        hold!(self.findings, "counted", count == sent, "{count} of {sent}");
         self.nodes[0].record.disturbed.push(from_us..now_us());
-        self.flooded_us = Some(from_us);
+        self.flood = Some((from_us, dropped));
         Ok(())
     }
 
@@ -92,6 +101,18 @@ impl Audit {
         hold!(self.findings, "folder-refusal", kept, "chain {chain_version}: {output:?}");
         Ok(())
     }
+}
+
+/// The last column of `/proc/net/udp`, summed over the sockets of that address.
+fn kernel_drops(address: SocketAddr) -> Result<u64> {
+    let SocketAddr::V4(address) = address else { bail!("{address} is not IPv4") };
+    let local = format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port());
+    let table = std::fs::read_to_string("/proc/net/udp")?;
+    let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
+    // The table can repeat a row while other sockets come and go, so rows are kept by inode.
+    let by_inode: HashMap<_, _> =
+        rows.filter(|row| row[1] == local).map(|row| (row[9], row[12])).collect();
+    by_inode.values().map(|drops| Ok(drops.parse::<u64>()?)).sum()
 }
 
 async fn fetch(link: &Link, slot: u64, id: &[u8]) -> Result<Vec<u8>, String> {

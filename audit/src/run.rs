@@ -29,8 +29,8 @@ pub struct Audit {
     pub nodes: Vec<Node>,
     pub rng: SmallRng,
     pub findings: Findings,
-    /// When more was sent to a paused node than its sockets hold.
-    pub flooded_us: Option<u64>,
+    /// When a paused node was flooded, and how many packets the kernel then dropped.
+    pub flood: Option<(u64, u64)>,
     consumers: Vec<(usize, JoinHandle<Vec<Life>>)>,
 }
 
@@ -79,7 +79,7 @@ impl Audit {
             nodes,
             rng: SmallRng::seed_from_u64(setup.chain.seed),
             findings: Findings::default(),
-            flooded_us: None,
+            flood: None,
             consumers: Vec::new(),
         })
     }
@@ -160,12 +160,13 @@ impl Audit {
         for (node, thread) in self.consumers {
             self.nodes[node].record.lives.extend(thread.join().expect("panics abort"));
         }
-        if let Some(flooded_us) = self.flooded_us {
-            let reported = self.nodes[0].record.prompt().kinds().any(|(got, kind)| {
-                got.unix_us > flooded_us
-                    && matches!(kind, Kind::Overload(it) if it.lost_at_socket > 0)
+        if let Some((flooded_us, dropped)) = self.flood {
+            let losses = self.nodes[0].record.prompt().kinds().map(|(got, kind)| match kind {
+                Kind::Overload(it) if got.unix_us > flooded_us => it.lost_at_socket,
+                _ => 0,
             });
-            hold!(self.findings, "overload", reported, "no event after a flood of a paused node");
+            let told: u64 = losses.sum();
+            hold!(self.findings, "overload", told >= dropped, "{told} of {dropped} drops reported");
         }
         let peak_mib = self.nodes.iter().map(|node| node.peak_rss_mib).max().unwrap_or(0);
         self.findings.figures.push(format!("peak memory: {peak_mib} MiB"));

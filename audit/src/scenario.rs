@@ -109,7 +109,7 @@ impl Name {
                 sender_threads: 6,
                 window_behind: 150,
                 memory_limit_mib: 512,
-                log_limit_mib: 3072,
+                log_limit_mib: 2304,
                 calm_s: 25,
                 faults: &[(Kill, 190), (KillTwice, 10), (Pause, 12), (Terminate, 5)],
                 mean_fault_gap_ms: 750,
@@ -147,7 +147,7 @@ impl Name {
                 bogus_per_slot: 4000,
                 window_behind: 75,
                 memory_limit_mib: 256,
-                log_limit_mib: 256,
+                log_limit_mib: 192,
                 calm_s: 10,
                 faults: &[
                     (Kill, 16),

@@ -291,7 +291,7 @@ impl Planner {
     /// Offers logged sets again after restarts and trims, which tempts a node to repeat them.
     fn resend(&mut self, slot: u64, signed: &SignedSlot, sets: &[Vec<Bytes>]) {
         let window_us = self.scenario.window_us();
-        let mut again = vec![(0, window_us / 5), (0, window_us * 2 / 5)];
+        let mut again = vec![(0, window_us / 5), (0, window_us * 3 / 10)];
         if self.scenario.varied {
             again.extend([(0, window_us * 9 / 10), (0, window_us * 3 / 2)]);
         }

@@ -104,7 +104,7 @@ impl View {
         let scheduled = (first..=last).filter(|&slot| schedule.leader(slot).is_some());
         let slots = scheduled.filter_map(|slot| {
             let ended = match sequencer.status(slot) {
-                SlotStatus::Unseen { .. } | SlotStatus::Open => false,
+                SlotStatus::Unseen | SlotStatus::Open => false,
                 SlotStatus::Complete | SlotStatus::Abandoned => true,
                 // It takes no more packets, not even a proof.
                 SlotStatus::Closed => return None,

@@ -88,7 +88,7 @@ impl Sequencer {
         let turn = &mut Turn { now, store };
         match report {
             Report::Claim { facts, held } => self.take_claim(*facts, held, turn),
-            Report::Stalled { key, held } => self.note_progress(key, held, now.monotonic),
+            Report::Stalled { key, held } => self.note_progress(key, held),
             Report::Recovered { set, repaired, received_unix } => {
                 self.take_whole(&set, repaired, received_unix, turn);
             }
@@ -142,7 +142,7 @@ impl Sequencer {
     fn take_claim(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) {
         let key = facts.claim.key;
         if self.admit(facts.claim, facts.witnesses, turn) {
-            self.note_progress(key, held, turn.now.monotonic);
+            self.note_progress(key, held);
             self.check_root_has_one_name(&facts.claim, turn);
             self.unsettled.push(key);
         }
@@ -183,7 +183,6 @@ impl Sequencer {
             return false;
         }
         let slot = self.slots.entry(key.slot).or_default();
-        slot.last_progress = turn.now.monotonic;
         match slot.sets.get(&key.index) {
             Some(known) if known.claim.root != claim.root => {
                 self.report_conflict(ConflictKind::Equivocation, key, None, witnesses, turn);
@@ -214,9 +213,9 @@ impl Sequencer {
         self.slots.get_mut(&key.slot)?.sets.get_mut(&key.index).map(|set| &mut **set)
     }
 
-    fn note_progress(&mut self, key: SetKey, held: Positions, now: Duration) {
+    fn note_progress(&mut self, key: SetKey, held: Positions) {
         if let Some(partial) = self.set_mut(key).and_then(|set| set.body.collecting()) {
-            (partial.held, partial.last_progress) = (held, now);
+            partial.held = held;
         }
     }
 

@@ -1,7 +1,6 @@
 //! One slot's claims, in index order, and how far it has been delivered.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use keelway_fragment::{FragmentBuf, Positions, Root};
 use keelway_log::Position;
@@ -20,7 +19,6 @@ pub(super) enum Ending {
 #[derive(Default)]
 pub(super) struct Partial {
     pub held: Positions,
-    pub last_progress: Duration,
     /// Fragments that show what `remnants` do not.
     pub witnesses: Vec<FragmentBuf>,
     pub remnants: Remnants,
@@ -100,7 +98,6 @@ pub(super) struct Slot {
     pub ending: Ending,
     /// The first index not yet delivered.
     pub next_index: u32,
-    pub last_progress: Duration,
     /// The oldest segment that holds one of its records.
     pub first_segment: Option<u64>,
     /// The kinds reported so far.

@@ -63,11 +63,6 @@ impl<'a> Rooted<'a> {
     pub fn root(&self) -> &Root {
         &self.root
     }
-
-    /// The step before this one.
-    pub fn hashed(&self) -> Hashed<'a> {
-        Hashed { fragment: self.fragment, leaf: self.path[0] }
-    }
 }
 
 /// A fragment whose own proof leads to a root that its own signature signs.

@@ -19,8 +19,6 @@ pub enum Counter {
     SentBytes,
     /// Bytes of peer messages received.
     ReceivedBytes,
-    /// Outgoing connections made.
-    Connections,
     /// Incoming connections that failed the handshake or came from an unlisted key.
     RefusedConnections,
     /// Requests answered.

@@ -108,8 +108,6 @@ impl<H: Host> Service<H> {
     async fn connect(&self, peer: PublicKey) -> std::io::Result<(Sender<Call>, Receiver<Reply>)> {
         let address = self.list().find(&peer).map(|peer| peer.address);
         let address = address.ok_or_else(|| std::io::Error::other("it has left the list"))?;
-        let connection = self.parts.endpoint.connect(peer, address).await?;
-        self.count(Counter::Connections, 1);
-        Ok(connection)
+        self.parts.endpoint.connect(peer, address).await
     }
 }

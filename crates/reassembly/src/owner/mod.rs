@@ -255,11 +255,6 @@ impl Owner {
         self.schedule = schedule;
     }
 
-    /// Starts, changes or stops relaying.
-    pub fn set_relay(&mut self, relay: Option<RelayFilter>) {
-        self.relay = relay;
-    }
-
     /// Totals since the start.
     pub fn counters(&self) -> Counters {
         self.counters

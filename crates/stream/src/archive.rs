@@ -10,7 +10,6 @@ mod audit;
 mod slots;
 mod summary;
 mod summary_store;
-mod walk;
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -28,8 +27,7 @@ pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};
 pub use self::summary_store::{
     Remembered, SUMMARY_FOLDER, SummaryWriter, recall, summary_limit_bytes,
 };
-pub use self::walk::walk;
-use self::walk::{first_segment_of, replay_start};
+use crate::walk::{first_segment_of, replay_start, walk};
 
 /// About 3 MB of usual sets.
 const SETS_PER_PREFETCH: usize = 96;

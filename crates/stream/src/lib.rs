@@ -11,6 +11,7 @@ mod runs;
 mod select;
 mod start;
 mod subscription;
+mod walk;
 
 pub use cursor::Cursor;
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow};
 
-use keelway_ledger::{Checkpoint, Mark, decode_record};
+use keelway_ledger::{Checkpoint, Mark};
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Refusal, Start};
 use keelway_reassembly::{Event, Record, SequencerSnapshot};
@@ -13,9 +13,9 @@ use keelway_reassembly::{Event, Record, SequencerSnapshot};
 use crate::{
     cursor::{Backlog, Cursor},
     fault::{Fault, oldest_checkpoint},
+    walk::{last_segment_where, walk},
 };
 
-const ENTRIES_PER_READ: usize = 1024;
 /// In a full log the oldest segment can go at any moment, so [`Start::Oldest`] leaves this share of the
 /// segments as a head start: 5 s of the default log at full load.
 const HEAD_START_ONE_IN: u64 = 32;
@@ -72,7 +72,7 @@ fn at_live(log: &LogReader) -> Result<Place, Fault> {
     cursor.backlog = Some(Backlog::BeforeLive { until_seq: head.next_seq });
     let none_begun =
         |before: &SequencerSnapshot| !head.open.iter().any(|&slot| before.has_begun(slot));
-    let segment = last_segment_where(log, none_begun)?.min(head.segment);
+    let segment = last_segment_where(log, log.segments(), none_begun)?.min(head.segment);
     // Trimming may have cut into an open slot since the head was read.
     let before = Checkpoint::read(log, segment)?.sequencer;
     for slot in head.open {
@@ -89,7 +89,7 @@ fn at_slot(log: &LogReader, slot: u64) -> Result<Place, Fault> {
     let all_ahead = |before: &SequencerSnapshot| {
         before.highest_begun() < Some(slot) && before.gaps_reported_below <= slot
     };
-    let segment = last_segment_where(log, all_ahead)?;
+    let segment = last_segment_where(log, log.segments(), all_ahead)?;
     // The search ends on the oldest segment by default, and that may no longer be the one checked above.
     if segment != oldest && Checkpoint::read(log, segment)?.sequencer.highest_begun() >= Some(slot)
     {
@@ -188,41 +188,23 @@ fn scan(
     segment: u64,
     mut visit: impl FnMut(Record) -> ControlFlow<()>,
 ) -> Result<Position, Fault> {
-    let mut from = Position::start_of(segment);
-    loop {
-        let page = log.entries(from, ENTRIES_PER_READ)?;
-        for entry in &page.entries {
-            if visit(decode_record(entry)?).is_break() {
-                return Ok(entry.position);
-            }
-        }
-        if page.entries.is_empty() {
-            return Ok(page.next);
-        }
-        from = page.next;
-    }
-}
-
-/// The last segment whose checkpoint passes a test that, once failed, stays failed. Else the oldest.
-fn last_segment_where(
-    log: &LogReader,
-    passes: impl Fn(&SequencerSnapshot) -> bool,
-) -> Result<u64, Fault> {
-    let mut left = log.segments();
-    while left.end - left.start > 1 {
-        let middle = left.start.midpoint(left.end);
-        if passes(&Checkpoint::read(log, middle)?.sequencer) {
-            left.start = middle;
-        } else {
-            left.end = middle;
-        }
-    }
-    Ok(left.start)
+    let (mut next, mut broke_at) = (Position::start_of(segment), None);
+    walk(log, &mut next, |position, record| {
+        let flow = visit(*record);
+        broke_at = flow.is_break().then_some(position);
+        Ok(flow)
+    })?;
+    Ok(broke_at.unwrap_or(next))
 }
 
 /// Moves the cursor to an event that was kept a moment ago.
 fn seek_seq(log: &LogReader, seq: u64, cursor: Cursor) -> Result<Place, Fault> {
-    let place = seek(log, last_segment_where(log, |before| before.next_seq <= seq)?, seq, cursor)?;
+    let place = seek(
+        log,
+        last_segment_where(log, log.segments(), |before| before.next_seq <= seq)?,
+        seq,
+        cursor,
+    )?;
     if place.cursor.next_seq == seq {
         Ok(place)
     } else if oldest_checkpoint(log)?.1.sequencer.next_seq > seq {

@@ -10,7 +10,7 @@ use keelway_reassembly::{ConflictKind, DropReason, Event, LoggedSet, Record};
 
 use super::read_fragments;
 use super::slots::{Ending, SlotIndex, merged_ranges};
-use super::walk::{first_segment_of, walk};
+use crate::walk::{first_segment_of, walk};
 
 /// Longer lists of ranges and drops are only counted.
 const MOST_LISTED: usize = 16;

@@ -18,7 +18,7 @@ use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
 use keelway_reassembly::{Event, Record, SlotSet};
 
 use super::summary::{Draft, SlotSummary};
-use super::walk::{replay_start, walk};
+use crate::walk::{replay_start, walk};
 
 /// The summaries' folder within a node's data folder.
 pub const SUMMARY_FOLDER: &str = "slots";

@@ -1,6 +1,6 @@
 //! Reading records in order, and finding where a slot's records start.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{LogReader, Position};
@@ -47,7 +47,7 @@ pub fn first_segment_of(
     reader: &LogReader,
     slot: u64,
 ) -> Result<Option<FirstSegment>, LedgerError> {
-    let mut candidates = reader.segments();
+    let candidates = reader.segments();
     if candidates.is_empty() {
         return Ok(None);
     }
@@ -56,13 +56,23 @@ pub fn first_segment_of(
         let first = FirstSegment { segment: candidates.start, head_is_trimmed: true };
         return Ok((!oldest.closed.contains(slot)).then_some(first));
     }
-    while candidates.end - candidates.start > 1 {
-        let middle = candidates.start.midpoint(candidates.end);
-        if Checkpoint::read(reader, middle)?.sequencer.has_begun(slot) {
-            candidates.end = middle;
+    let segment = last_segment_where(reader, candidates, |before| !before.has_begun(slot))?;
+    Ok(Some(FirstSegment { segment, head_is_trimmed: false }))
+}
+
+/// The last of `segments` whose checkpoint passes a test that, once failed, stays failed. Else the first.
+pub fn last_segment_where(
+    reader: &LogReader,
+    mut segments: Range<u64>,
+    passes: impl Fn(&SequencerSnapshot) -> bool,
+) -> Result<u64, LedgerError> {
+    while segments.end - segments.start > 1 {
+        let middle = segments.start.midpoint(segments.end);
+        if passes(&Checkpoint::read(reader, middle)?.sequencer) {
+            segments.start = middle;
         } else {
-            candidates.start = middle;
+            segments.end = middle;
         }
     }
-    Ok(Some(FirstSegment { segment: candidates.start, head_is_trimmed: false }))
+    Ok(segments.start)
 }

@@ -60,6 +60,12 @@ impl Peer {
         self.stakes.iter().rfind(|change| change.from_slot <= slot)?.stake
     }
 
+    /// Whether this entry names a node that listens on `address`, which may be every interface.
+    pub fn is_at(&self, address: SocketAddr) -> bool {
+        self.address == address
+            || (address.ip().is_unspecified() && self.address.port() == address.port())
+    }
+
     fn parse(line: &str) -> Result<Self, String> {
         let mut words = line.split_whitespace();
         let (Some(identity), Some(address)) = (words.next(), words.next()) else {

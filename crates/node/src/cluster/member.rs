@@ -100,13 +100,10 @@ impl Member {
     /// Warns if the list sends others somewhere else than where this node thinks it is.
     pub fn check_address(&self, core: &Core) {
         let expected = core.settings.advertise.unwrap_or(core.port.address);
-        let Some(listed) = self.list.borrow().find(&self.identity).map(|me| me.address) else {
-            return;
-        };
-        if listed != expected
-            && !(expected.ip().is_unspecified() && listed.port() == expected.port())
+        if let Some(me) = self.list.borrow().find(&self.identity)
+            && !me.is_at(expected)
         {
-            tracing::warn!(%listed, %expected, "the peer list gives another address for this node; mend the list, or set `advertise`");
+            tracing::warn!(listed = %me.address, %expected, "the peer list gives another address for this node; mend the list, or set `advertise`");
         }
     }
 

@@ -92,14 +92,15 @@ fn peers(path: &Path, identity: Option<PublicKey>, settings: &Settings) -> Findi
         return Finding::fail("peers", "a peer list needs an identity", fix);
     };
     let address = settings.advertise.unwrap_or(settings.listen);
-    let Some(listed) = list.index_of(&identity).map(|index| list.peer(index).address) else {
+    let Some(me) = list.find(&identity) else {
         let host =
             if address.ip().is_unspecified() { "IP".into() } else { address.ip().to_string() };
         let line = format!("{identity} {host}:{} STAKE", address.port());
         let fix = format!("add `{line}` to {} on every node", path.display());
         return Finding::fail("peers", "this node is not in the list, so no peer serves it", fix);
     };
-    if listed != address && !(address.ip().is_unspecified() && listed.port() == address.port()) {
+    let listed = me.address;
+    if !me.is_at(address) {
         let detail = format!("the list has this node at {listed}, but it is at {address}");
         let fix = format!("correct the list or, behind a NAT, set advertise = \"{listed}\"");
         return Finding::warn("peers", detail, fix);

@@ -5,6 +5,8 @@
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/cluster/rig.rs"]
 mod rig;
+#[path = "../tests/support/mod.rs"]
+mod support;
 
 use std::time::Instant;
 

@@ -3,6 +3,8 @@
 mod hostile;
 mod promises;
 mod rig;
+#[path = "../support/mod.rs"]
+mod support;
 
 use std::collections::BTreeSet;
 

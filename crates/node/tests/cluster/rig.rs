@@ -6,21 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Root, Shape};
 use keelway_log::SimDisk;
-use keelway_node::proto::{Kind, PeerStatus};
+use keelway_node::proto::PeerStatus;
 use keelway_node::settings::TipSource;
-use keelway_node::{Host, Keypair, Node, NodeError, Schedule, Settings, Start};
+use keelway_node::{Host, Keypair, Node, NodeError, Schedule, Settings};
 use keelway_peers::net::Endpoint;
 use keelway_peers::{Peer, PeerList};
-use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 
-pub const CHAIN: u16 = 7;
-pub const TIP: u64 = 1000;
-/// Only a broken cluster takes this long.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub use crate::support::*;
 
 pub fn key(node: usize) -> Keypair {
     Keypair::from_seed([node as u8 + 1; 32])
@@ -30,28 +24,10 @@ pub fn endpoint(node: usize) -> Endpoint {
     Endpoint::new(Arc::new(key(node)), CHAIN)
 }
 
-pub struct Block {
-    pub slot: u64,
-    pub bytes: Vec<u8>,
-    pub sets: Vec<EncodedSet>,
-}
-
 impl Block {
     /// Node 0 leads every slot. Each `version` has other bytes.
     pub fn new(slot: u64, sets: usize, version: u64) -> Self {
-        let mut bytes = vec![0; (sets - 1) * Shape::STANDARD.capacity(false) + 100];
-        rand::rngs::StdRng::seed_from_u64(slot << 8 | version).fill_bytes(&mut bytes);
-        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 500, parent_id: [9; 32] };
-        let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &bytes).collect();
-        Self { slot, bytes, sets }
-    }
-
-    pub fn id(&self) -> Root {
-        self.sets.last().unwrap().root
-    }
-
-    pub fn fragments(&self) -> Vec<Bytes> {
-        self.sets.iter().flat_map(|set| set.fragments.clone()).map(Into::into).collect()
+        Self::signed_by(&key(0), slot, sets, slot << 8 | version)
     }
 }
 
@@ -161,14 +137,7 @@ impl Rig {
     /// Checks that each running node delivers exactly `block`.
     pub async fn all_deliver(&self, block: &Block) {
         for node in self.nodes.values() {
-            let is_last = |kind: &Kind| matches!(kind, Kind::Block(b) if b.slot == block.slot);
-            let mut bytes = Vec::new();
-            for event in events_until(node, is_last).await {
-                match event {
-                    Kind::Range(range) if range.slot == block.slot => bytes.extend(range.data),
-                    _ => {}
-                }
-            }
+            let bytes = delivered(&events_until(node, is_block(block.slot)).await, block.slot);
             assert!(bytes == block.bytes, "slot {} has other bytes", block.slot);
         }
     }
@@ -180,16 +149,4 @@ pub async fn until(what: &str, holds: impl Fn() -> bool) {
         assert!(since.elapsed() < PATIENCE, "still waiting until {what}");
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
-}
-
-pub async fn events_until(node: &Node, is_last: impl Fn(&Kind) -> bool) -> Vec<Kind> {
-    let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
-    let mut events = Vec::new();
-    while !events.iter().any(&is_last) {
-        let batch = tokio::time::timeout(PATIENCE, subscriber.next_batch()).await;
-        let batch =
-            batch.unwrap_or_else(|_| panic!("no such event: {:#?}", node.status())).unwrap();
-        events.extend(batch.events.into_iter().filter_map(|event| event.kind));
-    }
-    events
 }

@@ -69,9 +69,10 @@ async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
     let node = rig.start();
     node.submit_fragments(block.fragments()).await.unwrap();
     let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
-    let mut events = read_until(&mut subscriber, |event| matches!(event, Kind::Restart(_))).await;
+    let mut events =
+        read_until(&mut subscriber, |event| matches!(event, Kind::Restart(_))).await.unwrap();
     if !events.iter().any(is_block(TIP)) {
-        events.extend(read_until(&mut subscriber, is_block(TIP)).await);
+        events.extend(read_until(&mut subscriber, is_block(TIP)).await.unwrap());
     }
     assert!(delivered(&events, TIP) == block.bytes);
 }

@@ -4,3 +4,5 @@ mod controls;
 mod disks;
 mod packets;
 mod rig;
+#[path = "../support/mod.rs"]
+mod support;

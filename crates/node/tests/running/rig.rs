@@ -4,18 +4,11 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_log::SimDisk;
-use keelway_node::proto::Kind;
-use keelway_node::{Host, Keypair, Node, NodeStatus, Schedule, Settings, Start, Subscriber};
-use rand::{RngCore, SeedableRng};
+use keelway_node::{Host, Keypair, Node, NodeStatus, Schedule, Settings};
 use tempfile::TempDir;
 
-pub const CHAIN: u16 = 7;
-pub const TIP: u64 = 1000;
-pub const SHAPE: Shape = Shape { k: 32, m: 32 };
-/// Only a broken node takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub use crate::support::*;
 
 pub struct Rig {
     pub leader: Keypair,
@@ -24,17 +17,6 @@ pub struct Rig {
     /// The data folder holds the log if this is `None`.
     pub disk: Option<SimDisk>,
     sender: UdpSocket,
-}
-
-pub struct Block {
-    pub bytes: Vec<u8>,
-    pub sets: Vec<EncodedSet>,
-}
-
-impl Block {
-    pub fn fragments(&self) -> Vec<bytes::Bytes> {
-        self.sets.iter().flat_map(|set| set.fragments.clone()).map(Into::into).collect()
-    }
 }
 
 impl Rig {
@@ -71,11 +53,7 @@ impl Rig {
     }
 
     pub fn block(&self, slot: u64, sets: usize) -> Block {
-        let mut bytes = vec![0; (sets - 1) * SHAPE.capacity(false) + 100];
-        rand::rngs::StdRng::seed_from_u64(slot).fill_bytes(&mut bytes);
-        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 500, parent_id: [9; 32] };
-        let sets = BlockEncoder::new(plan).finish(&self.leader, SHAPE, &bytes).collect();
-        Block { bytes, sets }
+        Block::signed_by(&self.leader, slot, sets, slot)
     }
 
     /// Sends few enough at a time for the smallest socket buffer, and returns once all are counted.
@@ -104,30 +82,4 @@ pub fn wait_for(node: &Node, condition: impl Fn(&NodeStatus) -> bool) -> NodeSta
         assert!(since.elapsed() < PATIENCE, "still waiting, with {status:#?}");
         std::thread::sleep(Duration::from_millis(1));
     }
-}
-
-/// Every event from the oldest on, through the batch with the first one that `is_last` accepts.
-pub async fn events_until(node: &Node, is_last: impl Fn(&Kind) -> bool) -> Vec<Kind> {
-    read_until(&mut node.subscribe(Start::Oldest).await.unwrap(), is_last).await
-}
-
-pub async fn read_until(subscriber: &mut Subscriber, is_last: impl Fn(&Kind) -> bool) -> Vec<Kind> {
-    let mut events = Vec::new();
-    while !events.iter().any(&is_last) {
-        let batch = tokio::time::timeout(PATIENCE, subscriber.next_batch()).await;
-        events.extend(batch.unwrap().unwrap().events.into_iter().filter_map(|event| event.kind));
-    }
-    events
-}
-
-pub fn is_block(slot: u64) -> impl Fn(&Kind) -> bool {
-    move |event| matches!(event, Kind::Block(block) if block.slot == slot)
-}
-
-pub fn delivered(events: &[Kind], slot: u64) -> Vec<u8> {
-    let ranges = events.iter().filter_map(|event| match event {
-        Kind::Range(range) if range.slot == slot => Some(&range.data[..]),
-        _ => None,
-    });
-    ranges.collect::<Vec<_>>().concat()
 }

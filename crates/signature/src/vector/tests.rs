@@ -236,6 +236,8 @@ fn light_traffic_builds_tables_for_its_leaders_only() {
         let tables = traffic.keys_with_tables();
         let has_led = |key: &usize| *key <= now_ms as usize / 400;
         assert!(tables.len() <= 3 && tables.iter().all(has_led), "{tables:?}");
+        // 240 KiB for the base point, 48 KiB a key, and one more entry in each table.
+        assert!(traffic.engine.table_bytes() <= 385 << 10);
     }
 }
 

@@ -29,6 +29,9 @@ pub struct Args {
     /// Keep that folder, with the nodes' data and output, the plan and the records
     #[arg(long)]
     keep: bool,
+    /// The binary that nodes run, to compare another build under the same senders [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
     #[command(flatten)]
     options: Box<Options>,
 }
@@ -115,10 +118,13 @@ fn disturbance(text: &str) -> Result<(Range<Duration>, Vec<usize>), String> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.step {
-        None => match local::run(&args.options, std::env::current_exe()?, &args.dir, args.keep)? {
-            Some(tally) => return give_verdict(&tally, &args.output),
-            None => return Ok(ExitCode::from(INTERRUPTED)),
-        },
+        None => {
+            let program = args.program.map_or_else(std::env::current_exe, Ok)?;
+            return match local::run(&args.options, program, &args.dir, args.keep)? {
+                Some(tally) => give_verdict(&tally, &args.output),
+                None => Ok(ExitCode::from(INTERRUPTED)),
+            };
+        }
         Some(Step::Host(args)) => return play_part(args),
         Some(Step::Report(args)) => {
             let mut tally = Tally::new(Plan::from_file(&args.plan)?);

@@ -22,15 +22,15 @@ look right to every consumer.
 ## What it found
 
 In the product, nothing; the core's own tests came first, and it was reading and real processes that found the
-later bugs. Every failure so far was in the simulator's model, and each change to it was checked by a reviewer who
-had not written it.
+later bugs. Every failure so far was in the simulator's own assumptions, and each change to it was checked by another model,
+which had not written it. The one batch of 100,000 seeds, at 59e4115, took 123 core-minutes and caused 3.5 million faults.
 
 | Failure | Cause |
 | --- | --- |
 | 12 of 100 seeds: blocks without parity never completed | First guess: timers ran only every 25 ms. Fixing that changed nothing. The model called the node saturated whenever a commit was due, on a healthy disk too. |
 | 7 of 12,000: a full disk at a clean stop | Room was freed only in the step after the stop. |
 | 2 of 12,000: a consumer lacked a block that its node had | It had given up on a rotten log, and subscribed live after the node had caught up. |
-| 1 of 100,000: a consumer was told that its log had changed | A bit had rotted in the last commit before a crash, which can't be told from a torn tail. The model allowed for the loss when the bit flipped, not at the restart that discards the commit. |
+| 4 of 100,000: a consumer was told that its log had changed | A bit had rotted in the last commit before a crash, which can't be told from a torn tail. The model allowed for the loss when the bit flipped, not at the restart that discards the commit. |
 
 The review found one mend too loose: after one injected sync failure, any I/O error was excused for the rest of the run.
 

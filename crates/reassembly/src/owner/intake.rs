@@ -136,7 +136,7 @@ impl Owner {
         let mut rooted = Vec::with_capacity(leaves.len());
         climb(leaves, &mut rooted);
         if load == Load::Behind {
-            rooted.iter().for_each(|fragment| self.triage.note_sighting(fragment));
+            self.triage.note_sightings(&rooted);
         }
         let mut on_trust = triage::CHECKS_ON_TRUST;
         let mut arrivals = Vec::with_capacity(rooted.len());

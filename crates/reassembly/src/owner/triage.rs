@@ -32,23 +32,33 @@ pub(super) struct Triage {
     /// Both stay empty until the owner first falls behind.
     sightings: Vec<Sighting>,
     dirty_until: Vec<Duration>,
+    /// Fingerprints of the roots that earned a check in this batch. A forgery later in the batch may
+    /// take their place in the table, and must not cost a set all of its fragments.
+    widely_seen: Vec<u32>,
 }
 
 impl Triage {
     pub fn new(seed: u64) -> Self {
-        Self { hasher: FixedState::with_seed(seed), sightings: Vec::new(), dirty_until: Vec::new() }
+        let (sightings, dirty_until, widely_seen) = Default::default();
+        Self { hasher: FixedState::with_seed(seed), sightings, dirty_until, widely_seen }
     }
 
-    /// Must come before the other calls for the same fragment.
-    pub fn note_sighting(&mut self, rooted: &Rooted<'_>) {
+    /// Must come before the other calls for the same batch.
+    pub fn note_sightings(&mut self, batch: &[Rooted<'_>]) {
         self.sightings.resize(TABLE_LEN, Sighting::default());
         self.dirty_until.resize(TABLE_LEN, Duration::ZERO);
-        let (place, fingerprint) = self.locate(rooted);
-        let sighting = &mut self.sightings[place];
-        if sighting.fingerprint != fingerprint {
-            *sighting = Sighting { fingerprint, positions: 0 };
+        self.widely_seen.clear();
+        for rooted in batch {
+            let (place, fingerprint) = self.locate(rooted);
+            let sighting = &mut self.sightings[place];
+            if sighting.fingerprint != fingerprint {
+                *sighting = Sighting { fingerprint, positions: 0 };
+            }
+            sighting.positions |= 1 << (rooted.fragment().position() % 32);
+            if sighting.positions.count_ones() >= POSITIONS_TO_EARN_A_CHECK {
+                self.widely_seen.push(fingerprint);
+            }
         }
-        sighting.positions |= 1 << (rooted.fragment().position() % 32);
     }
 
     /// `on_trust` counts down the checks that a clean address alone can still earn in this batch.
@@ -59,10 +69,7 @@ impl Triage {
         now: Duration,
         on_trust: &mut u32,
     ) -> bool {
-        let (place, fingerprint) = self.locate(rooted);
-        let sighting = self.sightings[place];
-        let widely_seen = sighting.fingerprint == fingerprint
-            && sighting.positions.count_ones() >= POSITIONS_TO_EARN_A_CHECK;
+        let widely_seen = self.widely_seen.contains(&self.locate(rooted).1);
         let Some(source) = self.source(origin).filter(|_| !widely_seen) else { return true };
         let trusted = self.dirty_until[source] <= now && *on_trust > 0;
         *on_trust -= u32::from(trusted);

@@ -163,7 +163,22 @@ impl Node {
                 Ok(thread.run()?)
             })?;
         }
-        Ok(())
+        self.prepare_tables(verifier)
+    }
+
+    /// Without the window's tables, the first bogus keys stall the owners for tens of milliseconds.
+    /// A node with one owner is meant to be small, and keeps the 8 MiB until traffic calls for them.
+    fn prepare_tables(&mut self, verifier: Verifier) -> Result<(), NodeError> {
+        if self.core.inboxes.len() == 1 {
+            return Ok(());
+        }
+        let (core, window, schedule) =
+            (self.core.clone(), self.core.window(), self.core.schedule());
+        self.spawn("kw-tables".into(), move || {
+            let slots = (window.first..=window.last).take_while(|_| !core.is_stopping());
+            slots.filter_map(|slot| schedule.leader(slot)).for_each(|key| verifier.prepare(key));
+            Ok(())
+        })
     }
 
     fn start_services(

@@ -2,13 +2,17 @@
 
 use keelway_kernels::CpuPath;
 
-use crate::Check;
+use crate::{Check, PublicKey};
 
 pub enum Engine {}
 
 impl Engine {
     pub fn new(_: CpuPath, _table_budget_bytes: usize) -> Option<Self> {
         None
+    }
+
+    pub fn prepare(&self, _: &PublicKey) {
+        match *self {}
     }
 
     pub fn table_bytes(&self) -> usize {

@@ -62,6 +62,13 @@ impl Verifier {
         &self.verdicts
     }
 
+    /// Gives `key` a table before traffic calls for it, if the budget has room. It takes up to 0.4 ms.
+    pub fn prepare(&self, key: &PublicKey) {
+        if let Some(engine) = &self.engine {
+            engine.prepare(key);
+        }
+    }
+
     /// The bytes of the tables that this verifier and its clones have now.
     pub fn table_bytes(&self) -> usize {
         self.engine.as_ref().map_or(0, |engine| engine.table_bytes())

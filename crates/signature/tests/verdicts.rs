@@ -271,3 +271,24 @@ fn threads_that_build_and_evict_each_others_tables() {
         assert!((1..=BUDGETS_BYTES[2]).contains(&verifier.table_bytes()));
     }
 }
+
+#[test]
+fn prepared_tables_keep_to_the_budget_and_change_no_verdict() {
+    let random = &mut ChaCha8Rng::seed_from_u64(20);
+    let mut keys: Vec<_> = odd_encodings().iter().map(|&key| (key, Scalar::ZERO)).collect();
+    let secrets: Vec<_> = (0..8).map(|_| random_scalar(random)).collect();
+    keys.extend(secrets.iter().map(|&secret| (point(secret, 0), secret)));
+    let sign = |(key, secret)| {
+        let nonce = random_scalar(random);
+        Case::signed(key, secret, point(nonce, 0), nonce, random.random())
+    };
+    let cases: Vec<_> = keys.into_iter().map(sign).collect();
+    for path in CpuPath::supported().filter(|&path| path != CpuPath::Portable) {
+        for (budget_bytes, least_bytes) in [(400 << 10, 380 << 10), (64 << 20, 620 << 10)] {
+            let mut verifier = Verifier::with_path(path, budget_bytes);
+            cases.iter().for_each(|case| verifier.prepare(&case.key));
+            assert!((least_bytes..=budget_bytes).contains(&verifier.table_bytes()));
+            assert_batches_agree(&mut verifier, &cases, random, "prepared");
+        }
+    }
+}

@@ -230,9 +230,9 @@ impl OwnerThread {
     }
 }
 
-/// How long the newest of a batch's packets was queued.
+/// How long the oldest of a batch's packets was queued. One socket can lag far behind the others.
 fn delay(packets: &[Packet], now: Now) -> Duration {
-    packets.last().map_or(Duration::ZERO, |packet| now.unix.saturating_sub(packet.received_unix))
+    packets.first().map_or(Duration::ZERO, |packet| now.unix.saturating_sub(packet.received_unix))
 }
 
 impl Drop for OwnerThread {

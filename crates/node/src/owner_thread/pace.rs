@@ -1,23 +1,23 @@
 //! When an owner thread naps, asks for help and sheds load.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use keelway_reassembly::Load;
 
 use crate::udp::QueueState;
 
-static LONGEST_NAP: LazyLock<Duration> = LazyLock::new(|| trial("KEELWAY_TRY_NAP_US", 1000));
+const LONGEST_NAP: Duration = Duration::from_millis(1);
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u32 = 1152;
 /// About three batches.
 const HELP_BYTES: u32 = 900_000;
-static LATE: LazyLock<Duration> = LazyLock::new(|| trial("KEELWAY_TRY_LATE_US", 4000));
+/// A nap and the turn after it take less.
+const LATE: Duration = Duration::from_millis(3);
 
 /// A burst that starts during a nap may fill a quarter of the sockets' buffers.
 pub fn nap_length(buffer_bytes: u32, sockets: usize) -> Duration {
     let micros = u64::from(buffer_bytes / 4 / BURST_BYTES_PER_US) * sockets as u64;
-    Duration::from_micros(micros).min(*LONGEST_NAP)
+    Duration::from_micros(micros).min(LONGEST_NAP)
 }
 
 /// All naps end on the same beat, so that the sets which the owners then recover share a commit.
@@ -32,12 +32,8 @@ pub fn needs_help(queue: QueueState) -> bool {
 
 /// Whether to shed part of a batch that was queued for `delay`, and left `queue` behind it.
 pub fn load(queue: QueueState, delay: Duration) -> Load {
-    let is_late = queue.queued_bytes > 0 && delay > *LATE;
+    let is_late = queue.queued_bytes > 0 && delay > LATE;
     if is_late || queue.queued_bytes > queue.limit_bytes / 4 { Load::Behind } else { Load::Normal }
-}
-
-fn trial(name: &str, default: u64) -> Duration {
-    Duration::from_micros(std::env::var(name).map_or(default, |text| text.parse().unwrap()))
 }
 
 #[cfg(test)]

@@ -115,6 +115,17 @@ impl Cache {
             + self.base.get().map_or(0, |_| BASE_COMBS.table_bytes())
     }
 
+    /// Builds the table of `key` ahead of its checks, if the budget has room. It may not have small order.
+    pub fn prepare(&self, key: &Key, now: Duration) {
+        self.base();
+        let builder = self.builder.lock();
+        let tables = self.key_tables();
+        let held = tables.0.len() + usize::from(builder.evicted.is_some());
+        if held < self.key_capacity && !tables.0.contains_key(key) {
+            self.build_key_table(Vec::new(), key, now);
+        }
+    }
+
     /// Counts checks that had no table, and builds what has been earned. No key may have small order.
     pub fn note_misses(&self, keys: &[&Key], now: Duration) {
         if keys.is_empty() {

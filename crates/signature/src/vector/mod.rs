@@ -26,7 +26,7 @@ use self::backend::Backend;
 use self::cache::Cache;
 use self::equation::Equation;
 use self::field::MAX_LANES;
-use crate::Check;
+use crate::{Check, PublicKey};
 
 /// Checks are taken this many at a time, which bounds scratch memory and how long tables are pinned.
 const CHUNK_CHECKS: usize = 64;
@@ -46,6 +46,12 @@ impl Engine {
 
     pub fn table_bytes(&self) -> usize {
         self.cache.bytes()
+    }
+
+    pub fn prepare(&self, key: &PublicKey) {
+        if !point::has_small_order(&key.0) {
+            self.cache.prepare(&key.0, cache::now());
+        }
     }
 
     /// Sets the verdicts of valid signatures. All must start as false.

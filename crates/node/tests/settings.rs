@@ -84,3 +84,13 @@ fn the_memory_plan_leaves_room_for_the_window() {
         + plan.ledger_queue_bytes;
     assert!(planned as u64 + 90_000_000 + Size::mib(28).0 < limit.0);
 }
+
+#[test]
+fn the_default_owners_never_outgrow_the_memory_limit() {
+    let with =
+        |owners, mib| Settings { owners, memory_limit: Size::mib(mib), ..Settings::default() };
+    let least = (100..300).find(|&mib| MemoryPlan::new(&with(Some(1), mib)).is_ok()).unwrap();
+    assert!(MemoryPlan::new(&with(None, least)).is_ok());
+    assert_eq!(with(None, least).owner_count(), 1);
+    assert!(MemoryPlan::new(&with(Some(2), least)).is_err());
+}

@@ -42,21 +42,31 @@ pub struct MemoryPlan {
     pub log_cache_bytes: usize,
 }
 
+fn window_slots(settings: &Settings) -> u64 {
+    u64::from(settings.window_behind) + 1 + u64::from(settings.window_ahead)
+}
+
+fn fixed_bytes(settings: &Settings, owners: usize) -> u64 {
+    let bookkeeping = window_slots(settings) * SLOT_BYTES + LEAST_SPARE_SETS * SPARE_SET_BYTES;
+    let cluster = match (&settings.peers, &settings.forward_to[..]) {
+        (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
+        (None, []) => 0,
+        (None, _) => RELAY_BYTES,
+    };
+    PROGRAM_BYTES + PUT_OFF_BYTES as u64 + owners as u64 * OWNER_BYTES + bookkeeping + cluster
+}
+
 impl MemoryPlan {
+    pub(super) fn has_room_for(settings: &Settings, owners: usize) -> bool {
+        settings.memory_limit.0 >= fixed_bytes(settings, owners) + LEAST_SHARED_BYTES
+    }
+
     /// Fails if the limit is too small for the window and the number of owners.
     pub fn new(settings: &Settings) -> Result<Self, SettingsError> {
-        let slots = u64::from(settings.window_behind) + 1 + u64::from(settings.window_ahead);
-        let owners = settings.owner_count() as u64;
-        let bookkeeping = slots * SLOT_BYTES + LEAST_SPARE_SETS * SPARE_SET_BYTES;
-        let cluster = match (&settings.peers, &settings.forward_to[..]) {
-            (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
-            (None, []) => 0,
-            (None, _) => RELAY_BYTES,
-        };
-        let fixed =
-            PROGRAM_BYTES + PUT_OFF_BYTES as u64 + owners * OWNER_BYTES + bookkeeping + cluster;
+        let (slots, owners) = (window_slots(settings), settings.owner_count());
+        let fixed = fixed_bytes(settings, owners);
         let least = Size::mib((fixed + LEAST_SHARED_BYTES).div_ceil(MIB));
-        if settings.memory_limit < least {
+        if !Self::has_room_for(settings, owners) {
             let cause =
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });

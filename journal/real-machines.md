@@ -1,0 +1,65 @@
+# What real machines showed
+
+The figures and the method are in docs/fleet.md. The order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
+machines, the peak test, and 2,500 nodes again on 3-core machines.
+
+## A leader with a slow clock lost its blocks without a word
+
+The rehearsal failed: 0 violations, but 712 incomplete blocks. They were the same four slots on every node, all led from the machine
+whose clock was 30 s slow. Its own slot was 75 ahead of its tip, so the owners counted each fragment as `too_new`, and
+`SubmitFragments` returned success. The leader believed that it had published.
+
+Nothing on one machine could show this. There, all nodes share a clock. The simulator does jump clocks, but its leaders bypass the API,
+and it owes a storm's block only if some node has it. One test even asserted the silent success.
+
+| Option | Why, or why not |
+| --- | --- |
+| Let a submitted fragment move the tip | The host has `SetTip` for that. One wrong slot number would move the whole window. |
+| Relay it without logging it | Repair falls back on the leader's node, which would not have the block. |
+| **Refuse the call, and name the slot and the window** | Chosen, in 7197b09. |
+
+The slot is still skipped, but the leader is told. Both fleet runs had slow clocks on leaders, and no block that was accepted got lost.
+
+## The link's limit is not a bit rate
+
+The guess was that 11 nodes on a machine cost the same in any cluster, since each gets one copy of the stream. So the fleet began at
+120 kB blocks, half of what the rehearsal had carried well. The packet rate was as predicted, 9,900 a second against 9,400, but machines
+were 92% busy against 54%, and the median node's p99 was 102 ms against 19. A node's own CPU rose only from 0.035 to 0.046 cores. The rest
+was outside the nodes, in the tunnels. The likely cause is that a relay's burst goes to 200 machines instead of 18, so nothing is batched; that was not
+profiled. The run was stopped after a minute, and restarted at 60 kB with half the hostile rate.
+
+The guess for the peak was wrong the other way. A 2-core machine had given out near 45,000 packets a second, but 8 cores sent 137,000.
+
+## Latency followed the machine
+
+On 2 cores, 870 of 2,500 nodes missed 50 ms in the calm. The misses came by machine: mostly all 11 of its nodes, or none. No packet was
+dropped at a socket, and a node sent a repair request about once in two minutes. The median node's disk sync alone had a p99 of 22 ms.
+
+That suggested the machines, and the second run tested it: the same plan and faults on 3 cores, with a slightly newer build.
+The median p99 halved, from 45 to 23 ms, and the misses fell from 870 nodes to 69. The guess had been that there would be none.
+Those 69 were on seven machines, which had 13 to 28% of their time stolen, against a median of 5%. Their nodes' disk syncs alone had a p99 of
+31 to 64 ms. A node can't deliver before its sync, so the target stays missed there. Nothing in the node was changed for it.
+
+Not tried: a machine for each node, and moving the checkers' own syncs off the disk that is being timed.
+
+## Smaller things
+
+- **Small blocks make nodes poll.** Two sets in a slot are 200 ms apart, and a slot counts as stalled after 150 ms. On one node, 119 of 273
+  polls came from that. All polling costs under 5 kB/s, and larger blocks don't pause so long, so it was left alone.
+- **Smaller blocks were not faster.** With 200 nodes, the median p99 was 19 ms at 120 kB and 31 ms at 60 kB. Machines and commits
+  differed between the two runs, so the cause is open.
+- **A full disk did nothing in the rehearsal.** No node stalled in 30 s. Probably the log had room in files that it had already made. For the
+  fleet, the log limit was raised so that the log never wrapped, and the filler took each freed byte. Then all 66 nodes stalled, and went on by themselves.
+- **Healing a partition disturbs both sides.** The larger side has to fetch what the cut-off leaders made, and to serve the rest.
+  On 2 cores the median p99 was 36 ms during the cut, and 188 ms in the 20 s after it.
+- **The cut was the feared fault,** since a third of the relays vanish, and a block from the first second has only 30 s left in the
+  window when the link returns. Every such block reached every node, the last within 8 s.
+- **A frozen node reads stale packets first.** Its socket keeps their receive times, so it reports latencies of 30 s as it wakes. A few sets were 6 s late just
+  after it counted as caught up.
+- **`gap` does not always mean that the node was away.** In the peak test, nodes that never stopped logged `gap` events: 20 over the five nodes. That fits
+  the four skipped slots that had left the window, each of which a later block named as its parent.
+
+## Added to the simulator
+
+It had every fault but one: a machine replaced at a new address, with each peer reloading its list at its own time. That is now
+`Fault::Replace`. 600 seeds passed with it, with 320 reloads among them.

@@ -37,3 +37,17 @@ A 40 MB block is fetched by id from peers in 0.55 to 0.92 s.
 The full-load tries show nothing either way about the target. The senders were up to 2 to 14 s late, and the
 nodes were already missing 50 ms before the fault. The last try, on the final code, had a median sync of 11 ms
 and moved 2.06 GB to the restarted node. It needs a quiet machine, or a disk for each node.
+
+## On a quiet machine: the target is missed
+
+`bench/node.py catch-up:66` at 785e4c1, on a quiet 32-core EPYC (AVX2), with four nodes on one disk. No run had a violation.
+
+| Run | Caught up | Blocks of 660 | Worst node's p50 and p99 | Sync p99 | Turned away, all nodes | Senders late by |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | not within 47 s | 609 | never | 24 ms | 797,796 | 204 ms |
+| 2 | 27.2 s | 660 | 5.5 s, 12.1 s | 4.4 ms | 50,189 | 267 ms |
+| 3 | 37.7 s | 660 | 10.2 s, 16.3 s | 8.8 ms | 124,258 | 385 ms |
+
+The busiest node took 2.8 to 3.7 cores, and nothing was lost at a socket. The slower the sync, the slower the catching up, which
+points at the shared disk: it takes 400 MB/s of live writes, the repair's writes and the peers' reads. No profile was taken.
+Next: a disk for each node, and a profile of the peers and their consumers while they serve.

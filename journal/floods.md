@@ -41,7 +41,7 @@ The first rule was a socket more than half full. On a busy machine that turned a
 the thread had only been kept waiting, and was catching up fast. Now a queue must be long and growing, or nearly
 full. Growth is judged by the packets' age, because the kernel gives back buffer space in steps.
 
-## Where it stands
+## Where that left it
 
 All with `--memory-limit 256MiB`, but for `flood`, which was pinned to 6 cores. The first three rows are at 0008e40,
 the rest at 7197b09. No run had a violation, and none peaked above 93 MiB.
@@ -63,5 +63,34 @@ those runs the longest delay fell in the first second, when the flood meets a no
 untouched memory. That the lost blocks are from that second too is a guess. A quiet machine with AVX-512, where a check
 costs a fifth as much, was not at hand.
 
-Next: build the window's tables at the start, sight signatures before hashing so that a shed packet costs only its
-read, and hold shed packets in a small ring until their root is proven, so that shedding loses nothing.
+## Four causes of the lost blocks and false overloads
+
+An audit also saw 496 packets turned away half a second into plain full load. Runs here take 4 s, three each, on the quiet machine.
+
+| Case | e93d848 | 03ad7c2: shed packets are put off | 785e4c1: all four fixes, 8 s |
+| --- | --- | --- | --- |
+| Full load on 3 cores: turned away | 2,506, 5,326, 213 | 0, 0, 0 | 0, 0, 0 |
+| The same: p99, ms | 27, 42, 9.5 | 17, 28, 20 | 5.1, 9.0, 7.4 |
+| Replays: p99 | 26, 45, 28 | 25, 16, 17 | 3.8, 3.8, 4.0 (14 s) |
+| Wide: p99 | 43, 58, 53 | 36, 56, a block lost | 9.7, 8.7, 8.7 |
+| One set: runs that lost a block | 2 | 3 | 0 |
+| `flood`: runs that lost a block | 3 | 2 | 0 |
+
+The last three fixes were measured together, and the longer runs of the last column dilute a bad start.
+
+1. **A stall looks like a flood.** No rule on the queue's trend told them apart. Now shed packets wait in a queue of
+   8,192, and are checked when the thread has time. Only what finds it full is turned away. Shedding became
+   nearly harmless, so the trend rule went, and it starts once a batch is 3 ms late. This ended the false overloads and saved no block.
+2. **Cold tables.** The guess above was right. A profile of the first 20 ms on AVX2 had 47% of 5.4 cores in checks without a
+   table, and still 24% from 50 to 100 ms. A node with several owners now builds the window's tables at its start.
+   That helps only if the clock sets the tip, or the window is otherwise right by then.
+3. **A collision in triage.** One wide run lost a block with no drop at the socket. Reading the code showed that a later
+   forgery in a batch could take an honest root's place in the table of sightings, and then all of that set's fragments in
+   the batch were shed. A root now keeps what it earned until the batch ends, and a test holds that.
+4. **Lateness was read from a batch's newest packet.** With a threshold of 4 ms the median under `wide` was 9 to 15 ms. The likely reason is that an
+   owner's four sockets drift apart, and the newest packet is from the shortest. It is read from the oldest now, and the median is 3.4 to 3.8 ms.
+
+A threshold of 1.5 ms (03ad7c2, by a variable) lowered the median under `flood` from 14–26 ms to 9.5–14, and saved no block.
+It is too close to the 1 ms nap, so 3 ms was chosen without a series of its own.
+
+Sighting signatures before hashing was not built. It would make a shed packet cheaper, which matters from 1,500,000 packets a second.

@@ -88,3 +88,28 @@ over 12 s. No quiet machine with AVX-512 was at hand. The busy one took 1.7 to 1
 Half of the packets are duplicates, and each is still copied out of the kernel in full. A filter that knew the
 finished sets could drop them sooner, but needs eBPF and so privileges. Next would be multishot `io_uring` receives,
 and fewer active owners while there is no flood.
+
+### A second look, at 785e4c1
+
+The quiet machine took 2.03 to 2.16 cores over 60 s. The AVX-512 machine at a load of 10 took the same, 1.99 and 2.04, so the vector
+width is not what is missing. Its profile over 2 s:
+
+| Share | Where |
+| --- | --- |
+| 48% | the kernel: 11 points switch tasks, 5 copy datagrams |
+| 18% | sums from signature tables |
+| 9% | `memmove` and the allocator |
+| 7% | SHA-256 |
+
+By thread, the owners have 76%, the ledger 14% and the API 7%. A live check costs about 6 µs, against 1.6 µs in `bench core`. An owner has
+only about nine to make after each nap, probably on cold caches.
+
+| Tried, 4 s runs | Cores | Cost |
+| --- | --- | --- |
+| Nothing (03ad7c2, quiet) | 2.13, 2.57, 2.12 | |
+| Naps of 2 ms | 2.18, 1.90, 1.97 | p50 from 1.5–1.9 ms to 2.2–2.4 |
+| Three owners | 2.14, 1.89, 1.95 | half the capacity for floods |
+| Huge pages for the whole heap, by `glibc.malloc.hugetlb=1` (AVX-512 machine) | 1.85, 2.00 against 1.99, 2.04 | not measured |
+
+None comes near 1.5, so none was kept. Next would be to put off every unpromising stranger, not only when behind, and check them 64 at a time.
+That could save most of the 18%. After that come the receive path and fewer wake-ups, as above.

@@ -93,7 +93,7 @@ impl Ledger {
             sequencer,
             journal: Journal { log, appended: Vec::new() },
             marks,
-            commit_bytes: settings.log.segment_bytes as usize / 16,
+            commit_bytes: largest_commit_bytes(settings.log),
         };
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
@@ -197,6 +197,11 @@ impl Ledger {
             self.journal.log.start_segment(stored.into());
         }
     }
+}
+
+/// Slow syncs need large commits to keep up, and a commit may take the log past its limit for a moment.
+fn largest_commit_bytes(log: Options) -> usize {
+    (log.limit_bytes / 512).clamp(log.segment_bytes / 16, log.segment_bytes / 4) as usize
 }
 
 /// Reads the newest checkpoint, and the records of every slot that it does not call closed.

@@ -10,6 +10,9 @@ use keelway_reassembly::{
 
 use crate::{Checkpoint, Mark, decode_record};
 
+/// No range is released from the oldest quarter of a full log.
+const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
+
 /// Why a ledger can't open or go on.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LedgerError {
@@ -157,7 +160,9 @@ impl Ledger {
         }
         while !is_stopping && let Some(segment) = self.journal.log.segment_to_trim() {
             // Its slots must be durably closed before any of their records goes.
-            self.sequencer.release_segment(segment, now, &mut self.journal);
+            let margin =
+                (self.journal.log.reader().segments().end - segment) / OPEN_SLOT_MARGIN_ONE_IN;
+            self.sequencer.release_segment(segment, margin, now, &mut self.journal);
             self.write_pending()?;
             self.journal.log.trim_through(segment)?;
         }

@@ -56,3 +56,26 @@ fn trimming_abandons_an_open_slot_and_a_far_slot_shuts_out_no_other() {
     rig.send(&everything(&early));
     rig.assert_delivered(&early);
 }
+
+#[test]
+fn a_late_fragment_never_releases_bytes_that_are_about_to_be_trimmed() {
+    let late = block(5, &[EVEN; 2]);
+    let mut stories = Vec::new();
+    for blocks_between in 0..16 {
+        let mut rig = tiny_log();
+        let fill = |rig: &mut Rig, slots: std::ops::Range<u64>| {
+            slots.for_each(|n| rig.send(&everything(&block(100 + 2 * n, &[EVEN; 2]))));
+        };
+        fill(&mut rig, 0..20);
+        rig.send(&late[1].fragments);
+        fill(&mut rig, 20..20 + blocks_between);
+        rig.send(&late[0].fragments);
+        // A consumer that is two blocks behind must still be able to read them.
+        fill(&mut rig, 50..52);
+        if rig.story(5) != "A" {
+            rig.assert_delivered(&late);
+        }
+        stories.push(rig.story(5));
+    }
+    assert_eq!((stories[0].as_str(), stories[15].as_str()), ("rrB", "A"));
+}

@@ -27,9 +27,13 @@ impl Sequencer {
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.
-    pub fn release_segment(&mut self, segment: u64, now: Now, store: &mut dyn Store) {
+    ///
+    /// Open slots go `margin` segments sooner. Otherwise a late fragment could release a range whose
+    /// bytes are next to go, and throw even a prompt consumer out of the log.
+    pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
         self.close_all(&mut Turn { now, store }, |_, state| {
-            state.first_segment.is_some_and(|first| first <= segment)
+            let last = segment + if state.ending == Ending::Open { margin } else { 0 };
+            state.first_segment.is_some_and(|first| first <= last)
         });
     }
 

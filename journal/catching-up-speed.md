@@ -50,4 +50,10 @@ and moved 2.06 GB to the restarted node. It needs a quiet machine, or a disk for
 
 The busiest node took 2.8 to 3.7 cores, and nothing was lost at a socket. The slower the sync, the slower the catching up, which
 points at the shared disk: it takes 400 MB/s of live writes, the repair's writes and the peers' reads. No profile was taken.
-Next: a disk for each node, and a profile of the peers and their consumers while they serve.
+
+Three more runs ended 10 s after the restart (`--seconds 44 --settle 2 --csv`), to time the peers apart. Each peer's p99 over the run was
+10.2 to 13.6 ms. By the second it was mostly 6 to 9 ms before the restart, 30 to 104 ms in its second, and 11 to 22 ms after. So in those ten
+seconds the peers are not what is seconds late. The restarted node took in 3.6 GB of repair in 12 s, which is the peers' three
+`serve-rate` limits, and had still delivered none of its 101 missing blocks. Five threads with the testnet's name were each at 100% of a core, so the testnet may be a limit too.
+
+Next: a disk for each node, a profile of the restarted node and of its consumer, and a look at how much of that repair was needed.

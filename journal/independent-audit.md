@@ -25,7 +25,7 @@ all shapes, on the first run: the wire format's page is enough to write a leader
 | --- | --- | --- |
 | After a rollback of a wrapped log, a consumer that had read everything got `too_old` | both the first `hostile` and the first `cluster` run; at #11,319, told that the oldest was #5,555 | Fixed. The guess from outside, skipped slots, was wrong: the cursor read again from the oldest segment and raced its trim. |
 | A fresh node turned 496 packets away, 0.5 s into full load | `no-overload`, once in 269 s, on eight cores shared with the senders | Open. Every block still completed. The senders' own start may be the cause. |
-| With a log shorter than the window, a late fragment can release a range whose bytes are next to be trimmed | a consumer 2.7 s behind got `too_old` from a 1 GiB log at full load | A true answer, but the grace is less than the log's length. The audit's logs now outlast its oldest replay. |
+| With a log shorter than the window, a late fragment can release a range whose bytes are next to be trimmed | a consumer 2.7 s behind got `too_old` from a 1 GiB log at full load | First hidden by longer logs in the audit, then [fixed](commit-size-and-trimming.md). |
 
 ## The audit's own mistakes
 
@@ -61,6 +61,26 @@ The checks of speed need free cores.
 At full load the senders took half of that machine, and the consumer was often over 20 ms behind the log's
 own timestamps. So these figures are bounds on the node's latency, not measurements of it. The slowest of 208
 starts took 263 ms, and the peak resident size was 178 MiB.
+
+## The repeat on the last code
+
+At 58a606c, on the 32-core machine, `hostile` and `cluster` passed and `load` failed. It shared a disk with them and with a second node
+at full load. Its backlog readers got 15 MB/s between them, and the prompt consumer fell 28 s behind and out of the log. On a quiet disk
+seven readers got 560 MB/s, but read 2.4 times what they delivered, since they push out each other's chunks. That is not fixed.
+Eight live starts also lost a slot to trimming, which is.
+
+At 6a08172, with the same scenarios, limits and seed:
+
+| Run | Machine | Offered, packets/s | Faults | Ranges checked | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `load` | idle | 300,651 for 273 s | 210 kills, 12 pauses | 1,734,765 | `no-overload`, once |
+| `hostile` | idle | 28,430 | kills, 3 wipes, 3 rollbacks, an outage | 120,600 | none |
+| `cluster` | 8 cores of the large one | 16,196 | kills, 6 wipes, 4 rollbacks, 4 partitions | | none |
+| `watch`, three pairs of machines | 4-core nodes | 96,045, 64,310 and 24,531 | 28 power losses each | 539,161 | none |
+
+So `load` still fails. As before, the fresh node turned packets away half a second into the load, 688 this time, and every owed block
+completed. In the first 0.2 s it logged under half of the sets sent, and its queue of 8,192 put-off packets is the likely place where they
+were lost. Whether the senders' start took its cores, or the first segments were slow, is not known. Next would be a trace of that half second.
 
 ## Limits
 

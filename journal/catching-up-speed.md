@@ -57,3 +57,9 @@ seconds the peers are not what is seconds late. The restarted node took in 3.6 G
 `serve-rate` limits, and had still delivered none of its 101 missing blocks. Five threads with the testnet's name were each at 100% of a core, so the testnet may be a limit too.
 
 Next: a disk for each node, a profile of the restarted node and of its consumer, and a look at how much of that repair was needed.
+
+## With larger commits
+
+The 2 MiB cap on a commit looked like a cause, since the restarted node must log over 200 MB/s while syncs take 4 to 24 ms. It was not the
+main one. At 6a08172, with 8 MiB, three runs on a quiet 32-core machine with one disk caught up after 42 s, 43 s and never. Next: a disk for
+each node, to tell the node from the machine, and a profile of the restarted node.

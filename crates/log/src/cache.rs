@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A quiet log gives its memory back, so that thousands fit on one machine.
-const KEEP_FOR: Duration = Duration::from_secs(1);
+pub const KEEP_FOR: Duration = Duration::from_secs(1);
 
 /// Values that take memory, of which the oldest go first.
 pub struct Recent<T> {
@@ -41,9 +41,8 @@ impl<T> Recent<T> {
         }
     }
 
-    /// Oldest first.
-    pub fn values(&self) -> impl DoubleEndedIterator<Item = &T> {
-        self.items.iter().map(|item| &item.value)
+    pub fn oldest(&self) -> Option<&T> {
+        self.items.front().map(|item| &item.value)
     }
 
     /// Finds a value among ones that were pushed in the order of their keys.

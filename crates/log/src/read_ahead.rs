@@ -1,221 +1,221 @@
-//! Reads segments in chunks, since direct I/O gets no help from the kernel.
+//! Reads blobs before their use, since direct I/O gets no help from the kernel.
 //!
-//! A caller that knows what it will need says so, and threads fetch just that while it works.
-//! Otherwise a lone read takes little more than it needs, and reading on, in either direction,
-//! doubles each chunk.
+//! Nothing is guessed, and nothing is shared but a budget. Each reader lists the blobs that it will
+//! want, and owns what is read for it until it takes it or stalls.
 
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::cache::Recent;
+use crate::cache::KEEP_FOR;
 use crate::disk::{BULK_READ_BYTES, memory_for_read};
-use crate::folder::{Folder, SegmentFile};
-use crate::{BLOCK_BYTES, LogError, Position};
+use crate::folder::Folder;
+use crate::format::RecordHead;
+use crate::{BLOCK_BYTES, Position};
 
-/// Enough for a usual record. A gap up to this long costs less to read than to skip.
-const LEAST_CHUNK_BYTES: usize = 40 << 10;
-/// The most that is read on a guess: about what a peer asks for at a time.
-const MOST_GUESSED_BYTES: usize = 512 << 10;
-/// A smaller cache belongs to a log too small to need threads.
-const LEAST_CACHE_BYTES_TO_FETCH: usize = 4 * BULK_READ_BYTES;
-const MOST_CHUNKS: usize = 512;
+const MOST_BYTES_AHEAD: usize = 4 << 20;
+/// A reader may pass over hints. Only so many outlast its next ones.
+const MOST_OLD_HINTS: usize = 1024;
+/// A smaller budget belongs to a log too small to need threads.
+const LEAST_BUDGET_FOR_THREADS: usize = 1 << 20;
 /// Each has one read in flight, and a commit may have to wait behind them all.
-const FETCHERS: usize = 3;
+const FETCHERS: usize = 4;
 
-/// For a reader that has no memory limit to keep.
-pub const AMPLE_CACHE_BYTES: usize = 64 << 20;
-
+/// What all the readers of a log share.
 pub struct ReadAhead {
     folder: Folder,
-    cache_bytes: usize,
-    chunks: Mutex<Recent<Arc<Chunk>>>,
+    budget_bytes: usize,
+    held_bytes: Arc<AtomicUsize>,
+    plans: Mutex<Vec<Weak<Mutex<Plan>>>>,
     /// Started when first needed. They end when this is dropped.
-    fetchers: OnceLock<mpsc::SyncSender<Weak<Chunk>>>,
+    fetchers: OnceLock<mpsc::Sender<Weak<Span>>>,
 }
 
-/// Whoever needs it first reads it, and anyone else waits for that.
-struct Chunk {
-    start: Position,
-    len: usize,
-    bytes: OnceLock<Result<Bytes, LogError>>,
-    is_used: AtomicBool,
+/// The blobs that one reader will want, in that order.
+#[derive(Default)]
+pub struct Plan {
+    started: VecDeque<(Hint, Arc<Span>)>,
+    waiting: VecDeque<Hint>,
+    last_used: Duration,
 }
 
-impl Chunk {
-    fn offset(&self) -> usize {
-        self.start.offset() as usize
+/// A record, and the blocks of its segment that should hold all of it.
+pub struct Hint {
+    pub position: Position,
+    pub blocks: Range<usize>,
+}
+
+/// Neighbouring records, in one read. Whoever comes first makes it, and anyone else waits for that.
+struct Span {
+    folder: Folder,
+    /// In order, and all in one segment.
+    positions: Vec<Position>,
+    blocks: Range<usize>,
+    blobs: OnceLock<Vec<Option<Bytes>>>,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+impl Hint {
+    pub fn new(position: Position, end_offset: usize) -> Self {
+        let start = position.offset() as usize / BLOCK_BYTES * BLOCK_BYTES;
+        Self { position, blocks: start..end_offset.next_multiple_of(BLOCK_BYTES) }
+    }
+}
+
+impl Plan {
+    pub fn extend(&mut self, hints: impl Iterator<Item = Hint>) {
+        self.waiting.drain(..self.waiting.len().saturating_sub(MOST_OLD_HINTS));
+        self.waiting.extend(hints);
     }
 
-    fn holds(&self, position: Position) -> bool {
-        (self.start..advanced(self.start, self.len)).contains(&position)
-            && !self.bytes.get().is_some_and(Result::is_err)
+    /// Forgets the hints before `position`. If it is not among them, forgets none and returns false.
+    fn skip_to(&mut self, position: Position) -> bool {
+        let mut hints = self.started.iter().map(|(hint, _)| hint).chain(&self.waiting);
+        let Some(passed) = hints.position(|hint| hint.position == position) else { return false };
+        self.waiting.drain(..passed.saturating_sub(self.started.len()));
+        self.started.drain(..passed.min(self.started.len()));
+        true
     }
+}
 
-    fn load(&self, file: &SegmentFile) -> &Result<Bytes, LogError> {
-        self.bytes.get_or_init(|| file.read_gently(self.start.offset(), self.len))
+impl Span {
+    /// Each blob, if it is all there and its checksum is right.
+    fn read(&self) -> &[Option<Bytes>] {
+        self.blobs.get_or_init(|| {
+            let file = self.folder.segment(self.positions[0].segment());
+            let read = file.and_then(|file| file.read(self.blocks.start as u32, self.blocks.len()));
+            let (bytes, secret) = (read.unwrap_or_default(), self.folder.secret);
+            let blob = |&position: &Position| {
+                let record = bytes.get(position.offset() as usize - self.blocks.start..)?;
+                let head = RecordHead::parse(secret, position, record)?;
+                let blob = record.get(head.blob_range())?;
+                head.matches(secret, position, blob).then(|| bytes.slice_ref(blob))
+            };
+            self.positions.iter().map(blob).collect()
+        })
+    }
+}
+
+impl Drop for Span {
+    fn drop(&mut self) {
+        self.held_bytes.fetch_sub(memory_for_read(self.blocks.len()), Relaxed);
     }
 }
 
 impl ReadAhead {
-    pub fn new(folder: Folder, cache_bytes: usize) -> Self {
-        Self { folder, cache_bytes, chunks: Mutex::default(), fetchers: OnceLock::new() }
+    pub fn new(folder: Folder, budget_bytes: usize) -> Self {
+        let (held_bytes, plans, fetchers) = Default::default();
+        Self { folder, budget_bytes, held_bytes, plans, fetchers }
     }
 
-    /// At least `len` bytes from `position`, unless the file or the log ends first. Bytes from
-    /// `durable_end` on will change, so they are never read. `file` is called only if the disk must
-    /// be waited for.
-    pub fn bytes_at(
-        &self,
-        position: Position,
-        len: usize,
-        durable_end: Position,
-        file: impl Fn() -> Result<SegmentFile, LogError>,
-    ) -> Result<Bytes, LogError> {
-        // Empty only at the end of the file.
-        let rest_of_chunk = |position: Position, wanted| {
-            let chunk = self.find_or_guess(position, wanted, durable_end);
-            chunk.is_used.store(true, Ordering::Relaxed);
-            let loaded = match chunk.bytes.get() {
-                Some(loaded) => loaded,
-                None => chunk.load(&file()?),
-            };
-            let bytes = loaded.as_ref().map_err(LogError::clone)?;
-            Ok(bytes.slice(bytes.len().min(position.offset() as usize - chunk.offset())..))
-        };
-        let len = len.min(readable_bytes(position, durable_end));
-        let first: Bytes = rest_of_chunk(position, len)?;
-        if first.len() >= len {
-            return Ok(first);
+    pub fn new_plan(&self) -> Arc<Mutex<Plan>> {
+        let (plan, mut plans) = (Arc::default(), self.plans.lock());
+        plans.retain(|plan| plan.strong_count() > 0);
+        plans.push(Arc::downgrade(&plan));
+        plan
+    }
+
+    /// Moves a plan past `position`, and starts more reads if they are due. `None` if the plan lacks
+    /// the blob, if it has not come and the caller can't wait, or after any fault.
+    pub fn take(&self, plan: &Mutex<Plan>, position: Position, can_wait: bool) -> Option<Bytes> {
+        let mut plan = plan.lock();
+        if !plan.skip_to(position) {
+            return None;
         }
-        let mut joined = Vec::with_capacity(len);
-        joined.extend_from_slice(&first);
-        while let lacking @ 1.. = len - joined.len() {
-            let more = rest_of_chunk(advanced(position, joined.len()), lacking)?;
-            if more.is_empty() {
-                break;
-            }
-            joined.extend_from_slice(&more[..lacking.min(more.len())]);
+        plan.last_used = self.folder.disk.now();
+        // A share of what is free, so that readers even out and a new one always finds some.
+        let free_bytes = self.budget_bytes.saturating_sub(self.held_bytes.load(Relaxed));
+        let share_bytes = MOST_BYTES_AHEAD.min(free_bytes / 2);
+        let started_bytes: usize = plan.started.iter().map(|(hint, _)| hint.blocks.len()).sum();
+        // Many at a time, so that neighbours are read together.
+        if started_bytes <= share_bytes / 2 && !plan.waiting.is_empty() {
+            self.start(&mut plan, share_bytes - started_bytes);
+            self.take_back_from_stalled();
         }
-        Ok(joined.into())
+        let (_, span) =
+            plan.started.pop_front_if(|(_, span)| can_wait || span.blobs.get().is_some())?;
+        drop(plan);
+        span.read()[span.positions.binary_search(&position).ok()?].clone()
     }
 
-    pub fn can_fetch(&self) -> bool {
-        self.cache_bytes >= LEAST_CACHE_BYTES_TO_FETCH && self.folder.disk.allows_threads()
-    }
-
-    /// Starts to read these positions and lengths, as far as there is room.
-    pub fn fetch(&self, mut wanted: Vec<(Position, usize)>, durable_end: Position) {
-        wanted.sort_unstable();
-        let mut chunks = self.chunks.lock();
-        let mut spans: Vec<Range<Position>> = Vec::new();
-        for (position, len) in wanted {
-            let end = advanced(position, len.min(readable_bytes(position, durable_end)));
-            if chunks.values().any(|it| it.holds(position) && end <= advanced(it.start, it.len)) {
-                continue;
-            }
-            match spans.last_mut() {
-                Some(last)
-                    if position <= advanced(last.end, LEAST_CHUNK_BYTES)
-                        && end <= advanced(last.start, BULK_READ_BYTES) =>
-                {
-                    last.end = last.end.max(end);
+    /// Frees what was read for readers that have stopped. It is read again if they go on.
+    pub fn take_back_from_stalled(&self) {
+        if self.held_bytes.load(Relaxed) == 0 {
+            return;
+        }
+        let now = self.folder.disk.now();
+        for plan in self.plans.lock().iter().filter_map(Weak::upgrade) {
+            if let Some(mut plan) = plan.try_lock().filter(|plan| now > plan.last_used + KEEP_FOR) {
+                while let Some((hint, _)) = plan.started.pop_back() {
+                    plan.waiting.push_front(hint);
                 }
-                _ => spans.push(block_of(position)..end),
             }
-        }
-        // Or many readers at once would push out each other's chunks before their use.
-        let unused = chunks.values().filter(|chunk| !chunk.is_used.load(Ordering::Relaxed));
-        let mut unused_bytes: usize = unused.map(|chunk| chunk.len).sum();
-        for span in spans {
-            let len = readable_bytes(span.start, span.end);
-            unused_bytes += len;
-            if unused_bytes > self.cache_bytes / 4 * 3 {
-                break;
-            }
-            let fetchers = self.fetchers.get_or_init(|| start_fetchers(&self.folder));
-            // If they are busy or fail, the chunk's reader loads it.
-            _ = fetchers.try_send(Arc::downgrade(&self.plan(&mut chunks, span.start, len)));
         }
     }
 
-    pub fn forget_old_chunks(&self) {
-        self.shrink(&mut self.chunks.lock());
+    /// Starts one waiting hint, and more while they fit in `room_bytes`.
+    fn start(&self, plan: &mut Plan, room_bytes: usize) {
+        let mut bytes = 0;
+        let fitting = plan.waiting.iter().take_while(|hint| {
+            bytes += hint.blocks.len();
+            bytes <= room_bytes
+        });
+        let hints: Vec<_> = plan.waiting.drain(..fitting.count().max(1)).collect();
+        let spans = self.join_neighbours(&hints);
+        let is_needed_at_once = plan.started.is_empty() && spans.len() == 1;
+        if !is_needed_at_once
+            && self.budget_bytes >= LEAST_BUDGET_FOR_THREADS
+            && self.folder.disk.allows_threads()
+        {
+            let fetchers = self.fetchers.get_or_init(start_fetchers);
+            // If they are busy or gone, the span's reader reads it.
+            spans.iter().for_each(|span| _ = fetchers.send(Arc::downgrade(span)));
+        }
+        plan.started.extend(hints.into_iter().map(|hint| {
+            let after = spans.partition_point(|span| span.positions[0] <= hint.position);
+            (hint, spans[after - 1].clone())
+        }));
     }
 
-    fn find_or_guess(&self, position: Position, wanted: usize, end: Position) -> Arc<Chunk> {
-        let mut chunks = self.chunks.lock();
-        let last = advanced(position, wanted.saturating_sub(1));
-        let found = chunks.values().rev().find(|chunk| chunk.holds(position) && chunk.holds(last));
-        if let Some(chunk) = found.or_else(|| chunks.values().find(|chunk| chunk.holds(position))) {
-            return chunk.clone();
-        }
-        let (offset, block) = (position.offset() as usize, block_of(position).offset() as usize);
-        let near = || chunks.values().filter(|chunk| chunk.start.segment() == position.segment());
-        let before = near().filter(|it| offset.wrapping_sub(it.offset()) <= 2 * it.len);
-        let after = near().filter(|it| it.offset().wrapping_sub(offset) <= it.len);
-        let bounded = |len: usize| len.min(MOST_GUESSED_BYTES).min(self.cache_bytes / 4);
-        let (start, len) = match (before.map(|it| it.len).max(), after.min_by_key(|it| it.start)) {
-            (Some(len), _) => (block, bounded(2 * len)),
-            (None, Some(after)) => {
-                let start = after.offset().saturating_sub(bounded(2 * after.len)).min(block);
-                (start, after.offset() - start)
+    /// In log order, and charged to the budget.
+    fn join_neighbours(&self, hints: &[Hint]) -> Vec<Arc<Span>> {
+        let mut sorted: Vec<_> = hints.iter().collect();
+        sorted.sort_unstable_by_key(|hint| hint.position);
+        let mut runs: Vec<(Vec<Position>, Range<usize>)> = Vec::new();
+        for hint in sorted {
+            match runs.last_mut() {
+                Some((positions, blocks))
+                    if positions[0].segment() == hint.position.segment()
+                        && hint.blocks.start <= blocks.end
+                        && hint.blocks.end <= blocks.start + BULK_READ_BYTES =>
+                {
+                    positions.push(hint.position);
+                    blocks.end = blocks.end.max(hint.blocks.end);
+                }
+                _ => runs.push((vec![hint.position], hint.blocks.clone())),
             }
-            (None, None) => (block, bounded(LEAST_CHUNK_BYTES)),
+        }
+        let span = |(positions, blocks): (_, Range<usize>)| {
+            self.held_bytes.fetch_add(memory_for_read(blocks.len()), Relaxed);
+            let (folder, held_bytes) = (self.folder.clone(), self.held_bytes.clone());
+            Arc::new(Span { folder, positions, blocks, blobs: OnceLock::new(), held_bytes })
         };
-        let end_offset = (start + len).max(offset + wanted);
-        let start = block_of(Position::new(position.segment(), start as u32));
-        let len = (end_offset - start.offset() as usize).min(readable_bytes(start, end));
-        self.plan(&mut chunks, start, len)
-    }
-
-    fn plan(&self, chunks: &mut Recent<Arc<Chunk>>, start: Position, len: usize) -> Arc<Chunk> {
-        let len = len.next_multiple_of(BLOCK_BYTES);
-        let chunk = Arc::new(Chunk { start, len, bytes: OnceLock::new(), is_used: false.into() });
-        chunks.push(chunk.clone(), memory_for_read(len), self.folder.disk.now());
-        self.shrink(chunks);
-        chunk
-    }
-
-    fn shrink(&self, chunks: &mut Recent<Arc<Chunk>>) {
-        chunks.shrink(self.cache_bytes, MOST_CHUNKS, self.folder.disk.now());
+        runs.into_iter().map(span).collect()
     }
 }
 
-fn block_of(position: Position) -> Position {
-    Position::new(position.segment(), position.offset() / BLOCK_BYTES as u32 * BLOCK_BYTES as u32)
-}
-
-/// Stays in the segment.
-fn advanced(position: Position, bytes: usize) -> Position {
-    let offset = u32::try_from(position.offset() as usize + bytes).unwrap_or(u32::MAX);
-    Position::new(position.segment(), offset)
-}
-
-/// How far it is from `position` to `end`, or to the last offset of a segment before that.
-fn readable_bytes(position: Position, end: Position) -> usize {
-    let last = if position.segment() < end.segment() { u32::MAX } else { end.offset() };
-    last.saturating_sub(position.offset()) as usize
-}
-
-fn start_fetchers(folder: &Folder) -> mpsc::SyncSender<Weak<Chunk>> {
-    let (sender, receiver) = mpsc::sync_channel::<Weak<Chunk>>(MOST_CHUNKS);
+fn start_fetchers() -> mpsc::Sender<Weak<Span>> {
+    let (sender, receiver) = mpsc::channel::<Weak<Span>>();
     let receiver = Arc::new(Mutex::new(receiver));
     for _ in 0..FETCHERS {
-        let (folder, receiver) = (folder.clone(), receiver.clone());
+        let receiver = receiver.clone();
         let planned = std::iter::from_fn(move || receiver.lock().recv().ok());
-        let fetch = move || {
-            for chunk in planned.filter_map(|chunk| chunk.upgrade()) {
-                if !chunk.is_used.load(Ordering::Relaxed)
-                    && let Ok(file) = folder.segment(chunk.start.segment())
-                {
-                    chunk.load(&file);
-                }
-            }
-        };
+        let fetch = || planned.filter_map(|span| span.upgrade()).for_each(|span| _ = span.read());
         _ = std::thread::Builder::new().name("log-read-ahead".into()).spawn(fetch);
     }
     sender

@@ -16,10 +16,15 @@ use crate::disk::BULK_READ_BYTES;
 use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::{COMMIT_HEAD_BYTES, MAX_META_BYTES, RECORD_HEAD_BYTES, RecordHead};
 use crate::index::Index;
-use crate::read_ahead::{AMPLE_CACHE_BYTES, ReadAhead};
+use crate::read_ahead::{Hint, Plan, ReadAhead};
 use crate::recovery::{Access, recover};
 use crate::scan::{Scan, stored_index};
 use crate::{Disk, LogError, Position};
+
+/// For a reader that has no memory limit to keep.
+const AMPLE_CACHE_BYTES: usize = 64 << 20;
+/// What is read first of a blob whose length no one gave.
+const USUAL_BLOB_BYTES: usize = 32 << 10;
 
 /// A record without its blob.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,8 +49,10 @@ pub struct Page {
 pub struct LogReader {
     shared: Arc<Shared>,
     memory_only: bool,
-    /// A sealed segment's number and commits, from [`Self::holding`].
+    /// A segment's number and commits, from [`Self::holding`].
     held: Option<(u64, Bytes)>,
+    /// From [`Self::reading_ahead`].
+    plan: Option<Arc<Mutex<Plan>>>,
 }
 
 struct Shared {
@@ -109,6 +116,7 @@ impl LogReader {
             }),
             memory_only: false,
             held: None,
+            plan: None,
         }
     }
 
@@ -117,13 +125,22 @@ impl LogReader {
         Self { memory_only: true, ..self.clone() }
     }
 
-    /// A reader that holds all of a sealed segment in memory, for a caller that goes over it more
-    /// than once. If the segment can't be read whole, its parts are read as usual.
+    /// A reader that holds all of a segment in memory, for a caller that goes over all of it.
+    /// If the segment can't be read whole, its parts are read as usual.
     pub fn holding(&self, segment: u64) -> Self {
-        let read =
-            || self.file(segment)?.read_gently(0, self.shared.folder.extent(segment)?.end as usize);
-        let commits = (segment + 1 < self.segments().end).then(read).and_then(Result::ok);
-        Self { held: commits.map(|commits| (segment, commits)), ..self.clone() }
+        let read = || {
+            let end = match self.end() {
+                end if end.segment() == segment => end.offset(),
+                _ => self.shared.folder.extent(segment)?.end,
+            };
+            self.file(segment)?.read_gently(0, end as usize)
+        };
+        Self { held: read().ok().map(|commits| (segment, commits)), ..self.clone() }
+    }
+
+    /// A reader that heeds [`Self::will_read`]. What is read ahead is for it and its clones alone.
+    pub fn reading_ahead(&self) -> Self {
+        Self { plan: Some(self.shared.read_ahead.new_plan()), ..self.clone() }
     }
 
     /// The chain that the log belongs to.
@@ -204,31 +221,25 @@ impl LogReader {
         if position >= durable_end {
             return Err(LogError::NoRecord(position));
         }
+        if let Some(plan) = &self.plan
+            && let Some(blob) = self.shared.read_ahead.take(plan, position, !self.memory_only)
+        {
+            return Ok(blob);
+        }
         self.read_blob(position, durable_end).map_err(|error| self.unless_trimmed(position, error))
     }
 
-    /// Whether [`Self::prefetch`] does anything.
-    pub fn can_prefetch(&self) -> bool {
-        !self.memory_only && self.shared.read_ahead.can_fetch()
-    }
-
-    /// Starts to read blobs that will be wanted soon, each given with its length or a little more.
-    /// It never waits for the disk, and a wrong hint costs only time.
-    pub fn prefetch(&self, blobs: impl IntoIterator<Item = (Position, usize)>) {
-        if !self.can_prefetch() {
-            return;
-        }
-        let mut wanted: Vec<_> = blobs.into_iter().collect();
+    /// Adds to the blobs that will be asked for, in that order, each with its length or a little
+    /// more. Asking for one starts reads of those after it. A wrong hint costs only time.
+    pub fn will_read(&self, blobs: impl IntoIterator<Item = (Position, usize)>) {
+        let Some(plan) = &self.plan else { return };
         let durable = self.shared.durable.lock();
-        let on_disk_only = Position::start_of(durable.segments.start)
-            ..durable.blobs.values().next().map_or(durable.end(), |oldest| oldest.0);
         let durable_end = durable.end();
+        let in_memory_from = durable.blobs.oldest().map_or(durable_end, |oldest| oldest.0);
         drop(durable);
-        wanted.retain_mut(|(position, len)| {
-            *len = BULK_READ_BYTES.min(*len) + RECORD_HEAD_BYTES + MAX_META_BYTES;
-            on_disk_only.contains(position)
-        });
-        self.shared.read_ahead.fetch(wanted, durable_end);
+        let on_disk = blobs.into_iter().filter(|(position, _)| *position < in_memory_from);
+        let hint = |(at, len): (_, usize)| blocks_of(at, len.min(BULK_READ_BYTES), durable_end);
+        plan.lock().extend(on_disk.map(hint));
     }
 
     /// Checks every head and meta of a sealed segment, which [`Self::entries`] takes from its index.
@@ -247,16 +258,20 @@ impl LogReader {
 
     fn read_blob(&self, position: Position, durable_end: Position) -> Result<Bytes, LogError> {
         let secret = self.shared.folder.secret;
-        let file = || self.file(position.segment());
-        let read = |len| match self.held_from(position) {
+        let read = |blob_bytes| match self.held_from(position) {
             Some(rest) => Ok(rest),
-            None => self.shared.read_ahead.bytes_at(position, len, durable_end, file),
+            None => {
+                let Hint { blocks, .. } = blocks_of(position, blob_bytes, durable_end);
+                let file = self.file(position.segment())?;
+                let bytes = file.read_gently(blocks.start as u32, blocks.len())?;
+                Ok(bytes.slice(bytes.len().min(position.offset() as usize - blocks.start)..))
+            }
         };
-        let start = read(RECORD_HEAD_BYTES + MAX_META_BYTES)?;
+        let start: Bytes = read(USUAL_BLOB_BYTES.min(self.shared.cache_bytes / 4))?;
         let head =
             RecordHead::parse(secret, position, &start).ok_or_else(|| self.damaged(position))?;
         let range = head.blob_range();
-        let record = if range.end <= start.len() { start.clone() } else { read(range.end)? };
+        let record = if range.end <= start.len() { start.clone() } else { read(range.len())? };
         match record.get(range.clone()) {
             Some(blob) if head.matches(secret, position, blob) => Ok(record.slice(range)),
             _ => Err(self.damaged(position)),
@@ -265,7 +280,8 @@ impl LogReader {
 
     fn held_from(&self, position: Position) -> Option<Bytes> {
         let (_, commits) = self.held.as_ref().filter(|held| held.0 == position.segment())?;
-        Some(commits.slice(commits.len().min(position.offset() as usize)..))
+        let offset = position.offset() as usize;
+        (offset < commits.len()).then(|| commits.slice(offset..))
     }
 
     fn file(&self, segment: u64) -> Result<SegmentFile, LogError> {
@@ -331,7 +347,7 @@ impl LogReader {
         }
         durable.blobs.shrink(self.shared.cache_bytes, self.shared.cache_bytes / 256, now);
         drop(durable);
-        self.shared.read_ahead.forget_old_chunks();
+        self.shared.read_ahead.take_back_from_stalled();
         sealed
     }
 
@@ -346,6 +362,13 @@ impl LogReader {
         caches.files.forget_before(oldest);
         caches.indexes.forget_before(oldest);
     }
+}
+
+/// Bytes from `durable_end` on will change, so they are never read.
+fn blocks_of(position: Position, blob_bytes: usize, durable_end: Position) -> Hint {
+    let end = position.offset() as usize + RECORD_HEAD_BYTES + MAX_META_BYTES + blob_bytes;
+    let is_newest = position.segment() == durable_end.segment();
+    Hint::new(position, if is_newest { end.min(durable_end.offset() as usize) } else { end })
 }
 
 impl Durable {

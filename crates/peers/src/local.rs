@@ -78,7 +78,7 @@ impl Store for LocalLog {
                 true
             }
         });
-        sets.map_while(|set| self.read(self.archive.set(set.position))).collect()
+        self.archive.read_sets(sets.collect()).map_while(|set| self.read(set)).collect()
     }
 
     fn set_with_root(&self, slot: u64, root: &Root) -> Option<WholeSet> {

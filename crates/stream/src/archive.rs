@@ -29,9 +29,6 @@ pub use self::summary_store::{
 };
 use crate::walk::{first_segment_of, replay_start, walk};
 
-/// About 3 MB of usual sets.
-const SETS_PER_PREFETCH: usize = 96;
-
 /// What the log holds of one slot.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {
@@ -129,10 +126,17 @@ impl Archive {
         })
     }
 
-    /// Reads the set that is logged at `position`.
-    pub fn set(&self, position: Position) -> Result<WholeSet, LedgerError> {
-        WholeSet::from_image(self.reader.blob(position)?)
-            .map_err(|_| LedgerError::Undecodable(position))
+    /// Reads these sets in this order, ahead of their use.
+    pub fn read_sets(
+        &self,
+        sets: Vec<ArchivedSet>,
+    ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> + use<> {
+        let reader = self.reader.reading_ahead();
+        reader.will_read(sets.iter().map(|set| (set.position, set.most_image_bytes())));
+        sets.into_iter().map(move |ArchivedSet { position, .. }| {
+            WholeSet::from_image(reader.blob(position)?)
+                .map_err(|_| LedgerError::Undecodable(position))
+        })
     }
 
     /// The logged set of a slot that has this root.
@@ -192,14 +196,7 @@ impl Archive {
         &self,
         sets: Vec<ArchivedSet>,
     ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> {
-        // Each group is asked for one group ahead of its use.
-        let read = (0..sets.len()).map(move |number| {
-            if number % SETS_PER_PREFETCH == 0 && sets.len() > 1 {
-                let ahead = sets.iter().skip(number).take(2 * SETS_PER_PREFETCH);
-                self.reader.prefetch(ahead.map(|set| (set.position, set.most_image_bytes())));
-            }
-            self.set(sets[number].position)
-        });
+        let read = self.read_sets(sets);
         read.filter(|read| !matches!(read, Err(LedgerError::Log(LogError::Trimmed { .. }))))
     }
 

@@ -1,7 +1,6 @@
 //! Reads the log for one consumer, a batch at a time.
 
-use keelway_ledger::decode_record;
-use keelway_log::{Entry, LogReader, Position};
+use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_reassembly::Record;
 use prost::Message;
@@ -17,9 +16,8 @@ use crate::{
 /// A batch ends with the event that takes it past this. Sending one holds up other consumers for a
 /// fraction of a millisecond.
 const BATCH_BYTES: usize = 512 << 10;
-const ENTRIES_PER_READ: usize = 64;
 /// Bounds a poll that skips what it reads.
-const READS_PER_POLL: usize = 32;
+const LISTINGS_PER_POLL: usize = 4;
 
 /// What a poll of memory alone found.
 #[derive(Debug)]
@@ -38,7 +36,6 @@ pub enum Polled {
 pub struct Subscription {
     log: LogReader,
     cursor: Cursor,
-    position: Position,
     lookahead: Lookahead,
     /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
     greeting: Option<EventBatch>,
@@ -72,10 +69,9 @@ impl Subscription {
             locate(&log, start).map_err(|fault| fault.into_refusal(&log))?;
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
-            log,
+            log: log.reading_ahead(),
             cursor,
-            position,
-            lookahead: Lookahead::default(),
+            lookahead: Lookahead::starting_at(position),
             greeting,
             expired_below_slot: 0,
             gives_cursors: true,
@@ -130,43 +126,45 @@ impl Subscription {
 
     /// Returns whether it reached the end of the log.
     fn fill(&mut self, log: &LogReader, batch: &mut Filling) -> Result<bool, Fault> {
-        'reads: for _ in 0..READS_PER_POLL {
-            let page = match log.entries(self.position, ENTRIES_PER_READ).map_err(Fault::from) {
-                Err(Fault::Overtaken) => {
-                    self.step_over_trim(log)?;
-                    continue;
+        for _ in 0..LISTINGS_PER_POLL {
+            match self.lookahead.refill(log, &self.cursor) {
+                Ok(true) => {}
+                Ok(false) => {
+                    self.abandon_expired_orphans(batch);
+                    return Ok(true);
                 }
-                page => page?,
-            };
-            self.lookahead.keep_ahead(log, &self.cursor, self.position);
-            for entry in &page.entries {
-                match self.take(log, entry, batch) {
-                    // The next read steps over the trim, or refuses.
-                    Err(Fault::Overtaken) => continue 'reads,
+                Err(Fault::Overtaken) => self.step_over_trim(log)?,
+                Err(fault) => return Err(fault),
+            }
+            while let Some(&(position, record)) = self.lookahead.records.front() {
+                match self.take(log, position, record, batch) {
+                    // The next listing steps over the trim, or refuses.
+                    Err(Fault::Overtaken) => break,
                     taken => taken?,
                 }
-                self.position = entry.position.after();
+                self.lookahead.records.pop_front();
                 if batch.is_full() {
                     return Ok(false);
                 }
-            }
-            self.position = page.next;
-            if page.entries.is_empty() {
-                self.abandon_expired_orphans(batch);
-                return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn take(&mut self, log: &LogReader, entry: &Entry, batch: &mut Filling) -> Result<(), Fault> {
-        match decode_record(entry)? {
+    fn take(
+        &mut self,
+        log: &LogReader,
+        position: Position,
+        record: Record,
+        batch: &mut Filling,
+    ) -> Result<(), Fault> {
+        match record {
             Record::Started { mark } => self.cursor.mark = mark,
             Record::Event { seq, .. } if seq != self.cursor.next_seq => {
-                return Err(log.damaged(entry.position).into());
+                return Err(log.damaged(position).into());
             }
             Record::Event { seq, unix_us, event } => {
-                let logged = Logged { position: entry.position, seq, unix_us, event };
+                let logged = Logged { position, seq, unix_us, event };
                 if let Some(event) = select(log, &mut self.cursor, &logged)? {
                     batch.push(event, self.cursor_text());
                 }
@@ -182,7 +180,7 @@ impl Subscription {
         if !self.cursor.step_over_trim(&checkpoint) {
             return Err(Fault::Trimmed { seq: 0 });
         }
-        self.position = Position::start_of(oldest);
+        self.lookahead = Lookahead::starting_at(Position::start_of(oldest));
         Ok(())
     }
 

@@ -118,7 +118,7 @@ fn holdings_follow_a_slot_from_holes_to_its_block() {
     assert_eq!(fetch(&archive, 5, &sets[4].root), None);
     let met = archive.sets_in(5, 4..17).unwrap();
     assert_eq!(met.iter().map(|set| set.start()).collect::<Vec<_>>(), [4, 16]);
-    assert_eq!(*archive.set(met[0].position).unwrap().root(), sets[1].root);
+    assert_eq!(*archive.read_sets(met).next().unwrap().unwrap().root(), sets[1].root);
 
     node.send_sets(&sets[2..4]);
     assert_eq!(archive.ending(5).unwrap(), Some(Ending::Complete { id: sets[4].root }));

@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 
 use super::Blocks;
 
-/// The length of a buffer, and so the best length for a long read.
-pub const BULK_READ_BYTES: usize = 1 << 20;
-const MOST_SPARES: usize = 6;
+/// The length of a buffer, and of the longest read that a commit may have to wait behind.
+pub const BULK_READ_BYTES: usize = 256 << 10;
+const MOST_SPARES: usize = 16;
 
 /// What a read of `len` bytes holds: a whole buffer, if it would fill more than half of one.
 pub fn memory_for_read(len: usize) -> usize {

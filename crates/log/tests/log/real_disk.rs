@@ -79,9 +79,9 @@ fn readers_race_a_wrapping_writer() {
     assert!(reader.end() > Position::start_of(50));
 }
 
-/// Records of all sizes straddle the chunks, in a sealed segment and in the growing one.
+/// Records of all sizes straddle the reads, in a sealed segment and in the growing one.
 #[test]
-fn a_backlog_reads_the_same_with_chunks_fetched_ahead() {
+fn a_backlog_reads_the_same_with_any_hints() {
     let folder = tempfile::tempdir().unwrap();
     let options =
         Options { segment_bytes: 12 << 20, cache_bytes: 8 << 20, ..Options::new(7, 1 << 30) };
@@ -97,9 +97,11 @@ fn a_backlog_reads_the_same_with_chunks_fetched_ahead() {
     let open = || LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap())).unwrap();
     let records = model.committed.iter().filter(|(position, _)| position.offset() > 0);
     let hinted = |scale: fn(usize) -> usize| {
-        let reader = open();
-        reader.prefetch(records.clone().step_by(2).map(|(at, (_, blob))| (*at, scale(blob.len()))));
-        reader.prefetch([(Position::from(u64::MAX), 1), (Position::from(12_345), usize::MAX)]);
+        let reader = open().reading_ahead();
+        reader.will_read(
+            records.clone().rev().step_by(2).map(|(at, (_, blob))| (*at, scale(blob.len()))),
+        );
+        reader.will_read([(Position::from(u64::MAX), 1), (Position::from(12_345), usize::MAX)]);
         reader
     };
     for reader in [open(), open().holding(0), hinted(|len| len), hinted(|len| len / 2)] {

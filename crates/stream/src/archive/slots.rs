@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_fragment::{DATA_BYTES, Root};
+use keelway_fragment::{Root, Shape};
 use keelway_log::Position;
 use keelway_reassembly::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record, SlotSet};
+
+use crate::lookahead::IMAGE_OVERHEAD_BYTES;
 
 /// Closed slots are kept up to both bounds: a default log's worth of full blocks is 560,000 sets,
 /// and this many take 4 MiB.
@@ -38,7 +40,7 @@ impl Ending {
 /// Where a logged set is, and what it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ArchivedSet {
-    /// For [`Archive::set`](super::Archive::set).
+    /// For [`Archive::read_sets`](super::Archive::read_sets).
     pub position: Position,
     /// Whether it carries the end marker.
     pub ends_block: bool,
@@ -68,9 +70,9 @@ impl ArchivedSet {
         self.start() + u32::from(self.k)
     }
 
-    /// An image is shorter than its data fragments.
+    /// The least parity gives the shortest proofs, and so the most room for block bytes.
     pub(super) fn most_image_bytes(self) -> usize {
-        usize::from(self.k) * DATA_BYTES
+        Shape { k: self.k, m: 1 }.capacity(false) + IMAGE_OVERHEAD_BYTES
     }
 
     pub(super) fn may_have_root(self, root: &Root) -> bool {

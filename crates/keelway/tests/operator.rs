@@ -5,37 +5,12 @@ mod support;
 use std::fs;
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
-use std::process::{Output, Stdio};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
 use serde_json::Value;
-use support::{Running, keelway, leader};
+use support::leader;
+use support::set_up::{CONFIG, run, set_up, start, status, statuses_when_ready};
 use tempfile::TempDir;
-
-const CONFIG: [&str; 2] = ["--config", "my node/keelway.toml"];
-const START_SLOT: u64 = 10_000;
-/// Only a broken program takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
-
-fn run(folder: &Path, words: &[&str]) -> Output {
-    keelway(folder, words).output().unwrap()
-}
-
-/// A config for chain version 0, now in `START_SLOT`, with leaders for the slots below `end_slot`.
-fn set_up(end_slot: u64) -> TempDir {
-    let folder = tempfile::tempdir().unwrap();
-    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-    let genesis = format!("--genesis-unix-ms={}", now_ms - START_SLOT * 400);
-    let flags = ["--chain-version=0", &genesis, "--listen=127.0.0.1:0", "--log-limit=1MiB"];
-    let output = run(folder.path(), &[&["init", "my node"], &flags[..]].concat());
-    assert!(output.status.success(), "{output:?}");
-    let leader = leader().public();
-    let schedule = Schedule::from_leaders((0..end_slot).map(|slot| (slot, leader)));
-    schedule.write_file(folder.path().join("my node/schedules/0.json")).unwrap();
-    folder
-}
 
 /// The exit code, and the finding of this name.
 fn doctor(folder: &TempDir, flags: &[&str], name: &str) -> (i32, Value) {
@@ -95,25 +70,13 @@ fn doctor_gives_the_fix_for_each_mistake() {
     }
 }
 
-fn status(folder: &TempDir) -> Value {
-    let output = run(folder.path(), &[&["status", "--json"], &CONFIG[..]].concat());
-    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let failed = status["findings"].as_array().unwrap().iter().any(|one| one["level"] == "fail");
-    assert_eq!(output.status.code(), Some(failed.into()));
-    status
-}
-
 /// Starts a node, sends it one block of this chain version this far from its tip, and gives the
 /// names of the findings once it has counted that. A sound schedule is left out.
 fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
     let folder = set_up(end_slot);
     assert_eq!(status(&folder)["findings"][0]["name"], "node");
-    let mut command = keelway(folder.path(), [&["run"], &CONFIG[..]].concat());
-    let _node = Running(command.stderr(Stdio::null()).spawn().unwrap());
-    let started = Instant::now();
-    let mut answers = std::iter::repeat_with(|| status(&folder))
-        .take_while(|_| started.elapsed() < PATIENCE)
-        .filter(|status| status["ready"] == true);
+    let _node = start(&folder, &[]);
+    let mut answers = statuses_when_ready(&folder);
 
     let mut answer = answers.next().unwrap();
     if let Some((chain_version, slots_ahead)) = block {

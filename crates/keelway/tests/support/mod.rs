@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod set_up;
+
 use std::ffi::OsStr;
 use std::path::Path;
 use std::process::{Child, Command};

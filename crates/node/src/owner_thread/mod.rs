@@ -111,7 +111,7 @@ impl OwnerThread {
         let least_load = if is_saturated { Load::Saturated } else { Load::Normal };
         let strays = packets.extract_if(.., |packet| self.owner_of(packet) != self.index).collect();
         self.hand_over(strays);
-        self.ingest(&packets, now, load.max(least_load));
+        let shed = self.ingest(&packets, now, load.max(least_load));
         let handed_over: Vec<_> = mail.handed_over.iter().collect();
         self.ingest(&handed_over, now, least_load);
         let parcel = mail.parcel.take();
@@ -120,6 +120,7 @@ impl OwnerThread {
         }
         self.owner.tick(now, &mut self.output);
         self.publish();
+        self.set_aside(&shed, packets.len(), queue);
 
         Ok(if is_full || parcel.is_some() {
             Turn::MoreToDo
@@ -144,7 +145,8 @@ impl OwnerThread {
                 batch.receive(queue)?;
                 let now = core.now();
                 let packets = self.unpack(batch, now);
-                self.screen(&packets, now, pace::load(state, delay(&packets, now)));
+                let shed = self.screen(&packets, now, pace::load(state, delay(&packets, now)));
+                self.set_aside(&shed, packets.len(), state);
                 helped |= !packets.is_empty();
             }
         }
@@ -161,11 +163,21 @@ impl OwnerThread {
         !kept.is_empty()
     }
 
-    fn screen(&mut self, packets: &[Packet], now: Now, load: Load) {
+    /// Puts off what was shed of a batch of `read` packets from `queue`, or turns it away.
+    fn set_aside(&mut self, shed: &[Packet], read: usize, queue: QueueState) {
+        self.put_off.note_share(read, shed.len());
+        if !self.put_off.is_flooded() && !pace::is_near_overflow(queue) {
+            while !self.put_off.has_room_for(shed.len()) && self.check_put_off() {}
+        }
+        self.left_out += self.put_off.keep(shed) as u64;
+    }
+
+    /// Returns the packets that `load` left unchecked.
+    fn screen<'a>(&mut self, packets: &'a [Packet], now: Now, load: Load) -> Vec<Packet<'a>> {
         let mut shed = Vec::new();
         let authentic = self.owner.screen(packets, now, load, &mut shed);
         self.hand_over(authentic);
-        self.left_out += self.put_off.keep(&shed) as u64;
+        shed
     }
 
     fn unpack<'a>(&mut self, batch: &'a Batch, now: Now) -> Vec<Packet<'a>> {
@@ -197,16 +209,17 @@ impl OwnerThread {
         self.left_out += left_out as u64;
     }
 
-    fn ingest(&mut self, packets: &[Packet], now: Now, load: Load) {
+    /// Returns the packets that `load` left unchecked. Only [`Load::Behind`] leaves any.
+    fn ingest<'a>(&mut self, packets: &'a [Packet], now: Now, load: Load) -> Vec<Packet<'a>> {
         let before = self.owner.counters();
         let mut shed = Vec::new();
         self.owner.ingest_or_shed(packets, now, load, &mut self.output, &mut shed);
-        self.left_out += self.put_off.keep(&shed) as u64;
         let after = self.owner.counters();
         let telling = [Outcome::WrongChainVersion, Outcome::TooOld, Outcome::TooNew];
         if telling.iter().any(|&outcome| after[outcome] > before[outcome]) {
             self.traffic.note_examples(packets, &self.core);
         }
+        shed
     }
 
     /// Reports go first, so that whoever sees a packet counted can also wait for its effects.

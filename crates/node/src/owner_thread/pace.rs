@@ -36,6 +36,11 @@ pub fn load(queue: QueueState, delay: Duration) -> Load {
     if is_late || queue.queued_bytes > queue.limit_bytes / 4 { Load::Behind } else { Load::Normal }
 }
 
+/// Whether checking every packet would soon cost honest ones at the socket.
+pub fn is_near_overflow(queue: QueueState) -> bool {
+    queue.queued_bytes > queue.limit_bytes / 3 * 2
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

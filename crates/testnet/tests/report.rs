@@ -92,6 +92,22 @@ fn a_log_may_change_only_after_a_wipe() {
 }
 
 #[test]
+fn catching_up_lasts_until_the_blocks_that_came_meanwhile_are_in() {
+    let catch_up_ms = |first_us: u64, second_us: u64| {
+        let mut records = perfect_records();
+        records.retain(|record| record["block"][0] != 1);
+        records.extend([
+            json!({"block": [1, 1000, first_us, 6]}),
+            json!({"block": [1, 1001, second_us, 6]}),
+            json!({"disturbed": {"node": 1, "kind": "kill", "from_us": 0, "to_us": 1000}}),
+        ]);
+        judge(&records).unwrap().catch_up_ms.unwrap().max
+    };
+    assert_eq!(catch_up_ms(401_000, 801_000), 400.0);
+    assert_eq!(catch_up_ms(2_001_000, 3_001_000), 3000.0);
+}
+
+#[test]
 fn records_of_another_test_are_refused() {
     let error = judge(&[json!({"test": {"seed": 2, "start_unix_ms": 5000}})]).unwrap_err();
     assert!(format!("{error:#}").ends_with("host.jsonl: they are not from this plan"), "{error:#}");

@@ -14,6 +14,8 @@ use crate::traffic::{Lie, SLOT};
 const VIOLATIONS_KEPT: usize = 20;
 /// Delayed packets, and a node's time to listen again, reach this far beyond a fault.
 const FAULT_MARGIN_US: u64 = 1_000_000;
+/// A node is live if it lacks no block whose slot ended longer ago than this.
+const LIVE_LAG_US: u64 = 200_000;
 
 /// Everything recorded about a test so far.
 pub struct Tally {
@@ -260,15 +262,17 @@ impl Tally {
         usize::from(self.plan.stalled_consumer) + usize::from(self.plan.backlog_reader)
     }
 
-    /// From the end of a disturbance until the node has every block that began by then, and the next.
+    /// From the end of a disturbance until the node is live again: it has every block that began by
+    /// then, the next, and all that came due while it got those.
     pub(super) fn catch_up_us(&self, node: &NodeTally, disturbance: &Disturbance) -> u64 {
         let to_us = disturbance.span_us.end;
-        let (mut latest_us, mut owed) = (to_us, self.blocks_owed(node).peekable());
-        let missed = std::iter::from_fn(|| {
-            owed.next_if(|&slot| micros(self.plan.slot_start(slot + 1)) <= to_us)
-        });
-        let missed: Vec<_> = missed.collect();
-        for slot in missed.into_iter().chain(owed.next()) {
+        let (mut latest_us, mut has_next) = (to_us, false);
+        for slot in self.blocks_owed(node) {
+            let sent_us = micros(self.plan.slot_start(slot + 1));
+            if has_next && latest_us < sent_us + LIVE_LAG_US {
+                break;
+            }
+            has_next = sent_us > to_us;
             latest_us = latest_us.max(node.blocks.get(&slot).map_or(NEVER, |&(at_us, _)| at_us));
         }
         if latest_us == NEVER { NEVER } else { latest_us - to_us }

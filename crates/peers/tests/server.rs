@@ -1,11 +1,13 @@
 //! What one peer or a stranger can make the server spend, at the cost of the others.
 
 use std::io::ErrorKind;
+use std::iter::repeat_n;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use keelway_fragment::Schedule;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_peers::local::{Chain, LocalLog};
@@ -46,8 +48,12 @@ impl Host for BusyHost {
     }
 }
 
-fn endpoint(node: u8) -> Endpoint {
-    Endpoint::new(Arc::new(Keypair::from_seed([node; 32])), 7)
+fn key(node: u16) -> Keypair {
+    Keypair::from_seed(std::array::from_fn(|at| node.to_le_bytes()[at % 2]))
+}
+
+fn endpoint(node: u16) -> Endpoint {
+    Endpoint::new(Arc::new(key(node)), 7)
 }
 
 /// Node 0 of three, which are all listed at 127.0.0.1.
@@ -59,12 +65,17 @@ struct Served {
 
 impl Served {
     async fn start() -> Self {
+        Self::with_more_peers([]).await
+    }
+
+    /// Also lists one peer at each of `addresses`, as node 3 and up.
+    async fn with_more_peers(addresses: impl IntoIterator<Item = [u8; 4]>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (fed, counters) = Default::default();
         let served = Self { address: listener.local_addr().unwrap(), fed, counters };
-        let peer =
-            |n| Peer::new(endpoint(n).identity(), ([127, 0, 0, 1], u16::from(n) + 1).into(), 1);
-        let list = PeerList::new((0..3).map(peer).collect()).unwrap();
+        let addresses = [[127, 0, 0, 1]; 3].into_iter().chain(addresses);
+        let peer = |(node, ip)| Peer::new(key(node).public(), (ip, node + 1).into(), 1);
+        let list = PeerList::new((0..).zip(addresses).map(peer).collect()).unwrap();
         let log = Log::open(Arc::new(SimDisk::new(1)), Options::new(7, 1 << 20)).unwrap();
         let service = Service::new(Parts {
             host: BusyHost {
@@ -88,6 +99,24 @@ impl Served {
         let request = Request::Proofs { slot: 1, kinds: 1 };
         sender.send(&Call { id: 0, request }).await.unwrap();
         receiver.receive().await.unwrap();
+    }
+
+    /// A connection that says nothing.
+    async fn connect_from(&self, ip: [u8; 4]) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((ip, 0).into()).unwrap();
+        socket.connect(self.address).await.unwrap()
+    }
+
+    /// Whether a slow handshake from node 1 outlasts a connection from each of `flood`.
+    async fn keeps_a_distant_peer_through(&self, flood: impl Iterator<Item = [u8; 4]>) -> bool {
+        let distant = self.connect_from([127, 0, 0, 1]).await.into_std().unwrap();
+        let mut held = Vec::new();
+        for ip in flood {
+            held.push(self.connect_from(ip).await);
+        }
+        self.serve_another_peer().await;
+        distant.peek(&mut [0]).map_err(|error| error.kind()) == Err(ErrorKind::WouldBlock)
     }
 }
 
@@ -117,4 +146,26 @@ async fn strangers_do_not_turn_out_a_distant_peers_handshake() {
     served.serve_another_peer().await;
     assert!(served.counters.get(Counter::RefusedConnections) >= 200 - 128);
     assert_eq!(distant.peek(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+}
+
+#[tokio::test]
+async fn a_listed_address_turns_out_only_its_own_handshakes() {
+    for peers_there in [1, 2000] {
+        let served = Served::with_more_peers(vec![[127, 0, 0, 2]; peers_there]).await;
+        assert!(served.keeps_a_distant_peer_through(repeat_n([127, 0, 0, 2], 300)).await);
+    }
+}
+
+#[tokio::test]
+async fn all_peers_of_one_address_get_in_at_once() {
+    const PEERS: u16 = 2500;
+    let served = Served::with_more_peers(repeat_n([127, 0, 0, 1], PEERS.into())).await;
+    let connect = async |node| {
+        let (mut sender, mut receiver) =
+            endpoint(node).connect(key(0).public(), served.address).await.unwrap();
+        sender.send(&Call { id: 0, request: Request::Proofs { slot: 1, kinds: 1 } }).await.unwrap();
+        receiver.receive().await.unwrap();
+    };
+    stream::iter(3..3 + PEERS).for_each_concurrent(100, connect).await;
+    assert_eq!(served.counters.get(Counter::RefusedConnections), 0);
 }

@@ -2,75 +2,160 @@
 //!
 //! Listed addresses have seats and a rate of their own, so a flood from elsewhere takes nothing
 //! from them. Others get their share too: a peer may connect from another address than it listens on.
+//!
+//! Within a lane, an address may use whatever the others leave, and is the first to lose it.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::seats::{Seat, Seats};
 use crate::list::PeerList;
 
 const SEATS: usize = 128;
-/// This keeps each lane under a third of a core.
-const HANDSHAKES_PER_PERIOD: u32 = 100;
-const PERIOD: Duration = Duration::from_millis(100);
+/// One handshake in this time keeps each lane under a third of a core.
+const PACE: Duration = Duration::from_millis(1);
+/// The handshakes that a quiet lane saves up.
+const BURST: u32 = 100;
+const HALF_LIFE: Duration = Duration::from_secs(10);
 
 pub(super) struct Door {
-    /// The list that `addresses` came from.
+    /// The list that `peers_at` came from.
     list: Weak<PeerList>,
-    addresses: HashSet<IpAddr>,
+    peers_at: HashMap<IpAddr, u32>,
     listed: Lane,
     others: Lane,
 }
 
 struct Lane {
-    seats: Seats,
-    period_end: Instant,
-    begun: u32,
+    seats: Seats<IpAddr>,
+    /// When the whole burst will have been saved up again.
+    rested_at: Instant,
+    /// Each address's handshakes, halved in each [`HALF_LIFE`]. The pace bounds its size.
+    begun: HashMap<IpAddr, u32>,
+    halved_at: Instant,
+}
+
+enum Verdict {
+    Seated(Seat),
+    /// The lane is used up, and not by this address.
+    Wait,
+    Refused,
 }
 
 impl Lane {
-    fn new() -> Self {
-        Self { seats: Seats::new(SEATS), period_end: Instant::now(), begun: 0 }
+    fn new(now: Instant) -> Self {
+        Self { seats: Seats::new(SEATS), rested_at: now, begun: HashMap::new(), halved_at: now }
     }
 
-    /// `None` until `period_end`, once this period's handshakes are used up.
-    fn take(&mut self) -> Option<Seat> {
-        let now = Instant::now();
-        if now >= self.period_end {
-            (self.period_end, self.begun) = (now + PERIOD, 0);
+    /// The more an address has had for each of its `peers`, the more of the burst it must leave.
+    /// So a flood never drains the lane to where a lighter user is stopped.
+    fn take(&mut self, from: IpAddr, peers: u32, now: Instant) -> Verdict {
+        self.forget(now);
+        let must_leave = (self.begun.get(&from).unwrap_or(&0) / peers).isqrt();
+        let rested_at = self.rested_at.max(now) + PACE;
+        if rested_at + PACE * must_leave > now + PACE * BURST {
+            return if must_leave == 0 { Verdict::Wait } else { Verdict::Refused };
         }
-        (self.begun < HANDSHAKES_PER_PERIOD).then(|| {
-            self.begun += 1;
-            self.seats.take()
-        })
+        self.rested_at = rested_at;
+        *self.begun.entry(from).or_default() += 1;
+        Verdict::Seated(self.seats.take_for(from, |of| *self.begun.get(&of).unwrap_or(&0)))
+    }
+
+    fn forget(&mut self, now: Instant) {
+        let half_lives = (now - self.halved_at).div_duration_f32(HALF_LIFE) as u32;
+        if half_lives > 0 {
+            self.halved_at = now;
+            self.begun.retain(|_, begun| {
+                *begun = begun.unbounded_shr(half_lives);
+                *begun > 0
+            });
+        }
     }
 }
 
 impl Door {
     pub fn new() -> Self {
-        let (list, addresses) = Default::default();
-        Self { list, addresses, listed: Lane::new(), others: Lane::new() }
+        let ((list, peers_at), now) = (Default::default(), Instant::now());
+        Self { list, peers_at, listed: Lane::new(now), others: Lane::new(now) }
     }
 
-    /// Over the rate, a listed address waits. Any other is refused, or it would hold up the queue.
+    /// Waiting holds up the kernel's queue, so only a listed address waits, and only until it has
+    /// had one handshake for each of its peers.
     pub async fn seat_for(&mut self, from: IpAddr, list: Arc<PeerList>) -> Option<Seat> {
         if self.list.as_ptr() != Arc::as_ptr(&list) {
-            self.addresses =
-                list.peers().iter().map(|peer| peer.address.ip().to_canonical()).collect();
+            self.peers_at.clear();
+            for peer in list.peers() {
+                *self.peers_at.entry(peer.address.ip().to_canonical()).or_default() += 1;
+            }
             self.list = Arc::downgrade(&list);
         }
-        if !self.addresses.contains(&from.to_canonical()) {
-            return self.others.take();
-        }
+        let from = from.to_canonical();
+        let peers = self.peers_at.get(&from).copied();
+        let lane = if peers.is_some() { &mut self.listed } else { &mut self.others };
         loop {
-            match self.listed.take() {
-                None => sleep_until(self.listed.period_end).await,
-                seat => return seat,
+            match lane.take(from, peers.unwrap_or(1), Instant::now()) {
+                Verdict::Seated(seat) => return Some(seat),
+                Verdict::Wait if peers.is_some() => sleep(PACE).await,
+                Verdict::Wait | Verdict::Refused => return None,
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::net::Ipv4Addr;
+
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    /// For a minute, `flooders` addresses make 10,000 connections a second between them and sit
+    /// still. From the fifth second on, a peer connects every other second and takes half of one.
+    fn a_distant_peer_gets_through(flooders: u32, peers_at_each: u32) {
+        let (start, honest) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
+        let (mut lane, mut flood_seats) = (Lane::new(start), VecDeque::new());
+        let (mut honest_seat, mut seated, mut turn) = (None, 0, 0);
+        for millisecond in 0..60_000 {
+            let now = start + Duration::from_millis(millisecond);
+            for _ in 0..10 {
+                turn += 1;
+                let from = Ipv4Addr::from_bits(turn % flooders).into();
+                match lane.take(from, peers_at_each, now) {
+                    Verdict::Seated(seat) => {
+                        seated += 1;
+                        flood_seats.retain_mut(|seat: &mut Seat| is_kept(seat));
+                        flood_seats.push_back(seat);
+                    }
+                    Verdict::Wait => assert!(millisecond < 5000, "a flood holds up the queue"),
+                    Verdict::Refused => {}
+                }
+            }
+            if millisecond % 2000 == 1000 && millisecond >= 5000 {
+                let Verdict::Seated(seat) = lane.take(honest, 1, now) else {
+                    panic!("no seat after {millisecond} ms");
+                };
+                honest_seat = Some(seat);
+            } else if millisecond % 2000 == 1500 {
+                assert!(honest_seat.take().is_none_or(|mut seat| is_kept(&mut seat)));
+            }
+        }
+        assert!(seated <= 60_000 + BURST);
+    }
+
+    fn is_kept(seat: &mut Seat) -> bool {
+        seat.try_recv() == Err(TryRecvError::Empty)
+    }
+
+    #[test]
+    fn floods_use_up_only_what_others_leave() {
+        for (flooders, peers_at_each) in [(1, 1), (1, 800), (10, 1), (199, 1)] {
+            a_distant_peer_gets_through(flooders, peers_at_each);
         }
     }
 }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelway_api::{Backend, Feed, FetchedBlock, NodeStatus, Refusal, Server, Start, proto};
+use keelway_api::{Backend, Feed, NodeStatus, Refusal, Server, Start, WaitingBlock, proto};
 use keelway_client::{Client, EventBatch, Kind};
 use keelway_fragment::WholeSet;
 use keelway_ledger::{Checkpoint, Mark};
@@ -32,7 +32,7 @@ impl Backend for NoHost {
     fn status(&self) -> NodeStatus {
         NodeStatus::default()
     }
-    async fn fetch_block(&self, _: u64, _: [u8; 32]) -> Result<FetchedBlock, Refusal> {
+    async fn fetch_block(&self, _: u64, _: [u8; 32]) -> Result<WaitingBlock, Refusal> {
         Err(Refusal::Stopping)
     }
     async fn submit_fragments(&self, _: Vec<Bytes>) -> Result<(), Refusal> {

@@ -14,6 +14,16 @@ pub use keelway_proto::{self as proto, FetchedBlock, NodeStatus, Refusal, Start}
 pub use server::Server;
 pub use subscriber::Subscriber;
 
+/// A block that has been checked whole, and whose bytes are yet to be read.
+pub struct WaitingBlock {
+    /// Its slot, id, parent and size.
+    pub block: proto::Block,
+    /// Offsets in the block at which a batch ends.
+    pub batch_ends: Vec<u32>,
+    /// Its bytes, in order. Taking a piece may wait for the disk.
+    pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
+}
+
 /// What the server needs of the node, besides its log. No method may block the runtime.
 pub trait Backend: Send + Sync + 'static {
     /// The node's state. The server fills in `subscribers`.
@@ -24,7 +34,7 @@ pub trait Backend: Send + Sync + 'static {
         &self,
         slot: u64,
         id: [u8; 32],
-    ) -> impl Future<Output = Result<FetchedBlock, Refusal>> + Send;
+    ) -> impl Future<Output = Result<WaitingBlock, Refusal>> + Send;
 
     /// Queues the host's own fragments, waiting for room if need be.
     fn submit_fragments(

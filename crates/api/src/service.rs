@@ -4,20 +4,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{
-    StreamExt,
+    Stream, StreamExt,
     stream::{self, BoxStream},
 };
 use keelway_proto::{
-    BlockPart, EventBatch, FetchBlockRequest, FetchedBlock, NodeStatus, Refusal, ReloadReply,
-    ReloadRequest, SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply,
-    SubmitFragmentsRequest, SubscribeRequest, Window, keelway_server::Keelway,
+    BlockPart, EventBatch, FetchBlockRequest, NodeStatus, Refusal, ReloadReply, ReloadRequest,
+    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
+    SubscribeRequest, Window, keelway_server::Keelway,
 };
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
-use crate::{Backend, Feed};
+use crate::{Backend, Feed, WaitingBlock};
 
-/// Each fetch holds a whole block in memory until its caller has read it.
+/// Each fetch holds a block on the disk, and a few parts in memory, until its caller has read it.
 const MOST_FETCHES: usize = 4;
 const LARGEST_PART_BYTES: usize = 1 << 20;
 
@@ -69,9 +69,9 @@ impl<B: Backend> Keelway for Service<B> {
         })?;
         let parts = into_parts(self.backend.fetch_block(slot, id).await?).map(move |part| {
             let _held_while_the_block_is = &turn;
-            Ok(part)
+            Ok(part?)
         });
-        Ok(Response::new(stream::iter(parts).boxed()))
+        Ok(Response::new(parts.boxed()))
     }
 
     async fn submit_fragments(
@@ -95,14 +95,21 @@ impl<B: Backend> Keelway for Service<B> {
     }
 }
 
+/// A piece is read only when the connection has room for it.
 fn into_parts(
-    FetchedBlock { block, batch_ends, pieces }: FetchedBlock,
-) -> impl Iterator<Item = BlockPart> {
+    WaitingBlock { block, batch_ends, pieces }: WaitingBlock,
+) -> impl Stream<Item = Result<BlockPart, Refusal>> {
     let first = BlockPart { block: Some(block), batch_ends, data: Bytes::new() };
-    let chunks = pieces.into_iter().flat_map(|mut piece| {
-        std::iter::from_fn(move || {
-            (!piece.is_empty()).then(|| piece.split_to(piece.len().min(LARGEST_PART_BYTES)))
-        })
+    let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
+        while unsent.is_empty() {
+            let read = tokio::task::spawn_blocking(|| (pieces.next(), pieces)).await;
+            let (Some(piece), later) = read.map_err(|_| Refusal::Stopping)? else {
+                return Ok(None);
+            };
+            (unsent, pieces) = (piece?, later);
+        }
+        let data = unsent.split_to(unsent.len().min(LARGEST_PART_BYTES));
+        Ok(Some((BlockPart { data, ..BlockPart::default() }, (unsent, pieces))))
     });
-    std::iter::once(first).chain(chunks.map(|data| BlockPart { data, ..BlockPart::default() }))
+    stream::iter([Ok(first)]).chain(rest)
 }

@@ -12,7 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use keelway_api::{
-    Backend, Feed, FetchedBlock, MOST_SUBSCRIBERS, NodeStatus, Refusal, Server, Start, proto,
+    Backend, Feed, FetchedBlock, MOST_SUBSCRIBERS, NodeStatus, Refusal, Server, Start,
+    WaitingBlock, proto,
 };
 use keelway_client::{Client, Error, Events};
 use keelway_log::{Options, SimDisk};
@@ -24,6 +25,7 @@ use tonic_health::pb::{
 use tonic_reflection::pb::v1 as reflection;
 
 const BIG_SLOT: u64 = 77;
+const UNREADABLE_SLOT: u64 = 78;
 
 #[derive(Default)]
 struct FakeHost {
@@ -46,8 +48,16 @@ impl Backend for FakeHost {
         NodeStatus { recoveries: 3, ..NodeStatus::default() }
     }
 
-    async fn fetch_block(&self, slot: u64, _: [u8; 32]) -> Result<FetchedBlock, Refusal> {
-        (slot == BIG_SLOT).then(big_block).ok_or(Refusal::NotFound("no such block".into()))
+    async fn fetch_block(&self, slot: u64, _: [u8; 32]) -> Result<WaitingBlock, Refusal> {
+        let failure = match slot {
+            BIG_SLOT => None,
+            UNREADABLE_SLOT => Some(Err(Refusal::Busy("can't read it back".into()))),
+            _ => return Err(Refusal::NotFound("no such block".into())),
+        };
+        let FetchedBlock { block, batch_ends, mut pieces } = big_block();
+        let last = pieces.pop().map(Ok);
+        let pieces = Box::new(pieces.into_iter().map(Ok).chain(failure.or(last)));
+        Ok(WaitingBlock { block, batch_ends, pieces })
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
@@ -242,6 +252,10 @@ async fn calls_reach_the_node_and_refusals_come_back() {
         assert_eq!((fetched.block, fetched.batch_ends), (sent.block, sent.batch_ends));
     }
     assert!(matches!(refusal(client.fetch_block(1, [0; 32]).await), Refusal::NotFound(_)));
+    assert!(matches!(
+        refusal(client.fetch_block(UNREADABLE_SLOT, [0; 32]).await),
+        Refusal::Busy(_)
+    ));
 
     let fragments: Vec<Bytes> = (0..5000).map(|nth| vec![nth as u8; 1228].into()).collect();
     client.submit_fragments(&fragments).await.unwrap();

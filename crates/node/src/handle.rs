@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_api::{Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, proto};
+use keelway_api::{
+    Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, WaitingBlock, proto,
+};
 use keelway_fragment::{Fragment, Root, Schedule, ScheduleError};
 use keelway_reassembly::{TipSource, Window};
 
@@ -50,19 +52,10 @@ impl NodeHandle {
     }
 
     /// Gets one whole block by slot and id, from the log or from peers. No event comes of it.
+    ///
+    /// The block that it returns is the host's memory, outside the node's limit.
     pub async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
-        self.core.readiness.lock().verdict().map_err(Refusal::CatchingUp)?;
-        let sets = match fetch::from_log(self.core.clone(), slot, id).await {
-            Ok(Some(sets)) => Some(sets),
-            // Peers can make up for a damaged log too.
-            missing => self.cluster.fetch(slot, id).await.map_or(missing, |sets| Ok(Some(sets)))?,
-        };
-        if sets.is_none() && self.core.is_stopping() {
-            return Err(Refusal::Stopping);
-        }
-        let not_found =
-            || Refusal::NotFound(format!("no block of slot {slot} with that id was found"));
-        sets.and_then(|sets| fetch::assemble(&sets)).ok_or_else(not_found)
+        fetch::load(fetch::find(self, slot, id).await?).await
     }
 
     /// Sets the window's tip. `None` hands it back to the clock.
@@ -159,8 +152,8 @@ impl Backend for ApiBackend {
         self.0.status()
     }
 
-    async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
-        self.0.fetch_block(slot, id).await
+    async fn fetch_block(&self, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
+        fetch::find(&self.0, slot, id).await
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

@@ -5,100 +5,100 @@
 
 use bytes::Bytes;
 use keelway_fragment::{Root, WholeSet};
+use keelway_reassembly::MAX_SETS_PER_SLOT;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
-use crate::message::Request;
-use crate::serve::{Store, chain};
-
-/// The part of a block that has been found so far.
+/// The rules between the sets of a block. It keeps none of their bytes.
 #[derive(Debug)]
-pub struct BlockFetch {
+pub struct BlockCheck {
+    chain_version: u16,
     slot: u64,
     id: Root,
-    /// Last set first.
-    sets: Vec<WholeSet>,
+    /// The set that was added last.
+    front: Option<Front>,
+    sets: usize,
     parity: RangeSet<u32>,
+    is_broken: bool,
 }
 
-/// A set whose bytes give its root.
 #[derive(Debug)]
-pub struct CheckedSet(WholeSet);
-
-impl CheckedSet {
-    /// Rebuilds the set in `image`. Its signature is checked if the slot's leader is still known.
-    pub fn new(image: Bytes, leader: Option<&PublicKey>) -> Option<Self> {
-        let set = WholeSet::from_image(image).ok()?;
-        let is_sound = match leader {
-            Some(leader) => set.is_signed_by(leader),
-            None => set.fragments().first()?.view().root() == *set.root(),
-        };
-        is_sound.then_some(Self(set))
-    }
-
-    /// The set with `root` and those before it, as far as the node's own log has them.
-    pub fn chain_in(store: &(impl Store + ?Sized), slot: u64, root: &Root) -> Vec<Self> {
-        chain(store, slot, root, u32::MAX).into_iter().map(Self).collect()
-    }
-
-    /// Its root.
-    pub fn root(&self) -> Root {
-        *self.0.root()
-    }
-
-    /// How many data indices it covers.
-    pub fn indices(&self) -> u32 {
-        self.0.coding().shape.k.into()
-    }
+struct Front {
+    index: u32,
+    chained_root: Root,
+    parent_offset: u16,
 }
 
-impl BlockFetch {
+impl BlockCheck {
     /// Starts with nothing.
-    pub fn new(slot: u64, id: Root) -> Self {
-        Self { slot, id, sets: Vec::new(), parity: RangeSet::new() }
+    pub fn new(chain_version: u16, slot: u64, id: Root) -> Self {
+        let parity = RangeSet::new();
+        Self { chain_version, slot, id, front: None, sets: 0, parity, is_broken: false }
     }
 
-    /// The root of the next set needed. `None` once the block is whole.
+    /// The root of the next set needed. `None` once the block is whole, or known to break a rule.
     pub fn wanted_root(&self) -> Option<Root> {
-        match self.sets.last() {
+        match &self.front {
+            _ if self.is_broken => None,
             None => Some(self.id),
-            Some(set) => (set.key().index > 0).then(|| *set.chained_root()),
+            Some(front) => (front.index > 0).then_some(front.chained_root),
         }
     }
 
-    /// The request for about `indices` more data indices. `None` once the block is whole.
-    pub fn request(&self, indices: u32) -> Option<Request> {
-        Some(Request::Chain { slot: self.slot, root: self.wanted_root()?, indices })
-    }
-
-    /// Adds `set` if it is the next one needed, and fits the sets after it.
-    pub fn add(&mut self, CheckedSet(set): CheckedSet) -> bool {
-        let coding = set.coding();
-        let parity = coding.first_parity..coding.first_parity + u32::from(coding.shape.m);
-        let fits = match self.sets.last() {
+    /// Adds `set`, whose bytes must give its root, if it is the next one needed and fits the sets
+    /// after it. If it is needed and does not fit, no source can have a better one.
+    pub fn add(&mut self, set: &WholeSet) -> bool {
+        if Some(*set.root()) != self.wanted_root() {
+            return false;
+        }
+        let parity = set.coding().first_parity..set.coding().parity_end();
+        let joins = match &self.front {
             None => set.ends_block(),
             Some(next) => {
                 !set.ends_block()
-                    && set.end() == next.key().index
-                    && set.parent_offset() == next.parent_offset()
+                    && set.end() == next.index
+                    && set.parent_offset() == next.parent_offset
             }
         };
-        let is_next = set.key().slot == self.slot && Some(*set.root()) == self.wanted_root();
-        let is_added = is_next && fits && !self.parity.overlaps(&parity);
-        if is_added {
+        self.is_broken = !joins
+            || (set.chain_version(), set.key().slot) != (self.chain_version, self.slot)
+            || self.parity.overlaps(&parity)
+            || self.sets == MAX_SETS_PER_SLOT;
+        if !self.is_broken {
+            self.sets += 1;
             self.parity.insert(parity);
-            self.sets.push(set);
+            self.front = Some(Front {
+                index: set.key().index,
+                chained_root: *set.chained_root(),
+                parent_offset: set.parent_offset(),
+            });
         }
-        is_added
+        !self.is_broken
     }
 
-    /// The block's slot.
-    pub fn slot(&self) -> u64 {
-        self.slot
+    /// The slot and id of the block's parent, if the block is whole.
+    pub fn parent(&self) -> Option<(u64, Root)> {
+        let first = self.front.as_ref().filter(|front| front.index == 0)?;
+        Some((self.slot - u64::from(first.parent_offset), first.chained_root))
     }
+}
 
-    /// The block's sets from index 0, if it is whole.
-    pub fn block(&self) -> Option<Vec<WholeSet>> {
-        self.wanted_root().is_none().then(|| self.sets.iter().rev().cloned().collect())
-    }
+/// The sets in a peer's answer, for as long as they chain back from `root` and their bytes give
+/// their roots. Signatures are checked if the slot's leader is still known.
+///
+/// A set is rebuilt only once its claimed root is the right one, so a liar wastes one at most.
+pub fn proven_sets(
+    images: Vec<Bytes>,
+    mut root: Root,
+    leader: Option<PublicKey>,
+) -> impl Iterator<Item = WholeSet> {
+    images.into_iter().map_while(move |image| {
+        let set = WholeSet::from_image(image).ok().filter(|set| *set.root() == root)?;
+        let is_sound = match &leader {
+            Some(leader) => set.is_signed_by(leader),
+            None => set.fragments().first()?.view().root() == root,
+        };
+        root = *set.chained_root();
+        is_sound.then_some(set)
+    })
 }

@@ -4,6 +4,7 @@
 //! simulator can drive them. [`net`] runs them over TLS, and [`relay`] sends fragments over UDP.
 
 mod counters;
+pub mod draft;
 pub mod fetch;
 mod list;
 pub mod local;

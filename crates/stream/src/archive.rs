@@ -165,30 +165,24 @@ impl Archive {
         self.look_up(slot, Need::Sets, |index, _| index.ending)
     }
 
-    /// All the sets of the block with this id, in order, or `None` if the log lacks any. The block
-    /// need not have been delivered: each set is vouched for by the one after it.
-    pub fn block_by_id(&self, slot: u64, id: &Root) -> Result<Option<Vec<WholeSet>>, LedgerError> {
-        let logged = self.sets(slot)?;
-        if !logged.iter().any(|set| set.ends_block && set.may_have_root(id)) {
-            return Ok(None);
-        }
-        // Read forwards, which the log does far faster, and checked backwards.
-        let sets = self.read_kept(logged).collect::<Result<Vec<_>, _>>()?;
-        let mut block: Vec<WholeSet> = Vec::new();
-        for set in sets.into_iter().rev() {
-            let belongs = match block.last() {
-                None => set.ends_block() && set.root() == id,
-                Some(later) => {
-                    set.root() == later.chained_root()
-                        && set.end() == later.key().index
-                        && set.parent_offset() == later.parent_offset()
-                        && !set.ends_block()
-                }
-            };
-            block.extend(belongs.then_some(set));
-        }
-        block.reverse();
-        Ok(block.first().is_some_and(|first| first.key().index == 0).then_some(block))
+    /// The logged set with `root` and those that it chains back to, last first, as far as the log
+    /// has them. They need not have been delivered, and are not checked against each other.
+    pub fn chain(
+        &self,
+        slot: u64,
+        mut root: Root,
+    ) -> Result<impl Iterator<Item = Result<WholeSet, LedgerError>>, LedgerError> {
+        let mut earlier = self.sets(slot)?;
+        earlier.truncate(
+            earlier.iter().rposition(|set| set.may_have_root(&root)).map_or(0, |at| at + 1),
+        );
+        let mut reads = self.read_kept(earlier.iter().rev().copied().collect());
+        // Asking the index first stops it at a hole, where reading on would find nothing.
+        Ok(std::iter::from_fn(move || {
+            earlier.truncate(earlier.iter().rposition(|set| set.may_have_root(&root))?);
+            let read = reads.find(|read| !read.as_ref().is_ok_and(|set| *set.root() != root))?;
+            Some(read.inspect(|set| root = *set.chained_root()))
+        }))
     }
 
     /// Leaves out the sets that have just been trimmed.

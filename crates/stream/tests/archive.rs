@@ -102,8 +102,9 @@ impl Node {
 }
 
 fn fetch(archive: &Archive, slot: u64, id: &[u8; 32]) -> Option<Vec<u8>> {
-    let sets = archive.block_by_id(slot, id).unwrap()?;
-    Some(sets.iter().flat_map(|set| set.payload()).collect())
+    let sets: Vec<_> = archive.chain(slot, *id).unwrap().map(Result::unwrap).collect();
+    let is_whole = sets.first()?.ends_block() && sets.last()?.key().index == 0;
+    is_whole.then(|| sets.iter().rev().flat_map(|set| set.payload()).collect())
 }
 
 #[test]

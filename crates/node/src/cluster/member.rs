@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use keelway_api::proto::PeerStatus;
-use keelway_fragment::{PublicKey, Root, Signer, WholeSet};
+use keelway_fragment::{PublicKey, Signer};
+use keelway_peers::draft::Draft;
 use keelway_peers::local::LocalLog;
 use keelway_peers::net::{Endpoint, Parts, Service};
 use keelway_peers::repair::Readiness;
@@ -107,11 +108,11 @@ impl Member {
         }
     }
 
-    pub async fn fetch(&self, slot: u64, id: Root) -> Option<Vec<WholeSet>> {
+    pub async fn fetch(&self, draft: Arc<Draft>) {
         // A set of tasks, so that a caller who gives up ends the fetch.
         let mut task = tokio::task::JoinSet::new();
-        task.spawn_on(self.service.clone().fetch(slot, id), &self.runtime);
-        task.join_next().await?.ok()?
+        task.spawn_on(self.service.clone().fetch(draft), &self.runtime);
+        task.join_next().await;
     }
 
     pub fn status(&self) -> PeerStatus {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_api::proto;
-use keelway_fragment::{Root, Signer, WholeSet, peek_key};
+use keelway_fragment::{Signer, peek_key};
+use keelway_peers::draft::Draft;
 use keelway_peers::relay::{Relay, Routes};
 use keelway_peers::{Counters, PeerList};
 use keelway_reassembly::Origin;
@@ -81,9 +82,11 @@ impl Cluster {
         }
     }
 
-    /// The sets of the block with this id, if peers have them.
-    pub async fn fetch(&self, slot: u64, id: Root) -> Option<Vec<WholeSet>> {
-        self.member.as_ref()?.fetch(slot, id).await
+    /// Adds to `draft` what peers have of it.
+    pub async fn fetch(&self, draft: Arc<Draft>) {
+        if let Some(member) = &self.member {
+            member.fetch(draft).await;
+        }
     }
 
     fn routes(&self) -> Routes {

@@ -1,25 +1,28 @@
-//! Fetches a block by id from whichever peers have it.
+//! Fetches what a block lacks from whichever peers have it.
 //!
 //! Several peers are tried at once, and each may add the next sets. One that is overtaken stands by
 //! and steps in if progress slows, so a slow or lying peer costs little and the block is sent about
-//! once.
+//! once. One that gives little must make way for the others, and gets its turn again after them.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use keelway_fragment::{Root, WholeSet};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keelway_fragment::{PARITY_BYTES, Root};
 use keelway_signature::PublicKey;
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Host, Service};
+use super::{Host, Receiver, Sender, Service};
 use crate::counters::Counter;
-use crate::fetch::{BlockFetch, CheckedSet};
-use crate::message::{Answer, Call, MAX_REQUEST_INDICES};
+use crate::draft::Draft;
+use crate::fetch::proven_sets;
+use crate::message::{Answer, Call, MAX_REQUEST_INDICES, Reply, Request};
 use crate::repair::{Leaders, PATIENCE};
 
 const PEERS_AT_ONCE: usize = 8;
@@ -28,133 +31,168 @@ const SEARCH_TIME: Duration = Duration::from_secs(20);
 /// No fetch takes longer, however slowly a sole holder trickles.
 const TOTAL_TIME: Duration = Duration::from_secs(300);
 /// A peer that stands by asks again when fewer than a full request's indices came in this time.
+/// No peer is called again sooner.
 const STAND_BY: Duration = Duration::from_millis(500);
+/// A peer keeps its place only if it gave over a third of what came in this time.
+const TURN: Duration = Duration::from_secs(2);
+/// What a peer is asked for at first, and again after slow or short answers.
+const LEAST_INDICES: u32 = 32;
+/// Every peer has room for this many. Beyond it they share one full request, which a liar can hog.
+const OWN_INDICES: u32 = 128;
+/// An answer's last set may reach this far beyond the indices asked for.
+const OVERSHOOT: u32 = keelway_fragment::MAX_SHARDS as u32 - 1;
 
-struct Shared {
-    block: BlockFetch,
-    indices: u32,
-    progressed_at: Instant,
+struct Search<'a, H> {
+    service: &'a Service<H>,
+    draft: &'a Arc<Draft>,
+    /// Bounds the answers in memory.
+    spare_indices: Semaphore,
 }
 
-pub(super) async fn fetch<H: Host>(
-    service: &Arc<Service<H>>,
-    slot: u64,
-    id: Root,
-) -> Option<Vec<WholeSet>> {
-    let block = BlockFetch::new(slot, id);
-    let shared = Arc::new(Mutex::new(Shared { block, indices: 0, progressed_at: Instant::now() }));
-    add_from_log(service, &shared).await.ok()?;
-
-    let tries = stream::iter(candidates(service, slot));
-    let mut tries =
-        tries.map(|peer| ask(service, peer, slot, &shared)).buffer_unordered(PEERS_AT_ONCE);
-    let search = async {
-        while shared.lock().block.wanted_root().is_some()
-            && shared.lock().progressed_at.elapsed() < SEARCH_TIME
-            && tries.next().await.is_some()
-        {}
-    };
-    timeout(TOTAL_TIME, search).await.ok()?;
-    shared.lock().block.block()
-}
-
-/// Two versions of a block often share their first sets, so the log is tried at each step.
-async fn add_from_log<H: Host>(
-    service: &Arc<Service<H>>,
-    shared: &Arc<Mutex<Shared>>,
-) -> io::Result<()> {
-    let Some((slot, root)) = ({
-        let block = &shared.lock().block;
-        block.wanted_root().map(|root| (block.slot(), root))
-    }) else {
-        return Ok(());
-    };
-    let service = service.clone();
-    let sets =
-        spawn_blocking(move || CheckedSet::chain_in(service.parts.host.log(), slot, &root)).await?;
-    let block = &mut shared.lock().block;
-    sets.into_iter().all(|set| block.add(set));
-    Ok(())
-}
-
-/// Every other peer: partners, then the slot's leader, then the rest in random order.
-fn candidates<H: Host>(service: &Service<H>, slot: u64) -> Vec<PublicKey> {
-    let mut peers: Vec<_> = service.list().peers().iter().map(|peer| peer.identity).collect();
-    peers.retain(|peer| *peer != service.parts.endpoint.identity());
-    peers.shuffle(&mut rand::rng());
-    let (partners, leader) = (service.partners.lock(), service.parts.host.chain().leader(slot));
-    peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != leader));
-    peers
-}
-
-/// Asks one peer until the block is whole, or the peer has no more or fails.
-async fn ask<H: Host>(
-    service: &Arc<Service<H>>,
+struct Candidate {
     peer: PublicKey,
-    slot: u64,
-    shared: &Arc<Mutex<Shared>>,
-) -> io::Result<()> {
-    let (mut sender, mut receiver) = timeout(PATIENCE, service.connect(peer)).await??;
-    let leader = service.parts.host.chain().leader(slot);
-    let mut indices = 32;
-    loop {
-        let (wanted, request) = {
-            let block = &shared.lock().block;
-            (block.wanted_root(), block.request(indices))
-        };
-        let Some(request) = request else { return Ok(()) };
+    /// It is called again only for another root than this.
+    last_asked: Option<Root>,
+    not_before: Instant,
+    /// The size of its next request. A distant peer needs longer than one turn to reach a useful one.
+    indices: u32,
+}
+
+/// What came of one request.
+struct Gain {
+    /// The indices of the sets that were what was asked for.
+    proven: u32,
+    /// Those of them that no other peer gave first.
+    added: u32,
+    is_quick_and_full: bool,
+}
+
+pub(super) async fn fetch<H: Host>(service: &Service<H>, draft: &Arc<Draft>) {
+    let spare_indices = Semaphore::new((MAX_REQUEST_INDICES - OWN_INDICES) as usize);
+    let _ = timeout(TOTAL_TIME, Search { service, draft, spare_indices }.run()).await;
+}
+
+impl<H: Host> Search<'_, H> {
+    async fn run(&self) {
+        let (mut waiting, mut visits) = (self.candidates(), FuturesUnordered::new());
+        let (mut progress, mut deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
+        while let Some(root) = progress.wanted {
+            while visits.len() < PEERS_AT_ONCE
+                && let Some(next) = waiting.iter().position(|one| one.last_asked != Some(root))
+            {
+                visits.extend(waiting.remove(next).map(|candidate| self.visit(candidate)));
+            }
+            tokio::select! {
+                biased;
+                () = self.draft.moved_on_from(progress) => {
+                    (progress, deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
+                }
+                () = sleep_until(deadline) => return,
+                visited = visits.next() => match visited {
+                    Some(candidate) => waiting.push_back(candidate),
+                    None => return,
+                },
+            }
+        }
+    }
+
+    /// Every other peer: partners, then the slot's leader, then the rest in random order.
+    fn candidates(&self) -> VecDeque<Candidate> {
+        let service = self.service;
+        let mut peers: Vec<_> = service.list().peers().iter().map(|peer| peer.identity).collect();
+        peers.retain(|peer| *peer != service.parts.endpoint.identity());
+        peers.shuffle(&mut rand::rng());
+        let (partners, leader) = (service.partners.lock(), self.leader());
+        peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != leader));
+        let (not_before, indices) = (Instant::now(), LEAST_INDICES);
+        let candidate = |peer| Candidate { peer, last_asked: None, not_before, indices };
+        peers.into_iter().map(candidate).collect()
+    }
+
+    fn leader(&self) -> Option<PublicKey> {
+        self.service.parts.host.chain().leader(self.draft.slot())
+    }
+
+    async fn visit(&self, mut candidate: Candidate) -> Candidate {
+        if candidate.not_before > Instant::now() {
+            sleep_until(candidate.not_before).await;
+        }
+        candidate.last_asked = self.draft.progress().wanted;
+        if self.draw_from(&mut candidate).await.is_err() {
+            candidate.indices = LEAST_INDICES;
+        }
+        Candidate { not_before: Instant::now() + STAND_BY, ..candidate }
+    }
+
+    /// Asks one peer until it has no more, fails or must make way.
+    async fn draw_from(&self, candidate: &mut Candidate) -> io::Result<()> {
+        let Candidate { peer, last_asked, indices, .. } = candidate;
+        let mut link = timeout(PATIENCE, self.service.connect(*peer)).await??;
+        loop {
+            let (turn_end, found_before) = (Instant::now() + TURN, self.draft.progress().indices);
+            let mut given = 0;
+            while Instant::now() < turn_end {
+                let Some(root) = self.draft.progress().wanted else { return Ok(()) };
+                *last_asked = Some(root);
+                let gain = self.ask(&mut link, root, *indices).await?;
+                if gain.proven == 0 {
+                    return Ok(());
+                }
+                given += gain.added;
+                *indices = if gain.is_quick_and_full { *indices * 2 } else { *indices / 2 }
+                    .clamp(LEAST_INDICES, MAX_REQUEST_INDICES);
+                if gain.added < gain.proven {
+                    self.stand_by(turn_end).await;
+                }
+            }
+            if 3 * given <= self.draft.progress().indices - found_before {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Asks for `indices` back from `root`, or as many as there is room for.
+    async fn ask(
+        &self,
+        (sender, receiver): &mut (Sender<Call>, Receiver<Reply>),
+        root: Root,
+        indices: u32,
+    ) -> io::Result<Gain> {
+        let own = indices.min(OWN_INDICES);
+        let extra = (indices - own).min(self.spare_indices.available_permits() as u32);
+        let _room = self.spare_indices.acquire_many(extra).await;
+        let (slot, indices) = (self.draft.slot(), own + extra);
         let asked_at = Instant::now();
         let exchange = async {
-            service.count(Counter::SentBytes, sender.send(&Call { id: 0, request }).await?);
-            receiver.receive().await
+            let call = Call { id: 0, request: Request::Chain { slot, root, indices } };
+            self.service.count(Counter::SentBytes, sender.send(&call).await?);
+            // Even a set of one index is shorter, as an image, than a parity fragment.
+            receiver.receive_at_most((indices + OVERSHOOT) as usize * PARITY_BYTES).await
         };
         let (reply, bytes) = timeout(PATIENCE, exchange).await??;
-        service.count(Counter::ReceivedBytes, bytes);
+        self.service.count(Counter::ReceivedBytes, bytes);
         let is_quick = asked_at.elapsed() < PATIENCE / 4;
-        indices = if is_quick { indices * 2 } else { indices / 2 }.clamp(32, MAX_REQUEST_INDICES);
 
-        let Answer::Chain(images) = reply.answer else { return Ok(()) };
-        let check = move || {
-            images.into_iter().map_while(|image| CheckedSet::new(image, leader.as_ref())).collect()
+        let Answer::Chain(images) = reply.answer else {
+            return Err(io::ErrorKind::NotFound.into());
         };
-        let sets: Vec<CheckedSet> = spawn_blocking(check).await?;
-        if sets.first().map(CheckedSet::root) != wanted {
-            return Ok(());
-        }
-        let is_overtaken = shared.lock().block.wanted_root() != wanted;
-        let has_added = shared.lock().add(sets);
-        if has_added {
-            add_from_log(service, shared).await?;
-        }
-        if is_overtaken && shared.lock().block.wanted_root().is_some() {
-            stand_by(shared).await;
-        } else if !has_added {
-            return Ok(());
-        }
+        let (draft, leader) = (self.draft.clone(), self.leader());
+        let add = move || {
+            let sets: Vec<_> = proven_sets(images, root, leader).collect();
+            let proven = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
+            let added = if sets.is_empty() { 0 } else { draft.add(&sets) };
+            Gain { proven, added, is_quick_and_full: is_quick && proven >= indices }
+        };
+        Ok(spawn_blocking(add).await?)
     }
-}
 
-async fn stand_by(shared: &Mutex<Shared>) {
-    loop {
-        let before = shared.lock().indices;
-        sleep(STAND_BY).await;
-        if shared.lock().indices < before + MAX_REQUEST_INDICES {
-            return;
-        }
-    }
-}
-
-impl Shared {
-    /// Adds the sets that no other peer gave first, and returns whether there were any.
-    fn add(&mut self, sets: Vec<CheckedSet>) -> bool {
-        let (before, wanted) = (self.indices, self.block.wanted_root());
-        for set in sets.into_iter().skip_while(|set| Some(set.root()) != wanted) {
-            let indices = set.indices();
-            if !self.block.add(set) {
-                break;
+    async fn stand_by(&self, turn_end: Instant) {
+        while Instant::now() < turn_end {
+            let before = self.draft.progress().indices;
+            sleep(STAND_BY).await;
+            if self.draft.progress().indices < before + MAX_REQUEST_INDICES {
+                return;
             }
-            (self.indices, self.progressed_at) = (self.indices + indices, Instant::now());
         }
-        self.indices > before
     }
 }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::{Root, WholeSet};
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -20,12 +19,13 @@ use tokio::time::Instant;
 
 pub use self::tls::{Endpoint, Receiver, Sender};
 use crate::counters::{Counter, Counters};
+use crate::draft::Draft;
 use crate::list::PeerList;
 use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
 use crate::repair::{Readiness, View};
 
-/// Blocks fetched by id at one time. Each is held in memory whole.
+/// Blocks fetched from peers at one time.
 const CONCURRENT_FETCHES: usize = 2;
 
 /// The node that a [`Service`] works for.
@@ -82,10 +82,10 @@ impl<H: Host> Service<H> {
         }
     }
 
-    /// The sets of the block with `id`, from index 0: from the log, from peers, or from both.
-    pub async fn fetch(self: Arc<Self>, slot: u64, id: Root) -> Option<Vec<WholeSet>> {
-        let _turn = self.fetches.acquire().await.ok()?;
-        fetcher::fetch(&self, slot, id).await
+    /// Adds to `draft` what peers have, until it wants no more or the search is given up.
+    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>) {
+        let _turn = self.fetches.acquire().await;
+        fetcher::fetch(&self, &draft).await;
     }
 
     /// How many partners have answered and are still connected.

@@ -34,6 +34,8 @@ use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
+/// A connection keeps no larger buffer between messages.
+const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
 /// One node's end of all its connections.
 #[derive(Clone)]
@@ -146,7 +148,7 @@ fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
 
 fn split<Out: Message, In: Message>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
     let (read, write) = tokio::io::split(stream);
-    let read = LengthDelimitedCodec::builder().max_frame_length(In::MAX_BYTES).new_read(read);
+    let read = FramedRead::new(read, LengthDelimitedCodec::new());
     (Sender(write, PhantomData), Receiver(read, PhantomData))
 }
 
@@ -176,11 +178,21 @@ pub struct Receiver<M>(FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>, Phant
 impl<M: Message> Receiver<M> {
     /// The next message, with its size in bytes. A closed connection is an error. Safe to cancel.
     pub async fn receive(&mut self) -> io::Result<(M, usize)> {
+        self.receive_at_most(M::MAX_BYTES).await
+    }
+
+    /// Like [`Self::receive`], but a message over `bytes` is an error before it takes any memory.
+    pub async fn receive_at_most(&mut self, bytes: usize) -> io::Result<(M, usize)> {
+        self.0.decoder_mut().set_max_frame_length(bytes.min(M::MAX_BYTES));
         let closed = || io::Error::other("it closed the connection; is this node on its list?");
         let frame = match self.0.next().await {
             Some(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Err(closed()),
             frame => frame.unwrap_or_else(|| Err(closed())),
         }?;
+        if frame.len() > KEPT_BUFFER_BYTES {
+            // What follows the frame shares its buffer, and would keep all of it alive.
+            *self.0.read_buffer_mut() = self.0.read_buffer()[..].into();
+        }
         let message = M::decode(&frame).ok_or_else(|| io::Error::other("it sent a bad message"))?;
         Ok((message, frame.len()))
     }

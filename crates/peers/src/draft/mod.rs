@@ -1,0 +1,160 @@
+//! A block that is being fetched. Sets from the log and from peers pass the same [`BlockCheck`],
+//! and their bytes wait on the disk, so a fetch takes the same memory whatever the block's size.
+
+mod spool;
+
+use std::io;
+use std::path::PathBuf;
+
+use keelway_fragment::{Root, WholeSet};
+use keelway_ledger::LedgerError;
+use keelway_stream::archive::Archive;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub use self::spool::Spool;
+use crate::fetch::BlockCheck;
+
+/// The end of a block, as far back as it has been found.
+pub struct Draft {
+    slot: u64,
+    archive: Archive,
+    /// Locked while the disk is waited for. `None` once it is finished.
+    work: Mutex<Option<Work>>,
+    progress: watch::Sender<Progress>,
+}
+
+struct Work {
+    check: BlockCheck,
+    /// An error here ends the fetch.
+    spool: io::Result<Spool>,
+    bytes: u32,
+    /// How far each end of a batch is from the end of the block, last first.
+    batch_ends: Vec<u32>,
+    indices: u32,
+    log_error: Option<LedgerError>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    /// `None` once no further set is of any use.
+    pub wanted: Option<Root>,
+    /// How many data indices have been found.
+    pub indices: u32,
+}
+
+/// A whole block that keeps every rule.
+pub struct Found {
+    /// Its parent's slot.
+    pub parent_slot: u64,
+    /// Its parent's id.
+    pub parent_id: Root,
+    /// Its size.
+    pub bytes: u32,
+    /// Offsets in the block at which a batch ends.
+    pub batch_ends: Vec<u32>,
+    /// Its bytes.
+    pub parts: Spool,
+}
+
+/// Why a fetch gave no block.
+#[derive(Debug)]
+pub enum Unfound {
+    /// No source had a set, or the sets break a rule.
+    Missing,
+    /// The log has a set that it can't read, and no peer made up for that.
+    DamagedLog(LedgerError),
+    /// The bytes could not be written.
+    Unwritable(io::Error),
+}
+
+impl Draft {
+    /// Starts with what the log has, and keeps the bytes in `folder`. It waits for the disk.
+    pub fn new(archive: Archive, folder: PathBuf, chain_version: u16, slot: u64, id: Root) -> Self {
+        let work = Work {
+            check: BlockCheck::new(chain_version, slot, id),
+            spool: Ok(Spool::new(folder)),
+            bytes: 0,
+            batch_ends: Vec::new(),
+            indices: 0,
+            log_error: None,
+        };
+        let progress = watch::Sender::new(work.progress());
+        let draft = Self { slot, archive, work: Mutex::new(Some(work)), progress };
+        draft.add(&[]);
+        draft
+    }
+
+    /// Whether peers could be of any use.
+    pub fn wants_more(&self) -> bool {
+        self.progress().wanted.is_some()
+    }
+
+    /// The block, if it is whole. Nothing is added afterwards. It may wait for the disk.
+    pub fn finish(&self) -> Result<Found, Unfound> {
+        let work = self.work.lock().take().ok_or(Unfound::Missing)?;
+        let log_error = work.progress().wanted.and(work.log_error);
+        let parts = work.spool.map_err(Unfound::Unwritable)?;
+        let (parent_slot, parent_id) =
+            work.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
+        let batch_ends = work.batch_ends.iter().rev().map(|after| work.bytes - after).collect();
+        Ok(Found { parent_slot, parent_id, bytes: work.bytes, batch_ends, parts })
+    }
+
+    /// Adds those of a peer's proven sets that nobody gave first, and returns how many indices they
+    /// cover. Then it goes on from the log, since two versions of a block often share their first
+    /// sets. It waits for the disk.
+    pub(crate) fn add(&self, sets: &[WholeSet]) -> u32 {
+        let Some(work) = &mut *self.work.lock() else { return 0 };
+        let before = work.indices;
+        sets.iter().for_each(|set| work.add(set));
+        let added = work.indices - before;
+        work.log_error = work.add_from_log(&self.archive, self.slot).err();
+        self.progress.send_replace(work.progress());
+        added
+    }
+
+    pub(crate) fn slot(&self) -> u64 {
+        self.slot
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    /// Resolves once the fetch has got past `seen`.
+    pub(crate) async fn moved_on_from(&self, seen: Progress) {
+        let _ = self.progress.subscribe().wait_for(|now| now.wanted != seen.wanted).await;
+    }
+}
+
+impl Work {
+    fn progress(&self) -> Progress {
+        let wanted = self.check.wanted_root().filter(|_| self.spool.is_ok());
+        Progress { wanted, indices: self.indices }
+    }
+
+    fn add(&mut self, set: &WholeSet) {
+        if let Ok(spool) = &mut self.spool
+            && self.check.add(set)
+        {
+            if let Err(error) = spool.prepend(&set.payload()) {
+                self.spool = Err(error);
+            }
+            self.bytes += set.payload_len() as u32;
+            self.batch_ends.extend(set.batch_ends().iter().rev().map(|end| self.bytes - end));
+            self.indices += u32::from(set.coding().shape.k);
+        }
+    }
+
+    fn add_from_log(&mut self, archive: &Archive, slot: u64) -> Result<(), LedgerError> {
+        let Some(root) = self.progress().wanted else { return Ok(()) };
+        let mut sets = archive.chain(slot, root)?;
+        while self.progress().wanted.is_some()
+            && let Some(set) = sets.next()
+        {
+            self.add(&set?);
+        }
+        Ok(())
+    }
+}

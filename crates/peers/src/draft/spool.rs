@@ -1,0 +1,108 @@
+//! Bytes that come last first and are read first to last, with one part of them in memory.
+//!
+//! The rest waits in a file without a name, so nothing is left of it after a crash.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use twox_hash::XxHash3_64;
+
+const PART_BYTES: usize = 128 << 10;
+
+/// As an iterator it gives the bytes back, part by part. Both ways may wait for the disk.
+pub struct Spool {
+    folder: PathBuf,
+    /// The first bytes are `front[room..]`.
+    front: Vec<u8>,
+    room: usize,
+    /// Made when the first part is full.
+    file: Option<File>,
+    /// One for each part in the file, last part first.
+    checksums: Vec<u64>,
+}
+
+impl Spool {
+    pub(super) fn new(folder: PathBuf) -> Self {
+        let front = vec![0; PART_BYTES];
+        Self { folder, front, room: PART_BYTES, file: None, checksums: Vec::new() }
+    }
+
+    pub(super) fn prepend(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if self.room == 0 {
+                self.write_front()?;
+            }
+            let (rest, fitting) = bytes.split_at(bytes.len().saturating_sub(self.room));
+            self.room -= fitting.len();
+            self.front[self.room..][..fitting.len()].copy_from_slice(fitting);
+            bytes = rest;
+        }
+        Ok(())
+    }
+
+    fn write_front(&mut self) -> io::Result<()> {
+        let offset = self.end_of_parts();
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(tempfile::tempfile_in(&self.folder)?),
+        };
+        file.write_all_at(&self.front, offset)?;
+        self.checksums.push(XxHash3_64::oneshot(&self.front));
+        self.room = PART_BYTES;
+        Ok(())
+    }
+
+    fn read_part(&self, file: &File, checksum: u64) -> io::Result<Bytes> {
+        let mut part = vec![0; PART_BYTES];
+        file.read_exact_at(&mut part, self.end_of_parts())?;
+        match XxHash3_64::oneshot(&part) == checksum {
+            true => Ok(part.into()),
+            false => Err(io::Error::other("the disk gave back other bytes than it was given")),
+        }
+    }
+
+    fn end_of_parts(&self) -> u64 {
+        (self.checksums.len() * PART_BYTES) as u64
+    }
+}
+
+impl Iterator for Spool {
+    type Item = io::Result<Bytes>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if !self.front.is_empty() {
+            return Some(Ok(Bytes::from(std::mem::take(&mut self.front)).slice(self.room..)));
+        }
+        let checksum = self.checksums.pop()?;
+        Some(self.read_part(self.file.as_ref()?, checksum))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spool_of(bytes: &[u8]) -> Spool {
+        let mut spool = Spool::new(std::env::temp_dir());
+        bytes.rchunks(30_011).for_each(|piece| spool.prepend(piece).unwrap());
+        spool
+    }
+
+    #[test]
+    fn bytes_come_back_in_order_at_every_edge_of_a_part() {
+        for len in [0, 1, PART_BYTES - 1, PART_BYTES, PART_BYTES + 1, 3 * PART_BYTES] {
+            let bytes: Vec<_> = (0..len).map(|at| (at % 251) as u8).collect();
+            assert!(spool_of(&bytes).map(Result::unwrap).collect::<Vec<_>>().concat() == bytes);
+        }
+    }
+
+    #[test]
+    fn a_part_that_changed_on_the_disk_is_never_given() {
+        let spool = spool_of(&[7; 3 * PART_BYTES]);
+        spool.file.as_ref().unwrap().write_all_at(&[8], 5).unwrap();
+        assert_eq!(spool.map(|part| part.is_ok()).collect::<Vec<_>>(), [true, true, false]);
+    }
+}

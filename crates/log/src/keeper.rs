@@ -23,6 +23,10 @@ const FILL_BYTES: u64 = 256 << 10;
 /// Leaves the disk to commits in between, and still fills at about twice the rate of full load.
 const FILL_PAUSE: Duration = Duration::from_millis(1);
 
+/// On a disk with little to spare, the pause is this many times as long as the write before it. The
+/// file is then only partly filled when it is needed, and commits and readers get the disk instead.
+const FILL_PAUSE_PER_WRITE: u32 = 4;
+
 const MOST_WAITING_CHORES: usize = 256;
 
 pub enum Chore {
@@ -241,10 +245,12 @@ impl Work {
         let mut offset = size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
         while offset < self.segment_bytes && !self.hurry.load(Ordering::Relaxed) {
             zeros.reuse_for(FILL_BYTES.min(self.segment_bytes - offset) as usize);
+            let began = self.folder.disk.now();
             file.write(offset, &zeros)?;
             offset += zeros.len() as u64;
             if self.folder.disk.allows_threads() {
-                std::thread::sleep(FILL_PAUSE);
+                let took = self.folder.disk.now() - began;
+                std::thread::sleep(FILL_PAUSE.max(took * FILL_PAUSE_PER_WRITE));
             }
         }
         Ok(())

@@ -137,8 +137,8 @@ impl Stage {
 }
 
 #[tokio::test]
-async fn an_answer_far_longer_than_was_asked_for_is_not_taken_in() {
-    let stage = Stage::new(1, 20).await;
+async fn an_answer_that_a_fetch_has_no_room_for_is_not_taken_in() {
+    let stage = Stage::new(1, 40).await;
     let listener = TcpListener::bind(stage.rig.peers[2].address).await.unwrap();
     let images: Vec<_> = stage.images.iter().rev().map(|(_, image)| image.clone()).collect();
     let answered = Arc::new(AtomicBool::new(false));

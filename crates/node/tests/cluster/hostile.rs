@@ -219,9 +219,7 @@ async fn a_near_peer_that_trickles_does_not_spoil_a_distant_peers_answers() {
             async move {
                 let (_, mut sender, mut receiver) = endpoint(peer).accept(stream).await.ok()?;
                 let mut has_answered = false;
-                while let Request::Chain { root, indices, .. } =
-                    receiver.receive().await.ok()?.0.request
-                {
+                while let Request::Chain { root, .. } = receiver.receive().await.ok()?.0.request {
                     if is_near {
                         if std::mem::replace(&mut has_answered, true) {
                             near_is_ahead.notify_one();
@@ -233,7 +231,7 @@ async fn a_near_peer_that_trickles_does_not_spoil_a_distant_peers_answers() {
                         let _ = timeout(Duration::from_secs(1), near_is_ahead.notified()).await;
                     }
                     let sets = images.iter().skip_while(|(of, _)| *of != root);
-                    let sets = sets.take(if is_near { 1 } else { indices as usize / 32 });
+                    let sets = sets.take(if is_near { 1 } else { 16 });
                     let answer = Answer::Chain(sets.map(|(_, image)| image.clone()).collect());
                     sender.send(&Reply { id: 0, answer }).await.ok()?;
                 }

@@ -167,9 +167,12 @@ impl<H: Host> Search<'_, H> {
             let call = Call { id: 0, request: Request::Chain { slot, root, indices } };
             self.service.count(Counter::SentBytes, sender.send(&call).await?);
             // Even a set of one index is shorter, as an image, than a parity fragment.
-            receiver.receive_at_most((indices + OVERSHOOT) as usize * PARITY_BYTES).await
+            let needed = receiver.next_size().await?.div_ceil(PARITY_BYTES) as u32;
+            let excess = needed.saturating_sub(OWN_INDICES + extra + OVERSHOOT);
+            let room = self.spare_indices.try_acquire_many(excess).map_err(io::Error::other)?;
+            io::Result::Ok((receiver.receive().await?, room))
         };
-        let (reply, bytes) = timeout(PATIENCE, exchange).await??;
+        let ((reply, bytes), _room_for_excess) = timeout(PATIENCE, exchange).await??;
         self.service.count(Counter::ReceivedBytes, bytes);
         let is_quick = asked_at.elapsed() < PATIENCE / 4;
 

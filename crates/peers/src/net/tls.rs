@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use bytes::{Buf, Bytes};
-use futures_util::StreamExt;
 use keelway_signature::{PublicKey, Signer, verify_strict};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -23,10 +22,9 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
     SignatureAlgorithm, SignatureScheme,
 };
-use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
 
@@ -34,8 +32,7 @@ use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
-/// A connection keeps no larger buffer between messages.
-const KEPT_BUFFER_BYTES: usize = 16 << 10;
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// One node's end of all its connections.
 #[derive(Clone)]
@@ -148,8 +145,7 @@ fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
 
 fn split<Out: Message, In: Message>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
     let (read, write) = tokio::io::split(stream);
-    let read = FramedRead::new(read, LengthDelimitedCodec::new());
-    (Sender(write, PhantomData), Receiver(read, PhantomData))
+    (Sender(write, PhantomData), Receiver { read, frame: Vec::new(), message: PhantomData })
 }
 
 /// The writing half of a connection.
@@ -172,29 +168,46 @@ impl<M: Message> Sender<M> {
     }
 }
 
-/// The reading half of a connection.
-pub struct Receiver<M>(FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>, PhantomData<M>);
+/// The reading half of a connection. It keeps no buffer between messages, as a codec would.
+pub struct Receiver<M> {
+    read: ReadHalf<Stream>,
+    /// What has come of the next frame.
+    frame: Vec<u8>,
+    message: PhantomData<M>,
+}
 
 impl<M: Message> Receiver<M> {
     /// The next message, with its size in bytes. A closed connection is an error. Safe to cancel.
     pub async fn receive(&mut self) -> io::Result<(M, usize)> {
-        self.receive_at_most(M::MAX_BYTES).await
+        let size = self.next_size().await?;
+        self.fill_to(LENGTH_BYTES + size).await?;
+        let message = M::decode(&std::mem::take(&mut self.frame)[LENGTH_BYTES..]);
+        Ok((message.ok_or_else(|| io::Error::other("it sent a bad message"))?, size))
     }
 
-    /// Like [`Self::receive`], but a message over `bytes` is an error before it takes any memory.
-    pub async fn receive_at_most(&mut self, bytes: usize) -> io::Result<(M, usize)> {
-        self.0.decoder_mut().set_max_frame_length(bytes.min(M::MAX_BYTES));
-        let closed = || io::Error::other("it closed the connection; is this node on its list?");
-        let frame = match self.0.next().await {
-            Some(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Err(closed()),
-            frame => frame.unwrap_or_else(|| Err(closed())),
-        }?;
-        if frame.len() > KEPT_BUFFER_BYTES {
-            // What follows the frame shares its buffer, and would keep all of it alive.
-            *self.0.read_buffer_mut() = self.0.read_buffer()[..].into();
+    /// The size of the next message, before it takes any memory. Safe to cancel.
+    pub(super) async fn next_size(&mut self) -> io::Result<usize> {
+        self.fill_to(LENGTH_BYTES).await?;
+        match (&self.frame[..]).get_u32() as usize {
+            size if size <= M::MAX_BYTES => Ok(size),
+            _ => Err(io::Error::other("it sent a message that is too long")),
         }
-        let message = M::decode(&frame).ok_or_else(|| io::Error::other("it sent a bad message"))?;
-        Ok((message, frame.len()))
+    }
+
+    async fn fill_to(&mut self, bytes: usize) -> io::Result<()> {
+        while let lacking @ 1.. = bytes.saturating_sub(self.frame.len()) {
+            self.frame.reserve_exact(lacking);
+            match (&mut self.read).take(lacking as u64).read_buf(&mut self.frame).await {
+                Ok(1..) => {}
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+                _ => {
+                    return Err(io::Error::other(
+                        "it closed the connection; is this node on its list?",
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Consumers on a stock gRPC client. They write down all that they get, and judge none of it.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
@@ -34,6 +35,10 @@ pub struct Link {
 impl Link {
     pub fn new(url: String) -> Arc<Self> {
         Arc::new(Self { url, ..Self::default() })
+    }
+
+    pub fn to_folder(data: &Path) -> Arc<Self> {
+        Self::new(format!("unix://{}/api.sock", data.display()))
     }
 
     pub fn client(&self) -> KeelwayClient<Channel> {

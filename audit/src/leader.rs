@@ -121,6 +121,7 @@ impl Leaders {
         let count = match conduct {
             Conduct::Honest => self.honest_sets,
             Conduct::Hoard => HOARDED_SETS,
+            Conduct::Crumble(count) => count,
             Conduct::Withhold | Conduct::Lie(_) => 4,
         };
         let (mut start, mut first_parity) = (0, 0);
@@ -130,6 +131,9 @@ impl Leaders {
             if self.mixed_shapes && conduct == Conduct::Honest {
                 (draft.k, draft.m) = (self.rng.random_range(1..=67), self.rng.random_range(1..=67));
                 (draft.ragged, draft.resigned) = (true, draft.ends_block);
+            }
+            if let Conduct::Crumble(_) = conduct {
+                (draft.k, draft.m) = (1, 1);
             }
             start += draft.k as u32;
             first_parity += draft.m as u32;

@@ -1,9 +1,13 @@
 //! Holds real Keelway nodes to their promises, knowing only the documents and the protocol file.
 //! Exits with 0 if every promise was kept, 1 if not, and 2 if the audit itself could not run.
 
+mod carrier;
 mod check;
 mod consumer;
+mod disk;
+mod edges;
 mod faults;
+mod fetcher;
 mod findings;
 mod leader;
 mod node;
@@ -41,7 +45,7 @@ enum Arguments {
     Run {
         /// The program under test
         keelway: PathBuf,
-        #[arg(default_values = ["quick-node", "quick-cluster"])]
+        #[arg(default_values = ["quick-node", "quick-cluster", "edges"])]
         scenarios: Vec<Name>,
         /// Decides the keys, the blocks and the faults
         #[arg(long, default_value_t = 1)]
@@ -50,15 +54,21 @@ enum Arguments {
         #[arg(long, default_value_os_t = std::env::temp_dir())]
         under: PathBuf,
     },
-    /// Runs one node for `watch`. Anyone who reaches the TCP port can use the node's API
+    /// Runs one node for `watch`. Anyone who reaches its TCP ports can use the node's API
     Serve {
         /// The program under test
         keelway: PathBuf,
         #[arg(long)]
         data_dir: PathBuf,
-        /// The address for fragments (UDP) and for the API (TCP)
+        /// The TCP address for the API. Fragments come on the next port
         #[arg(long)]
         listen: SocketAddr,
+        /// Gives the node the window and log of the `load` scenario
+        #[arg(long)]
+        full_load: bool,
+        /// How the disk treats the node's writes
+        #[arg(long, value_enum, default_value_t)]
+        writes: disk::Writes,
         #[command(flatten)]
         chain: Chain,
     },
@@ -69,6 +79,9 @@ enum Arguments {
         /// Sets in each block
         #[arg(long, default_value_t = 200)]
         sets: usize,
+        /// Sends the traffic of the `load` scenario
+        #[arg(long, conflicts_with = "sets")]
+        full_load: bool,
         /// How many power losses to wait for
         #[arg(long, default_value_t = 20)]
         losses: usize,
@@ -104,11 +117,17 @@ async fn perform(arguments: Arguments) -> Result<bool> {
             }
             audits.join_all().await.into_iter().try_fold(true, |all, one| Ok(one? && all))
         }
-        Arguments::Serve { keelway, data_dir, listen, chain } => {
-            remote::serve(keelway, data_dir, listen, chain).await.map(|()| true)
+        Arguments::Serve { keelway, data_dir, listen, full_load, writes, chain } => {
+            writes.impose()?;
+            let scenario = remote::scenario(full_load);
+            remote::serve(keelway, data_dir, listen, chain, scenario).await.map(|()| true)
         }
-        Arguments::Watch { node, sets, losses, seconds, chain } => {
-            remote::watch(&node, chain, sets, losses, seconds).await
+        Arguments::Watch { node, sets, full_load, losses, seconds, chain } => {
+            let mut scenario = remote::scenario(full_load);
+            if !full_load {
+                (scenario.sets_per_block, scenario.bogus_per_slot) = (sets, 15 * sets);
+            }
+            remote::watch(&node, chain, scenario, losses, seconds).await
         }
     }
 }

@@ -67,7 +67,6 @@ pub struct Node {
     pub data: PathBuf,
     pub link: Arc<Link>,
     pub record: NodeRecord,
-    pub peak_rss_mib: u64,
     setup: Arc<Setup>,
     child: Option<Child>,
     forwarded: Arc<Mutex<Vec<u64>>>,
@@ -80,10 +79,9 @@ impl Node {
         Self {
             number,
             address,
-            link: Link::new(format!("unix://{}/api.sock", data.display())),
+            link: Link::to_folder(&data),
             data,
             record: NodeRecord::default(),
-            peak_rss_mib: 0,
             setup: setup.clone(),
             child: None,
             forwarded: Arc::default(),
@@ -157,9 +155,7 @@ impl Node {
     pub async fn stop(&mut self, signal: Signal, findings: &mut Findings) -> Result<()> {
         let (number, scenario) = (self.number, self.setup.scenario.clone());
         let peak_kib = self.peak_rss_kib().with_context(|| format!("node {number} has died"))?;
-        self.peak_rss_mib = self.peak_rss_mib.max(peak_kib >> 10);
-        let within = peak_kib <= scenario.memory_limit_mib << 10;
-        hold!(findings, "memory-limit", within, "node {number} reached {peak_kib} KiB");
+        self.run().peak_rss_kib = Some(peak_kib);
         let signalled_us = now_us();
         self.signal(signal)?;
         let mut child = self.child.take().context("not started")?;

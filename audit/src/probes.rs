@@ -11,13 +11,12 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rand::{Rng, RngCore};
 use serde_json::json;
 use tokio::time::timeout;
-use xxhash_rust::xxh3::xxh3_128;
 
-use crate::consumer::{Link, trailer};
+use crate::fetcher::fetch;
 use crate::findings::{Findings, hold};
 use crate::node::Setup;
-use crate::proto::{FetchBlockRequest, event::Kind};
-use crate::record::{Conduct, Record, SECOND, Sent, SignedSet, now_us};
+use crate::proto::event::Kind;
+use crate::record::{Conduct, Record, SECOND, Sent, now_us};
 use crate::run::Audit;
 use crate::wire::{self, CHAIN_VERSION};
 
@@ -71,15 +70,11 @@ impl Audit {
             let ids = signed.sets.iter().filter(|set| set.ends_block).map(|set| set.root);
             for id in ids.chain([[7; 32]]) {
                 let (sets, mut found) = (signed.version(&id), Vec::new());
-                for node in &self.nodes {
-                    let (number, answer) = (node.number, fetch(&node.link, slot, &id).await);
-                    found.push(answer.is_ok());
-                    let kept = match &answer {
-                        Ok(data) => is_version(data, &sets),
-                        Err(name) => name == "not_found",
-                    };
-                    let answer = answer.map(|data| data.len());
-                    hold!(self.findings, "fetch", kept, "node {number}, slot {slot}: {answer:?}");
+                let sizes: Vec<_> = sets.iter().map(|set| set.bytes).collect();
+                for node in &mut self.nodes {
+                    let fetch = fetch(&node.link, slot, id, &sizes, Duration::ZERO).await;
+                    found.push(fetch.answer.is_ok());
+                    node.record.fetches.push(fetch);
                 }
                 let owed = signed.conduct == Conduct::Honest && !sets.is_empty();
                 let kept = !found.contains(&false) || !owed && !found.contains(&true);
@@ -113,21 +108,6 @@ fn kernel_drops(address: SocketAddr) -> Result<u64> {
     let by_inode: HashMap<_, _> =
         rows.filter(|row| row[1] == local).map(|row| (row[9], row[12])).collect();
     by_inode.values().map(|drops| Ok(drops.parse::<u64>()?)).sum()
-}
-
-async fn fetch(link: &Link, slot: u64, id: &[u8]) -> Result<Vec<u8>, String> {
-    let named = |status| trailer(&status, "keelway-error").unwrap_or(status.to_string());
-    let reply = link.client().fetch_block(FetchBlockRequest { slot, id: id.to_vec() }).await;
-    let (mut parts, mut data) = (reply.map_err(named)?.into_inner(), Vec::new());
-    while let Some(part) = parts.message().await.map_err(named)? {
-        data.extend(part.data);
-    }
-    Ok(data)
-}
-
-fn is_version(mut data: &[u8], sets: &[&SignedSet]) -> bool {
-    let mut next = |set: &&SignedSet| data.split_off(..set.bytes).map(xxh3_128) == Some(set.digest);
-    !sets.is_empty() && sets.iter().all(&mut next) && data.is_empty()
 }
 
 pub async fn verify_log(setup: &Setup, data: &Path, findings: &mut Findings) -> Result<()> {

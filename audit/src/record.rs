@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crate::leader::Chain;
-use crate::proto::{Event, event::Kind, subscribe_request::Start};
+use crate::proto::{Block, Event, event::Kind, subscribe_request::Start};
 use crate::wire::Root;
 
 pub const MS: u64 = 1000;
 pub const SECOND: u64 = 1000 * MS;
 pub const SLOT_US: u64 = 400 * MS;
+pub const MOST_SETS: usize = 16_384;
 
 pub fn now_us() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).expect("it is after 1970").as_micros() as u64
@@ -39,6 +40,8 @@ pub enum Conduct {
     Withhold,
     /// Sends one fragment too few of each of many sets.
     Hoard,
+    /// Cuts a sound block into this many sets of one data fragment.
+    Crumble(usize),
     /// Breaks the rule with this conflict kind, and no other.
     Lie(&'static str),
 }
@@ -74,7 +77,7 @@ impl SignedSlot {
     pub fn sending(&self) -> Option<Range<u64>> {
         let first = self.sets.iter().map(|set| set.first_sent_us).min()?;
         let last = self.sets.iter().map(|set| set.enough_sent_us).max()?;
-        self.sets.iter().all(|set| set.enough_sent_us > 0).then_some(first..last)
+        (first > 0 && self.sets.iter().all(|set| set.enough_sent_us > 0)).then_some(first..last)
     }
 
     /// The sets of the version whose last root is `id`, in order.
@@ -93,6 +96,54 @@ pub struct NodeRecord {
     /// When the node was down, paused, cut off or catching up.
     pub disturbed: Vec<Range<u64>>,
     pub lives: Vec<Life>,
+    pub fetches: Vec<Fetch>,
+    pub answers: Vec<Answer>,
+}
+
+/// One call of `FetchBlock`.
+#[derive(Clone)]
+pub struct Fetch {
+    pub slot: u64,
+    pub id: Root,
+    pub time: Range<u64>,
+    /// An error is the refusal's name, or `None` if the connection broke.
+    pub answer: Result<Fetched, Option<String>>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Fetched {
+    pub head: Option<Block>,
+    pub batch_ends: Vec<u32>,
+    pub bytes: usize,
+    /// A hash of the bytes at each set's place.
+    pub digests: Vec<u128>,
+}
+
+/// What a quiet node made of one request or packet.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub question: Question,
+    pub details: String,
+    /// The refusal's name or `ok`, or the packet's outcome.
+    pub got: String,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Question {
+    IntactCursor,
+    AlteredCursor,
+    OtherChainsCursor,
+    /// A subscription beside this many others.
+    Subscription(u32),
+    BadRequest,
+    /// A forgery that keeps every rule of form, if only just.
+    WellFormed,
+    Malformed,
+    OtherChainsPacket,
+    /// The leader's fragment, with a signature that only a lax check takes.
+    LaxSignature,
+    /// A forgery this many slots ahead of the tip that the host set.
+    FromTip(i64),
 }
 
 /// One process.
@@ -106,6 +157,9 @@ pub struct Run {
     pub disk: Disk,
     /// A hash of each packet that reached this run's `forward-to` address.
     pub forwarded: Vec<u64>,
+    pub peak_rss_kib: Option<u64>,
+    /// The node's count of packets at times on its own clock, if it is on another machine.
+    pub counted: Vec<(u64, u64)>,
 }
 
 /// What a run found in its data folder.

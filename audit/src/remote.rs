@@ -1,7 +1,7 @@
 //! An audit across two machines, so that the record outlives a power loss on the node's.
 //! The node is started and cut off from outside; `watch` learns of each start from its status.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -16,13 +16,17 @@ use crate::leader::Chain;
 use crate::node::Setup;
 use crate::record::{MS, NodeRecord, Record, Role, Run, SECOND, now_us};
 use crate::scenario::{Name, Scenario};
-use crate::traffic::Traffic;
+use crate::traffic::{Route, Traffic};
 use crate::wire::CHAIN_VERSION;
-use crate::{check, run};
+use crate::{carrier, check, run};
 
 const CALM_US: u64 = 12 * SECOND;
 
-fn scenario() -> Scenario {
+pub fn scenario(full_load: bool) -> Scenario {
+    if full_load {
+        let must_exercise = &["exact-bytes", "same-seq", "restart", "complete", "loaded-at-loss"];
+        return Scenario { timed: false, must_exercise, ..Name::Load.scenario() };
+    }
     Scenario {
         window_behind: 25,
         log_limit_mib: 256,
@@ -33,18 +37,21 @@ fn scenario() -> Scenario {
     }
 }
 
-/// Runs a node on `listen`, and passes the TCP port of that address through to its API.
+/// Runs a node on loopback. Passes `listen` through to its API, and the next port to its socket.
 pub async fn serve(
     keelway: PathBuf,
     data: PathBuf,
     listen: SocketAddr,
     chain: Chain,
+    scenario: Scenario,
 ) -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let setup = Setup { keelway, folder: folder.path().into(), chain, scenario: scenario() };
+    let setup = Setup { keelway, folder: folder.path().into(), chain, scenario };
     chain.write_schedule(&setup.schedule())?;
     let listener = TcpListener::bind(listen).await.with_context(|| format!("binding {listen}"))?;
-    let mut node = setup.run_command(listen, &data, CHAIN_VERSION).spawn()?;
+    let socket = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));
+    carrier::unload(carrier::address(listen)?, socket)?;
+    let mut node = setup.run_command(socket, &data, CHAIN_VERSION).spawn()?;
     loop {
         let (mut outside, _) = tokio::select! {
             accepted = listener.accept() => accepted?,
@@ -65,19 +72,19 @@ pub async fn serve(
 pub async fn watch(
     node: &str,
     chain: Chain,
-    sets: usize,
+    scenario: Scenario,
     losses: usize,
     most_s: u64,
 ) -> Result<bool> {
     let address = node.to_socket_addrs()?.next().context("the name has no address")?;
-    let scenario = Scenario { sets_per_block: sets, bogus_per_slot: 15 * sets, ..scenario() };
     let (link, mut record) = (Link::new(format!("http://{address}")), NodeRecord::default());
     let mut answered_us = 0;
     observe(&link, &mut record, &mut answered_us).await;
     ensure!(!record.runs.is_empty(), "{node} does not answer");
     let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
     let consumers = roles.map(|role| consumer::spawn(&link, role, chain, scenario.sleeper_s));
-    let traffic = Traffic::start(chain, &scenario, vec![address], link.clone())?;
+    let route = Route::Carried(carrier::address(address)?);
+    let traffic = Traffic::start(chain, &scenario, route, link.clone())?;
     let until_us = now_us() + most_s * SECOND;
     while now_us() < until_us {
         observe(&link, &mut record, &mut answered_us).await;
@@ -117,5 +124,7 @@ async fn observe(link: &Link, record: &mut NodeRecord, answered_us: &mut u64) {
         record.runs.push(Run { started_us, up_us, stopped_us: u64::MAX, ..Run::default() });
         link.run.store(record.runs.len() - 1, SeqCst);
     }
+    let run = record.runs.last_mut().expect("one was just added");
+    run.counted.push((status.unix_ms * MS, status.outcomes.values().sum()));
     *answered_us = now_us();
 }

@@ -20,9 +20,9 @@ use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
 use crate::record::{Disk, Life, Record, Role, SECOND, Seen, Sent, now_us};
 use crate::scenario::{Fault, Name};
-use crate::traffic::Traffic;
+use crate::traffic::{Route, Traffic};
 use crate::wire::CHAIN_VERSION;
-use crate::{check, probes};
+use crate::{check, fetcher, probes};
 
 pub struct Audit {
     pub setup: Arc<Setup>,
@@ -98,17 +98,29 @@ impl Audit {
         }
         for node in 0..scenario.nodes {
             self.nodes[node].wait(true).await?;
-            for role in [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor] {
+            let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
+            // Consumers who come and go would blur the count of subscriptions.
+            for role in roles.into_iter().filter(|&role| role == Role::Prompt || !scenario.edges) {
                 self.add_consumer(node, role);
             }
         }
         let addresses = self.nodes.iter().map(|node| node.address).collect();
         let host = self.nodes[0].link.clone();
-        let traffic = Traffic::start(self.setup.chain, &scenario, addresses, host)?;
+        let traffic =
+            Traffic::start(self.setup.chain, &scenario, Route::Loopback(addresses), host)?;
+        let fetchers = self.nodes.iter().filter(|_| scenario.fetches);
+        let fetchers: Vec<_> = fetchers
+            .map(|node| fetcher::Fetchers::start(&node.link, &self.setup, traffic.sent()))
+            .collect();
         let outcome = self.disturb(&traffic).await;
+        for (node, fetchers) in self.nodes.iter_mut().zip(fetchers) {
+            node.record.fetches = fetchers.finish().await;
+        }
         *sent = traffic.finish().await;
         outcome?;
-        if scenario.nodes == 1 {
+        if scenario.edges {
+            self.try_edges(sent).await?;
+        } else if scenario.nodes == 1 {
             self.count_packets().await?;
         } else {
             self.fetch_by_id(sent).await;
@@ -168,8 +180,6 @@ impl Audit {
             let told: u64 = losses.sum();
             hold!(self.findings, "overload", told >= dropped, "{told} of {dropped} drops reported");
         }
-        let peak_mib = self.nodes.iter().map(|node| node.peak_rss_mib).max().unwrap_or(0);
-        self.findings.figures.push(format!("peak memory: {peak_mib} MiB"));
         let nodes = self.nodes.into_iter().map(|node| node.record).collect();
         (Record { chain: self.setup.chain, sent, nodes }, self.findings)
     }
@@ -198,9 +208,17 @@ pub fn write_record(record: &Record, path: &Path) -> Result<()> {
     for (number, node) in record.nodes.iter().enumerate() {
         for (count, run) in node.runs.iter().enumerate() {
             let (time, clean) = (run.started_us..run.stopped_us, run.stopped_cleanly);
-            writeln!(file, "node {number} run {count} {time:?} {:?} clean {clean}", run.disk)?;
+            let (disk, kib) = (run.disk, run.peak_rss_kib);
+            writeln!(
+                file,
+                "node {number} run {count} {time:?} {disk:?} clean {clean} {kib:?} KiB"
+            )?;
         }
         writeln!(file, "node {number} disturbed {:?}", node.disturbed)?;
+        for fetch in &node.fetches {
+            let answer = fetch.answer.as_ref().map(|it| it.bytes);
+            writeln!(file, "node {number} fetch {} {:?} {answer:?}", fetch.slot, fetch.time)?;
+        }
         for (count, life) in node.lives.iter().enumerate() {
             writeln!(file, "node {number} consumer {count} {:?} {:?}", life.role, life.start)?;
             for entry in &life.entries {

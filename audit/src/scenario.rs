@@ -8,8 +8,14 @@ pub enum Name {
     QuickNode,
     /// A short run of four nodes, for two cores
     QuickCluster,
+    /// A short run of one node, and then requests and packets at each documented limit
+    Edges,
     /// One node at full load, through 210 kills
     Load,
+    /// One node at full load and with 256 MiB, through wipes, rollbacks and fetches
+    LoadWipes,
+    /// Three nodes with 40 MB blocks and 256 MiB, through wipes, rollbacks and fetches
+    BigBlocks,
     /// One node with little memory, lying leaders, wipes and an outage
     Hostile,
     /// Seven nodes with kills, wipes and partitions
@@ -37,9 +43,14 @@ pub enum Fault {
 pub struct Scenario {
     pub nodes: usize,
     pub sets_per_block: usize,
+    /// One slot in this many has a leader.
+    pub block_every: u64,
     /// Lying leaders, all shapes, sets without parity, and a check of relay.
     pub varied: bool,
     pub hoarders: bool,
+    /// Recent blocks are fetched by id all along.
+    pub fetches: bool,
+    pub edges: bool,
     pub bogus_per_slot: usize,
     pub sender_threads: usize,
     pub window_behind: u64,
@@ -62,6 +73,11 @@ impl Scenario {
         self.window_behind * SLOT_US
     }
 
+    /// How many slots of full 32:32 sets the log's limit has room for.
+    pub fn log_slots(&self) -> u64 {
+        (self.log_limit_mib << 20) / (self.sets_per_block as u64 * 32_000) * self.block_every
+    }
+
     pub fn has(&self, fault: Fault) -> bool {
         self.faults.iter().any(|&(it, _)| it == fault)
     }
@@ -73,8 +89,11 @@ impl Name {
         let quick = Scenario {
             nodes: 1,
             sets_per_block: 8,
+            block_every: 1,
             varied: true,
             hoarders: false,
+            fetches: false,
+            edges: false,
             bogus_per_slot: 100,
             sender_threads: 1,
             window_behind: 15,
@@ -99,6 +118,37 @@ impl Name {
                 faults: &[(Kill, 3), (KillAll, 1), (Wipe, 1), (RollBack, 1)],
                 must_exercise: &["exact-bytes", "complete", "caught-up", "fetch", "log-changed"],
                 ..quick
+            },
+            Self::Edges => Scenario {
+                varied: false,
+                edges: true,
+                window_behind: 50,
+                memory_limit_mib: 512,
+                log_limit_mib: 128,
+                calm_s: 2,
+                faults: &[],
+                must_exercise: &["most-sets", "cursors", "busy", "invalid", "outcomes", "window"],
+                ..quick
+            },
+            Self::LoadWipes => Scenario {
+                fetches: true,
+                memory_limit_mib: 256,
+                calm_s: 15,
+                faults: &[(Wipe, 6), (RollBack, 6), (Kill, 6)],
+                mean_fault_gap_ms: 5000,
+                timed: false,
+                must_exercise: &["log-changed", "complete", "fetch", "fetch-memory"],
+                ..Self::Load.scenario()
+            },
+            Self::BigBlocks => Scenario {
+                nodes: 3,
+                block_every: 3,
+                sender_threads: 3,
+                window_behind: 40,
+                faults: &[(Wipe, 4), (RollBack, 4), (Kill, 2), (Outage, 1)],
+                least_packets_per_s: 0,
+                must_exercise: &["log-changed", "caught-up", "fetch", "fetch-memory"],
+                ..Self::LoadWipes.scenario()
             },
             Self::Load => Scenario {
                 sets_per_block: 1300,

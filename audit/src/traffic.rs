@@ -2,7 +2,7 @@
 //! Node 0 is always sent enough of an honest set. In a cluster, the others mostly rely on it.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -14,6 +14,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::carrier::{self, Carrier};
 use crate::consumer::Link;
 use crate::leader::{Chain, LIES, Leaders};
 use crate::proto::SubmitFragmentsRequest;
@@ -32,9 +33,16 @@ pub struct Traffic {
     threads: Vec<JoinHandle<()>>,
 }
 
+/// The way from the senders to the nodes' sockets.
+pub enum Route {
+    Loopback(Vec<SocketAddr>),
+    /// Over TCP to `serve`, which has one node.
+    Carried(SocketAddr),
+}
+
 #[derive(Default)]
 struct Shared {
-    sent: Mutex<Sent>,
+    sent: Arc<Mutex<Sent>>,
     only_honest: AtomicBool,
     no_more_slots: AtomicBool,
     silent: AtomicBool,
@@ -63,18 +71,16 @@ impl Traffic {
     pub fn start(
         chain: Chain,
         scenario: &Scenario,
-        nodes: Vec<SocketAddr>,
+        route: Route,
         host: Arc<Link>,
     ) -> std::io::Result<Self> {
         let shared = Arc::new(Shared::default());
-        let from = if nodes[0].ip().is_loopback() { Ipv4Addr::LOCALHOST } else { 0.into() };
-        let sources = (0..HONEST_SOURCES + HOSTILE_SOURCES).map(|_| UdpSocket::bind((from, 0)));
-        let sources = Arc::new(sources.collect::<Result<Vec<_>, _>>()?);
+        let (sources, route) = (sources()?, Arc::new(route));
         let (mut threads, mut lanes) = (Vec::new(), Vec::new());
         for _ in 0..scenario.sender_threads {
             let (lane, shots) = mpsc::channel();
-            let (shared, sources, nodes) = (shared.clone(), sources.clone(), nodes.clone());
-            threads.push(thread::spawn(move || send(&shared, &shots, &sources, &nodes)));
+            let (shared, sources, route) = (shared.clone(), sources.clone(), route.clone());
+            threads.push(thread::spawn(move || send(&shared, &shots, &sources, &route)));
             lanes.push(lane);
         }
         let planner = Planner {
@@ -95,6 +101,11 @@ impl Traffic {
 
     pub fn only_honest(&self) {
         self.shared.only_honest.store(true, Relaxed);
+    }
+
+    /// What has been signed and sent so far.
+    pub fn sent(&self) -> Arc<Mutex<Sent>> {
+        self.shared.sent.clone()
     }
 
     /// Finishes the slots that are already encoded.
@@ -120,7 +131,17 @@ impl Shared {
     }
 }
 
-fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], to: &[SocketAddr]) {
+/// One loopback socket for each source of packets.
+pub fn sources() -> std::io::Result<Arc<[UdpSocket]>> {
+    (0..HONEST_SOURCES + HOSTILE_SOURCES).map(|_| UdpSocket::bind("127.0.0.1:0")).collect()
+}
+
+fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], route: &Route) {
+    let (mut carrier, mut batch) = (Carrier::default(), Vec::<Shot>::new());
+    let (most, rest) = match route {
+        Route::Loopback(_) => (1, Duration::from_micros(100)),
+        Route::Carried(_) => (carrier::BATCH_PACKETS, Duration::from_millis(1)),
+    };
     let (mut queue, mut arrivals) = (BTreeMap::new(), 0..u64::MAX);
     let mut packets = BTreeMap::<u64, u64>::new();
     while !shared.silent.load(Relaxed) {
@@ -128,14 +149,23 @@ fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], to
             queue.insert((shot.due_us, arrivals.next()), shot);
         }
         let now = now_us();
-        let Some(due) = queue.first_entry().filter(|first| first.key().0 <= now) else {
-            thread::sleep(Duration::from_micros(100));
-            continue;
+        let due = || Some(queue.first_entry().filter(|first| first.key().0 <= now)?.remove());
+        batch.clear();
+        batch.extend(std::iter::from_fn(due).take(most));
+        let taken = match route {
+            Route::Loopback(to) => {
+                batch.iter().all(|it| from[it.source].send_to(&it.packet, to[it.node]).is_ok())
+            }
+            Route::Carried(to) => {
+                carrier.carry(*to, batch.iter().map(|it| (it.source, &it.packet[..]))).is_ok()
+            }
         };
-        let shot: Shot = due.remove();
-        if from[shot.source].send_to(&shot.packet, to[shot.node]).is_ok() {
-            *packets.entry(now / SECOND).or_default() += 1;
-            shot.mark.into_iter().for_each(|mark| shared.note(mark, now));
+        if taken && !batch.is_empty() {
+            *packets.entry(now / SECOND).or_default() += batch.len() as u64;
+            batch.iter().filter_map(|shot| shot.mark).for_each(|mark| shared.note(mark, now));
+        }
+        if batch.len() < most {
+            thread::sleep(rest);
         }
     }
     for (second, count) in packets {
@@ -158,6 +188,7 @@ fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSend
         let conduct = match slot % 10 {
             // A leader that a busy machine has made late misses its slot.
             _ if now_us() > chain.start_us(slot) => continue,
+            _ if !slot.is_multiple_of(scenario.block_every) => continue,
             _ if !scenario.varied || shared.only_honest.load(Relaxed) => Conduct::Honest,
             1 | 5 | 7 => misconduct.next().expect("it cycles"),
             3 if scenario.hoarders => Conduct::Hoard,

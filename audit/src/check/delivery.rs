@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::{Heard, calm};
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
-use crate::record::{Conduct, MS, Record, Role, SECOND, Seen};
+use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, Role, SECOND, Seen};
 use crate::scenario::Scenario;
 
 /// Every node delivers each honest block that node 0 delivered or was surely sent.
@@ -21,6 +21,20 @@ pub(super) fn completeness(record: &Record, heard: &Heard, findings: &mut Findin
                 hold!(findings, "complete", kept, "node {number} never delivered slot {slot}");
             }
         }
+    }
+}
+
+/// A slot of the most sets allowed completes, and one with more is abandoned for it.
+pub(super) fn most_sets(record: &Record, heard: &Heard, findings: &mut Findings) {
+    for (&slot, signed) in record.sent.slots.iter().filter(|(_, signed)| heard.all_of(signed)) {
+        let Conduct::Crumble(count) = signed.conduct else { continue };
+        let ending = heard.node.prompt().kinds().find_map(|(_, kind)| match kind {
+            Kind::Block(it) if it.slot == slot => Some("block"),
+            Kind::Abandoned(it) if it.slot == slot => Some(&*it.reason),
+            _ => None,
+        });
+        let kept = ending == Some(if count > MOST_SETS { "too_many_sets" } else { "block" });
+        hold!(findings, "most-sets", kept, "slot {slot} of {count} sets ended in {ending:?}");
     }
 }
 
@@ -99,7 +113,7 @@ pub(super) fn latency(record: &Record, scenario: &Scenario, findings: &mut Findi
     }
 }
 
-pub(super) fn offered_load(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+pub(super) fn offered_load(record: &Record, least_per_s: u64, findings: &mut Findings) {
     // The first and last seconds are partial, and resending takes a while to begin.
     let seconds = &record.sent.packets;
     let (Some((first, _)), Some((last, _))) = (seconds.first_key_value(), seconds.last_key_value())
@@ -119,7 +133,32 @@ pub(super) fn offered_load(record: &Record, scenario: &Scenario, findings: &mut 
         last - first,
         record.sent.slots.len()
     ));
-    hold!(findings, "load-offered", rate >= scenario.least_packets_per_s, "only {rate} packets/s");
+    hold!(findings, "load-offered", rate >= least_per_s, "only {rate} packets/s");
+}
+
+/// The node's own count of packets shows the load in each run, and in the second before each loss.
+pub(super) fn load_at_losses(node: &NodeRecord, least_per_s: u64, findings: &mut Findings) {
+    let (mut packets, mut time_us, mut rates) = (0, 0, Vec::new());
+    for (count, run) in node.runs.iter().enumerate().filter(|it| it.1.stopped_us != u64::MAX) {
+        let Some(&(end_us, total)) = run.counted.last() else { continue };
+        let before = run.counted.iter().rfind(|(at_us, _)| at_us + SECOND <= end_us);
+        let rate = before.map_or(0, |(at_us, had)| (total - had) * SECOND / (end_us - at_us));
+        // One second is two and a half slots, whose packets are not spread evenly.
+        let kept = rate >= least_per_s * 9 / 10;
+        hold!(findings, "loaded-at-loss", kept, "run {count} ended at {rate} packets/s");
+        rates.push(rate);
+        // The first run began before the traffic did.
+        if let Some((at_us, had)) = run.counted.first().filter(|_| count > 0) {
+            (packets, time_us) = (packets + total - had, time_us + end_us - at_us);
+        }
+    }
+    let Some(mean) = (packets * SECOND).checked_div(time_us) else { return };
+    rates.sort_unstable();
+    let (least, median) = (rates[0], rates[rates.len() / 2]);
+    findings.figures.push(format!(
+        "packets/s at the node: {mean}; in the second before a loss: least {least}, median {median}"
+    ));
+    hold!(findings, "load-offered", mean >= least_per_s, "the node got only {mean} packets/s");
 }
 
 pub(super) fn start_times(record: &Record, scenario: &Scenario, findings: &mut Findings) {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::findings::{Findings, hold};
 use crate::proto::{self, event::Kind, subscribe_request::Start};
-use crate::record::{Conduct, Disk, Got, Life, NodeRecord, Record, Role, Seen, SignedSet};
+use crate::record::{
+    Conduct, Disk, Got, Life, MOST_SETS, NodeRecord, Record, Role, Seen, SignedSet,
+};
 use crate::wire::authentic_root;
 
 /// Every event that any consumer got, by log and `seq`.
@@ -179,6 +181,7 @@ impl<'a> Reader<'a, '_> {
         let earned = match (&*abandoned.reason, self.conduct(abandoned.slot)) {
             ("expired" | "lost", Some(_)) => true,
             ("conflict", Some(Conduct::Lie(kind))) => kind != "parent_root",
+            ("too_many_sets", Some(Conduct::Crumble(count))) => count > MOST_SETS,
             ("diverged", Some(Conduct::Lie(kind))) => kind == "equivocation",
             _ => false,
         };

@@ -74,6 +74,15 @@ fn faultless() -> Record {
         parent_id: sets[0].chained_root.into(),
         bytes: (sets[0].bytes + sets[1].bytes) as u64,
     };
+    let later_ends = sets[1].batch_ends.iter().map(|end| end + sets[0].bytes as u32);
+    let fetched = Fetched {
+        head: Some(block.clone()),
+        batch_ends: sets[0].batch_ends.iter().copied().chain(later_ends).collect(),
+        bytes: block.bytes as usize,
+        digests: vec![sets[0].digest, sets[1].digest],
+    };
+    let time = 103 * SLOT_US..104 * SLOT_US;
+    let fetch = Fetch { slot: HONEST, id: sets[1].root, time, answer: Ok(fetched) };
     let conflict = proto::Conflict { slot: LYING, set: 96, kind: "equivocation".into(), proof };
     let abandoned = proto::Abandoned { slot: LYING, reason: "conflict".into() };
     let dropped = |slot, reason: &str| {
@@ -101,17 +110,34 @@ fn faultless() -> Record {
         stopped_us: STOP_US,
         stopped_cleanly: true,
         forwarded,
+        peak_rss_kib: Some(192 << 10),
         ..Run::default()
     };
     let lives = vec![life(Role::Prompt), life(Role::Fickle)];
-    let node = NodeRecord { runs: vec![run], disturbed: vec![], lives };
+    let answers = [
+        (Question::IntactCursor, "ok"),
+        (Question::AlteredCursor, "bad_cursor"),
+        (Question::OtherChainsCursor, "other_chain"),
+        (Question::Subscription(31), "ok"),
+        (Question::Subscription(32), "busy"),
+        (Question::BadRequest, "invalid"),
+        (Question::WellFormed, "bad_signature"),
+        (Question::Malformed, "malformed"),
+        (Question::LaxSignature, "bad_signature"),
+        (Question::FromTip(16), "bad_signature"),
+        (Question::FromTip(-16), "too_old"),
+    ];
+    let answer =
+        |(question, got): (_, &str)| Answer { question, details: "".into(), got: got.into() };
+    let (fetches, answers) = (vec![fetch; 4], answers.map(answer).into());
+    let node = NodeRecord { runs: vec![run], lives, fetches, answers, ..NodeRecord::default() };
     Record { chain: CHAIN, sent, nodes: vec![node] }
 }
 
 fn broken(record: &Record) -> Vec<&'static str> {
     let nodes = record.nodes.len();
-    let scenario =
-        Scenario { nodes, timed: true, must_exercise: &[], ..Name::QuickNode.scenario() };
+    let quick = Name::QuickNode.scenario();
+    let scenario = Scenario { nodes, timed: true, fetches: true, must_exercise: &[], ..quick };
     let mut findings = Findings::default();
     super::all(record, &scenario, &mut findings);
     findings.broken()
@@ -255,4 +281,85 @@ fn bad_restarts_are_caught() {
             r.nodes.push(peer);
         }),
     ]);
+}
+
+#[test]
+fn bad_fetches_are_caught() {
+    fn fetch(record: &mut Record) -> &mut Fetch {
+        &mut record.nodes[0].fetches[0]
+    }
+    fn fetched(record: &mut Record) -> &mut Fetched {
+        fetch(record).answer.as_mut().unwrap()
+    }
+    assert_caught(&[
+        ("fetch", |r| fetched(r).digests[1] ^= 1),
+        ("fetch", |r| fetched(r).bytes += 1),
+        ("fetch", |r| fetched(r).batch_ends.clear()),
+        ("fetch", |r| fetched(r).head.as_mut().unwrap().parent_id[0] ^= 1),
+        ("fetch", |r| fetch(r).id = [7; 32]),
+        ("fetch", |r| fetch(r).answer = Err(Some("not_found".into()))),
+        ("fetch", |r| fetch(r).answer = Err(Some("busy".into()))),
+        ("fetch", |r| fetch(r).answer = Err(None)),
+        ("fetch-memory", |r| r.nodes[0].runs[0].peak_rss_kib = Some((192 << 10) + 1)),
+        ("memory-limit", |r| {
+            r.nodes[0].fetches.pop();
+            r.nodes[0].runs[0].peak_rss_kib = Some((192 << 10) + 1);
+        }),
+    ]);
+}
+
+#[test]
+fn wrong_answers_at_the_limits_are_caught() {
+    fn answer(record: &mut Record, at: usize, got: &str) {
+        record.nodes[0].answers[at].got = got.into();
+    }
+    assert_caught(&[
+        ("cursors", |r| answer(r, 0, "bad_cursor")),
+        ("cursors", |r| answer(r, 1, "ok")),
+        ("cursors", |r| answer(r, 2, "bad_cursor")),
+        ("busy", |r| answer(r, 3, "busy")),
+        ("busy", |r| answer(r, 4, "ok")),
+        ("invalid", |r| answer(r, 5, "ok")),
+        ("outcomes", |r| answer(r, 6, "malformed")),
+        ("outcomes", |r| answer(r, 7, "bad_signature")),
+        ("outcomes", |r| answer(r, 8, "accepted")),
+        ("window", |r| answer(r, 9, "too_new")),
+        ("window", |r| answer(r, 10, "bad_signature")),
+    ]);
+}
+
+#[test]
+fn a_limit_on_sets_that_is_off_by_one_is_caught() {
+    fn crumble(record: &mut Record, slot: u64, count: usize) {
+        record.sent.slots.get_mut(&slot).unwrap().conduct = Conduct::Crumble(count);
+    }
+    fn abandon(record: &mut Record, count: usize) {
+        crumble(record, LYING, count);
+        edit!(record[ABANDONED], Abandoned, |it| it.reason = "too_many_sets".into());
+    }
+    assert_caught(&[
+        ("most-sets", |r| crumble(r, HONEST, MOST_SETS + 1)),
+        ("most-sets", |r| abandon(r, MOST_SETS)),
+    ]);
+    let mut record = faultless();
+    crumble(&mut record, HONEST, MOST_SETS);
+    abandon(&mut record, MOST_SETS + 1);
+    assert!(!broken(&record).contains(&"most-sets"));
+}
+
+#[test]
+fn a_power_loss_below_full_load_is_caught() {
+    let broken = |rates: [u64; 4]| {
+        let mut counted = vec![(0, 0)];
+        for (second, rate) in (1..).zip(rates) {
+            counted.push((second * SECOND, counted[counted.len() - 1].1 + rate));
+        }
+        let runs = vec![Run { counted, ..Run::default() }; 2];
+        let (node, mut findings) = (NodeRecord { runs, ..Default::default() }, Findings::default());
+        super::delivery::load_at_losses(&node, 300_000, &mut findings);
+        findings.broken()
+    };
+    assert_eq!(broken([300_000; 4]), [""; 0]);
+    assert_eq!(broken([400_000, 300_000, 300_000, 200_000]), ["loaded-at-loss"]);
+    assert_eq!(broken([290_000; 4]), ["load-offered"]);
 }

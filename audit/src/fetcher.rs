@@ -1,0 +1,94 @@
+//! Fetches blocks by id, and writes down what comes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::sleep;
+use tonic::Status;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::consumer::{Link, trailer};
+use crate::node::Setup;
+use crate::proto::FetchBlockRequest;
+use crate::record::{Fetch, Fetched, Sent, now_us};
+use crate::wire::Root;
+
+/// The most that the API allows.
+pub const AT_ONCE: usize = 4;
+const REST: Duration = Duration::from_secs(3);
+
+/// Asks one node for several blocks at once, again and again.
+pub struct Fetchers {
+    finished: Arc<AtomicBool>,
+    task: JoinHandle<Vec<Fetch>>,
+}
+
+impl Fetchers {
+    pub fn start(link: &Arc<Link>, setup: &Arc<Setup>, sent: Arc<Mutex<Sent>>) -> Self {
+        let finished = Arc::new(AtomicBool::new(false));
+        let task = tokio::spawn(run(link.clone(), setup.clone(), sent, finished.clone()));
+        Self { finished, task }
+    }
+
+    pub async fn finish(self) -> Vec<Fetch> {
+        self.finished.store(true, SeqCst);
+        self.task.await.expect("panics abort")
+    }
+}
+
+async fn run(
+    link: Arc<Link>,
+    setup: Arc<Setup>,
+    sent: Arc<Mutex<Sent>>,
+    finished: Arc<AtomicBool>,
+) -> Vec<Fetch> {
+    let (mut rng, mut fetches) = (SmallRng::seed_from_u64(setup.chain.seed), Vec::new());
+    while !finished.load(SeqCst) {
+        let mut round = JoinSet::new();
+        // Callers who stall make the node hold all their blocks at one time.
+        let stall = Duration::from_secs(rng.random_range(0..2));
+        for _ in 0..AT_ONCE {
+            // The oldest are out of the window, so a node that was wiped must ask its peers.
+            let age = rng.random_range(3..setup.scenario.log_slots());
+            let sent = sent.lock();
+            let newest = sent.slots.range(..setup.chain.slot_at(now_us()) - age).next_back();
+            let Some((&slot, signed)) = newest else { continue };
+            let (link, id) = (link.clone(), signed.sets.last().expect("it has sets").root);
+            let sizes: Vec<_> = signed.sets.iter().map(|set| set.bytes).collect();
+            round.spawn(async move { fetch(&link, slot, id, &sizes, stall).await });
+        }
+        fetches.extend(round.join_all().await);
+        sleep(REST).await;
+    }
+    fetches
+}
+
+/// `sizes` are those of the block's sets. The caller stalls after the first part.
+pub async fn fetch(link: &Link, slot: u64, id: Root, sizes: &[usize], stall: Duration) -> Fetch {
+    let asked_us = now_us();
+    let read = async {
+        let reply = link.client().fetch_block(FetchBlockRequest { slot, id: id.into() }).await?;
+        let (mut parts, mut got, mut unhashed) = (reply.into_inner(), Fetched::default(), vec![]);
+        while let Some(part) = parts.message().await? {
+            if got.head.is_none() {
+                (got.head, got.batch_ends) = (part.block, part.batch_ends);
+                sleep(stall).await;
+            }
+            got.bytes += part.data.len();
+            unhashed.extend(part.data);
+            let mut rest = &unhashed[..];
+            while let Some(set) = sizes.get(got.digests.len()).and_then(|it| rest.split_off(..*it))
+            {
+                got.digests.push(xxh3_128(set));
+            }
+            unhashed = rest.to_vec();
+        }
+        Ok(got)
+    };
+    let answer = read.await.map_err(|status: Status| trailer(&status, "keelway-error"));
+    Fetch { slot, id, time: asked_us..now_us(), answer }
+}

@@ -1,6 +1,7 @@
 //! Consumers on a stock gRPC client. They write down all that they get, and judge none of it.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Status, Streaming};
 
+use crate::gateway;
 use crate::leader::Chain;
 use crate::proto::subscribe_request::{Live, Oldest, Start};
 use crate::proto::{self, EventBatch, event::Kind, keelway_client::KeelwayClient};
@@ -24,6 +26,8 @@ const RETRY: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct Link {
     pub url: String,
+    /// The URL is a gateway's.
+    pub digested: bool,
     /// The number of the node's current process. It changes before the next one starts.
     pub run: AtomicUsize,
     pub finished: AtomicBool,
@@ -33,12 +37,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(url: String) -> Arc<Self> {
-        Arc::new(Self { url, ..Self::default() })
+    pub fn to_gateway(address: SocketAddr) -> Arc<Self> {
+        Arc::new(Self { url: format!("http://{address}"), digested: true, ..Self::default() })
     }
 
     pub fn to_folder(data: &Path) -> Arc<Self> {
-        Self::new(format!("unix://{}/api.sock", data.display()))
+        Arc::new(Self { url: format!("unix://{}/api.sock", data.display()), ..Self::default() })
     }
 
     pub fn client(&self) -> KeelwayClient<Channel> {
@@ -51,7 +55,7 @@ impl Link {
     }
 
     /// Gives up waiting once another process runs: a machine that loses power closes nothing.
-    async fn unless_replaced<T>(
+    pub async fn unless_replaced<T>(
         &self,
         run: usize,
         call: impl Future<Output = Result<T, Status>>,
@@ -179,7 +183,7 @@ impl Consumer {
             for mut event in batch.events {
                 *start = Start::Cursor(std::mem::take(&mut event.cursor));
                 let logged_us = event.unix_us;
-                self.take(at_us, event.into());
+                self.take(at_us, if link.digested { gateway::got(event) } else { event.into() });
                 taken += 1;
                 match self.role {
                     Role::Visitor if taken > 1500 || at_us > hang_up_us => return Ok(After::Leave),

@@ -143,6 +143,12 @@ impl Leaders {
     }
 }
 
+/// An honest block that builds on slot 0, so that it follows from the seed and its slot alone.
+pub fn unchained_block(chain: Chain, sets: usize, slot: u64) -> (SignedSlot, Vec<Vec<Bytes>>) {
+    let (rng, parent) = (SmallRng::seed_from_u64(chain.seed ^ (slot << 32)), Some((0, [1; 32])));
+    Leaders { rng, parent, ..Leaders::new(chain, sets, false) }.produce(slot, Conduct::Honest)
+}
+
 /// Changes four honest sets to break one rule, and says which set is to blame.
 /// The two lies about chained roots are told when the set is sealed.
 fn break_rule(lie: &str, drafts: &mut Vec<Draft>) -> Option<usize> {

@@ -1,7 +1,6 @@
 //! Holds real Keelway nodes to their promises, knowing only the documents and the protocol file.
 //! Exits with 0 if every promise was kept, 1 if not, and 2 if the audit itself could not run.
 
-mod carrier;
 mod check;
 mod consumer;
 mod disk;
@@ -9,7 +8,9 @@ mod edges;
 mod faults;
 mod fetcher;
 mod findings;
+mod gateway;
 mod leader;
+mod local_load;
 mod node;
 mod probes;
 mod record;
@@ -54,16 +55,16 @@ enum Arguments {
         #[arg(long, default_value_os_t = std::env::temp_dir())]
         under: PathBuf,
     },
-    /// Runs one node for `watch`. Anyone who reaches its TCP ports can use the node's API
+    /// Runs one node for `watch`. Anyone who reaches its TCP ports can read and load the node
     Serve {
         /// The program under test
         keelway: PathBuf,
         #[arg(long)]
         data_dir: PathBuf,
-        /// The TCP address for the API. Fragments come on the next port
+        /// The address for fragments (UDP) and for the events (TCP)
         #[arg(long)]
         listen: SocketAddr,
-        /// Gives the node the window and log of the `load` scenario
+        /// Makes the traffic of the `load` scenario here, when `watch` asks on the next TCP port
         #[arg(long)]
         full_load: bool,
         /// How the disk treats the node's writes
@@ -79,7 +80,7 @@ enum Arguments {
         /// Sets in each block
         #[arg(long, default_value_t = 200)]
         sets: usize,
-        /// Sends the traffic of the `load` scenario
+        /// Has `serve --full-load` make the traffic
         #[arg(long, conflicts_with = "sets")]
         full_load: bool,
         /// How many power losses to wait for

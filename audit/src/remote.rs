@@ -1,31 +1,37 @@
 //! An audit across two machines, so that the record outlives a power loss on the node's.
 //! The node is started and cut off from outside; `watch` learns of each start from its status.
 
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::net::{TcpListener, UnixStream};
 use tokio::time::sleep;
 
 use crate::consumer::{self, Link};
 use crate::findings::{Findings, hold};
 use crate::leader::Chain;
+use crate::local_load::{self, Order};
 use crate::node::Setup;
 use crate::record::{MS, NodeRecord, Record, Role, Run, SECOND, now_us};
 use crate::scenario::{Name, Scenario};
-use crate::traffic::{Route, Traffic};
+use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
-use crate::{carrier, check, run};
+use crate::{check, gateway, run};
 
 const CALM_US: u64 = 12 * SECOND;
+
+/// Where the traffic is made.
+enum Load {
+    Here(Traffic),
+    There(Order),
+}
 
 pub fn scenario(full_load: bool) -> Scenario {
     if full_load {
         let must_exercise = &["exact-bytes", "same-seq", "restart", "complete", "loaded-at-loss"];
-        return Scenario { timed: false, must_exercise, ..Name::Load.scenario() };
+        return Scenario { timed: false, unchained: true, must_exercise, ..Name::Load.scenario() };
     }
     Scenario {
         window_behind: 25,
@@ -37,7 +43,7 @@ pub fn scenario(full_load: bool) -> Scenario {
     }
 }
 
-/// Runs a node on loopback. Passes `listen` through to its API, and the next port to its socket.
+/// Runs a node on `listen`, with a gateway on the TCP port of that address.
 pub async fn serve(
     keelway: PathBuf,
     data: PathBuf,
@@ -48,22 +54,12 @@ pub async fn serve(
     let folder = tempfile::tempdir()?;
     let setup = Setup { keelway, folder: folder.path().into(), chain, scenario };
     chain.write_schedule(&setup.schedule())?;
-    let listener = TcpListener::bind(listen).await.with_context(|| format!("binding {listen}"))?;
-    let socket = SocketAddr::from((Ipv4Addr::LOCALHOST, listen.port()));
-    carrier::unload(carrier::address(listen)?, socket)?;
-    let mut node = setup.run_command(socket, &data, CHAIN_VERSION).spawn()?;
-    loop {
-        let (mut outside, _) = tokio::select! {
-            accepted = listener.accept() => accepted?,
-            exit = node.wait() => anyhow::bail!("the node ended: {}", exit?),
-        };
-        let api = data.join("api.sock");
-        tokio::spawn(async move {
-            outside.set_nodelay(true)?;
-            let mut inside = UnixStream::connect(api).await?;
-            tokio::io::copy_bidirectional_with_sizes(&mut outside, &mut inside, 1 << 18, 1 << 18)
-                .await
-        });
+    let mut node = setup.run_command(listen, &data, CHAIN_VERSION).spawn()?;
+    let link = Link::to_folder(&std::path::absolute(data)?);
+    tokio::select! {
+        exit = node.wait() => anyhow::bail!("the node ended: {}", exit?),
+        failure = gateway::serve(listen, link.clone()) => failure,
+        failure = local_load::serve(&setup, listen, link), if setup.scenario.unchained => failure,
     }
 }
 
@@ -77,14 +73,16 @@ pub async fn watch(
     most_s: u64,
 ) -> Result<bool> {
     let address = node.to_socket_addrs()?.next().context("the name has no address")?;
-    let (link, mut record) = (Link::new(format!("http://{address}")), NodeRecord::default());
+    let (link, mut record) = (Link::to_gateway(address), NodeRecord::default());
     let mut answered_us = 0;
     observe(&link, &mut record, &mut answered_us).await;
     ensure!(!record.runs.is_empty(), "{node} does not answer");
     let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
     let consumers = roles.map(|role| consumer::spawn(&link, role, chain, scenario.sleeper_s));
-    let route = Route::Carried(carrier::address(address)?);
-    let traffic = Traffic::start(chain, &scenario, route, link.clone())?;
+    let traffic = match scenario.unchained {
+        true => Load::There(Order::place(chain, &scenario, address, link.clone())?),
+        false => Load::Here(Traffic::start(chain, &scenario, vec![address], link.clone())?),
+    };
     let until_us = now_us() + most_s * SECOND;
     while now_us() < until_us {
         observe(&link, &mut record, &mut answered_us).await;
@@ -94,7 +92,11 @@ pub async fn watch(
         }
         sleep(Duration::from_millis(20)).await;
     }
-    let (sent, mut findings) = (traffic.finish().await, Findings::default());
+    let sent = match traffic {
+        Load::Here(traffic) => traffic.finish().await,
+        Load::There(order) => order.finish().await,
+    };
+    let mut findings = Findings::default();
     run::settle(&link, 2 * scenario.window_us(), &mut findings).await;
     link.finished.store(true, SeqCst);
     record.lives = consumers.into_iter().flat_map(|it| it.join().expect("panics abort")).collect();

@@ -20,7 +20,7 @@ use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
 use crate::record::{Disk, Life, Record, Role, SECOND, Seen, Sent, now_us};
 use crate::scenario::{Fault, Name};
-use crate::traffic::{Route, Traffic};
+use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
 use crate::{check, fetcher, probes};
 
@@ -106,8 +106,7 @@ impl Audit {
         }
         let addresses = self.nodes.iter().map(|node| node.address).collect();
         let host = self.nodes[0].link.clone();
-        let traffic =
-            Traffic::start(self.setup.chain, &scenario, Route::Loopback(addresses), host)?;
+        let traffic = Traffic::start(self.setup.chain, &scenario, addresses, host)?;
         let fetchers = self.nodes.iter().filter(|_| scenario.fetches);
         let fetchers: Vec<_> = fetchers
             .map(|node| fetcher::Fetchers::start(&node.link, &self.setup, traffic.sent()))

@@ -48,6 +48,8 @@ pub struct Scenario {
     /// Lying leaders, all shapes, sets without parity, and a check of relay.
     pub varied: bool,
     pub hoarders: bool,
+    /// No block builds on another, so a machine that has lost its memory can make any of them.
+    pub unchained: bool,
     /// Recent blocks are fetched by id all along.
     pub fetches: bool,
     pub edges: bool,
@@ -92,6 +94,7 @@ impl Name {
             block_every: 1,
             varied: true,
             hoarders: false,
+            unchained: false,
             fetches: false,
             edges: false,
             bogus_per_slot: 100,

@@ -2,7 +2,7 @@
 //! Node 0 is always sent enough of an honest set. In a cluster, the others mostly rely on it.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -14,9 +14,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::carrier::{self, Carrier};
 use crate::consumer::Link;
-use crate::leader::{Chain, LIES, Leaders};
+use crate::leader::{Chain, LIES, Leaders, unchained_block};
 use crate::proto::SubmitFragmentsRequest;
 use crate::record::{Conduct, MS, SECOND, SLOT_US, Sent, SignedSlot, now_us};
 use crate::scenario::Scenario;
@@ -24,20 +23,13 @@ use crate::wire;
 
 const HONEST_SOURCES: usize = 200;
 const HOSTILE_SOURCES: usize = 50;
-const SLOTS_ENCODED_AHEAD: u64 = 4;
+pub const SLOTS_ENCODED_AHEAD: u64 = 4;
 /// One slot in this many is sent again, which completes it across a restart.
 const RESEND_EVERY: u64 = 4;
 
 pub struct Traffic {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
-}
-
-/// The way from the senders to the nodes' sockets.
-pub enum Route {
-    Loopback(Vec<SocketAddr>),
-    /// Over TCP to `serve`, which has one node.
-    Carried(SocketAddr),
 }
 
 #[derive(Default)]
@@ -71,16 +63,18 @@ impl Traffic {
     pub fn start(
         chain: Chain,
         scenario: &Scenario,
-        route: Route,
+        nodes: Vec<SocketAddr>,
         host: Arc<Link>,
     ) -> std::io::Result<Self> {
         let shared = Arc::new(Shared::default());
-        let (sources, route) = (sources()?, Arc::new(route));
+        let from = if nodes[0].ip().is_loopback() { Ipv4Addr::LOCALHOST } else { 0.into() };
+        let sources = (0..HONEST_SOURCES + HOSTILE_SOURCES).map(|_| UdpSocket::bind((from, 0)));
+        let sources = Arc::new(sources.collect::<Result<Vec<_>, _>>()?);
         let (mut threads, mut lanes) = (Vec::new(), Vec::new());
         for _ in 0..scenario.sender_threads {
             let (lane, shots) = mpsc::channel();
-            let (shared, sources, route) = (shared.clone(), sources.clone(), route.clone());
-            threads.push(thread::spawn(move || send(&shared, &shots, &sources, &route)));
+            let (shared, sources, nodes) = (shared.clone(), sources.clone(), nodes.clone());
+            threads.push(thread::spawn(move || send(&shared, &shots, &sources, &nodes)));
             lanes.push(lane);
         }
         let planner = Planner {
@@ -131,17 +125,7 @@ impl Shared {
     }
 }
 
-/// One loopback socket for each source of packets.
-pub fn sources() -> std::io::Result<Arc<[UdpSocket]>> {
-    (0..HONEST_SOURCES + HOSTILE_SOURCES).map(|_| UdpSocket::bind("127.0.0.1:0")).collect()
-}
-
-fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], route: &Route) {
-    let (mut carrier, mut batch) = (Carrier::default(), Vec::<Shot>::new());
-    let (most, rest) = match route {
-        Route::Loopback(_) => (1, Duration::from_micros(100)),
-        Route::Carried(_) => (carrier::BATCH_PACKETS, Duration::from_millis(1)),
-    };
+fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], to: &[SocketAddr]) {
     let (mut queue, mut arrivals) = (BTreeMap::new(), 0..u64::MAX);
     let mut packets = BTreeMap::<u64, u64>::new();
     while !shared.silent.load(Relaxed) {
@@ -149,23 +133,14 @@ fn send(shared: &Shared, new: &mpsc::Receiver<Vec<Shot>>, from: &[UdpSocket], ro
             queue.insert((shot.due_us, arrivals.next()), shot);
         }
         let now = now_us();
-        let due = || Some(queue.first_entry().filter(|first| first.key().0 <= now)?.remove());
-        batch.clear();
-        batch.extend(std::iter::from_fn(due).take(most));
-        let taken = match route {
-            Route::Loopback(to) => {
-                batch.iter().all(|it| from[it.source].send_to(&it.packet, to[it.node]).is_ok())
-            }
-            Route::Carried(to) => {
-                carrier.carry(*to, batch.iter().map(|it| (it.source, &it.packet[..]))).is_ok()
-            }
+        let Some(due) = queue.first_entry().filter(|first| first.key().0 <= now) else {
+            thread::sleep(Duration::from_micros(100));
+            continue;
         };
-        if taken && !batch.is_empty() {
-            *packets.entry(now / SECOND).or_default() += batch.len() as u64;
-            batch.iter().filter_map(|shot| shot.mark).for_each(|mark| shared.note(mark, now));
-        }
-        if batch.len() < most {
-            thread::sleep(rest);
+        let shot: Shot = due.remove();
+        if from[shot.source].send_to(&shot.packet, to[shot.node]).is_ok() {
+            *packets.entry(now / SECOND).or_default() += 1;
+            shot.mark.into_iter().for_each(|mark| shared.note(mark, now));
         }
     }
     for (second, count) in packets {
@@ -195,7 +170,10 @@ fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSend
             9 => continue,
             _ => Conduct::Honest,
         };
-        let (signed, sets) = leaders.produce(slot, conduct);
+        let (signed, sets) = match scenario.unchained {
+            true => unchained_block(chain, scenario.sets_per_block, slot),
+            false => leaders.produce(slot, conduct),
+        };
         out.send((slot, signed, sets)).expect("the planner outlives the leaders");
     }
 }

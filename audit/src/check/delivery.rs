@@ -113,7 +113,7 @@ pub(super) fn latency(record: &Record, scenario: &Scenario, findings: &mut Findi
     }
 }
 
-pub(super) fn offered_load(record: &Record, least_per_s: u64, findings: &mut Findings) {
+pub(super) fn offered_load(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     // The first and last seconds are partial, and resending takes a while to begin.
     let seconds = &record.sent.packets;
     let (Some((first, _)), Some((last, _))) = (seconds.first_key_value(), seconds.last_key_value())
@@ -133,30 +133,30 @@ pub(super) fn offered_load(record: &Record, least_per_s: u64, findings: &mut Fin
         last - first,
         record.sent.slots.len()
     ));
-    hold!(findings, "load-offered", rate >= least_per_s, "only {rate} packets/s");
+    hold!(findings, "load-offered", rate >= scenario.least_packets_per_s, "only {rate} packets/s");
 }
 
-/// The node's own count of packets shows the load in each run, and in the second before each loss.
+/// A loss tests little unless the node had the load, and the consumer was reading its newest events.
 pub(super) fn load_at_losses(node: &NodeRecord, least_per_s: u64, findings: &mut Findings) {
-    let (mut packets, mut time_us, mut rates) = (0, 0, Vec::new());
+    let ranges = node.prompt().kinds().filter(|(_, kind)| matches!(kind, Kind::Range(_)));
+    let newest: HashMap<_, _> =
+        ranges.map(|(got, _)| (node.run_at(got.unix_us), got.unix_us)).collect();
+    let (mut rates, mut most_behind_us) = (Vec::new(), 0);
     for (count, run) in node.runs.iter().enumerate().filter(|it| it.1.stopped_us != u64::MAX) {
         let Some(&(end_us, total)) = run.counted.last() else { continue };
         let before = run.counted.iter().rfind(|(at_us, _)| at_us + SECOND <= end_us);
         let rate = before.map_or(0, |(at_us, had)| (total - had) * SECOND / (end_us - at_us));
+        let behind_us = end_us.saturating_sub(newest.get(&count).copied().unwrap_or(0));
         // One second is two and a half slots, whose packets are not spread evenly.
-        let kept = rate >= least_per_s * 9 / 10;
-        hold!(findings, "loaded-at-loss", kept, "run {count} ended at {rate} packets/s");
+        let kept = rate >= least_per_s * 9 / 10 && behind_us <= SECOND;
+        hold!(findings, "loaded-at-loss", kept, "run {count}: {rate}/s, {behind_us} µs unread");
         rates.push(rate);
-        // The first run began before the traffic did.
-        if let Some((at_us, had)) = run.counted.first().filter(|_| count > 0) {
-            (packets, time_us) = (packets + total - had, time_us + end_us - at_us);
-        }
+        most_behind_us = most_behind_us.max(behind_us);
     }
-    let Some(mean) = (packets * SECOND).checked_div(time_us) else { return };
-    rates.sort_unstable();
-    let (least, median) = (rates[0], rates[rates.len() / 2]);
+    let Some(least) = rates.iter().min() else { return };
+    let (mean, behind_ms) = (rates.iter().sum::<u64>() / rates.len() as u64, most_behind_us / MS);
     findings.figures.push(format!(
-        "packets/s at the node: {mean}; in the second before a loss: least {least}, median {median}"
+        "before a loss: {mean} packets/s, at least {least}; at most {behind_ms} ms unread"
     ));
     hold!(findings, "load-offered", mean >= least_per_s, "the node got only {mean} packets/s");
 }

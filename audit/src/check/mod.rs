@@ -17,32 +17,32 @@ use crate::scenario::Scenario;
 /// Time for a slot's events, and a report of lost packets, to be logged and read.
 const SETTLING_US: u64 = 1500 * MS;
 
-/// For a record made on one machine.
+/// For a record made on one machine, where no packet is lost unless the node reports it.
 pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
-    if scenario.nodes == 1 {
-        delivery::latency(record, scenario, findings);
-    }
-    delivery::offered_load(record, scenario.least_packets_per_s, findings);
-    anywhere(record, scenario, findings);
-}
-
-/// For a record of one node on another machine. Nothing can be sent while that is down,
-/// so the load is measured at the node.
-pub fn across_machines(record: &Record, scenario: &Scenario, findings: &mut Findings) {
-    delivery::offered_load(record, 0, findings);
-    delivery::load_at_losses(&record.nodes[0], scenario.least_packets_per_s, findings);
-    anywhere(record, scenario, findings);
-}
-
-fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     let heard = Heard::new(&record.nodes[0]);
     delivery::completeness(record, &heard, findings);
     delivery::most_sets(record, &heard, findings);
     delivery::catching_up(record, scenario, findings);
     reports::conflicts_owed(record, &heard, findings);
     if scenario.nodes == 1 {
+        delivery::latency(record, scenario, findings);
         reports::drops_owed(record, &heard, findings);
     }
+    anywhere(record, scenario, findings);
+}
+
+/// For a record of one node on another machine.
+pub fn across_machines(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    // That machine made these blocks itself, so no network lost any of them.
+    if scenario.unchained {
+        delivery::completeness(record, &Heard::new(&record.nodes[0]), findings);
+        delivery::load_at_losses(&record.nodes[0], scenario.least_packets_per_s, findings);
+    }
+    anywhere(record, scenario, findings);
+}
+
+/// The checks that hold whatever the network loses.
+fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     for (number, node) in record.nodes.iter().enumerate() {
         stream::check(record, number, findings);
         reports::restarts(number, node, findings);
@@ -53,6 +53,7 @@ fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
         requests::memory(number, node, scenario, findings);
         requests::answers(node, scenario, findings);
     }
+    delivery::offered_load(record, scenario, findings);
     delivery::start_times(record, scenario, findings);
     for name in scenario.must_exercise {
         let exercised = findings.promises.contains_key(name);

@@ -349,17 +349,16 @@ fn a_limit_on_sets_that_is_off_by_one_is_caught() {
 
 #[test]
 fn a_power_loss_below_full_load_is_caught() {
-    let broken = |rates: [u64; 4]| {
-        let mut counted = vec![(0, 0)];
-        for (second, rate) in (1..).zip(rates) {
-            counted.push((second * SECOND, counted[counted.len() - 1].1 + rate));
-        }
-        let runs = vec![Run { counted, ..Run::default() }; 2];
-        let (node, mut findings) = (NodeRecord { runs, ..Default::default() }, Findings::default());
+    let broken = |rate: u64, unread_us: u64| {
+        let (mut node, mut findings) = (faultless().nodes.remove(0), Findings::default());
+        let run = node.runs.remove(0);
+        let end_us = HONEST * SLOT_US + MS + unread_us;
+        node.runs.push(Run { counted: vec![(end_us - SECOND, 7), (end_us, 7 + rate)], ..run });
         super::delivery::load_at_losses(&node, 300_000, &mut findings);
         findings.broken()
     };
-    assert_eq!(broken([300_000; 4]), [""; 0]);
-    assert_eq!(broken([400_000, 300_000, 300_000, 200_000]), ["loaded-at-loss"]);
-    assert_eq!(broken([290_000; 4]), ["load-offered"]);
+    assert_eq!(broken(300_000, SECOND), [""; 0]);
+    assert_eq!(broken(300_000, SECOND + 1), ["loaded-at-loss"]);
+    assert_eq!(broken(290_000, 0), ["load-offered"]);
+    assert_eq!(broken(260_000, 0), ["load-offered", "loaded-at-loss"]);
 }

@@ -19,6 +19,7 @@ use crate::leader::Chain;
 use crate::proto::subscribe_request::{Live, Oldest, Start};
 use crate::proto::{self, EventBatch, event::Kind, keelway_client::KeelwayClient};
 use crate::record::{Entry, Got, Life, Role, SECOND, Seen, now_us};
+use crate::scenario::Scenario;
 
 const RETRY: Duration = Duration::from_millis(10);
 
@@ -92,8 +93,18 @@ pub fn trailer(status: &Status, name: &str) -> Option<String> {
 }
 
 /// Runs consumers of one role, one after another, on a thread of their own.
-pub fn spawn(link: &Arc<Link>, role: Role, chain: Chain, sleeper_s: u64) -> JoinHandle<Vec<Life>> {
-    let rng = SmallRng::seed_from_u64(chain.seed + role as u64);
+pub fn spawn(
+    link: &Arc<Link>,
+    role: Role,
+    chain: Chain,
+    scenario: &Scenario,
+) -> JoinHandle<Vec<Life>> {
+    let (rng, sleeper_s) = (SmallRng::seed_from_u64(chain.seed + role as u64), scenario.sleeper_s);
+    let start = match role {
+        // `oldest` would leave out blocks that the node has, but will trim next.
+        Role::Newcomer => Start::FromSlot(chain.slot_at(now_us()) - scenario.window_behind),
+        _ => Start::Oldest(Oldest {}),
+    };
     let mut consumer = Consumer { link: link.clone(), role, rng, sleeper_s, lives: Vec::new() };
     thread::spawn(move || {
         let link = consumer.link.clone();
@@ -104,7 +115,7 @@ pub fn spawn(link: &Arc<Link>, role: Role, chain: Chain, sleeper_s: u64) -> Join
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.expect("a runtime starts").block_on(async {
-            tokio::select! { () = consumer.run(chain) => {}, () = finished => {} }
+            tokio::select! { () = consumer.run(chain, start) => {}, () = finished => {} }
         });
         consumer.lives
     })
@@ -124,11 +135,10 @@ enum After {
 }
 
 impl Consumer {
-    async fn run(&mut self, chain: Chain) {
-        let mut start = Start::Oldest(Oldest {});
+    async fn run(&mut self, chain: Chain, mut start: Start) {
         loop {
             let named_slot = self.live(start).await;
-            if matches!(self.role, Role::Prompt | Role::Newcomer) {
+            if self.role == Role::Prompt || self.role == Role::Newcomer && named_slot.is_none() {
                 return;
             }
             let recent = chain.slot_at(now_us()) - self.rng.random_range(0..40);

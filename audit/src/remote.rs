@@ -78,7 +78,7 @@ pub async fn watch(
     observe(&link, &mut record, &mut answered_us).await;
     ensure!(!record.runs.is_empty(), "{node} does not answer");
     let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
-    let consumers = roles.map(|role| consumer::spawn(&link, role, chain, scenario.sleeper_s));
+    let consumers = roles.map(|role| consumer::spawn(&link, role, chain, &scenario));
     let traffic = match scenario.unchained {
         true => Load::There(Order::place(chain, &scenario, address, link.clone())?),
         false => Load::Here(Traffic::start(chain, &scenario, vec![address], link.clone())?),

@@ -86,7 +86,7 @@ impl Audit {
 
     pub fn add_consumer(&mut self, node: usize, role: Role) {
         let (link, setup) = (&self.nodes[node].link, &self.setup);
-        let thread = consumer::spawn(link, role, setup.chain, setup.scenario.sleeper_s);
+        let thread = consumer::spawn(link, role, setup.chain, &setup.scenario);
         self.consumers.push((node, thread));
     }
 

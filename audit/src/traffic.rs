@@ -341,20 +341,24 @@ impl Planner {
         }
     }
 
-    /// Hands the block to node 0 as its own, set by set.
+    /// Hands the block to node 0 as its own, over the length of the slot.
     fn submit(&self, slot: u64, sets: Vec<Vec<Bytes>>) {
         let (shared, host, start_us) =
             (self.shared.clone(), self.host.clone(), self.chain.start_us(slot));
         let set_us = SLOT_US / sets.len() as u64;
         self.runtime.spawn(async move {
             let mut client = host.client();
-            for (set, fragments) in sets.into_iter().enumerate() {
-                let wait_us = (start_us + set as u64 * set_us).saturating_sub(now_us());
+            // A call for each set of a large block would take several slots.
+            let at_once = (5 * MS / set_us).max(1) as usize;
+            for (first, sets) in (0..).step_by(at_once).zip(sets.chunks(at_once)) {
+                let wait_us = (start_us + first as u64 * set_us).saturating_sub(now_us());
                 tokio::time::sleep(Duration::from_micros(wait_us)).await;
-                let fragments = fragments.into_iter().map(Vec::from).collect();
+                let fragments = sets.iter().flatten().map(|it| it.to_vec()).collect();
                 let at_us = now_us();
                 if client.submit_fragments(SubmitFragmentsRequest { fragments }).await.is_ok() {
-                    shared.note(Mark { slot, set, first: true, enough: true }, at_us);
+                    for set in first..first + sets.len() {
+                        shared.note(Mark { slot, set, first: true, enough: true }, at_us);
+                    }
                 }
             }
         });

@@ -2,14 +2,20 @@
 
 use std::collections::HashMap;
 
-use super::{Heard, calm};
+use super::{Heard, SETTLING_US, calm};
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
 use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, Role, SECOND, Seen};
 use crate::scenario::Scenario;
 
 /// Every node delivers each honest block that node 0 delivered or was surely sent.
-pub(super) fn completeness(record: &Record, heard: &Heard, findings: &mut Findings) {
+/// One that left the window while the node was down need only be reported as missed.
+pub(super) fn completeness(
+    record: &Record,
+    scenario: &Scenario,
+    heard: &Heard,
+    findings: &mut Findings,
+) {
     let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
     let slots = record.sent.slots.iter();
     let sound =
@@ -17,8 +23,23 @@ pub(super) fn completeness(record: &Record, heard: &Heard, findings: &mut Findin
     for (slot, signed) in sound {
         if heard.all_of(signed) || record.nodes.len() > 1 && blocks[0].contains_key(slot) {
             for (number, blocks) in blocks.iter().enumerate() {
-                let kept = blocks.contains_key(slot);
-                hold!(findings, "complete", kept, "node {number} never delivered slot {slot}");
+                let (node, kept) = (&record.nodes[number], blocks.contains_key(slot));
+                let sent = signed.sending().map_or(u64::MAX, |time| time.end);
+                // Two slots' grace, for the node to start and ask.
+                let gone_us = record.chain.start_us(slot + scenario.window_behind - 1);
+                let outage = node.runs.iter().zip(&node.runs[1..]).any(|(before, after)| {
+                    before.stopped_us < sent + SETTLING_US && gone_us < after.started_us
+                });
+                if outage && !kept {
+                    let named = node.prompt().kinds().any(|(_, kind)| match kind {
+                        Kind::Gap(gap) => (gap.first_slot..=gap.last_slot).contains(slot),
+                        Kind::Abandoned(abandoned) => abandoned.slot == *slot,
+                        _ => false,
+                    });
+                    hold!(findings, "gap", named, "node {number} missed block {slot} in silence");
+                } else {
+                    hold!(findings, "complete", kept, "node {number} never delivered slot {slot}");
+                }
             }
         }
     }

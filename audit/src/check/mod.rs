@@ -20,7 +20,7 @@ const SETTLING_US: u64 = 1500 * MS;
 /// For a record made on one machine, where no packet is lost unless the node reports it.
 pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     let heard = Heard::new(&record.nodes[0]);
-    delivery::completeness(record, &heard, findings);
+    delivery::completeness(record, scenario, &heard, findings);
     delivery::most_sets(record, &heard, findings);
     delivery::catching_up(record, scenario, findings);
     reports::conflicts_owed(record, &heard, findings);
@@ -35,7 +35,7 @@ pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
 pub fn across_machines(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     // That machine made these blocks itself, so no network lost any of them.
     if scenario.unchained {
-        delivery::completeness(record, &Heard::new(&record.nodes[0]), findings);
+        delivery::completeness(record, scenario, &Heard::new(&record.nodes[0]), findings);
         delivery::load_at_losses(&record.nodes[0], scenario.least_packets_per_s, findings);
     }
     anywhere(record, scenario, findings);

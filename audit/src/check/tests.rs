@@ -362,3 +362,22 @@ fn a_power_loss_below_full_load_is_caught() {
     assert_eq!(broken(290_000, 0), ["load-offered"]);
     assert_eq!(broken(260_000, 0), ["load-offered", "loaded-at-loss"]);
 }
+
+#[test]
+fn a_block_missed_in_an_outage_must_be_fetched_or_named() {
+    // A peer is down from the block's slot until that is `age` slots old, and then logs one event.
+    let broken = |age: u64, kind: Kind| {
+        let (mut record, mut peer) = (faultless(), faultless());
+        entries(&mut peer).truncate(1);
+        peer.nodes[0].runs[0].stopped_us = HONEST * SLOT_US;
+        restart(&mut peer, Disk::Own, (HONEST + age) * SLOT_US, kind);
+        record.nodes.append(&mut peer.nodes);
+        let (heard, mut findings) = (super::Heard::new(&record.nodes[0]), Findings::default());
+        super::delivery::completeness(&record, &Name::QuickNode.scenario(), &heard, &mut findings);
+        findings.broken()
+    };
+    let gap = || Kind::Gap(proto::Gap { first_slot: HONEST, last_slot: HONEST });
+    assert_eq!(broken(15, gap()), [""; 0]);
+    assert_eq!(broken(15, overload()), ["gap"]);
+    assert_eq!(broken(14, gap()), ["complete"]);
+}

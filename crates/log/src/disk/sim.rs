@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,17 +58,46 @@ struct Contents {
     durable_len: usize,
     /// The offset of each unsynced write, and the bytes that it replaced.
     replaced: Vec<(usize, Vec<u8>)>,
+    /// The file before a cut that no write or sync has followed.
+    uncut: Option<Box<Contents>>,
 }
 
 impl Contents {
     fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.uncut = None;
         self.bytes.resize(self.bytes.len().max(offset + bytes.len()), 0);
         let target = &mut self.bytes[offset..][..bytes.len()];
         self.replaced.push((offset, target.to_vec()));
         target.copy_from_slice(bytes);
     }
 
+    fn cut(&mut self, len: usize) {
+        if self.uncut.is_none() {
+            self.uncut = Some(Box::new(self.clone()));
+        }
+        self.bytes.truncate(len);
+        self.durable_len = self.durable_len.min(len);
+        self.replaced.retain_mut(|(offset, old)| {
+            old.truncate(len.saturating_sub(*offset));
+            !old.is_empty()
+        });
+    }
+
+    /// Makes these bytes durable and no others, as `RWF_DSYNC` may.
+    fn sync_range(&mut self, range: Range<usize>) {
+        self.durable_len = self.durable_len.max(range.end);
+        self.replaced.retain_mut(|(offset, old)| {
+            let shared = range.start.max(*offset)..range.end.min(*offset + old.len());
+            if !shared.is_empty() {
+                old[shared.start - *offset..][..shared.len()]
+                    .copy_from_slice(&self.bytes[shared.clone()]);
+            }
+            shared.len() < old.len()
+        });
+    }
+
     fn sync(&mut self) {
+        self.uncut = None;
         self.replaced.clear();
         self.durable_len = self.bytes.len();
     }
@@ -194,7 +224,7 @@ impl SimDisk {
         self.0.lock().reboot();
     }
 
-    /// Cuts the power. Unsynced writes and changes of names are each kept, lost or torn.
+    /// Cuts the power. Unsynced writes, cuts and changes of names are each kept, lost or torn.
     pub fn power_loss(&self) {
         let state = &mut *self.0.lock();
         let held = &mut state.held;
@@ -203,7 +233,12 @@ impl SimDisk {
             .iter()
             .filter(|_| state.random.random())
             .for_each(|change| change.apply(&mut held.names));
-        held.files.values_mut().for_each(|contents| contents.tear(&mut state.random));
+        for contents in held.files.values_mut() {
+            if let Some(uncut) = contents.uncut.take_if(|_| state.random.random()) {
+                *contents = *uncut;
+            }
+            contents.tear(&mut state.random);
+        }
         state.settle_names();
         state.reboot();
     }
@@ -362,6 +397,19 @@ impl SimFile {
         }
         state.held.files.get_mut(&self.file).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
+
+    fn sync_with(&self, save: impl FnOnce(&mut Contents)) -> io::Result<()> {
+        let mut state = self.disk.0.lock();
+        state.step()?;
+        let outcome = state.sync_outcome();
+        if outcome.is_ok() {
+            save(self.contents(&mut state)?);
+        } else {
+            let mut random = ChaCha8Rng::from_rng(&mut state.random);
+            self.contents(&mut state)?.tear(&mut random);
+        }
+        outcome
+    }
 }
 
 impl DiskFile for SimFile {
@@ -390,25 +438,20 @@ impl DiskFile for SimFile {
         if written < blocks.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
+        self.write(offset, blocks)?;
+        let start = offset as usize;
+        self.sync_with(|contents| contents.sync_range(start..start + blocks.len()))
+    }
+
     fn sync(&self) -> io::Result<()> {
-        let mut state = self.disk.0.lock();
-        state.step()?;
-        let outcome = state.sync_outcome();
-        if outcome.is_ok() {
-            self.contents(&mut state)?.sync();
-        } else {
-            let mut random = ChaCha8Rng::from_rng(&mut state.random);
-            self.contents(&mut state)?.tear(&mut random);
-        }
-        outcome
+        self.sync_with(Contents::sync)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
         let mut state = self.disk.0.lock();
         state.step()?;
-        let contents = self.contents(&mut state)?;
-        contents.bytes.truncate(len as usize);
-        contents.sync();
+        self.contents(&mut state)?.cut(len as usize);
         Ok(())
     }
 }

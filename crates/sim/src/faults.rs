@@ -19,12 +19,12 @@ pub(crate) enum Fault {
     PowerLoss,
     /// At one of the next few writes or syncs, those of a restart included.
     CrashAtAStep,
-    /// The power goes soon after the restart, while the killed run's writes may still be unsynced.
+    /// The power goes during the restart or just after, while the killed run's writes may be unsynced.
     KillThenPowerLoss,
     FailedSync,
     FullDisk,
     SlowDisk,
-    /// Takes a snapshot the first time, and goes back to it the next.
+    /// Goes back to the last [snapshot](Node::take_snapshot), if there is one.
     Rollback,
     Wipe,
     BitRot,
@@ -32,7 +32,7 @@ pub(crate) enum Fault {
     Pause,
     FallBehind,
     StallConsumer,
-    /// Splits a cluster in two at random.
+    /// Splits a cluster in two at random, in both directions or in one.
     Partition,
     /// The machine is destroyed, and one with an empty disk and another address takes its place.
     Replace,
@@ -62,16 +62,16 @@ impl Node {
                 self.ailments.full_until = until;
             }
             Fault::SlowDisk => self.ailments.slow_until = until,
-            Fault::Rollback => match self.snapshot.take() {
-                None => self.snapshot = Some((self.disk.snapshot(), self.history.clone())),
-                Some((disk, history)) => {
+            Fault::Rollback => {
+                if let Some((disk, history)) = self.snapshot.clone() {
+                    at.tally.note("disk rolled back");
                     self.kill(until);
                     self.disk.rollback(&disk);
                     let lineage = self.history.lineage + 1;
                     self.history = history;
                     self.history.lineage = lineage;
                 }
-            },
+            }
             Fault::Wipe => self.wipe(until),
             Fault::Replace => {
                 self.wipe(until);
@@ -87,12 +87,16 @@ impl Node {
                 self.ailments.clock_error_ms = if at.rng.random() { jump_ms } else { -jump_ms };
                 self.ailments.clock_wrong_until = until;
             }
-            Fault::Partition => at.network.partition = (at.rng.random(), until),
+            Fault::Partition => at.network.partition(until, at.rng),
             Fault::Pause => self.ailments.paused_until = until,
             Fault::FallBehind => self.ailments.behind_until = until,
             Fault::StallConsumer => self.consumers[1].stalled_until = until + (until - at.now),
         }
         Ok(())
+    }
+
+    pub fn take_snapshot(&mut self) {
+        self.snapshot = Some((self.disk.snapshot(), self.history.clone()));
     }
 
     pub fn wipe(&mut self, until: Duration) {

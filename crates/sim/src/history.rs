@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use keelway_fragment::SetKey;
+use keelway_fragment::{Root, SetKey};
 use keelway_log::LogReader;
 use keelway_reassembly::{ConflictKind, Event, Record};
 use keelway_stream::Kind;
@@ -16,7 +16,9 @@ pub(crate) struct History {
     /// Changes whenever the disk may have lost what it had made durable.
     pub lineage: u64,
     pub has_rotted: bool,
+    /// The sets that were recovered or failed. Neither is worked on again.
     sets: BTreeSet<SetKey>,
+    roots: BTreeSet<Root>,
     next_index: BTreeMap<u64, u32>,
     ended: BTreeSet<u64>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
@@ -45,7 +47,11 @@ impl History {
         self.read_to = position.after();
         match record {
             Record::Set(set) => {
-                ensure!(self.sets.insert(set.claim.key), "{:?} was logged twice", set.claim.key)
+                ensure!(self.sets.insert(set.claim.key), "{:?} was logged twice", set.claim.key);
+                self.roots.insert(set.claim.root);
+            }
+            Record::Remnant { claim, failed: true } => {
+                ensure!(self.sets.insert(claim.key), "{:?} was tried again", claim.key);
             }
             Record::Event { seq, event, .. } => {
                 ensure!(
@@ -89,11 +95,7 @@ impl History {
             }
             Event::Block { slot, .. } => {
                 ensure!(self.ended.insert(slot), "slot {slot} ended twice");
-                let abandons = |&(of, kind): &(u64, ConflictKind)| of == slot && kind.abandons();
-                ensure!(
-                    !self.conflicts.iter().any(abandons),
-                    "slot {slot} completed after a conflict"
-                );
+                ensure!(!self.is_conflicted(slot), "slot {slot} completed after a conflict");
                 tally.note("block");
             }
             Event::Abandoned { slot, reason } => {
@@ -120,6 +122,15 @@ impl History {
 
     pub fn has_conflict(&self, slot: u64) -> bool {
         self.conflicts.iter().any(|&(of, _)| of == slot)
+    }
+
+    /// Whether the slot has a conflict that abandons it.
+    pub fn is_conflicted(&self, slot: u64) -> bool {
+        self.conflicts.iter().any(|&(of, kind)| of == slot && kind.abandons())
+    }
+
+    pub fn has_logged(&self, root: &Root) -> bool {
+        self.roots.contains(root)
     }
 
     /// The stream reads the same for every consumer, before and after any crash.

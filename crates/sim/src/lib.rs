@@ -4,7 +4,9 @@
 //! the nodes. In the calm phase after it, every honest block must complete. Then the window passes,
 //! and every slot must have ended. The same seed gives the same run on every machine and CPU path.
 
+mod conduct;
 mod consumer;
+mod expiry;
 mod faults;
 mod history;
 mod member;
@@ -14,6 +16,7 @@ mod scenario;
 mod senders;
 mod tally;
 mod truth;
+mod wiretap;
 mod world;
 
 pub use scenario::Scenario;

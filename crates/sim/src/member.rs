@@ -6,32 +6,24 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use keelway_fragment::{PublicKey, SetKey};
+use keelway_fragment::{PublicKey, Root, SetKey, WholeSet};
 use keelway_ledger::Pipeline;
 use keelway_log::LogReader;
+use keelway_peers::fetch::{BlockFetch, CheckedSet};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::relay::Routes;
 use keelway_peers::repair::{Action, Readiness, Repairer, View};
 use keelway_peers::serve::{Store, answer};
-use keelway_peers::{Answer, Call, Holding, Message, PeerList, Reply, Request};
+use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
 use keelway_reassembly::{Origin, RelayFilter, Window};
 use keelway_stream::archive::Archive;
 use rand::Rng;
 
+use crate::conduct::Conduct;
 use crate::network::{Delivery, Link};
 use crate::scenario::CHAIN_VERSION;
+use crate::wiretap::Wiretap;
 use crate::world::Moment;
-
-/// How a listed node treats its peers. A hostile one relays nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Conduct {
-    Honest,
-    /// Claims every block, and sends none of it.
-    Withholds,
-    /// Changes a byte of each fragment that it serves.
-    Forges,
-    Silent,
-}
 
 pub(crate) struct Member {
     index: usize,
@@ -43,6 +35,8 @@ pub(crate) struct Member {
     actions: Vec<Action>,
     due: Duration,
     relayed: BTreeSet<(SetKey, u8)>,
+    last_served: Vec<Bytes>,
+    wiretap: Wiretap,
 }
 
 impl Member {
@@ -58,6 +52,8 @@ impl Member {
             actions: Vec::new(),
             due: at.now,
             relayed: BTreeSet::new(),
+            last_served: Vec::new(),
+            wiretap: Wiretap::default(),
         }
     }
 
@@ -89,11 +85,16 @@ impl Member {
                 at.truth.was_signed(key.slot, position, &fragment.bytes),
                 "a forgery was relayed"
             );
-            if at.scenario.conduct[self.index] == Conduct::Honest {
+            let conduct = at.scenario.conduct[self.index];
+            if conduct == Conduct::Honest {
                 let is_own = at.scenario.chain.leader_node(key.slot) == Some(self.index);
                 self.routes.addresses(&fragment, is_own, tip, &mut addresses);
             }
             let bytes = Bytes::from(fragment.bytes);
+            if let Some(unasked) = conduct.unasked(&bytes) {
+                let to = at.rng.random_range(0..at.scenario.conduct.len());
+                at.network.relay(self.index, to, unasked, at.now, at.rng);
+            }
             for address in addresses.drain(..) {
                 if let Some(to) = at.network.node_at(address) {
                     at.network.relay(self.index, to, bytes.clone(), at.now, at.rng);
@@ -109,10 +110,14 @@ impl Member {
         match delivery {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
+                if self.wiretap.note_reply(peer, &reply) {
+                    at.tally.note("a peer used up its tries");
+                }
                 self.repairer.on_reply(peer, reply, &chain(at), at.now, &mut self.actions);
+                self.act(at)?;
             }
             Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
-                self.links.remove(&peer);
+                self.hang_up(peer);
                 self.repairer.on_failure(peer, "refused", at.now, &mut self.actions);
             }
             _ => return Ok(()),
@@ -128,16 +133,37 @@ impl Member {
         window: Window,
         has_news: bool,
         at: &mut Moment<'_>,
-    ) {
+    ) -> Result<()> {
+        let (sequencer, was_ready) = (pipeline.books.sequencer(), self.is_ready());
+        self.wiretap.keep_to(window);
         if !pipeline.books.has_pending() && (has_news || at.now >= self.due) {
-            let mut view = View::of(pipeline.books.sequencer(), window, &at.truth.schedule);
+            let mut view = View::of(sequencer, window, &at.truth.schedule);
             self.log.complete(&mut view);
             self.due = self.repairer.step(&view, &chain(at), at.now, &mut self.actions);
         }
+        self.act(at)?;
+        if self.is_ready() && !was_ready {
+            self.wiretap.check_caught_up(self.list.peers().len() - 1, sequencer)?;
+        }
+        Ok(())
+    }
+
+    /// Fetches a block by its id from this node, as a peer would.
+    pub fn fetch(&self, slot: u64, id: Root, at: &Moment<'_>) -> Option<Vec<WholeSet>> {
+        let mut fetch = BlockFetch::new(slot, id);
+        while let Some(request) = fetch.request(1) {
+            let Answer::Chain(images) = answer(&request, &self.log) else { return None };
+            let set = CheckedSet::new(images.first()?.clone(), at.truth.schedule.leader(slot))?;
+            fetch.add(set).then_some(())?;
+        }
+        fetch.block()
+    }
+
+    fn act(&mut self, at: &mut Moment<'_>) -> Result<()> {
         for action in std::mem::take(&mut self.actions) {
             match action {
-                Action::Call { peer, call } => self.call(peer, call, at),
-                Action::HangUp(peer) => _ = self.links.remove(&peer),
+                Action::Call { peer, call } => self.call(peer, call, at)?,
+                Action::HangUp(peer) => self.hang_up(peer),
                 Action::Ingest(fragments) => {
                     at.tally.note("repair answer");
                     self.ingest(fragments, at);
@@ -147,19 +173,29 @@ impl Member {
                         self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)
                     {
                         let call = Call { id: 0, request: Request::TakeProof(proof) };
-                        peers.iter().for_each(|&peer| self.call(peer, call.clone(), at));
+                        peers.iter().try_for_each(|&peer| self.call(peer, call.clone(), at))?;
                     }
                 }
             }
         }
+        Ok(())
     }
 
-    fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) {
+    fn hang_up(&mut self, peer: PublicKey) {
+        self.links.remove(&peer);
+        self.wiretap.note_hang_up(peer);
+    }
+
+    fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) -> Result<()> {
+        self.wiretap.note_call(peer, &call)?;
         let address = self.list.find(&peer).map(|peer| peer.address);
-        let Some(server) = address.and_then(|address| at.network.node_at(address)) else { return };
+        let Some(server) = address.and_then(|address| at.network.node_at(address)) else {
+            return Ok(());
+        };
         let link =
             *self.links.entry(peer).or_insert_with(|| at.network.connect(self.index, server));
         at.network.carry(link, Delivery::Call(link, call), at.now);
+        Ok(())
     }
 
     fn ingest(&self, fragments: Vec<Bytes>, at: &mut Moment<'_>) {
@@ -175,25 +211,11 @@ impl Member {
         }
         let honest =
             if self.is_ready() { answer(&call.request, &self.log) } else { Answer::CatchingUp };
-        let answer = match (at.scenario.conduct[self.index], honest) {
-            (Conduct::Silent, _) => return Ok(()),
-            (Conduct::Withholds, Answer::Holdings(_)) => {
-                let everything =
-                    Holding { ranges: std::iter::once(0..640).collect(), ..Holding::default() };
-                let begun = at.scenario.chain.slots.clone();
-                Answer::Holdings(begun.map(|slot| (slot, everything.clone())).collect())
-            }
-            (Conduct::Withholds, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),
-            (Conduct::Forges, Answer::Fragments(real)) => {
-                let spoil =
-                    |real: Bytes| [&real[..300], &[!real[300]], &real[301..]].concat().into();
-                Answer::Fragments(real.into_iter().map(spoil).collect())
-            }
-            (_, honest) => honest,
-        };
+        let conduct = at.scenario.conduct[self.index];
+        let Some(answer) = conduct.answer(honest, &mut self.last_served, at) else { return Ok(()) };
         let reply = Reply { id: call.id, answer };
         ensure!(reply.is_valid(), "a reply breaks the protocol's limits");
-        at.network.carry(link, Delivery::Reply(link, reply), at.now);
+        at.network.carry(link, Delivery::Reply(link, reply), at.now + conduct.delay());
         Ok(())
     }
 }

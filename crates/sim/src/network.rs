@@ -27,6 +27,14 @@ pub(crate) enum Delivery {
     Refused(Link),
 }
 
+struct Partition {
+    /// The nodes whose bit is set can't reach the others.
+    side: u64,
+    /// Whether the others' datagrams still reach them.
+    is_one_way: bool,
+    until: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Network {
     /// For each node, by time of arrival.
@@ -39,8 +47,7 @@ pub(crate) struct Network {
     one_way: Duration,
     /// The share of relayed datagrams lost.
     pub loss: f64,
-    /// Until then, the nodes whose bit is set can't reach the others.
-    pub partition: (u64, Duration),
+    partitions: Vec<Partition>,
     broken: BTreeSet<u64>,
     links: u64,
 }
@@ -114,13 +121,14 @@ impl Network {
         Link { id: self.links, asker, server }
     }
 
-    /// A connection that has lost one message carries no more.
+    /// A connection needs both directions, and once it has lost one message it carries no more.
     pub fn carry(&mut self, link: Link, delivery: Delivery, now: Duration) {
-        if self.separates(link.asker, link.server, now) {
+        let Link { asker, server, .. } = link;
+        if self.separates(asker, server, now) || self.separates(server, asker, now) {
             self.sever(link);
         }
         if !self.broken.contains(&link.id) {
-            let to = if matches!(delivery, Delivery::Call(..)) { link.server } else { link.asker };
+            let to = if matches!(delivery, Delivery::Call(..)) { server } else { asker };
             self.inject(to, now + self.one_way, delivery);
         }
     }
@@ -134,9 +142,15 @@ impl Network {
         std::mem::replace(&mut self.in_flight[node], later).into_values().flatten().collect()
     }
 
+    /// Adds a partition to those in force.
+    pub fn partition(&mut self, until: Duration, rng: &mut impl Rng) {
+        let (side, is_one_way) = (rng.random(), rng.random_ratio(1, 4));
+        self.partitions.push(Partition { side, is_one_way, until });
+    }
+
     /// Ends loss, partitions and stale lists, and forgets the packets that the storm delayed.
     pub fn calm(&mut self) {
-        (self.loss, self.partition) = Default::default();
+        (self.loss, self.partitions) = Default::default();
         self.list_due.fill(Duration::ZERO);
         let deliveries = self.in_flight.iter_mut().flat_map(BTreeMap::values_mut);
         deliveries.for_each(|due| {
@@ -144,8 +158,10 @@ impl Network {
         });
     }
 
-    fn separates(&self, a: usize, b: usize, now: Duration) -> bool {
-        let (side, until) = self.partition;
-        now < until && (side >> a ^ side >> b) & 1 == 1
+    fn separates(&self, from: usize, to: usize, now: Duration) -> bool {
+        self.partitions.iter().filter(|partition| now < partition.until).any(|partition| {
+            let [from, to] = [from, to].map(|node| partition.side >> node & 1 == 1);
+            from != to && (from || !partition.is_one_way)
+        })
     }
 }

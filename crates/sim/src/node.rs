@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::member::Member;
-use crate::network::Delivery;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use keelway_fragment::{SetKey, Verifier};
@@ -20,12 +18,17 @@ use keelway_stream::Start;
 use rand::Rng;
 
 use crate::consumer::{Consumer, Surroundings};
+use crate::expiry::Expiry;
 use crate::faults::Ailments;
 use crate::history::History;
+use crate::member::Member;
+use crate::network::Delivery;
 use crate::scenario::CHAIN_VERSION;
 use crate::world::{Moment, STEP};
 
 const LARGEST_BATCH: usize = 96;
+/// A restart takes about this many writes and syncs, its first commit included.
+const RESTART_STEPS: u64 = 8;
 
 pub(crate) struct Node {
     pub index: usize,
@@ -43,8 +46,9 @@ pub(crate) struct Node {
 /// What dies with the process.
 pub(crate) struct Run {
     pub pipeline: Pipeline,
-    member: Option<Member>,
+    pub member: Option<Member>,
     tracker: WindowTracker,
+    expiry: Expiry,
     pub window: Window,
     /// Consumers are served from the run's first commit on.
     has_committed: bool,
@@ -78,16 +82,27 @@ impl Node {
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.make_room_if_due(at.now);
         self.reload_if_due(at);
-        let just_started = self.run.is_none() && at.now >= self.ailments.down_until;
-        if just_started {
-            self.start(at)?;
+        if self.run.is_some() || at.now < self.ailments.down_until {
+            return self.work(at);
         }
+        let power_goes = std::mem::take(&mut self.ailments.power_goes_after_restart);
+        if power_goes {
+            self.disk.crash_after(at.rng.random_range(0..RESTART_STEPS));
+        }
+        self.start(at)?;
+        self.work(at)?;
+        if power_goes {
+            at.tally.note("power lost at a restart");
+            self.cut_power(at.now);
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, at: &mut Moment<'_>) -> Result<()> {
         let (now, is_awake) = (self.clock(at.now), self.is_awake(at.now));
         let datagrams = self.take_deliveries(at)?;
         let Some(run) = self.run.as_mut().filter(|_| is_awake) else { return Ok(()) };
-        run.window = run.tracker.window(now);
-        run.pipeline.set_window(run.window);
-        run.pipeline.books.tick(run.window, now);
+        run.move_window(now)?;
         // Timers fire when they are due, which is often between two steps.
         let mut then = Now { monotonic: at.now.saturating_sub(STEP), ..now };
         while run.pipeline.next_deadline().is_some_and(|due| due <= at.now) {
@@ -121,10 +136,7 @@ impl Node {
         self.serve_consumers(at)?;
         if let Some(Run { member: Some(member), pipeline, window, .. }) = &mut self.run {
             member.relay(pipeline, window.tip, at)?;
-            member.repair(pipeline, *window, !packets.is_empty(), at);
-        }
-        if just_started && std::mem::take(&mut self.ailments.power_goes_after_restart) {
-            self.cut_power(at.now);
+            member.repair(pipeline, *window, !packets.is_empty(), at)?;
         }
         Ok(())
     }
@@ -229,6 +241,7 @@ impl Node {
             Ok(ledger) => ledger,
             Err(error) => return self.fail(error, at).context("opening the log"),
         };
+        ensure!(ledger.sequencer().counters().abandoned == 0, "a slot expired at a start");
         self.history.catch_up(&ledger.log().reader(), at.tally)?;
         let join = |list| Member::new(self.index, list, ledger.log().reader(), at);
         let member = self.peers.clone().map(join);
@@ -246,6 +259,7 @@ impl Node {
             pipeline: Pipeline::new(settings, ledger),
             member,
             tracker,
+            expiry: Expiry::new(scenario.window.behind, now),
             window,
             has_committed: false,
             packets_fed: 0,
@@ -332,8 +346,20 @@ impl Node {
 }
 
 impl Run {
-    fn is_ready(&self) -> bool {
+    pub fn is_ready(&self) -> bool {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
+    }
+
+    fn move_window(&mut self, now: Now) -> Result<()> {
+        self.expiry.read_clock(now);
+        self.window = self.tracker.window(now);
+        self.pipeline.set_window(self.window);
+        let books = &mut self.pipeline.books;
+        let were_open = books.sequencer().needs(Window::EVERYTHING);
+        books.tick(self.window, now);
+        (were_open.iter().map(|open| open.slot))
+            .filter(|&slot| books.sequencer().status(slot) != SlotStatus::Open)
+            .try_for_each(|slot| self.expiry.check(slot))
     }
 
     fn feed(&mut self, batch: &[Packet<'_>], now: Now, load: Load, at: &Moment<'_>) -> Result<()> {

@@ -8,8 +8,8 @@ use keelway_testnet::traffic::{Chain, Lie, Seed, Shapes, Weather};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::conduct::Conduct;
 use crate::faults::Fault;
-use crate::member::Conduct;
 
 pub(crate) const CHAIN_VERSION: u16 = 7;
 const FIRST_SLOT: u64 = 1000;
@@ -17,6 +17,12 @@ const FIRST_SLOT: u64 = 1000;
 const SETTLING_SLOTS: u64 = 2;
 const CALM_SLOTS: u64 = 4;
 const CLUSTER_ONE_IN: u32 = 5;
+/// Of the clusters, one in this many is large, one has a long partition, and one is cramped.
+const RARE_CLUSTER_ONE_IN: u32 = 10;
+/// 30 s.
+const LONG_PARTITION_SLOTS: u64 = 75;
+const FLOODS: [Lie; 4] = [Lie::NeverFinish, Lie::WithholdFirst, Lie::TinySets, Lie::DataPrefixes];
+const FLOODS_ONE_IN: u32 = 3;
 const LONG_STORM_ONE_IN: u32 = 8;
 const LONG_STORM_EXTRA_SLOTS: u64 = 40;
 
@@ -30,6 +36,10 @@ pub struct Scenario {
     pub(crate) one_way: Duration,
     /// Slots from this one on have no faults and no loss.
     pub(crate) storm_ends: u64,
+    /// From this slot until the storm ends, a cluster is split in two.
+    pub(crate) long_partition: Option<u64>,
+    /// A cluster whose window or log may be too short for repair. It need not complete any block.
+    pub(crate) is_cramped: bool,
     pub(crate) weather: Weather,
     /// The share of sets of which too little arrives at first.
     pub(crate) starved_sets: f64,
@@ -52,6 +62,9 @@ impl Scenario {
         let mut chain = Chain::honest(seed, CHAIN_VERSION, slots, rng.random_range(0..120_000));
         chain.shapes = pick(rng, &[Shapes::Even, Shapes::Mixed, Shapes::Mixed, Shapes::DataOnly]);
         chain.lies = [&Lie::CONFLICTS[..], &[Lie::Split]].concat();
+        if rng.random_ratio(1, FLOODS_ONE_IN) {
+            chain.lies.extend(FLOODS);
+        }
         chain.lies.shuffle(rng);
         chain.lie_every = rng.random_range(2..8);
         let incomplete_bytes = pick(rng, &[512 << 10, 1 << 20, 64 << 20]);
@@ -61,8 +74,10 @@ impl Scenario {
             conduct: vec![Conduct::Honest],
             one_way: Duration::ZERO,
             storm_ends,
+            long_partition: None,
+            is_cramped: false,
             weather: Weather {
-                loss: pick(rng, &[0.0, 0.1, 0.5]),
+                loss: pick(rng, &[0.0, 0.2, 0.5]),
                 longest_delay_us: pick(rng, &[1_000, 100_000, 2_000_000]),
                 ..Weather::FULL
             },
@@ -87,23 +102,42 @@ impl Scenario {
 
     /// Old blocks are then replayed after every record of them, their closing too, has been trimmed.
     fn make_log_wrap_within_window(&mut self) {
-        self.storm_ends += LONG_STORM_EXTRA_SLOTS;
-        self.chain.slots.end += LONG_STORM_EXTRA_SLOTS;
+        self.lengthen_storm(LONG_STORM_EXTRA_SLOTS);
         (self.window.behind, self.log_bytes) = (100, 768 << 10);
     }
 
-    /// Up to a third of the nodes are hostile. Window and log keep the whole run, so that all of it
-    /// can be repaired.
+    fn lengthen_storm(&mut self, slots: u64) {
+        self.storm_ends += slots;
+        self.chain.slots.end += slots;
+    }
+
+    /// Up to a third of the nodes are hostile. As a rule window and log keep the whole run, so that
+    /// all of it can be repaired.
     fn make_cluster(&mut self, rng: &mut impl Rng) {
-        let honest = rng.random_range(2..7);
-        let vices = [Conduct::Withholds, Conduct::Forges, Conduct::Silent];
+        let mut honest = rng.random_range(2..7);
+        self.chain.block_bytes /= 2;
+        match rng.random_range(0..RARE_CLUSTER_ONE_IN) {
+            0 => (honest, self.chain.block_bytes) = (rng.random_range(10..20), 1),
+            1 => {
+                self.long_partition = Some(FIRST_SLOT + 4);
+                self.lengthen_storm(FIRST_SLOT + 4 + LONG_PARTITION_SLOTS - self.storm_ends);
+                self.chain.block_bytes = 1;
+            }
+            2 => self.is_cramped = true,
+            _ => {}
+        }
+        // Or few clusters would see a split block.
+        let lies = self.chain.lies.len();
+        self.chain.lies.insert(rng.random_range(0..lies / 2), Lie::Split);
+        let vices = &Conduct::VARIANTS[1..];
         self.conduct = vec![Conduct::Honest; honest];
-        self.conduct.extend((0..rng.random_range(0..=honest / 2)).map(|_| pick(rng, &vices)));
+        self.conduct.extend((0..rng.random_range(0..=honest / 2)).map(|_| pick(rng, vices)));
         self.chain.leaders =
             self.chain.slots.clone().map(|_| rng.random_range(0..honest)).collect();
-        self.chain.block_bytes /= 2;
         self.one_way = Duration::from_millis(pick(rng, &[1, 20, 75]));
-        (self.window.behind, self.log_bytes) = (100, 64 << 20);
+        if !self.is_cramped {
+            (self.window.behind, self.log_bytes) = (150, 64 << 20);
+        }
     }
 
     /// The slots whose honest blocks every node must deliver.

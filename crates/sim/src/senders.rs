@@ -20,8 +20,19 @@ fn from_outside(bytes: &[u8], source: u16) -> Delivery {
     Delivery::Packet(Bytes::copy_from_slice(bytes), origin)
 }
 
-/// In a cluster an honest leader submits its block to its own node, and a liar goes round it.
+/// Sends the block of this slot. In the storm, the next leader sends its flood ahead of its slot.
 pub(crate) fn lead(slot: u64, at: &mut Moment<'_>) {
+    if !at.scenario.chain.is_flood(slot) {
+        send(slot, at);
+    }
+    if at.scenario.chain.is_flood(slot + 1) && slot + 1 < at.scenario.storm_ends {
+        at.tally.note("flood from an upcoming leader");
+        send(slot + 1, at);
+    }
+}
+
+/// In a cluster an honest leader submits its block to its own node, and a liar goes round it.
+fn send(slot: u64, at: &mut Moment<'_>) {
     let (scenario, rng) = (at.scenario, &mut *at.rng);
     let Some(block) = at.truth.blocks.get(&slot) else { return };
     let is_stormy = slot < scenario.storm_ends;

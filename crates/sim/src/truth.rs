@@ -13,6 +13,14 @@ use crate::scenario::CHAIN_VERSION;
 
 /// Slots beyond the run that have a leader, for forgers to name.
 const SCHEDULE_MARGIN: u64 = 8;
+/// Enough to fill the smallest memory limit.
+const FLOOD_SETS: usize = 16;
+
+fn small_flood(chain: &Chain, slot: u64) -> Option<SignedBlock> {
+    let mut plan = chain.plan(slot)?;
+    plan.sets.truncate(FLOOD_SETS);
+    Some(plan.sign(&chain.leader(slot), chain.chain_version, [0; 32]))
+}
 
 pub(crate) struct Truth {
     pub chain: Chain,
@@ -23,7 +31,11 @@ pub(crate) struct Truth {
 impl Truth {
     pub fn new(chain: &Chain) -> Self {
         let mut signer = chain.signer();
-        let blocks = chain.slots.clone().filter_map(|slot| Some((slot, signer.sign(slot)?)));
+        let blocks = chain.slots.clone().filter_map(|slot| {
+            let block =
+                if chain.is_flood(slot) { small_flood(chain, slot) } else { signer.sign(slot) };
+            Some((slot, block?))
+        });
         let scheduled = chain.slots.start - SCHEDULE_MARGIN..=chain.slots.end + SCHEDULE_MARGIN;
         Self {
             chain: chain.clone(),

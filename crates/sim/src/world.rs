@@ -12,10 +12,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use crate::conduct::Conduct;
 use crate::consumer::Consumer;
-use crate::member::Conduct;
+use crate::faults::Fault;
 use crate::network::{Network, address};
-use crate::node::Node;
+use crate::node::{Node, Run};
 use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
 use crate::{Scenario, Tally, senders};
@@ -26,6 +27,7 @@ const STEPS_PER_SLOT: u32 = 16;
 const REPAIR_SLOTS: u64 = 50;
 /// One fault in this many hits every node at once.
 const COMMON_FAULT_ONE_IN: u32 = 10;
+const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
 
 /// What every part of one step shares.
 pub(crate) struct Moment<'a> {
@@ -66,6 +68,10 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             nodes.iter_mut().for_each(|node| node.heal(at.now));
             at.network.calm();
         }
+        if scenario.long_partition == Some(slot) {
+            at.tally.note("partition of 30 s");
+            at.network.partition(Duration::MAX, at.rng);
+        }
         if slots.contains(&slot) {
             senders::lead(slot, at);
             senders::harass(slot, &mut forger, at);
@@ -79,7 +85,11 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     }
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
     for node in &nodes {
-        check_calm(node, &nodes, at).with_context(|| format!("node {}", node.index))?;
+        ensure!(node.run.as_ref().is_some_and(Run::is_ready), "node {} is not ready", node.index);
+        if !scenario.is_cramped {
+            (check_calm(node, &nodes, at).and_then(|()| check_fetches(node, at)))
+                .with_context(|| format!("node {}", node.index))?;
+        }
     }
 
     for _ in 0..2 * scenario.window.behind + 2 {
@@ -105,6 +115,10 @@ fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) -> Result<()>
 }
 
 fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
+    if at.scenario.faults.contains(&Fault::Rollback) {
+        let due = nodes.iter_mut().filter(|_| at.rng.random_ratio(1, STEPS_PER_SNAPSHOT));
+        due.for_each(Node::take_snapshot);
+    }
     if at.rng.random_bool(at.scenario.faults_per_slot / f64::from(STEPS_PER_SLOT))
         && let Some(&fault) = at.scenario.faults.choose(at.rng)
     {
@@ -112,11 +126,14 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
         let hit =
             if at.rng.random_ratio(1, COMMON_FAULT_ONE_IN) { nodes } else { &mut nodes[one..=one] };
         hit.iter_mut().try_for_each(|node| node.suffer(fault, at))?;
+        if hit.len() > 1 && hit.iter().all(|node| node.run.is_none()) {
+            at.tally.note("whole cluster down at once");
+        }
     }
     Ok(())
 }
 
-/// Every block of the calm is here, and so is every block that another honest node has.
+/// Every block of the calm is here, and so is every block and proof that another honest node has.
 fn check_calm(node: &Node, all: &[Node], at: &Moment<'_>) -> Result<()> {
     for slot in at.scenario.chain.slots.clone() {
         let is_calm = at.scenario.calm_slots().contains(&slot);
@@ -134,11 +151,39 @@ fn check_calm(node: &Node, all: &[Node], at: &Moment<'_>) -> Result<()> {
             ),
             // This one shows only against a parent that is complete here.
             Some(Lie::ParentRoot) => {}
+            Some(lie) if lie.is_flood() => {}
             Some(lie) => ensure!(
-                node.history.has_conflict(slot) || !is_calm,
+                node.history.has_conflict(slot)
+                    || !(is_calm || all.iter().any(|peer| peer.history.is_conflicted(slot))),
                 "{lie:?} in slot {slot} went unreported: {}",
                 node.describe(slot)
             ),
+        }
+    }
+    Ok(())
+}
+
+/// Each version of a split block is served by its id if the node has logged all of it, and else not.
+fn check_fetches(node: &Node, at: &mut Moment<'_>) -> Result<()> {
+    let Some(member) = node.run.as_ref().and_then(|run| run.member.as_ref()) else { return Ok(()) };
+    for block in at.truth.blocks.values().filter(|block| block.plan.lie == Some(Lie::Split)) {
+        for version in block.sets.chunks(block.sets.len() / 2) {
+            let (slot, id) = (block.plan.slot, version[version.len() - 1].root);
+            let is_held = version.iter().all(|set| node.history.has_logged(&set.root));
+            let fetched = member.fetch(slot, id, at);
+            ensure!(
+                fetched.is_some() == is_held,
+                "slot {slot}: held: {is_held}, and fetched: {}",
+                !is_held
+            );
+            for (set, signed) in fetched.iter().flatten().zip(version) {
+                let fragments = set.fragments();
+                let fragments = fragments.iter().map(|fragment| fragment.view().bytes());
+                ensure!(fragments.eq(&signed.fragments), "a fetch of slot {slot} has wrong bytes");
+            }
+            if is_held {
+                at.tally.note("version of a split block fetched");
+            }
         }
     }
     Ok(())

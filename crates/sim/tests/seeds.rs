@@ -5,9 +5,11 @@ use rayon::prelude::*;
 
 #[test]
 fn every_promise_holds_and_the_faults_are_reached() {
-    let runs = (0..200).into_par_iter().map(|seed| keelway_sim::run(seed).unwrap());
-    let tally = runs.reduce(Tally::default, |a, b| a + b);
+    let runs = (0..200).into_par_iter().map(keelway_sim::run);
+    let tally = runs.try_reduce(Tally::default, |a, b| Ok(a + b));
+    let tally = tally.unwrap_or_else(|error| panic!("{error:#}"));
     for reached in [
+        "a peer used up its tries",
         "block",
         "abandoned: conflict",
         "abandoned: expired",
@@ -16,9 +18,15 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "consumer met damage",
         "consumer resumed on another log",
         "crash at a write or sync",
+        "disk rolled back",
         "drop: pressure",
+        "flood from an upcoming leader",
+        "partition of 30 s",
         "peer list reloaded",
+        "power lost at a restart",
         "stop after a failed sync",
+        "version of a split block fetched",
+        "whole cluster down at once",
     ] {
         assert!(tally.count(reached) > 0, "no run got to: {reached}");
     }

@@ -1,0 +1,93 @@
+//! How a listed node treats its peers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::peek_key;
+use keelway_peers::{Answer, Holding};
+use rand::Rng;
+
+use crate::world::Moment;
+
+/// Just short of the 2 s after which a partner is replaced.
+const SLOW_ANSWER: Duration = Duration::from_millis(1800);
+
+/// A hostile node passes nothing down the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
+pub(crate) enum Conduct {
+    Honest,
+    /// Offers what it holds, and sends none of it.
+    Withholds,
+    /// Claims every block, with false ids and proofs, and sends none of it.
+    Boasts,
+    /// Changes a byte of each fragment that it serves, and sends such fragments unasked.
+    Forges,
+    /// Sends what it gets back into the network, and answers with what it last answered.
+    Echoes,
+    /// Answers as late as it can, with one set at a time.
+    Dawdles,
+    Silent,
+}
+
+impl Conduct {
+    /// What it sends to a random peer of a fragment that it got.
+    pub fn unasked(self, fragment: &Bytes) -> Option<Bytes> {
+        match self {
+            Self::Echoes => Some(fragment.clone()),
+            Self::Forges => Some(spoil(fragment)),
+            _ => None,
+        }
+    }
+
+    /// How long it sits on each answer.
+    pub fn delay(self) -> Duration {
+        if self == Self::Dawdles { SLOW_ANSWER } else { Duration::ZERO }
+    }
+
+    /// What it says in place of `honest`. `last` is the fragments that it last had to send.
+    pub fn answer(
+        self,
+        honest: Answer,
+        last: &mut Vec<Bytes>,
+        at: &mut Moment<'_>,
+    ) -> Option<Answer> {
+        Some(match (self, honest) {
+            (Self::Silent, _) => return None,
+            (Self::Boasts, Answer::Holdings(_) | Answer::CatchingUp) => {
+                let slots = at.scenario.chain.slots.clone();
+                Answer::Holdings(slots.map(|slot| (slot, boast(at.rng))).collect())
+            }
+            (Self::Withholds | Self::Boasts, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),
+            (Self::Withholds | Self::Boasts, Answer::Proofs(_)) => Answer::Proofs(Vec::new()),
+            (Self::Forges, Answer::Fragments(real)) => {
+                Answer::Fragments(real.iter().map(spoil).collect())
+            }
+            (Self::Forges, Answer::Proofs(mut proofs)) => {
+                let fragments = proofs.iter_mut().flat_map(|proof| &mut proof.fragments);
+                fragments.for_each(|fragment| *fragment = spoil(fragment));
+                Answer::Proofs(proofs)
+            }
+            (Self::Echoes, Answer::Fragments(real)) => {
+                Answer::Fragments(std::mem::replace(last, real))
+            }
+            (Self::Dawdles, Answer::Fragments(mut real)) => {
+                let first = real.first().and_then(|fragment| peek_key(fragment));
+                real.retain(|fragment| peek_key(fragment) == first);
+                Answer::Fragments(real)
+            }
+            (_, honest) => honest,
+        })
+    }
+}
+
+fn spoil(real: &Bytes) -> Bytes {
+    [&real[..300], &[!real[300]], &real[301..]].concat().into()
+}
+
+fn boast(rng: &mut impl Rng) -> Holding {
+    Holding {
+        ranges: std::iter::once(0..640).collect(),
+        id: rng.random_ratio(1, 4).then(|| rng.random()),
+        proof_kinds: if rng.random_ratio(1, 8) { rng.random() } else { 0 },
+    }
+}

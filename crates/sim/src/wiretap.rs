@@ -1,0 +1,81 @@
+//! Holds one run's calls, and the replies to them, against the promises of repair and catching up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use keelway_fragment::PublicKey;
+use keelway_peers::{Answer, Call, Reply, Request};
+use keelway_reassembly::{Sequencer, SlotStatus, Window};
+
+/// The documented figures, stated again so that a change to the product's shows.
+const WITNESSES: usize = 3;
+const TRIES_PER_PEER: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Wiretap {
+    /// The slot of each request for sets or proofs, by the call's id.
+    asked: BTreeMap<u64, u64>,
+    /// How often a peer has sent nothing of what it had offered, by slot and peer.
+    letdowns: BTreeMap<(u64, PublicKey), u32>,
+    /// The complete blocks that each peer offered at its first answer, and has not taken back.
+    first_offers: BTreeMap<PublicKey, BTreeSet<u64>>,
+    given_up: BTreeSet<PublicKey>,
+}
+
+impl Wiretap {
+    pub fn note_call(&mut self, peer: PublicKey, call: &Call) -> Result<()> {
+        if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
+            self.asked.insert(call.id, slot);
+            let letdowns = self.letdowns.get(&(slot, peer)).copied().unwrap_or(0);
+            ensure!(letdowns < TRIES_PER_PEER, "{peer} was asked for slot {slot} yet again");
+        }
+        Ok(())
+    }
+
+    /// Returns whether the reply used up the peer's tries for a slot.
+    pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply) -> bool {
+        let slot = self.asked.remove(&reply.id);
+        let blocks = match (&reply.answer, slot) {
+            (Answer::Holdings(held), _) => {
+                held.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot).collect()
+            }
+            (Answer::CatchingUp, None) => BTreeSet::new(),
+            (Answer::Fragments(fragments), Some(slot)) if fragments.is_empty() => {
+                let letdowns = self.letdowns.entry((slot, peer)).or_default();
+                *letdowns += 1;
+                return *letdowns == TRIES_PER_PEER;
+            }
+            _ => return false,
+        };
+        (self.first_offers.entry(peer))
+            .and_modify(|first| first.retain(|slot| blocks.contains(slot)))
+            .or_insert(blocks);
+        false
+    }
+
+    pub fn note_hang_up(&mut self, peer: PublicKey) {
+        self.given_up.insert(peer);
+    }
+
+    /// Nothing is promised of a slot that has been out of the window.
+    pub fn keep_to(&mut self, window: Window) {
+        let slots = window.first..=window.last;
+        self.letdowns.retain(|(slot, _), _| slots.contains(slot));
+        self.first_offers.values_mut().for_each(|first| first.retain(|slot| slots.contains(slot)));
+    }
+
+    /// A node that turns ready has the blocks of three peers, or of all that it has not given up on.
+    pub fn check_caught_up(&self, others: usize, sequencer: &Sequencer) -> Result<()> {
+        ensure!(!self.first_offers.is_empty(), "ready, though no peer has answered");
+        let has_ended =
+            |&slot: &u64| !matches!(sequencer.status(slot), SlotStatus::Unseen | SlotStatus::Open);
+        let matched = self.first_offers.iter().filter(|(_, first)| first.iter().all(has_ended));
+        let matched: BTreeSet<_> = matched.map(|(&peer, _)| peer).collect();
+        ensure!(
+            matched.len() >= WITNESSES || matched.union(&self.given_up).count() == others,
+            "ready with the blocks of only {} of {others} peers",
+            matched.len()
+        );
+        Ok(())
+    }
+}

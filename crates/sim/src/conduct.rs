@@ -1,13 +1,11 @@
 //! How a listed node treats its peers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::peek_key;
 use keelway_peers::{Answer, Holding};
-use rand::Rng;
-
-use crate::world::Moment;
 
 /// Just short of the 2 s after which a partner is replaced.
 const SLOW_ANSWER: Duration = Duration::from_millis(1800);
@@ -44,18 +42,18 @@ impl Conduct {
         if self == Self::Dawdles { SLOW_ANSWER } else { Duration::ZERO }
     }
 
-    /// What it says in place of `honest`. `last` is the fragments that it last had to send.
+    /// What it says in place of `honest`. `last` is the fragments that it last had to send, and
+    /// `slots` are those of the run.
     pub fn answer(
         self,
         honest: Answer,
         last: &mut Vec<Bytes>,
-        at: &mut Moment<'_>,
+        slots: Range<u64>,
     ) -> Option<Answer> {
         Some(match (self, honest) {
             (Self::Silent, _) => return None,
             (Self::Boasts, Answer::Holdings(_) | Answer::CatchingUp) => {
-                let slots = at.scenario.chain.slots.clone();
-                Answer::Holdings(slots.map(|slot| (slot, boast(at.rng))).collect())
+                Answer::Holdings(slots.map(|slot| (slot, boast(slot))).collect())
             }
             (Self::Withholds | Self::Boasts, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),
             (Self::Withholds | Self::Boasts, Answer::Proofs(_)) => Answer::Proofs(Vec::new()),
@@ -84,10 +82,10 @@ fn spoil(real: &Bytes) -> Bytes {
     [&real[..300], &[!real[300]], &real[301..]].concat().into()
 }
 
-fn boast(rng: &mut impl Rng) -> Holding {
+fn boast(slot: u64) -> Holding {
     Holding {
         ranges: std::iter::once(0..640).collect(),
-        id: rng.random_ratio(1, 4).then(|| rng.random()),
-        proof_kinds: if rng.random_ratio(1, 8) { rng.random() } else { 0 },
+        id: slot.is_multiple_of(4).then_some([0xb0; 32]),
+        proof_kinds: if slot.is_multiple_of(7) { slot as u8 } else { 0 },
     }
 }

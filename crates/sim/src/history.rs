@@ -21,6 +21,7 @@ pub(crate) struct History {
     roots: BTreeSet<Root>,
     next_index: BTreeMap<u64, u32>,
     ended: BTreeSet<u64>,
+    block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
     first_of_their_kind: BTreeSet<u64>,
     /// Each event as a consumer first got it.
@@ -93,7 +94,8 @@ impl History {
                     "slot {slot} repeats or skips"
                 );
             }
-            Event::Block { slot, .. } => {
+            Event::Block { slot, id, .. } => {
+                self.block_ids.insert(slot, id);
                 ensure!(self.ended.insert(slot), "slot {slot} ended twice");
                 ensure!(!self.is_conflicted(slot), "slot {slot} completed after a conflict");
                 tally.note("block");
@@ -127,6 +129,10 @@ impl History {
     /// Whether the slot has a conflict that abandons it.
     pub fn is_conflicted(&self, slot: u64) -> bool {
         self.conflicts.iter().any(|&(of, kind)| of == slot && kind.abandons())
+    }
+
+    pub fn block_id(&self, slot: u64) -> Option<Root> {
+        self.block_ids.get(&slot).copied()
     }
 
     pub fn has_logged(&self, root: &Root) -> bool {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use keelway_fragment::{PublicKey, Root, SetKey, WholeSet};
 use keelway_ledger::Pipeline;
 use keelway_log::LogReader;
-use keelway_peers::fetch::{BlockFetch, CheckedSet};
+use keelway_peers::fetch::{BlockCheck, proven_sets};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::relay::Routes;
 use keelway_peers::repair::{Action, Readiness, Repairer, View};
@@ -61,6 +61,7 @@ impl Member {
         at.tally.note("peer list reloaded");
         let me = at.scenario.seed.identity(self.index).public();
         self.routes = Routes::new(Some((list.clone(), me)), Vec::new());
+        self.wiretap.excuse_open_requests();
         self.repairer.set_list(list.clone(), &mut self.actions);
         (self.list, self.due) = (list, at.now);
     }
@@ -110,14 +111,12 @@ impl Member {
         match delivery {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
-                if self.wiretap.note_reply(peer, &reply) {
-                    at.tally.note("a peer used up its tries");
-                }
+                self.wiretap.note_reply(peer, &reply);
                 self.repairer.on_reply(peer, reply, &chain(at), at.now, &mut self.actions);
                 self.act(at)?;
             }
             Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
-                self.hang_up(peer);
+                self.hang_up(peer, at);
                 self.repairer.on_failure(peer, "refused", at.now, &mut self.actions);
             }
             _ => return Ok(()),
@@ -150,20 +149,21 @@ impl Member {
 
     /// Fetches a block by its id from this node, as a peer would.
     pub fn fetch(&self, slot: u64, id: Root, at: &Moment<'_>) -> Option<Vec<WholeSet>> {
-        let mut fetch = BlockFetch::new(slot, id);
-        while let Some(request) = fetch.request(1) {
+        let leader = at.truth.schedule.leader(slot).copied();
+        let (mut check, mut sets) = (BlockCheck::new(CHAIN_VERSION, slot, id), Vec::new());
+        while let Some(root) = check.wanted_root() {
+            let request = Request::Chain { slot, root, indices: 1 };
             let Answer::Chain(images) = answer(&request, &self.log) else { return None };
-            let set = CheckedSet::new(images.first()?.clone(), at.truth.schedule.leader(slot))?;
-            fetch.add(set).then_some(())?;
+            sets.insert(0, proven_sets(images, root, leader).next().filter(|set| check.add(set))?);
         }
-        fetch.block()
+        Some(sets)
     }
 
     fn act(&mut self, at: &mut Moment<'_>) -> Result<()> {
         for action in std::mem::take(&mut self.actions) {
             match action {
                 Action::Call { peer, call } => self.call(peer, call, at)?,
-                Action::HangUp(peer) => self.hang_up(peer),
+                Action::HangUp(peer) => self.hang_up(peer, at),
                 Action::Ingest(fragments) => {
                     at.tally.note("repair answer");
                     self.ingest(fragments, at);
@@ -181,9 +181,9 @@ impl Member {
         Ok(())
     }
 
-    fn hang_up(&mut self, peer: PublicKey) {
+    fn hang_up(&mut self, peer: PublicKey, at: &mut Moment<'_>) {
         self.links.remove(&peer);
-        self.wiretap.note_hang_up(peer);
+        self.wiretap.note_hang_up(peer, at.tally);
     }
 
     fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) -> Result<()> {
@@ -211,8 +211,10 @@ impl Member {
         }
         let honest =
             if self.is_ready() { answer(&call.request, &self.log) } else { Answer::CatchingUp };
-        let conduct = at.scenario.conduct[self.index];
-        let Some(answer) = conduct.answer(honest, &mut self.last_served, at) else { return Ok(()) };
+        let (conduct, slots) = (at.scenario.conduct[self.index], at.scenario.chain.slots.clone());
+        let Some(answer) = conduct.answer(honest, &mut self.last_served, slots) else {
+            return Ok(());
+        };
         let reply = Reply { id: call.id, answer };
         ensure!(reply.is_valid(), "a reply breaks the protocol's limits");
         at.network.carry(link, Delivery::Reply(link, reply), at.now + conduct.delay());

@@ -40,7 +40,10 @@ fn send(slot: u64, at: &mut Moment<'_>) {
     let starved: Vec<bool> =
         block.sets.iter().map(|_| is_stormy && rng.random_bool(scenario.starved_sets)).collect();
     let (own_node, nodes) = (scenario.chain.leader_node(slot), scenario.conduct.len());
-    for packet in weather.timeline(&block.plan, SENDING, rng).packets {
+    // Each half then completes its version before it hears of the other.
+    let is_burst = block.plan.lie == Some(Lie::Split) && rng.random();
+    let sending = if is_burst { Duration::from_millis(1) } else { SENDING };
+    for packet in weather.timeline(&block.plan, sending, rng).packets {
         if starved[usize::from(packet.set)] && packet.position % 3 != 0 {
             continue;
         }
@@ -88,6 +91,15 @@ pub(crate) fn harass(slot: u64, forger: &mut Forger, at: &mut Moment<'_>) {
     for bytes in sent {
         let arrives = at.now + SENDING.mul_f64(at.rng.random());
         at.network.inject(victim, arrives, from_outside(&bytes, forger.source()));
+    }
+}
+
+/// Sends a node all that was ever signed. Each set goes twice, in case pressure drops it halfway.
+pub(crate) fn replay_all(to: usize, at: &mut Moment<'_>) {
+    for set in at.truth.blocks.values().flat_map(|block| &block.sets) {
+        for bytes in set.fragments.iter().chain(&set.fragments) {
+            at.network.inject(to, at.now, from_outside(bytes, 0));
+        }
     }
 }
 

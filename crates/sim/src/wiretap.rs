@@ -7,15 +7,17 @@ use keelway_fragment::PublicKey;
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_reassembly::{Sequencer, SlotStatus, Window};
 
+use crate::Tally;
+
 /// The documented figures, stated again so that a change to the product's shows.
 const WITNESSES: usize = 3;
 const TRIES_PER_PEER: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Wiretap {
-    /// The slot of each request for sets or proofs, by the call's id.
-    asked: BTreeMap<u64, u64>,
-    /// How often a peer has sent nothing of what it had offered, by slot and peer.
+    /// For each peer, the slot of each request that has brought nothing yet, by the call's id.
+    unmet: BTreeMap<PublicKey, BTreeMap<u64, u64>>,
+    /// How many connections to a peer ended with such a request, by slot and peer.
     letdowns: BTreeMap<(u64, PublicKey), u32>,
     /// The complete blocks that each peer offered at its first answer, and has not taken back.
     first_offers: BTreeMap<PublicKey, BTreeSet<u64>>,
@@ -25,36 +27,48 @@ pub(crate) struct Wiretap {
 impl Wiretap {
     pub fn note_call(&mut self, peer: PublicKey, call: &Call) -> Result<()> {
         if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
-            self.asked.insert(call.id, slot);
+            self.unmet.entry(peer).or_default().insert(call.id, slot);
             let letdowns = self.letdowns.get(&(slot, peer)).copied().unwrap_or(0);
             ensure!(letdowns < TRIES_PER_PEER, "{peer} was asked for slot {slot} yet again");
         }
         Ok(())
     }
 
-    /// Returns whether the reply used up the peer's tries for a slot.
-    pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply) -> bool {
-        let slot = self.asked.remove(&reply.id);
-        let blocks = match (&reply.answer, slot) {
-            (Answer::Holdings(held), _) => {
+    pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply) {
+        let unmet = self.unmet.entry(peer).or_default();
+        let is_for_request = unmet.contains_key(&reply.id);
+        if matches!(&reply.answer, Answer::Fragments(sent) if !sent.is_empty())
+            || matches!(&reply.answer, Answer::Proofs(sent) if !sent.is_empty())
+        {
+            unmet.remove(&reply.id);
+        }
+        let blocks = match &reply.answer {
+            Answer::Holdings(held) => {
                 held.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot).collect()
             }
-            (Answer::CatchingUp, None) => BTreeSet::new(),
-            (Answer::Fragments(fragments), Some(slot)) if fragments.is_empty() => {
-                let letdowns = self.letdowns.entry((slot, peer)).or_default();
-                *letdowns += 1;
-                return *letdowns == TRIES_PER_PEER;
-            }
-            _ => return false,
+            Answer::CatchingUp if !is_for_request => BTreeSet::new(),
+            _ => return,
         };
         (self.first_offers.entry(peer))
             .and_modify(|first| first.retain(|slot| blocks.contains(slot)))
             .or_insert(blocks);
-        false
     }
 
-    pub fn note_hang_up(&mut self, peer: PublicKey) {
+    pub fn note_hang_up(&mut self, peer: PublicKey, tally: &mut Tally) {
         self.given_up.insert(peer);
+        let unmet = self.unmet.remove(&peer).unwrap_or_default();
+        for slot in unmet.into_values().collect::<BTreeSet<_>>() {
+            let letdowns = self.letdowns.entry((slot, peer)).or_default();
+            *letdowns += 1;
+            if *letdowns == TRIES_PER_PEER {
+                tally.note("a peer used up its tries");
+            }
+        }
+    }
+
+    /// A reload hangs up on peers that have moved, which is not their fault.
+    pub fn excuse_open_requests(&mut self) {
+        self.unmet.clear();
     }
 
     /// Nothing is promised of a slot that has been out of the window.

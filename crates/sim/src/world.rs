@@ -1,5 +1,6 @@
 //! The clock, the phases of a run, and the checks at the end of each.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +93,16 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
 
+    for slot in slots.filter(|&slot| scenario.chain.lie(slot) == Some(Lie::Split)) {
+        let ids = nodes.iter().filter_map(|node| node.history.block_id(slot));
+        if ids.collect::<BTreeSet<_>>().len() > 1 {
+            at.tally.note("both versions of a split block completed");
+        }
+    }
+    if let [node] = &mut nodes[..] {
+        check_replays(node, at).context("replaying everything")?;
+    }
+
     for _ in 0..2 * scenario.window.behind + 2 {
         step(&mut nodes, at, SLOT_DURATION)?;
     }
@@ -158,6 +169,28 @@ fn check_calm(node: &Node, all: &[Node], at: &Moment<'_>) -> Result<()> {
                 "{lie:?} in slot {slot} went unreported: {}",
                 node.describe(slot)
             ),
+        }
+    }
+    Ok(())
+}
+
+/// Whatever was dropped can still complete. After a restart, nothing that was done is done again.
+fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
+    for after_restart in [false, true] {
+        if after_restart {
+            node.kill(at.now);
+        }
+        senders::replay_all(node.index, at);
+        (0..3).try_for_each(|_| step(std::slice::from_mut(node), at, STEP))?;
+        let first = node.run.as_ref().context("the node is down")?.window.first;
+        for slot in
+            (first..at.scenario.chain.slots.end).filter(|&slot| at.scenario.chain.is_honest(slot))
+        {
+            ensure!(
+                !matches!(node.status(slot), Some(SlotStatus::Unseen | SlotStatus::Open)),
+                "slot {slot} did not complete: {}",
+                node.describe(slot)
+            );
         }
     }
     Ok(())

@@ -11,6 +11,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
     for reached in [
         "a peer used up its tries",
         "block",
+        "both versions of a split block completed",
         "abandoned: conflict",
         "abandoned: expired",
         "commit stalled by a full disk",

@@ -131,6 +131,10 @@ impl History {
         self.conflicts.iter().any(|&(of, kind)| of == slot && kind.abandons())
     }
 
+    pub fn sets_and_proofs(&self) -> usize {
+        self.sets.len() + self.conflicts.len()
+    }
+
     pub fn block_id(&self, slot: u64) -> Option<Root> {
         self.block_ids.get(&slot).copied()
     }

@@ -78,6 +78,10 @@ impl Node {
         self.run.is_some() && now >= self.ailments.paused_until
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.run.as_ref().is_some_and(Run::is_ready)
+    }
+
     /// Does one step's work on what has arrived. A node that is not awake loses it.
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.make_room_if_due(at.now);
@@ -346,7 +350,7 @@ impl Node {
 }
 
 impl Run {
-    pub fn is_ready(&self) -> bool {
+    fn is_ready(&self) -> bool {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
     }
 

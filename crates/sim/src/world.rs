@@ -17,7 +17,7 @@ use crate::conduct::Conduct;
 use crate::consumer::Consumer;
 use crate::faults::Fault;
 use crate::network::{Network, address};
-use crate::node::{Node, Run};
+use crate::node::Node;
 use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
 use crate::{Scenario, Tally, senders};
@@ -26,6 +26,8 @@ pub(crate) const STEP: Duration = Duration::from_millis(25);
 const STEPS_PER_SLOT: u32 = 16;
 /// How long after the last block a cluster has to finish its repairs: 20 s.
 const REPAIR_SLOTS: u64 = 50;
+/// Time for two slow answers: 4.8 s.
+const DAWDLER_SLOTS: u32 = 12;
 /// One fault in this many hits every node at once.
 const COMMON_FAULT_ONE_IN: u32 = 10;
 const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
@@ -84,9 +86,10 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             step(&mut nodes, at, STEP)?;
         }
     }
+    outlast_dawdlers(&mut nodes, at)?;
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
     for node in &nodes {
-        ensure!(node.run.as_ref().is_some_and(Run::is_ready), "node {} is not ready", node.index);
+        ensure!(node.is_ready(), "node {} is not ready", node.index);
         if !scenario.is_cramped {
             (check_calm(node, &nodes, at).and_then(|()| check_fetches(node, at)))
                 .with_context(|| format!("node {}", node.index))?;
@@ -142,6 +145,30 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A slow peer that alone holds something may keep a node catching up, but only by feeding it.
+/// Then such peers stop, so that what they gave has time to spread.
+fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
+    let conduct = &at.scenario.conduct;
+    if !conduct.contains(&Conduct::Dawdles) {
+        return Ok(());
+    }
+    let run_on = |nodes: &mut [Node], at: &mut Moment<'_>| {
+        (0..DAWDLER_SLOTS * STEPS_PER_SLOT).try_for_each(|_| step(nodes, at, STEP))
+    };
+    if !nodes.iter().all(Node::is_ready) {
+        let before: Vec<_> = nodes.iter().map(|node| node.history.sets_and_proofs()).collect();
+        run_on(nodes, at)?;
+        for (node, before) in nodes.iter().zip(before) {
+            let was_fed = node.history.sets_and_proofs() > before;
+            ensure!(node.is_ready() || was_fed, "node {} is stuck catching up", node.index);
+        }
+    }
+    for node in nodes.iter_mut().filter(|node| conduct[node.index] == Conduct::Dawdles) {
+        node.kill(Duration::MAX);
+    }
+    run_on(nodes, at)
 }
 
 /// Every block of the calm is here, and so is every block and proof that another honest node has.

@@ -455,3 +455,42 @@ impl DiskFile for SimFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BLOCK_BYTES;
+
+    /// What `work` leaves in a file after a power loss, for each of some seeds.
+    fn after_power_loss(work: impl Fn(&dyn DiskFile)) -> Vec<Bytes> {
+        let outcome = |seed| {
+            let disk = SimDisk::new(seed);
+            let file = disk.open_or_create("file").unwrap();
+            disk.sync_folder().unwrap();
+            work(&*file);
+            disk.power_loss();
+            disk.open("file").unwrap().read(0, usize::MAX).unwrap()
+        };
+        (0..32).map(outcome).collect()
+    }
+
+    #[test]
+    fn a_durable_write_saves_its_own_bytes_and_no_others() {
+        let outcomes = after_power_loss(|file| {
+            file.write(0, &Blocks::holding(&[1; 2 * BLOCK_BYTES])).unwrap();
+            file.write_durably(BLOCK_BYTES as u64, &Blocks::holding(&[2; BLOCK_BYTES])).unwrap();
+        });
+        assert!(outcomes.iter().all(|bytes| bytes[BLOCK_BYTES..] == [2; BLOCK_BYTES]));
+        assert!(outcomes.iter().any(|bytes| bytes[..BLOCK_BYTES] != [1; BLOCK_BYTES]));
+    }
+
+    #[test]
+    fn an_unsynced_cut_may_be_undone() {
+        let outcomes = after_power_loss(|file| {
+            file.write_durably(0, &Blocks::holding(&[1; BLOCK_BYTES])).unwrap();
+            file.truncate(0).unwrap();
+        });
+        assert!(outcomes.iter().any(Bytes::is_empty));
+        assert!(outcomes.iter().any(|bytes| bytes[..] == [1; BLOCK_BYTES]));
+    }
+}

@@ -2,7 +2,8 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -12,13 +13,24 @@ fn testnet(dir: &Path, flags: &str) -> Command {
     command
 }
 
+fn processes_in(dir: &Path) -> Vec<String> {
+    let commands = std::fs::read_dir("/proc").unwrap().map(|process| {
+        std::fs::read_to_string(process.unwrap().path().join("cmdline")).unwrap_or_default()
+    });
+    commands.filter(|command| command.contains(dir.to_str().unwrap())).collect()
+}
+
 fn assert_nothing_is_left(dir: &Path) {
     assert_eq!(std::fs::read_dir(dir).unwrap().count(), 0);
-    for process in std::fs::read_dir("/proc").unwrap() {
-        let command =
-            std::fs::read_to_string(process.unwrap().path().join("cmdline")).unwrap_or_default();
-        assert!(!command.contains(dir.to_str().unwrap()), "{command}");
-    }
+    assert_eq!(processes_in(dir), [""; 0]);
+}
+
+/// Two nodes that are ready, in a test that would go on for long.
+fn start(dir: &Path) -> (Child, impl Sized + use<>) {
+    let mut child = testnet(dir, "--nodes 2 --seconds 600").stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("Ready")));
+    (child, lines)
 }
 
 fn run(flags: &str, exit_code: i32) -> Value {
@@ -52,14 +64,25 @@ fn a_node_that_delivers_nothing_fails_the_test() {
 #[test]
 fn ctrl_c_leaves_no_process_and_no_file() {
     let dir = tempfile::tempdir().unwrap();
-    let mut child =
-        testnet(dir.path(), "--nodes 2 --seconds 600").stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().starts_with("Ready")));
+    let (mut child, _output) = start(dir.path());
     let interrupt = Command::new("sh").arg("-c").arg(format!("kill -INT {}", child.id())).status();
     assert!(interrupt.unwrap().success());
     assert_eq!(child.wait().unwrap().code(), Some(130));
     assert_nothing_is_left(dir.path());
+}
+
+#[test]
+fn nodes_end_with_a_testnet_that_is_killed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut child, _output) = start(dir.path());
+    assert_eq!(processes_in(dir.path()).len(), 3);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let since = Instant::now();
+    while !processes_in(dir.path()).is_empty() {
+        assert!(since.elapsed() < Duration::from_secs(60), "{:?}", processes_in(dir.path()));
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]

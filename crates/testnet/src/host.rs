@@ -75,7 +75,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
     };
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-    let cores = set_cores_aside(&plan.pin)?;
+    set_cores_aside(&plan.pin)?;
     let roles: Vec<_> = part.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
     let name = part.host.map_or("sender".into(), |host| format!("host{host}"));
     let files = part.records.as_ref().map(|dir| {
@@ -110,7 +110,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
     let finished = std::thread::scope(|scope| {
         let judging = scope.spawn(|| judge(&run, noted, &tally, files));
         let host = Host { run: &run, runtime: &runtime, part, tally: &tally };
-        let finished = host.run(network, cores, bookmarks);
+        let finished = host.run(network, bookmarks);
         run.stop.cancel();
         run.note(Note::End);
         judging.join().expect("a panic ends the process").context("can't write the records")?;
@@ -120,7 +120,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
 }
 
 /// Moves this process off the nodes' cores, if that leaves it any.
-fn set_cores_aside(pin: &[usize]) -> anyhow::Result<Option<CpuSet>> {
+fn set_cores_aside(pin: &[usize]) -> anyhow::Result<()> {
     let (mut own, mut nodes) = (sched_getaffinity(None)?, CpuSet::new());
     for &core in pin {
         ensure!(
@@ -133,7 +133,7 @@ fn set_cores_aside(pin: &[usize]) -> anyhow::Result<Option<CpuSet>> {
     if own.count() > 0 {
         sched_setaffinity(None, &own)?;
     }
-    Ok((!pin.is_empty()).then_some(nodes))
+    Ok(())
 }
 
 struct Host<'a> {
@@ -147,14 +147,12 @@ impl Host<'_> {
     fn run(
         &self,
         network: Option<OwnNetwork>,
-        cores: Option<CpuSet>,
         mut bookmarks: std::collections::BTreeMap<usize, consumer::Bookmark>,
     ) -> anyhow::Result<bool> {
         let (run, plan, plays) = (self.run, &self.run.plan, |role| self.part.roles.contains(&role));
         let _in_runtime = self.runtime.enter();
         self.stop_on_signals()?;
-        let group =
-            plays(Role::Nodes).then(|| Group::start(run, &self.part.program, network, cores));
+        let group = plays(Role::Nodes).then(|| Group::start(run, &self.part.program, network));
         let mut group = group.transpose()?;
         let mut senders = Vec::new();
         if self.part.roles != [Role::Nodes] {

@@ -10,6 +10,7 @@ pub mod check;
 mod clock;
 mod histogram;
 pub mod host;
+pub mod launcher;
 pub mod local;
 mod nodes;
 pub mod plan;

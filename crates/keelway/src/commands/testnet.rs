@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use keelway_testnet::host::{self, Role};
+use keelway_testnet::launcher::Launch;
 use keelway_testnet::plan::{Feed, Machines, Options, Plan, seconds};
 use keelway_testnet::report::Tally;
 use keelway_testnet::{capture, local, unix_now};
@@ -60,6 +61,8 @@ enum Step {
     Schedule(stand_in::ScheduleArgs),
     /// Stand in for a validator: submit a block in every slot to a node that you started
     Lead(stand_in::LeadArgs),
+    #[command(hide = true)]
+    Launch(Launch),
 }
 
 #[derive(clap::Args)]
@@ -142,6 +145,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Some(Step::Schedule(args)) => stand_in::write_schedule(args)?,
         Some(Step::Lead(args)) => stand_in::lead(args)?,
+        Some(Step::Launch(launch)) => launch.become_program()?,
         Some(Step::Capture(options)) => {
             println!("{}", serde_json::to_string(&capture::write(&options)?)?)
         }

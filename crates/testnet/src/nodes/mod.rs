@@ -7,19 +7,18 @@ mod process;
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use keelway_client::{NodeStatus, proto::Latency};
 use rustix::process::Signal;
-use rustix::thread::CpuSet;
 
 pub(crate) use network::OwnNetwork;
 use process::Process;
 
 use crate::clock::micros;
+use crate::launcher::Launch;
 use crate::plan::{Fault, FaultKind};
 use crate::record::{Record, Status};
 use crate::run::Run;
@@ -32,7 +31,6 @@ pub(crate) struct Group<'a> {
     run: &'a Arc<Run>,
     program: PathBuf,
     network: Option<OwnNetwork>,
-    cores: Option<CpuSet>,
     running: BTreeMap<usize, Process>,
     /// Each fault has two steps: its beginning and its end.
     fault_steps_done: usize,
@@ -45,7 +43,6 @@ impl<'a> Group<'a> {
         run: &'a Arc<Run>,
         program: &Path,
         network: Option<OwnNetwork>,
-        cores: Option<CpuSet>,
     ) -> anyhow::Result<Self> {
         write_shared_files(run).with_context(|| format!("can't write to {}", run.dir.display()))?;
         let now = run.clock.now();
@@ -53,7 +50,6 @@ impl<'a> Group<'a> {
             run,
             program: program.into(),
             network,
-            cores,
             running: BTreeMap::new(),
             fault_steps_done: 2 * run.plan.faults.iter().filter(|fault| fault.from < now).count(),
             next_sample: now,
@@ -82,7 +78,7 @@ impl<'a> Group<'a> {
     fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
         let (run, plan) = (self.run, &self.run.plan);
         let listen = listen_address(run, node);
-        let mut command = Command::new(&self.program);
+        let mut command = Launch::command(&self.program, &plan.pin);
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
         command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));
@@ -98,7 +94,7 @@ impl<'a> Group<'a> {
         }
         command.args(&plan.node_args);
         let output = run.data_dir(node).with_extension("log");
-        let process = Process::start(command, output, self.cores, run.clock.now());
+        let process = Process::start(command, output, run.clock.now());
         self.running.insert(node, process.with_context(|| format!("can't start node {node}"))?);
         Ok(())
     }

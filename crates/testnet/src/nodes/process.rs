@@ -8,12 +8,11 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use procfs::process::Process as Proc;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::record::Usage;
 
-/// Killed when dropped, and by the kernel if the thread that started it dies.
+/// Killed when dropped.
 pub(super) struct Process {
     child: Child,
     output: PathBuf,
@@ -22,22 +21,10 @@ pub(super) struct Process {
 }
 
 impl Process {
-    #[allow(unsafe_code)]
-    pub fn start(
-        mut command: Command,
-        output: PathBuf,
-        cores: Option<CpuSet>,
-        now: Duration,
-    ) -> io::Result<Self> {
+    pub fn start(mut command: Command, output: PathBuf, now: Duration) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(&output)?;
         // In a group of its own, so that Ctrl-C reaches only the testnet.
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).process_group(0);
-        let before_exec = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            Ok(cores.iter().try_for_each(|cores| sched_setaffinity(None, cores))?)
-        };
-        // SAFETY: the closure only makes system calls. It takes no lock and allocates nothing.
-        unsafe { command.pre_exec(before_exec) };
         Ok(Self { child: command.spawn()?, output, sampled_at: now, cpu_ms: 0 })
     }
 

@@ -27,6 +27,23 @@ That rule had two holes, each shown by a test in `crates/peers/tests/server.rs` 
 
 - With 128 seats and 1,000 accepts a second, a stranger turned out every handshake after 128 ms, which shut out
   distant peers. Listed IP addresses now have seats and a rate of their own. Others are refused above their rate,
-  since pausing for them would fill the kernel's accept queue. A flood from a listed address still has the old effect.
+  since pausing for them would fill the kernel's accept queue.
 - A peer's fourth connection cancelled its first in the middle of a request, which was then never charged, while its
   work went on. A request now runs to its charge in a task of its own, and a peer has three of those at most.
+
+## A flood from a listed address
+
+Listed addresses shared their seats and their rate, so one of them could still turn out every other's handshake
+(`a_listed_address_turns_out_only_its_own_handshakes`). A fixed quota for each address does not fit: 2,500 peers may
+share one address, and one peer may fetch many blocks in a row. So an address may use all that is free, and loses it first.
+
+- **Seats.** Room is made at the cost of the address with the most seats, and among equals the one that has begun the
+  most handshakes. Seats are not weighed by the peers at an address: one with 1,000 peers and 127 seats would then
+  rank below an honest peer with one.
+- **Rate.** A lane saves up 100 handshakes and regains one each millisecond. An address must leave the square root of
+  its recent handshakes for each of its peers, a count that halves every 10 s. A flood therefore stops where a lighter
+  user does not. A budget for each period was argued and dropped: a dozen addresses can empty it in turn as each period begins.
+- **Waiting** holds up the kernel's accept queue for everyone, so an address waits only until it has had one handshake
+  for each of its peers, and is refused after that. That lets 2,500 peers of one address in with none refused.
+
+Peers that share an address with a flooder still share its fate: before the handshake, nothing tells them apart.

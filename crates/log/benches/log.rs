@@ -126,13 +126,15 @@ fn write(args: &Args, mut commit: impl FnMut(u32, &Bytes)) {
 
 fn read_backlog(reader: &LogReader, work: Duration, done: &AtomicBool) {
     let (started, mut bytes) = (Instant::now(), 0);
+    let reader = reader.reading_ahead();
     let oldest = || Position::start_of(reader.segments().start);
     let mut next = oldest();
     while !done.load(Ordering::Relaxed) {
-        let page = reader.entries(next, 256).ok().filter(|page| !page.entries.is_empty());
-        for entry in
-            page.iter().flat_map(|page| &page.entries).filter(|entry| entry.meta == SET_META[..])
-        {
+        let page = reader.entries(next, 1024).ok().filter(|page| !page.entries.is_empty());
+        let entries = page.iter().flat_map(|page| &page.entries);
+        let sets = entries.filter(|entry| entry.meta == SET_META[..]);
+        reader.will_read(sets.clone().map(|entry| (entry.position, SET_BYTES)));
+        for entry in sets {
             bytes += reader.blob(entry.position).map_or(0, |blob| blob.len());
             let until = Instant::now() + work;
             while Instant::now() < until {}

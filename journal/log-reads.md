@@ -30,7 +30,8 @@ One reader beside 100 MB/s of commits, four interleaved runs of 2 s:
 | 1 MiB | 670–1,384 | 1.6 ms |
 | 2 MiB | 768–998 | 8.1 ms |
 
-So chunks stop at 1 MiB. The first version (before commit 9629798) read them on the caller's thread.
+So chunks stopped at 1 MiB. [Read-ahead](read-ahead.md) has what replaced them.
+The first version (before commit 9629798) read them on the caller's thread.
 Fetching the next chunk on another thread at first seemed to gain nothing, because the benchmark's reader did no work.
 With 15 µs of work for each set, standing in for a consumer:
 
@@ -50,6 +51,6 @@ order of calls to get wrong, and costs a node without peers nothing. It keeps 16
 which is enough to pick the one set to read for a look-up by root.
 
 A block by id must be checked backwards, and was at first read backwards too. That made every set a lone read, the
-first row of the table above. It is now read forwards, and linked backwards in memory.
+first row of the table above. Readers now name their sets first, and the order no longer matters.
 
 Slot summaries reuse the log in a second folder rather than adding a second storage format.

@@ -24,7 +24,7 @@ const MOST_OLD_HINTS: usize = 1024;
 /// A smaller budget belongs to a log too small to need threads.
 const LEAST_BUDGET_FOR_THREADS: usize = 1 << 20;
 /// Each has one read in flight, and a commit may have to wait behind them all.
-const FETCHERS: usize = 4;
+const FETCHERS: usize = 6;
 
 /// What all the readers of a log share.
 pub struct ReadAhead {

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 
 use super::Blocks;
 
-/// The length of a buffer, and of the longest read that a commit may have to wait behind.
-pub const BULK_READ_BYTES: usize = 256 << 10;
+/// The length of a buffer, and of the longest read ahead.
+pub const BULK_READ_BYTES: usize = 128 << 10;
 const MOST_SPARES: usize = 16;
 
 /// What a read of `len` bytes holds: a whole buffer, if it would fill more than half of one.

@@ -18,6 +18,9 @@ use crate::LogError;
 /// A process that was just killed keeps its lock until its last write returns.
 const LOCK_PATIENCE: Duration = Duration::from_millis(300);
 
+/// A commit may have to wait behind one such read.
+const GENTLE_READ_BYTES: usize = 256 << 10;
+
 /// A folder on a real file system.
 pub struct RealDisk {
     path: PathBuf,
@@ -240,7 +243,7 @@ impl DiskFile for RealFile {
     }
 
     fn read_gently(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        self.read_in_parts(offset, len, BULK_READ_BYTES)
+        self.read_in_parts(offset, len, GENTLE_READ_BYTES)
     }
 
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {

@@ -15,7 +15,7 @@ interleaved runs of 0.8 s; the write's median was 0.25–1.1 ms with no reader.
 | Reads | GB/s, small pages | GB/s, huge pages | Write p50 with small pages, ms |
 | --- | --- | --- | --- |
 | 256 KiB, one at a time | 0.31–0.89 | 0.78–1.19 | 0.5–1.5 |
-| 256 KiB, three (kept) | 0.96–1.66 | 1.40–1.87 | 0.6–1.0 |
+| 256 KiB, three (chosen then) | 0.96–1.66 | 1.40–1.87 | 0.6–1.0 |
 | 512 KiB, two | 1.23–1.78 | 1.41–2.10 | 0.7–2.5 |
 | 1 MiB, one (before) | 1.00–1.57 | 1.68–3.54 | 0.7–1.2 |
 | 1 MiB, three | 1.26–1.55 | 1.88–3.06 | 2.1–32 |
@@ -34,41 +34,63 @@ other's chunks out of the cache.
 | guess, 4 MiB ahead, huge pages | 7.4 | 118 | 1.18 | 1,031 |
 | the same, least recently used first, and a cap on unused chunks | 7.4 | 97 | | |
 | the same, with chunks of 1 MiB or 512 KiB | 8.1, 6.6 | 72, 73 | | |
-| told by the subscription (kept, b060a0b) | 1.24–1.25 | 360–519 | 1.06 | 821 |
+| told by the subscription (b060a0b) | 1.24–1.25 | 360–519 | 1.06 | 821 |
 
-A subscription knows from the metas just which sets it will need. It now names them 3 MiB at a time, and
-the log sorts them, joins neighbours and reads those spans on three threads. Fetch by id does the same.
+A subscription knows from the metas just which sets it will need. It named them 3 MiB at a time, and
+the log sorted them, joined neighbours and read those spans into a shared cache, on three threads.
 With groups of 5 MiB the 16 MiB cache overflowed: 1.9–2.2 bytes read for each.
 
 Huge pages went too, although the first table favours them. This VM hands free memory back to its host, and
 touching 40 MB of cold huge pages took 291 ms, against 2 ms when warm and 32–39 ms for small pages. Reusing
-1 MiB buffers stays, on weak evidence: 1.12 against 1.19 core-seconds a GB on the orderly log, and 2.40 against 2.07 on the
+buffers stays, on weak evidence: 1.12 against 1.19 core-seconds a GB on the orderly log, and 2.40 against 2.07 on the
 other, one run each.
+
+## The second wrong guess: a shared cache
+
+A node that had been down for 30 s read its backlog at 450 MB/s, and 2.7 bytes for each delivered. The order of its log looked
+like the cause. It was not: a lone node read such a log at 1.15. With the memory share of a node that has peers,
+which makes the cache about 2 MiB smaller, the same log gave 2.77, and an orderly one 3.0. Two groups of 3 MiB, in buffers
+rounded up to 1 MiB, no longer fitted. Chunks were pushed out before their use, and then read again by guessing.
+
+Tuning the sizes would only have moved that cliff. So since 800ddd8 there is no cache of chunks and no guessing:
+
+- Each reader lists its blobs, and owns what is read for it until it takes it.
+- A reader may hold half of what is free of one budget. That needs no count of readers, and a new one always finds room.
+- A reader that takes nothing for a second loses what it holds.
+- The reading threads check the checksums. So a subscriber needs no queue of batches, where payloads pinned whole chunks outside any budget.
+
+One node with `--memory-limit 448MiB`, which gives about the share of a node with peers, read over gRPC. Three alternating runs
+each, at load 17–33. The interleaved log is that of the restarted node in a starved `catch-up` run, and the orderly one a peer's.
+
+| | Before: bytes read for each | MB/s | After: bytes read | MB/s |
+| --- | --- | --- | --- | --- |
+| Interleaved, one consumer, 3 GB | 2.77 | 404–442 | 1.11 | 1,169–1,416 |
+| Interleaved, seven consumers | 3.09–3.19 | 637–728 | 1.12–1.14 | 1,137–1,271 |
+| Orderly, one consumer, 1.3 GB | 3.02–3.03 | 470–544 | 1.08 | 1,265–2,034 |
+| Orderly, seven consumers | 4.02–4.12 | 557–599 | 1.14–1.15 | 998–1,459 |
+
+The orderly rows are of two trial settings, with batches of 96 KiB: four threads with 256 KiB reads, and eight with 128 KiB.
+Those two could not be told apart. Two threads gave 0.89–1.0 GB/s on the interleaved log. Six with 128 KiB were kept, which
+leaves as many bytes ahead of a commit as before. Most of the remaining 0.1 is the rounding of a set to whole blocks.
+
+Peers that served a catch-up read about 1.1 bytes for each byte of block, in one run at half scale, against 1.6.
+
+Where the old cache was large enough, it was no slower: 0.84–1.75 GB/s against 1.1–1.4 on interleaved logs. Beside a heavy writer
+on the same disk, the new code fell to 0.1–0.2 GB/s and the old to 0.06–0.13.
 
 ## Where it stands
 
-**1 GB/s is not held, and "live p99 unharmed" is not shown.** `cargo bench -p keelway-api`, three rounds at load 37–43:
+**"Live p99 unharmed" is not shown.** With no reader at all it was 15–295 ms on the cores at hand, which hid any effect.
 
-| | |
-| --- | --- |
-| Backlog over gRPC, alone | 0.60, 0.87, 1.01 GB/s |
-| The same beside 100 MB/s of commits | 0.61–0.96 GB/s |
-| In process, 0.2 GB and 1.8 GB | 0.71–1.17 and 0.59–0.98 GB/s |
-| Commit to a live consumer, p99, without and with that reader | 4.8 and 11.7; 5.4 and 17.7; 2.6 and 2.4 ms |
+gRPC keeps about 400 KB and a batch or two for each stalled consumer, outside the log's budget. 32 that stalled in a backlog
+raised a node's peak by 144–274 MiB before, and now by 67–80. Batches of 96 KiB, in place of 512, gave 40–42 at the same speed.
 
-`keelway testnet --nodes 1 --load full --attack backlog-reader` gave 186–516 MB/s in five runs at load 34–48, and
-the code before 113–614 in three. Above a load of 115 both gave about 55 MB/s, which is less than live traffic:
-a consumer that fell behind then stayed behind. In those runs the machine decided, not the code.
-
-On an orderly log the node's samples were 41% in the API thread (gRPC's copy, then the socket's), 30% in the
-thread that checks checksums, and 29% in the reads. The API thread, at 0.6 core-seconds a GB on the busy machine, is
-the next limit. Batches of 64 to 256 KiB, a 1 MiB window and 64 KiB frames were tried, and drowned in the noise.
-Next: repeat all this on a quiet machine, with one 1 MiB read at a time and with huge pages that are faulted in once and kept.
+A peer that serves a block backwards names no sets, so each is a lone read.
 
 ## Commands
 
 `crates/keelway/benches/reads.py commands`, five runs each, beside another node at full load. Times include
-starting the process.
+starting the process. These figures are from the time of the shared cache.
 
 | | 4 MB blocks, before | 4 MB blocks | 40 MB blocks |
 | --- | --- | --- | --- |
@@ -79,5 +101,5 @@ starting the process.
 
 The run of the old code on 40 MB blocks lost blocks while filling its log, and gave no figure. `tail` now reads
 the socket on one thread and prints on another, and `--json` shares its two hashes between two threads. A peer serves a
-block backwards, which made every set a lone read; chunks now double in that direction too. The rest of a fetch from a
+block backwards, which made every set a lone read; chunks were made to double in that direction too. The rest of a fetch from a
 peer is 81 requests and their checks, in turn, and the default rate limit would allow about 200 ms.

@@ -150,9 +150,15 @@ impl Ledger {
     /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
     /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
-        self.sequencer.settle(now, &mut self.journal);
-        let Some(last) = self.journal.appended.last() else { return Ok(Vec::new()) };
-        let is_stopping = last.record == Record::Stopped;
+        let is_stopping =
+            self.journal.appended.last().is_some_and(|last| last.record == Record::Stopped);
+        // Settling may close slots, and no record may follow the mark of a clean stop.
+        if !is_stopping {
+            self.sequencer.settle(now, &mut self.journal);
+        }
+        if !self.has_pending() {
+            return Ok(Vec::new());
+        }
         self.write_pending()?;
         if is_stopping {
             // Or damage to the last commit would pass for a torn tail.
@@ -230,7 +236,7 @@ fn restore(
         {
             marks.push(Mark { mark, first_seq: sequencer.next_seq() });
         }
-        sequencer.note_record(&record, entry.position);
+        sequencer.replay(&record, entry.position, |position| reader.blob(position).ok());
         last_record = Some(record);
         Ok::<_, LedgerError>(())
     })?;

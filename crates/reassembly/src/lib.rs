@@ -22,7 +22,7 @@ mod window;
 
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
-pub use memory::{MemoryBudget, MemoryLimits, SETS_RESERVED_PER_SLOT};
+pub use memory::{MemoryBudget, MemoryLimits};
 pub use message::{Command, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
 pub use owner::{
@@ -33,7 +33,7 @@ pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use route::Router;
 pub use sequencer::{
     IncompleteSet, MAX_SETS_PER_SLOT, Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds,
-    SlotStatus, Store,
+    SlotStatus, Store, least_tracked_sets,
 };
 pub use slot_set::SlotSet;
 pub use strum::VariantArray;

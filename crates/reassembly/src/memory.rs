@@ -7,12 +7,6 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-/// Every slot has room to track this many sets, whatever other leaders do. A 40 MB block has 1,300.
-pub const SETS_RESERVED_PER_SLOT: usize = 1536;
-
-/// A slot with more sets than this leaves a third of the spare sets to slots with fewer.
-const MANY_SETS: usize = 4096;
-
 /// The most that one fragment adds to the reports: a claim with two witnesses, and its part of a set.
 const REPORT_BYTES_PER_FRAGMENT: usize = 4608;
 
@@ -27,14 +21,14 @@ pub struct MemoryLimits {
     /// For the fragments of incomplete sets. Dropping starts at three quarters of it, which leaves
     /// the owners time to act before packets have to be turned away.
     pub incomplete_bytes: usize,
-    /// Sets tracked beyond [`SETS_RESERVED_PER_SLOT`], for all slots together. When these are used
-    /// up, a slot's further sets are turned away until older slots close.
-    pub spare_sets: usize,
+    /// Finished and dropped sets that are kept in memory, for all slots together. Past this, slots
+    /// away from the tip are parked in the log. See [`least_tracked_sets`](crate::least_tracked_sets).
+    pub tracked_sets: usize,
 }
 
 impl Default for MemoryLimits {
     fn default() -> Self {
-        Self { incomplete_bytes: 128 << 20, spare_sets: 131_072 }
+        Self { incomplete_bytes: 128 << 20, tracked_sets: 400_000 }
     }
 }
 
@@ -43,7 +37,6 @@ impl Default for MemoryLimits {
 pub struct MemoryBudget {
     limits: MemoryLimits,
     held_bytes: AtomicUsize,
-    spare_sets_used: AtomicUsize,
     next_ticket: AtomicU64,
     cut_off: AtomicU64,
     oldest_tickets: Box<[AtomicU64]>,
@@ -55,7 +48,6 @@ impl MemoryBudget {
         Self {
             limits,
             held_bytes: AtomicUsize::new(0),
-            spare_sets_used: AtomicUsize::new(0),
             next_ticket: AtomicU64::new(0),
             cut_off: AtomicU64::new(0),
             oldest_tickets: (0..owners).map(|_| AtomicU64::new(NO_TICKET)).collect(),
@@ -75,7 +67,7 @@ impl MemoryBudget {
     /// this account for the log's queue, so without a bound a leader could open thousands of sets
     /// and fill them one by one. The reports get the quarter that dropping keeps free.
     pub(crate) fn fragments_while_saturated(&self) -> u64 {
-        let bytes = self.limits.incomplete_bytes / 4 / self.oldest_tickets.len();
+        let bytes = self.limits.incomplete_bytes / 4 / self.owners();
         (bytes / REPORT_BYTES_PER_FRAGMENT) as u64
     }
 
@@ -86,25 +78,8 @@ impl MemoryBudget {
         }
     }
 
-    /// One owner's part of a slot's reserved sets, with slack for an uneven hash.
-    pub(crate) fn sets_reserved_per_owner(&self) -> usize {
-        let owners = self.oldest_tickets.len();
-        SETS_RESERVED_PER_SLOT / owners + if owners > 1 { 16 } else { 0 }
-    }
-
-    /// Whether there is one for a slot of which one owner already tracks `sets`.
-    pub(crate) fn has_spare_set(&self, sets: usize) -> bool {
-        let (all, is_many) =
-            (self.limits.spare_sets, sets * self.oldest_tickets.len() >= MANY_SETS);
-        self.spare_sets_used.load(Relaxed) < if is_many { all / 3 * 2 } else { all }
-    }
-
-    pub(crate) fn take_spare_set(&self) {
-        self.spare_sets_used.fetch_add(1, Relaxed);
-    }
-
-    pub(crate) fn return_spare_sets(&self, count: usize) {
-        self.spare_sets_used.fetch_sub(count, Relaxed);
+    pub(crate) fn owners(&self) -> usize {
+        self.oldest_tickets.len()
     }
 
     pub(crate) fn draw_ticket(&self) -> u64 {

@@ -29,6 +29,10 @@ pub enum Report {
     EndOfBatch,
     /// An incomplete set was let go.
     Dropped { key: SetKey, held: Positions, reason: DropReason },
+    /// One of `owners` answers to [`Command::Park`]: the sets that it forgot, and what each relayed.
+    Parked { slot: u64, sets: Vec<(u32, Positions)>, owners: usize },
+    /// An authentic fragment was turned away because its slot is parked.
+    Wanted { slot: u64 },
 }
 
 impl Report {
@@ -42,7 +46,11 @@ impl Report {
                     (facts.witnesses.len() + proof.len()) * FRAGMENT_BYTES
                 }
                 Self::Recovered { set, .. } => set.image().len(),
-                Self::Stalled { .. } | Self::EndOfBatch | Self::Dropped { .. } => 0,
+                Self::Parked { sets, .. } => size_of_val(&sets[..]),
+                Self::Stalled { .. }
+                | Self::EndOfBatch
+                | Self::Dropped { .. }
+                | Self::Wanted { .. } => 0,
             }
     }
 }
@@ -57,8 +65,18 @@ pub enum Command {
     Close { slot: u64 },
     /// At a start: the slots that earlier runs closed.
     RestoreClosed(SlotSet),
-    /// At a start: a set that earlier runs finished or dropped.
-    RestoreSet { key: SetKey, root: Root, signature: SignatureTag, finished: bool },
+    /// A set that earlier runs finished or dropped, or that was parked.
+    RestoreSet {
+        key: SetKey,
+        root: Root,
+        signature: SignatureTag,
+        finished: bool,
+        relayed: Positions,
+    },
+    /// Forget the slot's finished and dropped sets, and open no new one.
+    Park { slot: u64 },
+    /// The slot's parked sets have all been restored.
+    Resume { slot: u64 },
 }
 
 impl Command {
@@ -66,7 +84,10 @@ impl Command {
     pub fn key(&self) -> Option<SetKey> {
         match self {
             Self::ParityHint { key, .. } | Self::RestoreSet { key, .. } => Some(*key),
-            Self::Close { .. } | Self::RestoreClosed(_) => None,
+            Self::Close { .. }
+            | Self::RestoreClosed(_)
+            | Self::Park { .. }
+            | Self::Resume { .. } => None,
         }
     }
 }

@@ -41,6 +41,16 @@ pub enum Record {
         /// What happened.
         event: Event,
     },
+    /// What was known of some of a slot's sets left memory. The blob is that knowledge.
+    Parked {
+        /// The slot.
+        slot: u64,
+    },
+    /// All of the slot's parked sets are in memory again.
+    Resumed {
+        /// The slot.
+        slot: u64,
+    },
 }
 
 /// A recovered set without its bytes.
@@ -168,7 +178,7 @@ impl Record {
             Self::Set(LoggedSet { claim, .. }) | Self::Remnant { claim, .. } => {
                 Some(claim.key.slot)
             }
-            Self::Closed { slot } => Some(*slot),
+            Self::Closed { slot } | Self::Parked { slot } | Self::Resumed { slot } => Some(*slot),
             Self::Event { event, .. } => event.slot(),
             Self::Started { .. } | Self::Stopped => None,
         }

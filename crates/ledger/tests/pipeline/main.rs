@@ -7,4 +7,5 @@ mod forgers;
 mod memory;
 mod restart;
 mod rig;
+mod room;
 mod window;

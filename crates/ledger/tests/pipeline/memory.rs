@@ -3,8 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use keelway_fragment::Shape;
-use keelway_reassembly::{DropReason, Load, MemoryLimits, Outcome, SETS_RESERVED_PER_SLOT};
+use keelway_reassembly::{DropReason, Load, MemoryLimits};
 use rand::Rng;
 
 use crate::rig::*;
@@ -12,7 +11,7 @@ use crate::rig::*;
 const LIMIT_BYTES: usize = 2 << 20;
 
 fn tight(owners: usize) -> Setup {
-    let memory = MemoryLimits { incomplete_bytes: LIMIT_BYTES, spare_sets: 100 };
+    let memory = MemoryLimits { incomplete_bytes: LIMIT_BYTES, ..MemoryLimits::default() };
     Setup { owners, memory, relay: Some(Arc::new(|_, _| true)), ..Setup::default() }
 }
 
@@ -71,20 +70,6 @@ fn reordered_chains_leave_no_backlog() {
 }
 
 #[test]
-fn one_leaders_many_sets_never_take_another_slots_room() {
-    let tiny = block(20, &[Shape { k: 1, m: 1 }; 3_000]);
-    let mut rig = Rig::with(tight(1));
-    rig.send(&tiny[1..].iter().map(|set| set.parity()[0].clone()).collect::<Vec<_>>());
-    let tracked = rig.pipeline.books.sequencer().tracked_sets();
-    assert_eq!(tracked, SETS_RESERVED_PER_SLOT + 100);
-    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 2_999 - tracked as u64);
-
-    let honest = block(9, &[SMALL; 1_300]);
-    rig.send(&everything(&honest));
-    rig.assert_delivered(&honest);
-}
-
-#[test]
 fn open_sets_can_not_fill_the_queue_of_a_stalled_log_without_bound() {
     let sets = block(9, &[EVEN; 200]);
     let mut rig = Rig::with(tight(1));
@@ -95,15 +80,4 @@ fn open_sets_can_not_fill_the_queue_of_a_stalled_log_without_bound() {
     assert!((1..LIMIT_BYTES / 4).contains(&recovered_bytes), "{recovered_bytes} bytes queued");
     sets.iter().for_each(|set| rig.send(set.parity()));
     rig.assert_delivered(&sets);
-}
-
-#[test]
-fn slots_of_very_many_sets_leave_spare_sets_for_a_block_of_small_ones() {
-    let memory = MemoryLimits { spare_sets: 6_000, ..MemoryLimits::default() };
-    let mut rig = Rig::with(Setup { memory, ..Setup::default() });
-    let parity = |sets: &[Set]| sets.iter().map(|set| set.parity()[0].clone()).collect::<Vec<_>>();
-    rig.send(&parity(&block(20, &[Shape { k: 1, m: 1 }; 8_000])[1..]));
-    let honest = block(9, &[Shape { k: 1, m: 1 }; 3_000]);
-    rig.send(&parity(&honest));
-    rig.assert_delivered(&honest);
 }

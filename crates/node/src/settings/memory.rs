@@ -1,7 +1,7 @@
 //! Splits the memory limit among everything that can grow. Each part is a ceiling, not an
 //! allocation: a quiet node holds almost none of it.
 
-use keelway_reassembly::MemoryLimits;
+use keelway_reassembly::{MemoryLimits, least_tracked_sets};
 
 use super::{Settings, SettingsError, Size};
 use crate::owner_thread::PUT_OFF_BYTES;
@@ -15,12 +15,11 @@ const OWNER_BYTES: u64 = 3 * MIB;
 const RELAY_BYTES: u64 = 20_000_000;
 /// Peers' answers that are on their way to the owners.
 const REPAIR_BYTES: u64 = 40_000_000;
-/// Roots and claims of one slot's sets, which outlive the sets: 90 MB for 167 slots.
-const SLOT_BYTES: u64 = 540_000;
-/// The same for each set of a slot that has more sets than the largest honest block.
-const SPARE_SET_BYTES: u64 = 450;
-/// Room for two slots with the most sets allowed.
-const LEAST_SPARE_SETS: u64 = 40_000;
+/// The root and claim of a finished or dropped set.
+const SET_BYTES: u64 = 360;
+/// Room for roots and claims is set aside for each slot of the window, and once more for the node.
+const SETS_PER_SLOT: u64 = 1500;
+const FURTHER_SETS: u64 = 50_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: u64 = 56 << 10;
 const LEAST_SHARED_BYTES: u64 = 32 * MIB;
@@ -29,7 +28,7 @@ const LEAST_SHARED_BYTES: u64 = 32 * MIB;
 ///
 /// What the fixed parts leave is shared out: 72% to signature tables and incomplete sets (the tables
 /// take what they can use, up to 40%), 9% to the queue before the log, 6% to the log's two caches and
-/// 3% to more spare sets. The last 10% covers the allocator's slack and batches for consumers.
+/// 3% to more roots and claims. The last 10% covers the allocator's slack and batches for consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     /// Sets that are not recovered yet. Near this, the oldest are dropped.
@@ -46,8 +45,12 @@ fn window_slots(settings: &Settings) -> u64 {
     u64::from(settings.window_behind) + 1 + u64::from(settings.window_ahead)
 }
 
+fn fixed_sets(settings: &Settings) -> u64 {
+    window_slots(settings) * SETS_PER_SLOT + FURTHER_SETS
+}
+
 fn fixed_bytes(settings: &Settings, owners: usize) -> u64 {
-    let bookkeeping = window_slots(settings) * SLOT_BYTES + LEAST_SPARE_SETS * SPARE_SET_BYTES;
+    let bookkeeping = fixed_sets(settings) * SET_BYTES;
     let cluster = match (&settings.peers, &settings.forward_to[..]) {
         (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
         (None, []) => 0,
@@ -73,10 +76,13 @@ impl MemoryPlan {
         }
         let percent = |share| (settings.memory_limit.0 - fixed) / 100 * share;
         let tables = percent(40).min(slots * SLOT_TABLE_BYTES);
+        let sets = fixed_sets(settings) + percent(3) / SET_BYTES;
+        // A short window has too few slots to pay for the full size of those at the tip.
+        let lacking_sets = (least_tracked_sets(slots as usize) as u64).saturating_sub(sets);
         Ok(Self {
             sets: MemoryLimits {
-                incomplete_bytes: (percent(72) - tables) as usize,
-                spare_sets: (LEAST_SPARE_SETS + percent(3) / SPARE_SET_BYTES) as usize,
+                incomplete_bytes: (percent(72) - tables - lacking_sets * SET_BYTES) as usize,
+                tracked_sets: (sets + lacking_sets) as usize,
             },
             signature_table_bytes: tables as usize,
             ledger_queue_bytes: percent(9) as usize,

@@ -30,7 +30,7 @@ impl Owner {
     ) -> Outcome {
         let key = arrival.fragment.key();
         let Some(tracked) = self.sets.get_mut(key) else {
-            if !self.sets.has_room_in(key.slot) {
+            if !self.sets.may_open_in(key.slot, out) {
                 return Outcome::TurnedAway;
             }
             self.sets.open(authentic);

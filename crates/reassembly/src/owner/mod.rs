@@ -214,10 +214,13 @@ impl Owner {
                 self.searches.forget_slot(slot);
             }
             Command::RestoreClosed(slots) => self.closed = slots,
-            Command::RestoreSet { key, root, signature, finished } => {
-                let state = if finished { State::Finished } else { State::Dropped(Box::default()) };
+            Command::RestoreSet { key, root, signature, finished, relayed } => {
+                let state =
+                    if finished { State::Finished } else { State::Dropped(Box::new(relayed)) };
                 self.sets.insert(key, Tracked::new(root, signature, state));
             }
+            Command::Park { slot } => self.verdicts.push(self.sets.park(slot)),
+            Command::Resume { slot } => self.sets.resume(slot),
         }
     }
 
@@ -237,7 +240,8 @@ impl Owner {
     /// The monotonic time by which [`Owner::tick`] has work. It may be in the past.
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.quiet_timers.peek().map(|&Reverse((due, _))| due);
-        quiet.into_iter().chain(self.searches.next_deadline()).min()
+        let unsent = (!self.verdicts.is_empty()).then_some(Duration::ZERO);
+        quiet.into_iter().chain(self.searches.next_deadline()).chain(unsent).min()
     }
 
     /// Drops every incomplete set, for a clean stop.

@@ -11,10 +11,10 @@ use super::Output;
 use crate::{Claim, MemoryBudget, Report, SignatureTag, Witnessed};
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
-/// (2,560), the shapes left to try (1,072), and this struct with its index entries.
-const INCOMPLETE_OVERHEAD_BYTES: usize = 4096;
+/// (2,560), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
+const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
 
-/// One set, from its first authentic fragment until its slot is closed.
+/// One set, from its first authentic fragment until its slot is closed or parked.
 pub(super) struct Tracked {
     pub root: Root,
     pub signature: SignatureTag,
@@ -84,11 +84,14 @@ pub(super) struct Sets {
     slots: HashMap<u64, HashMap<u32, Tracked>>,
     /// The incomplete sets, oldest first.
     by_ticket: BTreeMap<u64, SetKey>,
+    /// Slots in which an unknown set may be one that was forgotten, and whether one has come.
+    parked: HashMap<u64, bool>,
 }
 
 impl Sets {
     pub fn new(owner: usize, memory: Arc<MemoryBudget>) -> Self {
-        Self { owner, memory, slots: HashMap::default(), by_ticket: BTreeMap::new() }
+        let (slots, by_ticket, parked) = Default::default();
+        Self { owner, memory, slots, by_ticket, parked }
     }
 
     pub fn memory(&self) -> &MemoryBudget {
@@ -114,19 +117,41 @@ impl Sets {
         }
     }
 
-    /// Whether one more set of this slot may be tracked.
-    pub fn has_room_in(&self, slot: u64) -> bool {
-        let sets = self.slots.get(&slot).map_or(0, HashMap::len);
-        sets < self.memory.sets_reserved_per_owner() || self.memory.has_spare_set(sets)
+    pub fn insert(&mut self, key: SetKey, tracked: Tracked) {
+        self.slots.entry(key.slot).or_default().insert(key.index, tracked);
     }
 
-    pub fn insert(&mut self, key: SetKey, tracked: Tracked) {
-        let sets = self.slots.entry(key.slot).or_default();
-        if sets.insert(key.index, tracked).is_none()
-            && sets.len() > self.memory.sets_reserved_per_owner()
-        {
-            self.memory.take_spare_set();
+    /// Forgets the slot's finished and dropped sets. Incomplete ones go only by age, and the first
+    /// set stays so that it can be held against the parent block.
+    pub fn park(&mut self, slot: u64) -> Report {
+        self.parked.insert(slot, false);
+        let mut forgotten = Vec::new();
+        if let Some(sets) = self.slots.get_mut(&slot) {
+            sets.retain(|&index, tracked| {
+                match &tracked.state {
+                    _ if index == 0 => return true,
+                    State::Collecting(_) => return true,
+                    State::Dropped(relayed) => forgotten.push((index, **relayed)),
+                    State::Finished => forgotten.push((index, Positions::default())),
+                }
+                false
+            });
+            sets.shrink_to_fit();
         }
+        forgotten.sort_unstable_by_key(|&(index, _)| index);
+        Report::Parked { slot, sets: forgotten, owners: self.memory.owners() }
+    }
+
+    pub fn resume(&mut self, slot: u64) {
+        self.parked.remove(&slot);
+    }
+
+    /// Whether a set that is not tracked may be opened. If not, asks once for its slot to be resumed.
+    pub fn may_open_in(&mut self, slot: u64, out: &mut Output) -> bool {
+        let Some(is_wanted) = self.parked.get_mut(&slot) else { return true };
+        out.reports
+            .extend((!std::mem::replace(is_wanted, true)).then_some(Report::Wanted { slot }));
+        false
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
@@ -180,9 +205,8 @@ impl Sets {
     }
 
     pub fn forget_slot(&mut self, slot: u64) {
+        self.parked.remove(&slot);
         let Some(sets) = self.slots.remove(&slot) else { return };
-        let spare = sets.len().saturating_sub(self.memory.sets_reserved_per_owner());
-        self.memory.return_spare_sets(spare);
         for tracked in sets.into_values() {
             if let State::Collecting(set) = tracked.state {
                 self.release(&set);

@@ -17,7 +17,9 @@ impl Sequencer {
     pub(super) fn check_against_others(&mut self, keys: &[SetKey], turn: &mut Turn<'_>) {
         let (mut found, mut children) = (Vec::new(), Vec::new());
         for &key in keys {
-            let Some(slot) = self.slots.get(&key.slot) else { continue };
+            // A parked slot's sets are checked when it resumes.
+            let slot = self.slots.get(&key.slot).filter(|slot| !slot.parking.has_sets());
+            let Some(slot) = slot else { continue };
             let Some(claim) = slot.sets.get(&key.index).map(|set| &set.claim) else { continue };
             self.commands.extend(parity_hints(slot, claim));
             let worst = (slot.neighbours(claim))

@@ -6,11 +6,14 @@
 //!
 //! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
 //! the fact that it was there. An ended slot still logs its sets and reports conflicts.
+//! An open slot can also be *parked*, with most of its claims in the log instead of in memory.
 
 mod conflicts;
 mod needs;
+mod parking;
 mod restore;
 mod retire;
+mod room;
 mod roots;
 mod slot;
 
@@ -23,11 +26,12 @@ use keelway_log::Position;
 
 pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
+pub use self::room::least_tracked_sets;
 use self::roots::Roots;
-use self::slot::{Body, Ending, Set, Slot};
+use self::slot::{Ending, Slot};
 use crate::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MemoryLimits, Now,
-    Record, Report, SlotSet, Witnessed, encode_fragments,
+    Record, Report, SlotSet, Window, Witnessed, encode_fragments,
 };
 
 /// A slot with more sets than this is abandoned.
@@ -39,7 +43,7 @@ pub trait Store {
     /// Adds a record after all earlier ones.
     fn append(&mut self, record: Record, blob: Bytes) -> Position;
 
-    /// An earlier record's blob, for a proof. `None` if it can't be read.
+    /// An earlier record's blob. `None` if it can't be read.
     fn blob(&self, position: Position) -> Option<Bytes>;
 }
 
@@ -62,6 +66,12 @@ pub struct SequencerCounters {
 pub struct Sequencer {
     chain_version: u16,
     limits: MemoryLimits,
+    /// As of the last tick.
+    window: Window,
+    /// How many more sets may finish or be dropped before room is looked at again.
+    headroom: usize,
+    /// How many more parked sets may be read back before the next tick.
+    resume_allowance: usize,
     slots: BTreeMap<u64, Slot>,
     roots: Roots,
     /// Sets of which the current batch has brought news.
@@ -98,6 +108,8 @@ impl Sequencer {
                 self.log_remnant(key, false, turn);
                 self.report_drop(key, held, reason, turn);
             }
+            Report::Parked { slot, sets, owners } => self.take_parked(slot, &sets, owners, turn),
+            Report::Wanted { slot } => self.take_wish(slot, turn),
         }
     }
 
@@ -105,6 +117,13 @@ impl Sequencer {
     /// a batch does this, so call it only before a commit in the middle of one.
     pub fn settle(&mut self, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        self.check_and_deliver(turn);
+        if self.headroom == 0 {
+            self.make_room(turn);
+        }
+    }
+
+    fn check_and_deliver(&mut self, turn: &mut Turn<'_>) {
         let mut keys = std::mem::take(&mut self.unsettled);
         keys.sort_unstable();
         keys.dedup();
@@ -134,7 +153,7 @@ impl Sequencer {
         self.counters
     }
 
-    /// Sets that are tracked now, finished or not.
+    /// Sets that are in memory now, finished or not.
     pub fn tracked_sets(&self) -> usize {
         self.slots.values().map(|slot| slot.sets.len()).sum()
     }
@@ -164,6 +183,7 @@ impl Sequencer {
         let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
         self.append(Record::Set(logged), set.image(), turn);
         self.counters.sets += 1;
+        self.headroom = self.headroom.saturating_sub(1);
         self.unsettled.push(claim.key);
     }
 
@@ -193,8 +213,8 @@ impl Sequencer {
                 self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses, turn);
                 return true;
             }
-            None if slot.sets.len() >= MAX_SETS_PER_SLOT => {
-                self.settle(turn.now, turn.store);
+            None if slot.sets.len() + slot.parking.sets() >= MAX_SETS_PER_SLOT => {
+                self.check_and_deliver(turn);
                 self.close(key.slot, AbandonReason::TooManySets, turn);
                 return false;
             }
@@ -209,25 +229,22 @@ impl Sequencer {
         !self.slots.contains_key(&slot) && self.closed.contains(slot)
     }
 
-    fn set_mut(&mut self, key: SetKey) -> Option<&mut Set> {
-        self.slots.get_mut(&key.slot)?.sets.get_mut(&key.index).map(|set| &mut **set)
-    }
-
     fn note_progress(&mut self, key: SetKey, held: Positions) {
-        if let Some(partial) = self.set_mut(key).and_then(|set| set.body.collecting()) {
+        if let Some(partial) =
+            self.slots.get_mut(&key.slot).and_then(|slot| slot.collecting(key.index))
+        {
             partial.held = held;
         }
     }
 
     /// Moves an incomplete set's evidence from memory to the log.
     fn log_remnant(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
-        let Some(set) = self.set_mut(key) else { return };
-        let Some(partial) = set.body.collecting() else { return };
-        let witnesses = std::mem::take(&mut partial.witnesses);
-        set.body = Body::Gone(partial.remnants);
+        let Some(slot) = self.slots.get_mut(&key.slot) else { return };
+        let Some((known, witnesses)) = slot.let_go(key.index) else { return };
+        self.headroom = self.headroom.saturating_sub(1);
         if failed || !witnesses.is_empty() {
-            let shown = witnesses.iter().map(|one| Claim::of_fragment(one.view(), set.claim.root));
-            let claim = shown.fold(set.claim.bare(), |claim, one| claim.widened(&one));
+            let shown = witnesses.iter().map(|one| Claim::of_fragment(one.view(), known.root));
+            let claim = shown.fold(known.bare(), |claim, one| claim.widened(&one));
             self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
         }
     }
@@ -271,10 +288,11 @@ impl Sequencer {
         self.append(Record::Event { seq: self.next_seq, unix_us, event }, blob, turn);
     }
 
-    /// All lasting state changes by [`Sequencer::note_record`], here as at a restart, so the two
-    /// can't drift apart.
-    fn append(&mut self, record: Record, blob: Bytes, turn: &mut Turn<'_>) {
+    /// Lasting state changes by [`Sequencer::note_record`], here as at a restart, so the two can't
+    /// drift apart.
+    fn append(&mut self, record: Record, blob: Bytes, turn: &mut Turn<'_>) -> Position {
         let position = turn.store.append(record, blob);
         self.note_record(&record, position);
+        position
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_fragment::Positions;
 use keelway_log::Position;
 
 use super::roots::Roots;
 use super::slot::Ending;
 use super::{Sequencer, SequencerCounters};
-use crate::{Command, Event, LoggedSet, MemoryLimits, Record, SlotSet};
+use crate::{Command, Event, LoggedSet, MemoryLimits, Record, SlotSet, Window};
 
 /// What must outlive trimming, as of one point in the log. The three slot sets do not overlap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,12 +56,15 @@ impl SequencerSnapshot {
 
 impl Sequencer {
     /// A sequencer for a new log, with the default snapshot, or for an old one. For an old one, go
-    /// on with [`Sequencer::note_record`] from the snapshot's `replay_from_segment` to the end of
+    /// on with [`Sequencer::replay`] from the snapshot's `replay_from_segment` to the end of
     /// the log, and then [`Sequencer::restore_owners`].
     pub fn new(chain_version: u16, limits: MemoryLimits, snapshot: SequencerSnapshot) -> Self {
         Self {
             chain_version,
             limits,
+            window: Window::EVERYTHING,
+            headroom: 0,
+            resume_allowance: 0,
             slots: BTreeMap::new(),
             roots: Roots::default(),
             unsettled: Vec::new(),
@@ -73,8 +78,23 @@ impl Sequencer {
         }
     }
 
-    /// Takes on what a logged record says.
-    pub fn note_record(&mut self, record: &Record, position: Position) {
+    /// Takes on a record of an earlier run. `blob` reads any record's blob.
+    pub fn replay(
+        &mut self,
+        record: &Record,
+        position: Position,
+        blob: impl Fn(Position) -> Option<Bytes>,
+    ) {
+        self.note_record(record, position);
+        match *record {
+            Record::Parked { slot } => self.replay_parked(slot, position, blob),
+            Record::Resumed { slot } => self.replay_resumed(slot, blob),
+            _ => {}
+        }
+    }
+
+    /// Takes on what a logged record says, apart from its blob.
+    pub(super) fn note_record(&mut self, record: &Record, position: Position) {
         if let Record::Event { seq, event, .. } = *record {
             self.next_seq = self.next_seq.max(seq.saturating_add(1));
             if let Event::Gap { end, .. } = event {
@@ -102,12 +122,10 @@ impl Sequencer {
     pub fn restore_owners(&mut self) {
         self.commands.push(Command::RestoreClosed(self.closed.clone()));
         let sets = self.slots.values().flat_map(|slot| slot.sets.values());
-        self.commands.extend(sets.map(|set| Command::RestoreSet {
-            key: set.claim.key,
-            root: set.claim.root,
-            signature: set.claim.signature,
-            finished: set.body.remnants().is_none_or(|remnants| remnants.failed),
-        }));
+        self.commands.extend(sets.map(|set| set.restore_command(Positions::default())));
+        for (&slot, state) in self.slots.iter_mut().filter(|(_, state)| state.parking.has_sets()) {
+            self.commands.extend(state.parking.ask_owners(slot));
+        }
     }
 
     /// The oldest segment with a record of a slot that is not closed.

@@ -5,9 +5,7 @@ use keelway_fragment::SetKey;
 
 use super::slot::{Body, Ending, Slot};
 use super::{Sequencer, Store, Turn};
-use crate::{
-    AbandonReason, Claim, Command, DropReason, Event, Now, Record, SETS_RESERVED_PER_SLOT, Window,
-};
+use crate::{AbandonReason, Claim, Command, DropReason, Event, Now, Record, Window};
 
 impl Sequencer {
     /// Closes what has left the window. Call it at the start, and then about once a slot.
@@ -23,7 +21,9 @@ impl Sequencer {
             excess = excess.saturating_sub(is_due.into());
             is_due
         });
-        self.free_spare_sets(window, turn);
+        self.window = window;
+        self.resume_at_tick(turn);
+        self.make_room(turn);
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.
@@ -35,25 +35,6 @@ impl Sequencer {
             let last = segment + if state.ending == Ending::Open { margin } else { 0 };
             state.first_segment.is_some_and(|first| first <= last)
         });
-    }
-
-    /// Slots that use spare sets make way, oldest first: ended ones, which lose only the chance of
-    /// one more conflict, and those that only the host's root holds, which have no reserve.
-    fn free_spare_sets(&mut self, window: Window, turn: &mut Turn<'_>) {
-        let is_held = |slot: u64| (window.first..window.held_below).contains(&slot);
-        let spare = |slot: u64, state: &Slot| {
-            state.sets.len().saturating_sub(if is_held(slot) { 0 } else { SETS_RESERVED_PER_SLOT })
-        };
-        let used: usize = self.slots.iter().map(|(&slot, state)| spare(slot, state)).sum();
-        let mut to_free = used.saturating_sub(self.limits.spare_sets / 2);
-        for ended_only in [true, false] {
-            self.close_all(turn, |slot, state| {
-                let may_go = state.ending != Ending::Open || (!ended_only && is_held(slot));
-                let freed = if may_go && to_free > 0 { spare(slot, state) } else { 0 };
-                to_free = to_free.saturating_sub(freed);
-                freed > 0
-            });
-        }
     }
 
     fn close_all(&mut self, turn: &mut Turn<'_>, mut is_due: impl FnMut(u64, &Slot) -> bool) {

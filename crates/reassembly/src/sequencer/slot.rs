@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::{FragmentBuf, Positions, Root};
 use keelway_log::Position;
 
-use crate::{Claim, ConflictKind, Event, LoggedSet, Record};
+use super::parking::Parking;
+use crate::{Claim, Command, ConflictKind, Event, LoggedSet, Record};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Ending {
@@ -25,7 +27,7 @@ pub(super) struct Partial {
 }
 
 /// The records of earlier drops that between them show a set's claim: never more than two.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Remnants {
     /// For data and for parity. Without `Option`s, a dropped set is no larger than a whole one.
     positions: [Position; 2],
@@ -53,8 +55,10 @@ impl Remnants {
     }
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Body {
-    Partial(Box<Partial>),
+    /// Never parked.
+    Partial(#[borsh(skip)] Box<Partial>),
     /// Dropped or failed.
     Gone(Remnants),
     Whole {
@@ -74,21 +78,30 @@ impl Body {
     }
 
     /// The set's state as one that is being collected, for the first time or again.
-    pub fn collecting(&mut self) -> Option<&mut Partial> {
+    fn collecting(&mut self, count: &mut usize) -> Option<&mut Partial> {
         if let Self::Gone(remnants) = *self {
             *self = Self::Partial(Box::new(Partial { remnants, ..Partial::default() }));
+            *count += 1;
         }
         match self {
             Self::Partial(partial) => Some(partial),
             Self::Gone(_) | Self::Whole { .. } => None,
         }
     }
+
+    fn come_to_rest(&mut self, body: Self, collecting: &mut usize) {
+        *collecting -= usize::from(matches!(std::mem::replace(self, body), Self::Partial(_)));
+    }
 }
 
+/// Parking stores this in the log, so never reorder its fields or those of its parts.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Set {
     pub claim: Claim,
     pub body: Body,
     pub conflicted: bool,
+    /// There was news of it while sets that it must be held against were parked.
+    unchecked: bool,
 }
 
 #[derive(Default)]
@@ -100,6 +113,11 @@ pub(super) struct Slot {
     pub next_index: u32,
     /// The oldest segment that holds one of its records.
     pub first_segment: Option<u64>,
+    /// Its latest record that was not an event.
+    pub last_progress: Position,
+    pub parking: Parking,
+    /// How many of `sets` are [`Body::Partial`].
+    collecting: usize,
     /// The kinds reported so far.
     pub conflicts: Vec<ConflictKind>,
     /// The lowest set with an end marker.
@@ -113,20 +131,34 @@ pub(super) struct Slot {
     ready_unix_us: u64,
 }
 
+impl Set {
+    /// Tells the set's owner of it.
+    pub fn restore_command(&self, relayed: Positions) -> Command {
+        let Claim { key, root, signature, .. } = self.claim;
+        let finished = self.body.remnants().is_none_or(|remnants| remnants.failed);
+        Command::RestoreSet { key, root, signature, finished, relayed }
+    }
+}
+
 impl Slot {
     /// Adds a claim, or widens the one under the same root.
-    pub fn file(&mut self, claim: Claim, witnesses: Vec<FragmentBuf>) -> &mut Set {
+    pub fn file(&mut self, claim: Claim, witnesses: Vec<FragmentBuf>) {
         let index = claim.key.index;
         let mut is_new = false;
         let set = self.sets.entry(index).or_insert_with(|| {
             is_new = true;
-            Box::new(Set { claim, body: Body::Gone(Remnants::default()), conflicted: false })
+            let body = Body::Gone(Remnants::default());
+            Box::new(Set { claim, body, conflicted: false, unchecked: false })
         });
         let widened = set.claim.widened(&claim);
+        let is_news = is_new || widened != set.claim;
+        if is_news && self.parking.has_sets() {
+            (set.unchecked, self.parking.is_wanted) = (true, true);
+        }
         // A set that comes back after a drop may show less than the log already holds of it.
-        if (is_new || widened != set.claim)
+        if is_news
             && !witnesses.is_empty()
-            && let Some(partial) = set.body.collecting()
+            && let Some(partial) = set.body.collecting(&mut self.collecting)
         {
             partial.witnesses = witnesses;
         }
@@ -140,7 +172,50 @@ impl Slot {
         if widened.parent_offset.is_some() {
             self.parent_set.get_or_insert(index);
         }
-        set
+    }
+
+    pub fn collecting(&mut self, index: u32) -> Option<&mut Partial> {
+        self.sets.get_mut(&index)?.body.collecting(&mut self.collecting)
+    }
+
+    /// Ends a set's collection, and returns its claim with the fragments that the log lacks.
+    pub fn let_go(&mut self, index: u32) -> Option<(Claim, Vec<FragmentBuf>)> {
+        let set = self.sets.get_mut(&index)?;
+        let partial = set.body.collecting(&mut self.collecting)?;
+        let (witnesses, remnants) = (std::mem::take(&mut partial.witnesses), partial.remnants);
+        set.body.come_to_rest(Body::Gone(remnants), &mut self.collecting);
+        Some((set.claim, witnesses))
+    }
+
+    /// The finished and dropped sets in memory. Incomplete ones have a budget of their own.
+    pub fn resting_sets(&self) -> usize {
+        self.sets.len() - self.collecting
+    }
+
+    /// Takes out a finished or dropped set, to be parked.
+    pub fn take_resting(&mut self, index: u32) -> Option<Set> {
+        self.by_parity.clear();
+        let is_resting = !matches!(self.sets.get(&index)?.body, Body::Partial(_));
+        is_resting.then(|| self.sets.remove(&index))?.map(|set| *set)
+    }
+
+    /// Puts all parked sets back, and returns the sets that are still to be checked.
+    pub fn put_back(&mut self, parked: impl Iterator<Item = Set>) -> Vec<u32> {
+        for set in parked {
+            self.sets.entry(set.claim.key.index).or_insert_with(|| Box::new(set));
+        }
+        self.by_parity.clear();
+        // Unchecked sets go last, or one would hide the set whose parity index it shares.
+        for unchecked in [false, true] {
+            for (&index, set) in self.sets.iter().filter(|(_, set)| set.unchecked == unchecked) {
+                if let Some(parity) = set.claim.parity() {
+                    self.by_parity.entry(parity.start).or_insert(index);
+                }
+            }
+        }
+        (self.sets.iter_mut())
+            .filter_map(|(&index, set)| std::mem::take(&mut set.unchecked).then_some(index))
+            .collect()
     }
 
     pub fn before(&self, index: u32) -> Option<&Set> {
@@ -173,7 +248,7 @@ impl Slot {
 
     /// The `range` or `block` that is due, if any.
     pub fn next_event(&self, slot: u64) -> Option<Event> {
-        if self.ending != Ending::Open {
+        if self.ending != Ending::Open || self.parking.has_sets() {
             return None;
         }
         if let Some(last) = self.last_delivered.and_then(|index| self.sets.get(&index))
@@ -210,21 +285,35 @@ impl Slot {
     /// Takes on what a record of this slot says.
     pub fn note_record(&mut self, record: &Record, position: Position) {
         self.first_segment.get_or_insert(position.segment());
+        if !matches!(record, Record::Event { .. }) {
+            self.last_progress = position;
+        }
         match *record {
             Record::Set(LoggedSet { claim, bytes, received_unix_us, .. }) => {
-                self.file(claim, Vec::new()).body =
-                    Body::Whole { position, bytes, received_unix_us };
+                self.file(claim, Vec::new());
+                if let Some(set) = self.sets.get_mut(&claim.key.index) {
+                    let body = Body::Whole { position, bytes, received_unix_us };
+                    set.body.come_to_rest(body, &mut self.collecting);
+                }
+                // It may be next to be delivered.
+                self.parking.is_wanted |= self.parking.has_sets();
             }
             Record::Remnant { claim, failed } => {
-                let set = self.file(claim, Vec::new());
-                if let Some(mut remnants) = set.body.remnants() {
+                self.file(claim, Vec::new());
+                if let Some(set) = self.sets.get_mut(&claim.key.index)
+                    && let Some(mut remnants) = set.body.remnants()
+                {
                     remnants.add(position, &claim, &set.claim);
                     remnants.failed |= failed;
-                    set.body = Body::Gone(remnants);
+                    set.body.come_to_rest(Body::Gone(remnants), &mut self.collecting);
                 }
             }
             Record::Event { event, .. } => self.note_event(event),
-            Record::Started { .. } | Record::Stopped | Record::Closed { .. } => {}
+            Record::Started { .. }
+            | Record::Stopped
+            | Record::Closed { .. }
+            | Record::Parked { .. }
+            | Record::Resumed { .. } => {}
         }
     }
 

@@ -78,7 +78,7 @@ fn the_memory_plan_leaves_room_for_the_window() {
     let limit = Size::mib(256);
     let plan = MemoryPlan::new(&Settings { memory_limit: limit, ..Settings::default() }).unwrap();
     let planned = plan.sets.incomplete_bytes
-        + plan.sets.tracked_sets * 360
+        + plan.sets.tracked_sets * 384
         + 2 * plan.log_cache_bytes
         + plan.signature_table_bytes
         + plan.ledger_queue_bytes;

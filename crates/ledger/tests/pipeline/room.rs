@@ -216,3 +216,23 @@ fn another_leaders_sets_never_end_a_slot_that_the_root_holds() {
     send_twice(&mut rig, &sets[0].fragments);
     rig.assert_delivered(&sets);
 }
+
+#[test]
+fn a_slot_that_resumes_stays_though_the_tip_fills_the_room() {
+    let (mut rig, sets) = (small_rig(), block(900, &[SMALL; 40]));
+    rig.send(&everything(&sets[..39]));
+    rig.send(&first_parity(&block(TIP, &[SINGLE; 2 * FEW])));
+    tick(&mut rig);
+    assert!(was_parked(&rig, 900));
+    send_twice(&mut rig, &sets[39].fragments);
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn a_stop_is_clean_though_its_drops_overfill_the_room() {
+    let mut rig = small_rig();
+    rig.send(&everything(&block(900, &[SMALL; 2])));
+    rig.send(&first_parity(&block(TIP, &[SMALL; 2 * FEW])));
+    rig.stop_and_start();
+    assert!(!rig.events().contains(&Event::Restart));
+}

@@ -15,11 +15,11 @@ const OWNER_BYTES: u64 = 3 * MIB;
 const RELAY_BYTES: u64 = 20_000_000;
 /// Peers' answers that are on their way to the owners.
 const REPAIR_BYTES: u64 = 40_000_000;
-/// The root and claim of a finished or dropped set.
-const SET_BYTES: u64 = 360;
-/// Room for roots and claims is set aside for each slot of the window, and once more for the node.
-const SETS_PER_SLOT: u64 = 1500;
-const FURTHER_SETS: u64 = 50_000;
+/// The root and claim of a finished or dropped set, and its place in the archive's indexes.
+const SET_BYTES: u64 = 384;
+/// Room for those is set aside for each slot of the window, and once more for the node.
+const SLOT_BYTES: u64 = 540_000;
+const FURTHER_SETS_BYTES: u64 = 18_000_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: u64 = 56 << 10;
 const LEAST_SHARED_BYTES: u64 = 32 * MIB;
@@ -45,12 +45,12 @@ fn window_slots(settings: &Settings) -> u64 {
     u64::from(settings.window_behind) + 1 + u64::from(settings.window_ahead)
 }
 
-fn fixed_sets(settings: &Settings) -> u64 {
-    window_slots(settings) * SETS_PER_SLOT + FURTHER_SETS
+fn bookkeeping_bytes(settings: &Settings) -> u64 {
+    window_slots(settings) * SLOT_BYTES + FURTHER_SETS_BYTES
 }
 
 fn fixed_bytes(settings: &Settings, owners: usize) -> u64 {
-    let bookkeeping = fixed_sets(settings) * SET_BYTES;
+    let bookkeeping = bookkeeping_bytes(settings);
     let cluster = match (&settings.peers, &settings.forward_to[..]) {
         (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
         (None, []) => 0,
@@ -74,15 +74,16 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         }
-        let percent = |share| (settings.memory_limit.0 - fixed) / 100 * share;
+        // The slots at the tip need their full size. What is set aside falls short by 11 MB at most.
+        let least_bookkeeping = least_tracked_sets(slots as usize) as u64 * SET_BYTES;
+        let shortfall = least_bookkeeping.saturating_sub(bookkeeping_bytes(settings));
+        let percent = |share| (settings.memory_limit.0 - fixed - shortfall) / 100 * share;
         let tables = percent(40).min(slots * SLOT_TABLE_BYTES);
-        let sets = fixed_sets(settings) + percent(3) / SET_BYTES;
-        // A short window has too few slots to pay for the full size of those at the tip.
-        let lacking_sets = (least_tracked_sets(slots as usize) as u64).saturating_sub(sets);
+        let bookkeeping = bookkeeping_bytes(settings) + shortfall + percent(3);
         Ok(Self {
             sets: MemoryLimits {
-                incomplete_bytes: (percent(72) - tables - lacking_sets * SET_BYTES) as usize,
-                tracked_sets: (sets + lacking_sets) as usize,
+                incomplete_bytes: (percent(72) - tables) as usize,
+                tracked_sets: (bookkeeping / SET_BYTES) as usize,
             },
             signature_table_bytes: tables as usize,
             ledger_queue_bytes: percent(9) as usize,

@@ -72,6 +72,8 @@ pub struct Sequencer {
     headroom: usize,
     /// How many more parked sets may be read back before the next tick.
     resume_allowance: usize,
+    /// It stays in memory, so that repair can finish it.
+    last_resumed: Option<u64>,
     slots: BTreeMap<u64, Slot>,
     roots: Roots,
     /// Sets of which the current batch has brought news.

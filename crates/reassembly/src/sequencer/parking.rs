@@ -10,7 +10,7 @@ use keelway_log::Position;
 
 use super::room::is_near_tip;
 use super::slot::{Ending, Set};
-use super::{MAX_SETS_PER_SLOT, Sequencer, Turn};
+use super::{Sequencer, Turn};
 use crate::{AbandonReason, Command, Record};
 
 /// A record of this many is about as large as the largest set's.
@@ -18,7 +18,7 @@ const SETS_PER_RECORD: usize = 512;
 
 /// Replays of old fragments must not keep the log's thread busy. The slot that passes this is the
 /// last to resume until the next tick, apart from those at the tip.
-const RESUMED_SETS_PER_TICK: usize = MAX_SETS_PER_SLOT / 2;
+const RESUMED_SETS_PER_TICK: usize = 1024;
 
 /// A set and the positions that it relayed. A [`Record::Parked`] has a list of these as its blob.
 type ParkedSet = (Set, Positions);
@@ -137,6 +137,9 @@ impl Sequencer {
             return self.close(slot, AbandonReason::Expired, turn);
         };
         self.resume_allowance = self.resume_allowance.saturating_sub(sets.len());
+        if !is_near_tip(slot, self.window) {
+            self.last_resumed = Some(slot);
+        }
         self.commands.extend(sets.iter().map(|(set, relayed)| set.restore_command(*relayed)));
         self.commands.push(Command::Resume { slot });
         if !sets.is_empty() {

@@ -65,6 +65,7 @@ impl Sequencer {
             window: Window::EVERYTHING,
             headroom: 0,
             resume_allowance: 0,
+            last_resumed: None,
             slots: BTreeMap::new(),
             roots: Roots::default(),
             unsettled: Vec::new(),

@@ -1,61 +1,79 @@
 //! Which slots make way when more sets are tracked than memory allows.
 //!
-//! A window of full slots would take a gigabyte. No set is refused for that. Instead the slots at
-//! the tip always stay, each of the others keeps an equal share of the rest, and those that have
-//! more go, the longest idle first.
+//! A window of full slots would take a gigabyte. No set is refused for that. Instead a few favoured
+//! slots always stay, each of the others keeps an equal share of the rest, and those that have more
+//! go, the longest idle first.
 
 use super::slot::{Ending, Slot};
 use super::{MAX_SETS_PER_SLOT, Sequencer, Turn};
 use crate::{AbandonReason, Window};
 
-/// Covers a window that is a tick old, a leader's clock that is a slot off, and late packets.
-const NEAR_TIP: u64 = 2;
-const SLOTS_NEAR_TIP: usize = 2 * NEAR_TIP as usize + 1;
-
-/// A 40 MB block in 32:32 sets has 1,299.
-const SETS_OF_FULL_LOAD: usize = 1300;
+/// For late packets.
+const NEAR_BEHIND: u64 = 1;
+/// The window may be a tick old, and a leader's clock a slot ahead.
+const NEAR_AHEAD: u64 = 2;
+/// Those near the tip, and the one that resumed last.
+const FAVOURED_SLOTS: usize = (NEAR_BEHIND + 1 + NEAR_AHEAD) as usize + 1;
 
 /// A slot itself takes about as much memory as this many sets.
 const SLOT_WEIGHT: usize = 4;
+/// This many parked sets weigh as much as one in memory, since the archive still indexes them.
+const PARKED_SETS_PER_WEIGHT: usize = 12;
+/// A full slot that is parked but for its first set. That is more than a 40 MB block's 1,299 sets.
+const LEAST_SHARE: usize = SLOT_WEIGHT + 1 + MAX_SETS_PER_SLOT / PARKED_SETS_PER_WEIGHT;
+const FULL_WEIGHT: usize = SLOT_WEIGHT + MAX_SETS_PER_SLOT;
 
 /// Counting takes a step for each slot, so it waits for this many sets however full memory is.
 const LEAST_HEADROOM: usize = 64;
 
-/// The lowest [`tracked_sets`](crate::MemoryLimits::tracked_sets) that the slots at the tip can't
-/// exceed, and under which no leader can displace a 40 MB block in 32:32 sets.
+/// The lowest [`tracked_sets`](crate::MemoryLimits::tracked_sets) that holds whatever the leaders
+/// of a window sign.
 pub fn least_tracked_sets(window_slots: usize) -> usize {
-    let near = window_slots.min(SLOTS_NEAR_TIP);
-    near * MAX_SETS_PER_SLOT
-        + (window_slots - near) * SETS_OF_FULL_LOAD
-        + window_slots * SLOT_WEIGHT
+    let favoured = window_slots.min(FAVOURED_SLOTS);
+    favoured * FULL_WEIGHT + (window_slots - favoured) * LEAST_SHARE
 }
 
 pub(super) fn is_near_tip(slot: u64, window: Window) -> bool {
-    slot.abs_diff(window.tip) <= NEAR_TIP && (window.first..=window.last).contains(&slot)
+    (window.tip.saturating_sub(NEAR_BEHIND)..=window.tip.saturating_add(NEAR_AHEAD)).contains(&slot)
 }
 
-/// How a slot can make way, least loss first.
+/// How a slot can make way, in the order of use.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Way {
     /// It has ended, and loses only the chance of one more conflict.
     Close,
     Park,
-    /// The host's root holds so many open slots that even parked ones fill the room.
+    /// Only the host's root holds it, and even parked it takes much room.
+    ExpireLarge,
+    /// Slots that only the host's root holds have no share, so they can crowd those that do.
+    CloseWithinShare,
+    ParkWithinShare,
     Expire,
+}
+
+fn parked_weight(state: &Slot) -> usize {
+    SLOT_WEIGHT + 1 + (state.parking.sets() + state.resting_sets()) / PARKED_SETS_PER_WEIGHT
 }
 
 /// A slot that the owners are parking counts as parked.
 fn weight(state: &Slot) -> usize {
-    SLOT_WEIGHT + if state.parking.awaits_owners() { 0 } else { state.resting_sets() }
+    match state.parking.awaits_owners() {
+        true => parked_weight(state),
+        false => SLOT_WEIGHT + state.resting_sets() + state.parking.sets() / PARKED_SETS_PER_WEIGHT,
+    }
 }
 
-fn way_of(slot: u64, state: &Slot, window: Window) -> Option<Way> {
-    match state.ending {
-        _ if is_near_tip(slot, window) => None,
-        Ending::Complete | Ending::Abandoned => Some(Way::Close),
-        // The first set is never parked.
-        Ending::Open if weight(state) > SLOT_WEIGHT + 1 => Some(Way::Park),
-        Ending::Open => (window.first..window.held_below).contains(&slot).then_some(Way::Expire),
+fn way_of(slot: u64, state: &Slot, window: Window, share: usize) -> Option<Way> {
+    let is_within_share =
+        (window.held_below..=window.last).contains(&slot) && weight(state) <= share;
+    if state.ending != Ending::Open {
+        Some(if is_within_share { Way::CloseWithinShare } else { Way::Close })
+    } else if parked_weight(state) < weight(state) {
+        Some(if is_within_share { Way::ParkWithinShare } else { Way::Park })
+    } else if (window.first..window.held_below).contains(&slot) {
+        Some(if state.parking.sets() > share { Way::ExpireLarge } else { Way::Expire })
+    } else {
+        None
     }
 }
 
@@ -65,12 +83,12 @@ impl Sequencer {
         let limit = self.limits.tracked_sets;
         let mut used: usize = self.slots.values().map(weight).sum();
         let order = if used > limit { self.order_of_making_way() } else { Vec::new() };
-        for (slot, way) in order {
+        for (way, slot) in order {
             let Some(state) = self.slots.get_mut(&slot).filter(|_| used > limit) else { break };
             used -= weight(state);
-            if way == Way::Park {
+            if matches!(way, Way::Park | Way::ParkWithinShare) {
                 self.commands.extend(state.parking.ask_owners(slot));
-                used += SLOT_WEIGHT;
+                used += weight(state);
             } else {
                 self.close(slot, AbandonReason::Expired, turn);
             }
@@ -78,21 +96,18 @@ impl Sequencer {
         self.headroom = limit.saturating_sub(used).max(LEAST_HEADROOM);
     }
 
-    fn order_of_making_way(&self) -> Vec<(u64, Way)> {
+    fn order_of_making_way(&self) -> Vec<(Way, u64)> {
         let window = self.window;
         let slots = usize::try_from(window.last - window.held_below).unwrap_or(usize::MAX);
-        let others = slots.saturating_add(1).saturating_sub(SLOTS_NEAR_TIP).max(1);
-        let near = SLOTS_NEAR_TIP * (MAX_SETS_PER_SLOT + SLOT_WEIGHT);
-        let share = self.limits.tracked_sets.saturating_sub(near) / others;
+        let others = slots.saturating_add(1).saturating_sub(FAVOURED_SLOTS).max(1);
+        let share = self.limits.tracked_sets.saturating_sub(FAVOURED_SLOTS * FULL_WEIGHT) / others;
         let mut order: Vec<_> = (self.slots.iter())
+            .filter(|(slot, _)| !is_near_tip(**slot, window) && self.last_resumed != Some(**slot))
             .filter_map(|(&slot, state)| {
-                let way = way_of(slot, state, window)?;
-                let is_within_share =
-                    (window.held_below..=window.last).contains(&slot) && weight(state) <= share;
-                Some((way == Way::Expire, is_within_share, way, state.last_progress, slot))
+                Some((way_of(slot, state, window, share)?, state.last_progress, slot))
             })
             .collect();
         order.sort_unstable();
-        order.into_iter().map(|(_, _, way, _, slot)| (slot, way)).collect()
+        order.into_iter().map(|(way, _, slot)| (way, slot)).collect()
     }
 }

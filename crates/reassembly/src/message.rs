@@ -18,13 +18,13 @@ pub struct Witnessed {
 #[expect(missing_docs, reason = "only owners make these, and only the sequencer reads them")]
 pub enum Report {
     /// A set is new, or more is known of it. Under a second root, this is an equivocation.
-    Claim { facts: Box<Witnessed>, held: Positions },
+    Claim { facts: Witnessed, held: Positions },
     /// A set has gone quiet with these positions.
     Stalled { key: SetKey, held: Positions },
     /// A set was recovered and matches its root.
     Recovered { set: WholeSet, repaired: u8, received_unix: Duration },
     /// A set is bad, as `proof` shows.
-    Failed { facts: Box<Witnessed>, proof: Vec<FragmentBuf> },
+    Failed { facts: Witnessed, proof: Vec<FragmentBuf> },
     /// The reports since the last of these came of one batch of packets, and are judged together.
     EndOfBatch,
     /// An incomplete set was let go.

@@ -60,7 +60,7 @@ impl Owner {
             set.report_claim(out);
         }
         let claim = Claim::of_fragment(fragment, *rival.root());
-        let facts = Box::new(Witnessed { claim, witnesses: vec![fragment.to_buf()] });
+        let facts = Witnessed { claim, witnesses: vec![fragment.to_buf()] };
         self.verdicts.push(Report::Claim { facts, held: Positions::default() });
     }
 

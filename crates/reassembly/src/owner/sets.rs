@@ -32,7 +32,8 @@ impl Tracked {
 pub(super) enum State {
     Collecting(Box<Collecting>),
     /// Let go for memory, with the positions already relayed. It can still be completed.
-    Dropped(Box<Positions>),
+    /// Not boxed: small blocks that last would split up the memory that fragments leave free.
+    Dropped(Positions),
     /// Recovered or failed. Either way it is never worked on again.
     Finished,
 }
@@ -56,10 +57,10 @@ pub(super) struct Collecting {
 
 impl Collecting {
     /// The widest data fragment and any parity fragment show all that is known of a set.
-    pub fn facts(&self) -> Box<Witnessed> {
+    pub fn facts(&self) -> Witnessed {
         let fragments = self.partial.last_data().into_iter().chain(self.partial.any_parity());
         let witnesses = fragments.map(|fragment| fragment.to_buf()).collect();
-        Box::new(Witnessed { claim: self.claim(), witnesses })
+        Witnessed { claim: self.claim(), witnesses }
     }
 
     fn claim(&self) -> Claim {
@@ -131,7 +132,7 @@ impl Sets {
                 match &tracked.state {
                     _ if index == 0 => return true,
                     State::Collecting(_) => return true,
-                    State::Dropped(relayed) => forgotten.push((index, **relayed)),
+                    State::Dropped(relayed) => forgotten.push((index, *relayed)),
                     State::Finished => forgotten.push((index, Positions::default())),
                 }
                 false
@@ -160,7 +161,7 @@ impl Sets {
         let ticket = self.memory.draw_ticket();
         self.by_ticket.insert(ticket, key);
         let relayed = match self.get(key) {
-            Some(Tracked { state: State::Dropped(relayed), .. }) => **relayed,
+            Some(Tracked { state: State::Dropped(relayed), .. }) => *relayed,
             _ => Positions::default(),
         };
         let state = State::Collecting(Box::new(Collecting {
@@ -196,7 +197,7 @@ impl Sets {
     /// Drops the oldest incomplete set if its ticket is below `ticket`, and says what it held.
     pub fn drop_oldest_below(&mut self, ticket: u64) -> Option<(SetKey, Positions)> {
         let (_, &key) = self.by_ticket.first_key_value().filter(|(oldest, _)| **oldest < ticket)?;
-        let set = self.stop_collecting(key, |set| State::Dropped(Box::new(set.relayed)))?;
+        let set = self.stop_collecting(key, |set| State::Dropped(set.relayed))?;
         Some((key, set.partial.held()))
     }
 

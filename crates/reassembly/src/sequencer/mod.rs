@@ -99,12 +99,12 @@ impl Sequencer {
     pub fn apply(&mut self, report: Report, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
         match report {
-            Report::Claim { facts, held } => self.take_claim(*facts, held, turn),
+            Report::Claim { facts, held } => self.take_claim(facts, held, turn),
             Report::Stalled { key, held } => self.note_progress(key, held),
             Report::Recovered { set, repaired, received_unix } => {
                 self.take_whole(&set, repaired, received_unix, turn);
             }
-            Report::Failed { facts, proof } => self.take_failure(*facts, proof, turn),
+            Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
             Report::EndOfBatch => self.settle(now, turn.store),
             Report::Dropped { key, held, reason } => {
                 self.log_remnant(key, false, turn);

@@ -2,17 +2,19 @@
 //!
 //! A recovered set needs no entry: all of its leaves are known, and they agree on one name.
 
-use foldhash::HashMap;
+use std::collections::BTreeMap;
+
 use keelway_fragment::SetKey;
 
 use crate::Claim;
 
 /// Keyed by eight bytes of the root. A leader who makes two collide only delays its own conviction.
+/// A hash table would take three times the memory once many sets have come and gone.
 #[derive(Default)]
-pub(super) struct Roots(HashMap<[u8; 8], SetKey>);
+pub(super) struct Roots(BTreeMap<u64, SetKey>);
 
-fn tag(claim: &Claim) -> [u8; 8] {
-    std::array::from_fn(|byte| claim.root[byte])
+fn tag(claim: &Claim) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|byte| claim.root[byte]))
 }
 
 impl Roots {

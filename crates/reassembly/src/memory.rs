@@ -21,14 +21,15 @@ pub struct MemoryLimits {
     /// For the fragments of incomplete sets. Dropping starts at three quarters of it, which leaves
     /// the owners time to act before packets have to be turned away.
     pub incomplete_bytes: usize,
-    /// Finished and dropped sets that are kept in memory, for all slots together. Past this, slots
-    /// away from the tip are parked in the log. See [`least_tracked_sets`](crate::least_tracked_sets).
-    pub tracked_sets: usize,
+    /// Finished and dropped sets in memory beyond each slot's
+    /// [reserve](crate::SETS_RESERVED_PER_SLOT), for all slots together. Past this, slots away from
+    /// the tip are parked in the log. It can't hold below [`LEAST_SPARE_SETS`](crate::LEAST_SPARE_SETS).
+    pub spare_sets: usize,
 }
 
 impl Default for MemoryLimits {
     fn default() -> Self {
-        Self { incomplete_bytes: 128 << 20, tracked_sets: 400_000 }
+        Self { incomplete_bytes: 128 << 20, spare_sets: 131_072 }
     }
 }
 

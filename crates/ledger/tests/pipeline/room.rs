@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use keelway_fragment::Shape;
 use keelway_reassembly::{
-    ConflictKind, DropReason, Event, MAX_SETS_PER_SLOT, MemoryLimits, Outcome, Record, Window,
-    least_tracked_sets,
+    ConflictKind, DropReason, Event, LEAST_SPARE_SETS, MAX_SETS_PER_SLOT, MemoryLimits, Outcome,
+    Record, SETS_RESERVED_PER_SLOT, Window,
 };
 
 use crate::rig::*;
@@ -15,19 +15,22 @@ use crate::window::at;
 const TIP: u64 = 1_000;
 /// One parity fragment completes such a set.
 const SINGLE: Shape = Shape { k: 1, m: 1 };
-const FEW: usize = 100;
+const RESTARTS: [fn(&mut Rig); 3] = [|_| {}, Rig::crash_and_start, Rig::stop_and_start];
 
 fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
     sets.iter().map(|set| set.parity()[0].clone()).collect()
 }
 
-fn rig_for(tracked_sets: usize, incomplete_bytes: usize, window: Window) -> Rig {
-    let memory = MemoryLimits { incomplete_bytes, tracked_sets };
-    Rig::with(Setup { window, memory, log_bytes: 4 << 30, ..Setup::default() })
+fn setup(spare_sets: usize) -> Setup {
+    let memory = MemoryLimits { incomplete_bytes: 8 << 20, spare_sets };
+    Setup { window: at(TIP), memory, log_bytes: 4 << 30, ..Setup::default() }
 }
 
-fn small_rig() -> Rig {
-    rig_for(FEW, 8 << 20, at(TIP))
+/// A block that begins with these shapes and outgrows its reserve. The rig gets all the rest of it.
+fn begin_large(rig: &mut Rig, slot: u64, shapes: &[Shape]) -> Vec<Set> {
+    let sets = block(slot, &[shapes, &[SINGLE; SETS_RESERVED_PER_SLOT + 10]].concat());
+    rig.send(&first_parity(&sets[shapes.len()..]));
+    sets
 }
 
 fn tracked(rig: &Rig) -> usize {
@@ -38,24 +41,21 @@ fn was_parked(rig: &Rig, slot: u64) -> bool {
     rig.logged.iter().any(|logged| logged.record == Record::Parked { slot })
 }
 
-/// One tick, and all that the owners do about it.
+/// One tick, and what the owners do before and after it.
 fn tick(rig: &mut Rig) {
-    for _ in 0..2 {
+    let let_owners_answer = |rig: &mut Rig| {
         rig.pipeline.tick(rig.now);
-    }
+        rig.send(&[]);
+    };
+    let_owners_answer(rig);
     rig.move_window(rig.setup.window);
-    rig.pipeline.tick(rig.now);
-    rig.send(&[]);
+    let_owners_answer(rig);
 }
 
-/// Fills the room from the tip, so that every other open slot is parked, and then empties it.
-fn crowd_out(rig: &mut Rig, slot: u64) {
-    let tip = rig.setup.window.tip;
-    rig.send(&first_parity(&block(tip, &[SINGLE; 2 * FEW])));
+fn park_the_tip(rig: &mut Rig) {
+    rig.setup.window = at(TIP + 10);
     tick(rig);
-    assert!(was_parked(rig, slot));
-    rig.setup.window = at(tip + 3);
-    tick(rig);
+    assert!(was_parked(rig, TIP));
 }
 
 /// The first attempt makes the slot resume, and the second stands for repair.
@@ -66,20 +66,26 @@ fn send_twice(rig: &mut Rig, packets: &[Vec<u8>]) {
 }
 
 #[test]
-fn the_largest_block_completes_though_every_other_slot_is_hostile() {
-    let window = Window { first: TIP - 6, held_below: TIP - 6, last: TIP + 6, ..at(TIP) };
-    let limit = least_tracked_sets(13);
-    let mut rig = rig_for(limit, 8 << 20, window);
+fn the_largest_block_completes_however_many_other_slots_are_hostile() {
+    let mut rig = Rig::with(setup(LEAST_SPARE_SETS));
+    let waiting = block(TIP - 100, &[SINGLE; SETS_RESERVED_PER_SLOT]);
+    rig.send(&first_parity(&waiting[1..]));
+
+    let limit = LEAST_SPARE_SETS + 12 * SETS_RESERVED_PER_SLOT;
     let shapes = [[SINGLE; MAX_SETS_PER_SLOT], [Shape { k: 4, m: 1 }; MAX_SETS_PER_SLOT]];
-    for slot in (window.first..=window.last).filter(|&slot| slot != TIP) {
+    for slot in (TIP - 5..=TIP + 5).filter(|&slot| slot != TIP) {
         rig.send(&first_parity(&block(slot, &shapes[slot as usize % 2])[1..]));
-        assert!(tracked(&rig) <= limit + 2_000, "{} sets, incomplete ones included", tracked(&rig));
+        assert!(tracked(&rig) <= limit, "{} sets", tracked(&rig));
     }
     let honest = block(TIP, &shapes[0]);
     let mut packets = first_parity(&honest);
     packets.reverse();
     rig.send(&packets);
     rig.assert_delivered(&honest);
+    rig.send(&waiting[0].fragments);
+    rig.assert_delivered(&waiting);
+    assert!(!was_parked(&rig, TIP - 100), "it is within its reserve");
+    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0);
 
     rig.crash_and_start();
     assert!(tracked(&rig) <= limit);
@@ -87,26 +93,12 @@ fn the_largest_block_completes_though_every_other_slot_is_hostile() {
 }
 
 #[test]
-fn a_block_within_its_share_is_never_parked_however_long_it_waits() {
-    let window = Window { first: TIP - 4, held_below: TIP - 4, last: TIP + 2, ..at(TIP) };
-    let mut rig = rig_for(least_tracked_sets(7), 8 << 20, window);
-    let honest = block(TIP - 4, &[SINGLE; 1_300]);
-    rig.send(&first_parity(&honest[1..]));
-    for slot in TIP - 3..=TIP + 2 {
-        rig.send(&first_parity(&block(slot, &[SINGLE; MAX_SETS_PER_SLOT])[1..]));
-    }
-    assert!(was_parked(&rig, TIP - 3));
-    rig.send(&honest[0].fragments);
-    rig.assert_delivered(&honest);
-    assert!(!was_parked(&rig, TIP - 4));
-}
-
-#[test]
 fn a_parked_block_completes_and_none_of_its_sets_is_recovered_twice() {
-    for restart in [|_: &mut Rig| {}, Rig::crash_and_start, Rig::stop_and_start] {
-        let (mut rig, sets) = (small_rig(), block(900, &[SMALL; 40]));
-        rig.send(&[everything(&sets[..10]), everything(&sets[11..])].concat());
-        crowd_out(&mut rig, 900);
+    for restart in RESTARTS {
+        let mut rig = Rig::with(setup(0));
+        let sets = begin_large(&mut rig, TIP, &[SMALL; 11]);
+        rig.send(&everything(&sets[..10]));
+        park_the_tip(&mut rig);
         restart(&mut rig);
         assert_eq!(tracked(&rig), 1, "only its first set is in memory");
         let before = rig.pipeline.counters().recoveries;
@@ -120,97 +112,98 @@ fn a_parked_block_completes_and_none_of_its_sets_is_recovered_twice() {
 
 #[test]
 fn parking_drops_no_incomplete_set_and_one_that_completes_resumes_its_slot() {
-    for restart in [|_: &mut Rig| {}, Rig::crash_and_start] {
-        let (mut rig, sets) = (small_rig(), block(900, &[SMALL; 40]));
-        rig.send(&[everything(&sets[..10]), everything(&sets[11..])].concat());
-        rig.send(&sets[10].parity()[..3]);
-        crowd_out(&mut rig, 900);
+    for restart in RESTARTS {
+        let mut rig = Rig::with(setup(0));
+        let sets = begin_large(&mut rig, TIP, &[SMALL; 11]);
+        rig.send(&[&everything(&sets[..10]), &sets[10].parity()[..3]].concat());
+        park_the_tip(&mut rig);
         rig.send(&sets[10].parity()[3..]);
-        assert_eq!(rig.story(900), "r".repeat(10));
+        assert_eq!(rig.story(TIP), "r".repeat(10));
         restart(&mut rig);
         tick(&mut rig);
         rig.assert_delivered(&sets);
-        assert!(!rig.story(900).contains('d'));
+        assert!(!rig.story(TIP).contains('d'));
     }
 }
 
 #[test]
 fn a_parked_set_keeps_its_root_and_what_it_relayed() {
-    let memory = MemoryLimits { incomplete_bytes: 512 << 10, tracked_sets: FEW };
-    let setup = Setup { window: at(TIP), memory, ..Setup::default() };
-    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|key, _| key.slot == 900)), ..setup });
-    let (sets, others) = (block(900, &[EVEN; 20]), block(910, &[EVEN; 20]));
-    sets.iter().chain(&others).for_each(|set| rig.send(&set.parity()[..31]));
-    let dropped = rig.drops(DropReason::Pressure);
-    assert!(dropped.contains(&(900, 32)) && dropped.contains(&(910, 32)));
-    crowd_out(&mut rig, 900);
-    assert!(was_parked(&rig, 910));
-
-    sets.iter().for_each(|set| send_twice(&mut rig, set.parity()));
-    rig.assert_delivered(&sets);
-    let relayed = rig.pipeline.take_relayed();
-    let positions: HashSet<_> = relayed.iter().map(|one| (one.key, one.position)).collect();
-    assert_eq!((relayed.len(), positions.len()), (20 * 64, 20 * 64));
-
-    send_twice(&mut rig, &others[1].edited(|_| {}).fragments);
-    assert_eq!(rig.proven_conflicts(), [ConflictKind::Equivocation]);
+    let memory = MemoryLimits { incomplete_bytes: 1 << 20, spare_sets: 0 };
+    let relay = Some(Arc::new(|key: keelway_fragment::SetKey, _| key.index < 30 * 32) as _);
+    for is_honest in [true, false] {
+        let mut rig = Rig::with(Setup { memory, relay: relay.clone(), ..setup(0) });
+        let sets = begin_large(&mut rig, TIP, &[EVEN; 30]);
+        sets[..30].iter().for_each(|set| rig.send(&set.parity()[..31]));
+        assert!(rig.drops(DropReason::Pressure).contains(&(TIP, 32)));
+        park_the_tip(&mut rig);
+        if is_honest {
+            sets[..30].iter().rev().for_each(|set| send_twice(&mut rig, set.parity()));
+            rig.assert_delivered(&sets);
+            let relayed = rig.pipeline.take_relayed();
+            let positions: HashSet<_> = relayed.iter().map(|one| (one.key, one.position)).collect();
+            assert_eq!((relayed.len(), positions.len()), (30 * 64, 30 * 64));
+        } else {
+            send_twice(&mut rig, &sets[1].edited(|_| {}).fragments);
+            assert_eq!(rig.proven_conflicts(), [ConflictKind::Equivocation]);
+        }
+    }
 }
 
 #[test]
 fn a_set_that_completes_while_its_neighbours_are_parked_is_checked_before_it_is_delivered() {
-    for restart in [|_: &mut Rig| {}, Rig::crash_and_start] {
-        let (mut rig, sets) = (small_rig(), block(900, &[SMALL; 12]));
+    for restart in RESTARTS {
+        let mut rig = Rig::with(setup(0));
+        let sets = block(TIP, &[&[SINGLE; SETS_RESERVED_PER_SLOT + 10][..], &[SMALL]].concat());
+        let (last, earlier) = sets.split_last().unwrap();
         // Data does not show a set's parity indices, so the lie comes out only with the parity.
-        let liar = sets[11].edited(|plan| plan.coding.first_parity = 20);
-        rig.send(&[&everything(&sets[..11]), &liar.data()[1..]].concat());
-        crowd_out(&mut rig, 900);
+        let liar = last.edited(|plan| plan.coding.first_parity = 20);
+        rig.send(&[&first_parity(earlier), &liar.data()[1..]].concat());
+        park_the_tip(&mut rig);
         rig.send(liar.parity());
         restart(&mut rig);
         tick(&mut rig);
-        assert_eq!(rig.story(900), "r".repeat(11) + "cA");
+        assert_eq!(rig.story(TIP), "r".repeat(earlier.len()) + "cA");
         assert_eq!(rig.proven_conflicts(), [ConflictKind::ParityOverlap]);
     }
 }
 
 #[test]
-fn parked_sets_count_towards_a_slots_limit() {
-    let (mut rig, sets) = (small_rig(), block(TIP, &[SINGLE; MAX_SETS_PER_SLOT + 1]));
+fn parking_does_not_lift_a_slots_limit_of_sets() {
+    let (mut rig, sets) = (Rig::with(setup(0)), block(TIP, &[SINGLE; MAX_SETS_PER_SLOT + 1]));
     rig.send(&first_parity(&sets[1..]));
-    rig.setup.window = at(TIP + 3);
-    tick(&mut rig);
-    assert!(was_parked(&rig, TIP));
-    send_twice(&mut rig, &sets[0].fragments);
-    rig.setup.window = at(TIP);
-    tick(&mut rig);
+    park_the_tip(&mut rig);
     send_twice(&mut rig, &sets[0].fragments);
     assert_eq!(rig.story(TIP), "A");
 }
 
 #[test]
 fn replays_resume_one_large_slot_a_tick_and_starve_no_other() {
-    let mut rig = rig_for(12_000, 8 << 20, at(TIP));
-    let blocks = [900, 901, 902, 903].map(|slot| block(slot, &[SINGLE; 9_000]));
+    let mut rig = Rig::with(setup(0));
+    let blocks = [900, 901, 902, 903].map(|slot| block(slot, &[SINGLE; 1_500]));
     blocks.iter().for_each(|sets| rig.send(&first_parity(&sets[1..])));
     let (honest, hostile) = blocks.split_first().unwrap();
     let replays: Vec<_> = hostile.iter().map(|sets| sets[1].parity()[0].clone()).collect();
-    for ticks in 1..=6 {
+    let resumptions = |rig: &Rig| {
+        rig.logged.iter().filter(|it| matches!(it.record, Record::Resumed { .. })).count()
+    };
+    for _ in 0..8 {
+        let before = resumptions(&rig);
         tick(&mut rig);
         (0..3).for_each(|_| rig.send(&replays));
-        rig.send(&honest[0].fragments);
-        let resumed = rig.logged.iter().filter(|it| matches!(it.record, Record::Resumed { .. }));
-        assert!(resumed.count() <= ticks);
+        rig.send(&first_parity(honest));
+        assert!(resumptions(&rig) <= before + 1);
     }
-    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    assert!(was_parked(&rig, 900));
     rig.assert_delivered(honest);
 }
 
 #[test]
 fn another_leaders_sets_never_end_a_slot_that_the_root_holds() {
     let window = Window { first: 0, expire_below: 0, ..at(TIP) };
-    let (mut rig, sets) = (rig_for(10 * FEW, 8 << 20, window), block(2, &[SMALL; 10]));
+    let (mut rig, sets) = (Rig::with(Setup { window, ..setup(1_000) }), block(2, &[SMALL; 10]));
     rig.send(&everything(&sets[1..]));
-    for slot in 900..910 {
-        rig.send(&first_parity(&block(slot, &[SINGLE; 4 * FEW])[1..]));
+    for slot in 900..904 {
+        rig.send(&first_parity(&block(slot, &[SINGLE; 3_000])[1..]));
         tick(&mut rig);
     }
     send_twice(&mut rig, &sets[0].fragments);
@@ -218,21 +211,25 @@ fn another_leaders_sets_never_end_a_slot_that_the_root_holds() {
 }
 
 #[test]
-fn a_slot_that_resumes_stays_though_the_tip_fills_the_room() {
-    let (mut rig, sets) = (small_rig(), block(900, &[SMALL; 40]));
-    rig.send(&everything(&sets[..39]));
-    rig.send(&first_parity(&block(TIP, &[SINGLE; 2 * FEW])));
-    tick(&mut rig);
-    assert!(was_parked(&rig, 900));
-    send_twice(&mut rig, &sets[39].fragments);
-    rig.assert_delivered(&sets);
+fn a_stop_is_clean_though_its_drops_overfill_the_room() {
+    let mut rig = Rig::with(setup(100));
+    let ended = begin_large(&mut rig, 900, &[]);
+    rig.assert_delivered(&ended);
+    let sets = begin_large(&mut rig, TIP, &[SMALL; 200]);
+    rig.send(&first_parity(&sets[..200]));
+    rig.stop_and_start();
+    assert!(!rig.events().contains(&Event::Restart));
 }
 
 #[test]
-fn a_stop_is_clean_though_its_drops_overfill_the_room() {
-    let mut rig = small_rig();
-    rig.send(&everything(&block(900, &[SMALL; 2])));
-    rig.send(&first_parity(&block(TIP, &[SMALL; 2 * FEW])));
-    rig.stop_and_start();
-    assert!(!rig.events().contains(&Event::Restart));
+fn of_too_many_open_slots_that_the_root_holds_the_largest_expires() {
+    let window = Window { first: 0, expire_below: 0, ..at(TIP) };
+    let mut rig = Rig::with(Setup { window, ..setup(400) });
+    rig.move_window(Window { held_below: 0, ..window });
+    for (slot, sets) in [(2, 100), (4, 1_000), (6, 100)] {
+        rig.send(&first_parity(&block(slot, &vec![SINGLE; sets])[1..]));
+    }
+    rig.move_window(window);
+    tick(&mut rig);
+    assert_eq!([2, 4, 6].map(|slot| rig.story(slot)), ["", "A", ""]);
 }

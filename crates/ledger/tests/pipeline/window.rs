@@ -88,9 +88,9 @@ fn the_hosts_root_holds_the_tail() {
 }
 
 #[test]
-fn slots_that_only_the_root_holds_stay_within_the_tracked_sets() {
+fn slots_that_only_the_root_holds_stay_within_the_spare_sets() {
     let held = Window { first: 0, expire_below: 0, ..at(1_000) };
-    let memory = MemoryLimits { tracked_sets: 40, ..MemoryLimits::default() };
+    let memory = MemoryLimits { spare_sets: 40, ..MemoryLimits::default() };
     let mut rig = Rig::with(Setup { window: held, memory, ..Setup::default() });
     rig.send(&block(2, &[SMALL; 2])[0].fragments);
     (2..20).for_each(|n| rig.send(&everything(&block(2 * n, &[SMALL; 4]))));

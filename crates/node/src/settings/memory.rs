@@ -1,7 +1,7 @@
 //! Splits the memory limit among everything that can grow. Each part is a ceiling, not an
 //! allocation: a quiet node holds almost none of it.
 
-use keelway_reassembly::{MemoryLimits, least_tracked_sets};
+use keelway_reassembly::{LEAST_SPARE_SETS, MemoryLimits};
 
 use super::{Settings, SettingsError, Size};
 use crate::owner_thread::PUT_OFF_BYTES;
@@ -15,11 +15,13 @@ const OWNER_BYTES: u64 = 3 * MIB;
 const RELAY_BYTES: u64 = 20_000_000;
 /// Peers' answers that are on their way to the owners.
 const REPAIR_BYTES: u64 = 40_000_000;
-/// The root and claim of a finished or dropped set, and its place in the archive's indexes.
-const SET_BYTES: u64 = 384;
-/// Room for those is set aside for each slot of the window, and once more for the node.
+/// Roots and claims of one slot's sets, which outlive the sets: 90 MB for 167 slots.
 const SLOT_BYTES: u64 = 540_000;
-const FURTHER_SETS_BYTES: u64 = 18_000_000;
+/// The same for each set beyond a slot's reserve.
+const SPARE_SET_BYTES: u64 = 400;
+/// The part of the least spare sets that the least memory limit counts. The rest is taken from what
+/// is shared.
+const FIXED_SPARE_BYTES: u64 = 18_000_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: u64 = 56 << 10;
 const LEAST_SHARED_BYTES: u64 = 32 * MIB;
@@ -28,7 +30,7 @@ const LEAST_SHARED_BYTES: u64 = 32 * MIB;
 ///
 /// What the fixed parts leave is shared out: 72% to signature tables and incomplete sets (the tables
 /// take what they can use, up to 40%), 9% to the queue before the log, 6% to the log's two caches and
-/// 3% to more roots and claims. The last 10% covers the allocator's slack and batches for consumers.
+/// 3% to more spare sets. The last 10% covers the allocator's slack and batches for consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     /// Sets that are not recovered yet. Near this, the oldest are dropped.
@@ -45,12 +47,8 @@ fn window_slots(settings: &Settings) -> u64 {
     u64::from(settings.window_behind) + 1 + u64::from(settings.window_ahead)
 }
 
-fn bookkeeping_bytes(settings: &Settings) -> u64 {
-    window_slots(settings) * SLOT_BYTES + FURTHER_SETS_BYTES
-}
-
 fn fixed_bytes(settings: &Settings, owners: usize) -> u64 {
-    let bookkeeping = bookkeeping_bytes(settings);
+    let bookkeeping = window_slots(settings) * SLOT_BYTES + FIXED_SPARE_BYTES;
     let cluster = match (&settings.peers, &settings.forward_to[..]) {
         (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
         (None, []) => 0,
@@ -74,16 +72,13 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         }
-        // The slots at the tip need their full size. What is set aside falls short by 11 MB at most.
-        let least_bookkeeping = least_tracked_sets(slots as usize) as u64 * SET_BYTES;
-        let shortfall = least_bookkeeping.saturating_sub(bookkeeping_bytes(settings));
-        let percent = |share| (settings.memory_limit.0 - fixed - shortfall) / 100 * share;
+        let further_spare_bytes = LEAST_SPARE_SETS as u64 * SPARE_SET_BYTES - FIXED_SPARE_BYTES;
+        let percent = |share| (settings.memory_limit.0 - fixed - further_spare_bytes) / 100 * share;
         let tables = percent(40).min(slots * SLOT_TABLE_BYTES);
-        let bookkeeping = bookkeeping_bytes(settings) + shortfall + percent(3);
         Ok(Self {
             sets: MemoryLimits {
                 incomplete_bytes: (percent(72) - tables) as usize,
-                tracked_sets: (bookkeeping / SET_BYTES) as usize,
+                spare_sets: LEAST_SPARE_SETS + (percent(3) / SPARE_SET_BYTES) as usize,
             },
             signature_table_bytes: tables as usize,
             ledger_queue_bytes: percent(9) as usize,

@@ -215,8 +215,7 @@ impl Owner {
             }
             Command::RestoreClosed(slots) => self.closed = slots,
             Command::RestoreSet { key, root, signature, finished, relayed } => {
-                let state =
-                    if finished { State::Finished } else { State::Dropped(relayed) };
+                let state = if finished { State::Finished } else { State::Dropped(relayed) };
                 self.sets.insert(key, Tracked::new(root, signature, state));
             }
             Command::Park { slot } => self.verdicts.push(self.sets.park(slot)),

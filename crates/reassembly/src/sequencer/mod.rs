@@ -26,7 +26,7 @@ use keelway_log::Position;
 
 pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
-pub use self::room::least_tracked_sets;
+pub use self::room::{LEAST_SPARE_SETS, SETS_RESERVED_PER_SLOT};
 use self::roots::Roots;
 use self::slot::{Ending, Slot};
 use crate::{

@@ -22,6 +22,7 @@ impl Sequencer {
             is_due
         });
         self.window = window;
+        self.expire_excess_held_slots(turn);
         self.resume_at_tick(turn);
         self.make_room(turn);
     }

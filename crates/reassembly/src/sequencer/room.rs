@@ -1,8 +1,10 @@
 //! Which slots make way when more sets are tracked than memory allows.
 //!
-//! A window of full slots would take a gigabyte. No set is refused for that. Instead a few favoured
-//! slots always stay, each of the others keeps an equal share of the rest, and those that have more
-//! go, the longest idle first.
+//! A window of full slots would take a gigabyte. No set is refused for that. Each slot of the window
+//! has a reserve, and further sets share the spare room. When that is full, a few favoured slots stay
+//! and the others give theirs back, the longest idle first.
+
+use std::cmp::Reverse;
 
 use super::slot::{Ending, Slot};
 use super::{MAX_SETS_PER_SLOT, Sequencer, Turn};
@@ -19,19 +21,19 @@ const FAVOURED_SLOTS: usize = (NEAR_BEHIND + 1 + NEAR_AHEAD) as usize + 1;
 const SLOT_WEIGHT: usize = 4;
 /// This many parked sets weigh as much as one in memory, since the archive still indexes them.
 const PARKED_SETS_PER_WEIGHT: usize = 12;
-/// A full slot that is parked but for its first set. That is more than a 40 MB block's 1,299 sets.
-const LEAST_SHARE: usize = SLOT_WEIGHT + 1 + MAX_SETS_PER_SLOT / PARKED_SETS_PER_WEIGHT;
-const FULL_WEIGHT: usize = SLOT_WEIGHT + MAX_SETS_PER_SLOT;
+
+/// A slot with no more sets is never parked or closed early. A 40 MB block has 1,299. It is also
+/// what a full slot weighs when it is parked but for its first set.
+pub const SETS_RESERVED_PER_SLOT: usize = 1 + MAX_SETS_PER_SLOT / PARKED_SETS_PER_WEIGHT;
+
+/// The favoured slots stay whatever the limit, and can take this many spare sets.
+pub const LEAST_SPARE_SETS: usize = FAVOURED_SLOTS * (MAX_SETS_PER_SLOT - SETS_RESERVED_PER_SLOT);
+
+/// Open slots that only the host's root holds may keep this part of the spare sets even when parked.
+const HELD_ONE_IN: usize = 4;
 
 /// Counting takes a step for each slot, so it waits for this many sets however full memory is.
 const LEAST_HEADROOM: usize = 64;
-
-/// The lowest [`tracked_sets`](crate::MemoryLimits::tracked_sets) that holds whatever the leaders
-/// of a window sign.
-pub fn least_tracked_sets(window_slots: usize) -> usize {
-    let favoured = window_slots.min(FAVOURED_SLOTS);
-    favoured * FULL_WEIGHT + (window_slots - favoured) * LEAST_SHARE
-}
 
 pub(super) fn is_near_tip(slot: u64, window: Window) -> bool {
     (window.tip.saturating_sub(NEAR_BEHIND)..=window.tip.saturating_add(NEAR_AHEAD)).contains(&slot)
@@ -43,52 +45,55 @@ enum Way {
     /// It has ended, and loses only the chance of one more conflict.
     Close,
     Park,
-    /// Only the host's root holds it, and even parked it takes much room.
-    ExpireLarge,
-    /// Slots that only the host's root holds have no share, so they can crowd those that do.
-    CloseWithinShare,
-    ParkWithinShare,
-    Expire,
+}
+
+/// Such a slot has no reserve, since there is no bound on how many there are.
+fn is_held(slot: u64, window: Window) -> bool {
+    (window.first..window.held_below).contains(&slot)
 }
 
 fn parked_weight(state: &Slot) -> usize {
-    SLOT_WEIGHT + 1 + (state.parking.sets() + state.resting_sets()) / PARKED_SETS_PER_WEIGHT
+    1 + (state.parking.sets() + state.resting_sets()) / PARKED_SETS_PER_WEIGHT
 }
 
 /// A slot that the owners are parking counts as parked.
 fn weight(state: &Slot) -> usize {
     match state.parking.awaits_owners() {
         true => parked_weight(state),
-        false => SLOT_WEIGHT + state.resting_sets() + state.parking.sets() / PARKED_SETS_PER_WEIGHT,
+        false => state.resting_sets() + state.parking.sets() / PARKED_SETS_PER_WEIGHT,
     }
 }
 
-fn way_of(slot: u64, state: &Slot, window: Window, share: usize) -> Option<Way> {
-    let is_within_share =
-        (window.held_below..=window.last).contains(&slot) && weight(state) <= share;
-    if state.ending != Ending::Open {
-        Some(if is_within_share { Way::CloseWithinShare } else { Way::Close })
-    } else if parked_weight(state) < weight(state) {
-        Some(if is_within_share { Way::ParkWithinShare } else { Way::Park })
-    } else if (window.first..window.held_below).contains(&slot) {
-        Some(if state.parking.sets() > share { Way::ExpireLarge } else { Way::Expire })
-    } else {
+fn spare_sets(slot: u64, state: &Slot, window: Window) -> usize {
+    match is_held(slot, window) {
+        true => SLOT_WEIGHT + weight(state),
+        false => weight(state).saturating_sub(SETS_RESERVED_PER_SLOT),
+    }
+}
+
+fn way_of(slot: u64, state: &Slot, window: Window) -> Option<Way> {
+    if is_near_tip(slot, window) || spare_sets(slot, state, window) == 0 {
         None
+    } else if state.ending != Ending::Open {
+        Some(Way::Close)
+    } else {
+        (parked_weight(state) < weight(state)).then_some(Way::Park)
     }
 }
 
 impl Sequencer {
     /// Nothing may be unsettled.
     pub(super) fn make_room(&mut self, turn: &mut Turn<'_>) {
-        let limit = self.limits.tracked_sets;
-        let mut used: usize = self.slots.values().map(weight).sum();
+        let (limit, window) = (self.limits.spare_sets, self.window);
+        let mut used: usize =
+            self.slots.iter().map(|(&slot, state)| spare_sets(slot, state, window)).sum();
         let order = if used > limit { self.order_of_making_way() } else { Vec::new() };
         for (way, slot) in order {
             let Some(state) = self.slots.get_mut(&slot).filter(|_| used > limit) else { break };
-            used -= weight(state);
-            if matches!(way, Way::Park | Way::ParkWithinShare) {
+            used -= spare_sets(slot, state, window);
+            if way == Way::Park {
                 self.commands.extend(state.parking.ask_owners(slot));
-                used += weight(state);
+                used += spare_sets(slot, state, window);
             } else {
                 self.close(slot, AbandonReason::Expired, turn);
             }
@@ -96,15 +101,31 @@ impl Sequencer {
         self.headroom = limit.saturating_sub(used).max(LEAST_HEADROOM);
     }
 
+    /// The largest go first. What slots in the window take never counts against them.
+    pub(super) fn expire_excess_held_slots(&mut self, turn: &mut Turn<'_>) {
+        let mut held: Vec<_> = (self
+            .slots
+            .range(self.window.first..)
+            .take_while(|(slot, _)| is_held(**slot, self.window)))
+        .filter(|(_, state)| state.ending == Ending::Open)
+        .map(|(&slot, state)| (Reverse(SLOT_WEIGHT + parked_weight(state)), slot))
+        .collect();
+        let mut used: usize = held.iter().map(|(Reverse(weight), _)| weight).sum();
+        held.sort_unstable();
+        for (Reverse(weight), slot) in held {
+            if used <= self.limits.spare_sets / HELD_ONE_IN {
+                break;
+            }
+            used -= weight;
+            self.close(slot, AbandonReason::Expired, turn);
+        }
+    }
+
     fn order_of_making_way(&self) -> Vec<(Way, u64)> {
-        let window = self.window;
-        let slots = usize::try_from(window.last - window.held_below).unwrap_or(usize::MAX);
-        let others = slots.saturating_add(1).saturating_sub(FAVOURED_SLOTS).max(1);
-        let share = self.limits.tracked_sets.saturating_sub(FAVOURED_SLOTS * FULL_WEIGHT) / others;
         let mut order: Vec<_> = (self.slots.iter())
-            .filter(|(slot, _)| !is_near_tip(**slot, window) && self.last_resumed != Some(**slot))
+            .filter(|(slot, _)| self.last_resumed != Some(**slot))
             .filter_map(|(&slot, state)| {
-                Some((way_of(slot, state, window, share)?, state.last_progress, slot))
+                Some((way_of(slot, state, self.window)?, state.last_progress, slot))
             })
             .collect();
         order.sort_unstable();

@@ -19,8 +19,7 @@ const REPAIR_BYTES: u64 = 40_000_000;
 const SLOT_BYTES: u64 = 540_000;
 /// The same for each set beyond a slot's reserve.
 const SPARE_SET_BYTES: u64 = 400;
-/// The part of the least spare sets that the least memory limit counts. The rest is taken from what
-/// is shared.
+/// If this and 3% of the rest are too little for the slots at the tip, all other shares shrink.
 const FIXED_SPARE_BYTES: u64 = 18_000_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: u64 = 56 << 10;
@@ -72,13 +71,15 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         }
-        let further_spare_bytes = LEAST_SPARE_SETS as u64 * SPARE_SET_BYTES - FIXED_SPARE_BYTES;
-        let percent = |share| (settings.memory_limit.0 - fixed - further_spare_bytes) / 100 * share;
+        let rest = settings.memory_limit.0 - fixed;
+        let planned_spare_bytes = FIXED_SPARE_BYTES + rest / 100 * 3;
+        let spare_bytes = planned_spare_bytes.max(LEAST_SPARE_SETS as u64 * SPARE_SET_BYTES);
+        let percent = |share| (rest - (spare_bytes - planned_spare_bytes)) / 100 * share;
         let tables = percent(40).min(slots * SLOT_TABLE_BYTES);
         Ok(Self {
             sets: MemoryLimits {
                 incomplete_bytes: (percent(72) - tables) as usize,
-                spare_sets: LEAST_SPARE_SETS + (percent(3) / SPARE_SET_BYTES) as usize,
+                spare_sets: (spare_bytes / SPARE_SET_BYTES) as usize,
             },
             signature_table_bytes: tables as usize,
             ledger_queue_bytes: percent(9) as usize,

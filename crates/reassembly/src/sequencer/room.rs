@@ -29,6 +29,8 @@ pub const SETS_RESERVED_PER_SLOT: usize = 1 + MAX_SETS_PER_SLOT / PARKED_SETS_PE
 /// The favoured slots stay whatever the limit, and can take this many spare sets.
 pub const LEAST_SPARE_SETS: usize = FAVOURED_SLOTS * (MAX_SETS_PER_SLOT - SETS_RESERVED_PER_SLOT);
 
+/// The other slots get at most this part of the spare sets, so the rest is seldom taken at all.
+const OTHERS_ONE_IN: usize = 3;
 /// Open slots that only the host's root holds may keep this part of the spare sets even when parked.
 const HELD_ONE_IN: usize = 4;
 
@@ -72,7 +74,7 @@ fn spare_sets(slot: u64, state: &Slot, window: Window) -> usize {
 }
 
 fn way_of(slot: u64, state: &Slot, window: Window) -> Option<Way> {
-    if is_near_tip(slot, window) || spare_sets(slot, state, window) == 0 {
+    if spare_sets(slot, state, window) == 0 {
         None
     } else if state.ending != Ending::Open {
         Some(Way::Close)
@@ -84,9 +86,13 @@ fn way_of(slot: u64, state: &Slot, window: Window) -> Option<Way> {
 impl Sequencer {
     /// Nothing may be unsettled.
     pub(super) fn make_room(&mut self, turn: &mut Turn<'_>) {
-        let (limit, window) = (self.limits.spare_sets, self.window);
-        let mut used: usize =
-            self.slots.iter().map(|(&slot, state)| spare_sets(slot, state, window)).sum();
+        let (all, window) = (self.limits.spare_sets, self.window);
+        let (mut favoured, mut used) = (0, 0);
+        for (&slot, state) in &self.slots {
+            *if self.is_favoured(slot) { &mut favoured } else { &mut used } +=
+                spare_sets(slot, state, window);
+        }
+        let limit = all.saturating_sub(favoured).min(all / OTHERS_ONE_IN);
         let order = if used > limit { self.order_of_making_way() } else { Vec::new() };
         for (way, slot) in order {
             let Some(state) = self.slots.get_mut(&slot).filter(|_| used > limit) else { break };
@@ -121,9 +127,13 @@ impl Sequencer {
         }
     }
 
+    fn is_favoured(&self, slot: u64) -> bool {
+        is_near_tip(slot, self.window) || self.last_resumed == Some(slot)
+    }
+
     fn order_of_making_way(&self) -> Vec<(Way, u64)> {
         let mut order: Vec<_> = (self.slots.iter())
-            .filter(|(slot, _)| self.last_resumed != Some(**slot))
+            .filter(|(slot, _)| !self.is_favoured(**slot))
             .filter_map(|(&slot, state)| {
                 Some((way_of(slot, state, self.window)?, state.last_progress, slot))
             })

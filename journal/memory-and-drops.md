@@ -31,18 +31,27 @@ The price is overshoot: a rise may drop up to a sixteenth of the ticket range mo
 | --- | --- |
 | Abandon the slot with the most sets | Drops recovered sets for memory, which is forbidden. |
 | Forget dropped sets' roots | The node could then collect the rival version, and relay positions twice. |
-| Park a slot's roots on disk, and reload on demand | One replayed packet for each parked slot makes the ledger thread read 16,384 records. |
-| **A reserve for each slot, and a shared pool** | Chosen. Nothing is forgotten and no leader can take another's room. |
+| A reserve for each slot and a shared pool, past which new sets are refused | Built first (007b7e3). It stalls honest blocks: see below. |
+| Smaller state for each set | The smallest limit has 108 MB for 2.7 million sets, or 39 bytes each. A dropped set's root and relayed positions alone take 49. |
+| Each set's state in the log, read when needed | A replayed packet would cost a disk read on the ledger thread. |
+| More room only for sets near a slot's next index | An honest block whose first set is 100 ms late has 4,000 sets waiting. |
+| **A reserve, spare room that follows the tip, and parking** | Chosen. Nothing is refused at the tip, and nothing is forgotten. |
 
-The reserve is 1,536 sets: a 40 MB block has 1,300. Past the reserve and the pool, a slot's new sets are turned
-away, and repair brings them when there is room.
+While a slot is at the tip, nothing tells a hostile one from an honest one. So both must get their full size, and the hostile
+one must give it back later. Abandoning it is forbidden, which leaves the log.
 
-A first draft had only that, and would have starved an honest chain that uses small sets: 5,000 sets a slot
-fill any pool within seconds, though those slots are long complete. So ended slots that use the pool close
-early, oldest first. What is lost is the report of a conflict that turns up in such a slot later still.
+Parking was first rejected because one replayed packet would make the ledger thread read 16,384 records. Two things answer that.
+The state is written as 32 or so records of its own, 2.6 MB in all. And only about one large slot resumes in 400 ms.
 
-The host's root was a second hole, found when the node's memory plan was added up. It can hold the window open
-for as many slots as the log reaches, each with its own reserve. Those slots now have no reserve.
+Parking leaves incomplete sets alone, since only the oldest may be dropped. The owners list what they forget, and the sequencer parks exactly
+that. Each owner's reports are in order, so no report can name a parked set. A slot resumes only when all owners have answered.
+
+Ended slots are closed instead of parked, or every late duplicate would bring one back. What is lost is the report of a conflict
+that turns up later still, in a block that is larger than its reserve.
+
+The host's root can hold the window open for as many slots as the log reaches, so those slots have no reserve. Open ones used to
+expire when the pool was half full, which let one leader end another's slot. Now they are parked, and expire only if they fill
+a quarter of the spare room even then, the largest first.
 
 ## Evidence for proofs
 
@@ -59,7 +68,25 @@ collecting state and a list of log positions. With 2,200 sets in each of 125 slo
 memory was 181 MiB, and 197 MiB once a consumer read the backlog. A dropped set now keeps two positions in place:
 one record for its best data fragment, and one for parity. The peaks are 151 and 167 MiB.
 
-**Eight slots emptied the pool.** With 16,000 open sets in each, an honest block of 2,000 sets stopped short, at about
-its reserve. Slots with over 4,096 sets now leave a third of the pool alone, and that block completes. By
-arithmetic it takes about 19 hostile slots in the window to empty the default pool now. A 40 MB block in 32:32 sets
-fits in its reserve.
+**Hostile slots emptied the pool.** Eight slots of 16,000 open sets stopped an honest block of 2,000 at about its reserve. Keeping
+a third of the pool for smaller slots only raised that to 19 slots. The numbers below are from a node with 6 owners and 256 MiB, on a
+busy machine. For 70 s every slot had 16,384 one-fragment sets, half of the slots finishing theirs, and every 30th was an honest block.
+
+| Design | Honest blocks | Peak MiB |
+| --- | --- | --- |
+| Refuse past the pool | 0 of 6 | 216 |
+| Park, with one account for all sets and no reserve | 6 of 6 | 251 |
+| Park, with a reserve and spare room | 6 of 6 | @PEAK |
+
+One account let a flood keep 300,000 sets in memory, all of them coming and going. With only unfinished sets it peaked at 257 MiB, of which 145 to 174 were
+in use. A dropped set's boxed positions split up the owners' free memory, and the table of roots doubled under churn. Without those the peak was 234.
+
+The first plan also missed that the archive and the summaries each keep 16 bytes for a recovered set, parked or not. Twelve parked sets
+therefore weigh as much as one in memory, and the reserve is what a full parked slot weighs.
+
+## What is left
+
+- A flood of incomplete sets shortens every incomplete set's life, since the oldest must go first. At 256 MiB about 7,000 one-fragment
+  sets fit, which is 170 ms at 16,384 a slot. An honest set that takes longer needs repair.
+- A node without peers can't get back the fragments that a parked slot turned away.
+- A restart reads every record of the window. After 70 s of full slots that took 3 s.

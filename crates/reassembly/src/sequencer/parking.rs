@@ -133,8 +133,11 @@ impl Sequencer {
 
     fn resume(&mut self, slot: u64, turn: &mut Turn<'_>) {
         let Some(sets) = self.read_parked(slot, |position| turn.store.blob(position)) else {
-            // Without them a set could be recovered twice.
-            return self.close(slot, AbandonReason::Expired, turn);
+            // Without them a set could be recovered twice. The slot waits for another turn.
+            let parking = &mut self.slots.entry(slot).or_default().parking;
+            parking.resumptions = parking.resumptions.saturating_add(1);
+            self.resume_allowance = 0;
+            return;
         };
         self.resume_allowance = self.resume_allowance.saturating_sub(sets.len());
         if !is_near_tip(slot, self.window) {

@@ -75,8 +75,9 @@ busy machine. For 70 s every slot had 16,384 one-fragment sets, half of the slot
 | Design | Honest blocks | Peak MiB |
 | --- | --- | --- |
 | Refuse past the pool | 0 of 6 | 216 |
-| Park, with one account for all sets and no reserve | 6 of 6 | 251 |
-| Park, with a reserve and spare room | 6 of 6 | @PEAK |
+| Park, with one account for all sets and no reserve (06fdea8) | 6 of 6 | 251 |
+| Park, with a reserve and spare room | 6 of 6 | 214 |
+| The same, with a third of the spare room for slots away from the tip | 6 of 6 | 183 |
 
 One account let a flood keep 300,000 sets in memory, all of them coming and going. With only unfinished sets it peaked at 257 MiB, of which 145 to 174 were
 in use. A dropped set's boxed positions split up the owners' free memory, and the table of roots doubled under churn. Without those the peak was 234.
@@ -89,4 +90,6 @@ therefore weigh as much as one in memory, and the reserve is what a full parked 
 - A flood of incomplete sets shortens every incomplete set's life, since the oldest must go first. At 256 MiB about 7,000 one-fragment
   sets fit, which is 170 ms at 16,384 a slot. An honest set that takes longer needs repair.
 - A node without peers can't get back the fragments that a parked slot turned away.
+- With full load and a flood in every third slot, a starved node peaked at 239 MiB of 256, though only about 150 were in use. Each thread's heap
+  keeps its own peak.
 - A restart reads every record of the window. After 70 s of full slots that took 3 s.

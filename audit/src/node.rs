@@ -171,9 +171,10 @@ impl Node {
         let run = self.run();
         (run.stopped_us, run.stopped_cleanly) = (signalled_us, exit.success());
         run.forwarded = forwarded;
-        // A kill can come between a commit and the trim that follows it. The largest commit is
-        // the share of memory that holds sets which are not durable yet.
-        let commit_bytes = if exit.success() { 0 } else { (scenario.memory_limit_mib << 20) / 8 };
+        // A kill can come between a commit and the trim that follows it. A commit is cut at
+        // "about" 1/256 of the limit, which is taken as twice that and one more set.
+        let commit_bytes =
+            if exit.success() { 0 } else { (scenario.log_limit_mib << 20) / 128 + (128 << 10) };
         let bytes = folder_bytes(&self.data);
         let within = bytes <= (scenario.log_limit_mib << 20) + commit_bytes;
         hold!(findings, "log-limit", within, "node {number} left {bytes} bytes after {signal}");

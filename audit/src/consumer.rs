@@ -216,7 +216,10 @@ impl Consumer {
 
     fn take(&mut self, at_us: u64, got: Got) {
         if self.role == Role::Prompt {
-            self.link.last_seq.store(got.seq, SeqCst);
+            // An event that only this consumer gets has no number.
+            if got.seq > 0 {
+                self.link.last_seq.store(got.seq, SeqCst);
+            }
             let mut open = self.link.open_slots.lock();
             match (&got.kind, got.slot()) {
                 (Some(Kind::Range(_)), Some(slot)) => _ = open.insert(slot),

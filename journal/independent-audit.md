@@ -10,7 +10,7 @@ all shapes, on the first run: the wire format's page is enough to write a leader
 ## Choices
 
 - **Record first, judge afterwards.** Consumers only write down what they get. The checker is a function of
-  the record, so a unit test can doctor one: 39 forgeries, each caught under the right name.
+  the record, so a unit test can doctor one: each forgery must be caught under the right name.
 - **Count every check.** A scenario fails if a check that it exists for never ran.
 - **What is owed.** A lone node can't get back what it missed, so a slot is owed only if the node was left
   alone and reported no overload. In a cluster node 0 keeps its disk, and all that it delivered is owed to
@@ -24,8 +24,12 @@ all shapes, on the first run: the wire format's page is enough to write a leader
 | Finding | How it showed | Outcome |
 | --- | --- | --- |
 | After a rollback of a wrapped log, a consumer that had read everything got `too_old` | both the first `hostile` and the first `cluster` run; at #11,319, told that the oldest was #5,555 | Fixed. The guess from outside, skipped slots, was wrong: the cursor read again from the oldest segment and raced its trim. |
-| A fresh node turned 496 packets away, 0.5 s into full load | `no-overload`, once in 269 s, on eight cores shared with the senders | Open. Every block still completed. The senders' own start may be the cause. |
-| With a log shorter than the window, a late fragment can release a range whose bytes are next to be trimmed | a consumer 2.7 s behind got `too_old` from a 1 GiB log at full load | First hidden by longer logs in the audit, then [fixed](commit-size-and-trimming.md). |
+| A fresh node turned 496 packets away, 0.5 s into full load | `no-overload`, once in 269 s, on eight cores shared with the senders | Every block still completed. [Not seen](#results-at-the-first-limits) in four later runs, two of them before fec7a4a changed when packets are turned away. So those runs don't show that it is gone. |
+| With a log shorter than the window, a late fragment can release a range whose bytes are next to be trimmed | a consumer 2.7 s behind got `too_old` from a 1 GiB log at full load | First hidden by longer logs in the audit, then [fixed](commit-size-and-trimming.md). The first limits are back: 4, 64 and 1,024 MiB. |
+| Fetches of 40 MB blocks broke the memory limit | at 256 MiB, peaks of 508 MiB in `load-wipes` and 760 MiB in `big-blocks` | Fixed in f899198: at most 100 and 129 MiB. |
+| A node that was down for longer than the window says that it has caught up without the window's oldest blocks | `big-blocks`, `complete`. It started at tip 1316 with a window from 1276, was ready 2.8 s later, and gave 1278 and 1281 as `expired` | Open at 7fb5800. The window moves on while the node catches up. |
+| A block that leaves the window just after such a start gets no event | `big-blocks`, `gap`. Started at tip 1300: a `gap` up to 1259, and nothing of 1260 | Open at f899198. |
+| After a wipe, a block in the window is trimmed before older ones | `big-blocks`, `caught-up`. Slot 1332 was `too_old` at tip 1366, with a window of 40 and a log of 1.9 windows | Open at f899198. Live slots are logged first, so the log needs two windows, not the documented four thirds. |
 
 ## The audit's own mistakes
 
@@ -35,6 +39,11 @@ all shapes, on the first run: the wire format's page is enough to write a leader
 | The check of catching up followed its consumer into the next process | 19 false violations | only one connection counts |
 | A consumer waited on a TCP connection to a machine that had lost power | the first 84 losses tested little; `streams-all` gave it away | it hangs up once the status shows a new process |
 | The flood of a paused node was a fixed 60,000 packets | once the node had 24 sockets they held it all, and no report was due | it floods until the kernel counts drops, and holds the report against that count |
+| A killed node's log could pass its limit by an eighth of the memory limit | six times the smallest log, so the check was nearly empty | twice the documented commit, and one set |
+| The check of catching up read from `oldest`, which leaves out what is next to be trimmed | it could not tell that from a missing block, and failed one `cluster` and one `big-blocks` run | it asks from the window's first slot, so a trimmed block still fails |
+| The leader submitted a 40 MB block in 1,300 calls | it took 2.2 s, and a fetch came before the block | 16 sets in a call |
+| An `abandoned` with `seq` 0 reset the prompt consumer's place | `streams-all` failed once, though the record had every event | such events leave it alone |
+| `keelway status` was polled beside `hostile` | `counted` found one packet too many, most likely the test packet of `status` | no polling |
 
 ## Results
 
@@ -62,7 +71,7 @@ At full load the senders took half of that machine, and the consumer was often o
 own timestamps. So these figures are bounds on the node's latency, not measurements of it. The slowest of 208
 starts took 263 ms, and the peak resident size was 178 MiB.
 
-## The repeat on the last code
+## The repeat with longer logs
 
 At 58a606c, on the 32-core machine, `hostile` and `cluster` passed and `load` failed. It shared a disk with them and with a second node
 at full load. Its backlog readers got 15 MB/s between them, and the prompt consumer fell 28 s behind and out of the log. On a quiet disk
@@ -82,9 +91,39 @@ So `load` still fails. As before, the fresh node turned packets away half a seco
 completed. In the first 0.2 s it logged under half of the sets sent, and its queue of 8,192 put-off packets is the likely place where they
 were lost. Whether the senders' start took its cores, or the first segments were slow, is not known. Next would be a trace of that half second.
 
+## Power losses at full load
+
+Those losses came at a third of full load or less. The links seemed to carry 140,000 packets a second.
+
+| Way | At the node's socket | Verdict |
+| --- | --- | --- |
+| Datagrams over the link | 96,000/s at most | kept for smaller blocks with lying leaders |
+| Batches over TCP, sent on one by one (e889782) | 112,000/s | Removed. The limit was bytes: plain TCP gave 69 MB/s, and 143 MB/s on six connections. Full load is 365 MB/s, and each consumer 100 more. |
+| Both machines make the same blocks from the seed, and ranges cross as hashes | 300,000/s | Chosen. A machine that has lost power has forgotten the last block's id, so every block builds on slot 0. |
+
+The machines keep direct writes through a power loss, so a missing flush could not show. No setting makes the log
+buffer its writes, but it does where `O_DIRECT` is refused, and `serve` can refuse it with a seccomp filter. A second
+filter makes syncs do nothing. Two losses then broke `same-seq` 116,677 times, and `log-changed`, `no-skip` and
+`restart`. So the test can fail.
+
+## Results at the first limits
+
+At 014c352, each on its own idle 8-core AMD EPYC virtual machine, seed 1. Latency is p99, with the senders on the same cores.
+
+| Run | Packets/s | Faults | Ranges checked | Latency | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `watch`, direct | 300,420 before a loss, at least 298,118 | 20 power losses | 1,951,983 | | none |
+| `watch`, buffered | 300,461, at least 297,792 | 20 power losses | 1,955,175 | | none |
+| `load` | 300,655 | 210 kills, 12 pauses | 1,651,191 | 15 ms | none |
+| `hostile` | 28,365 | kills, 3 wipes, 3 rollbacks, an outage | 101,057 | 12 ms | none |
+| `cluster` | 16,186 | kills, 6 wipes, 4 rollbacks, 4 partitions | 967,448 | | none |
+| `load-wipes`, at 7fb5800 | 300,652 | 6 wipes, 6 rollbacks, 6 kills | 1,310,506 | 14 ms | none |
+| `big-blocks` | 41,973, and most blocks through the API | 4 wipes, 4 rollbacks, 2 kills, an outage | 2,082,341 | | `complete`, twice |
+
+007b7e3 passed 21 power losses each way too. `load` also passed at 007b7e3, 800ddd8 and f899198, with a p99 of 12 to 21 ms.
+`big-blocks` failed `complete` at f899198 and 7fb5800 as well. It can pass by luck, since only every third slot has a block.
+
 ## Limits
 
-- The links between machines carried about 140,000 packets/s, so the power losses were not at full load.
-- Those machines drop unsynced buffered writes at a power loss, but keep direct writes and tear no 4 KiB
-  block. The log writes directly, so they could not show a missing flush. Only the simulator covers that.
+- Those machines tear no 4 KiB block, and can't show a missing flush of a direct write. Only the simulator covers those.
 - The promises that can't be seen from outside are listed in [the audit's README](../audit/README.md).

@@ -6,7 +6,7 @@ use keelway_reassembly::Load;
 
 use crate::udp::QueueState;
 
-const LONGEST_NAP: Duration = Duration::from_millis(1);
+const LONGEST_NAP: Duration = Duration::from_micros(500);
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u32 = 1152;
 /// About three batches.

@@ -2,12 +2,6 @@
 
 mod support;
 
-use std::net::SocketAddr;
-use std::path::Path;
-use std::process::Stdio;
-use std::time::{Duration, Instant};
-
-use keelway_client::Client;
 use keelway_client::proto::FetchBlockRequest;
 use keelway_client::proto::keelway_client::KeelwayClient;
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Root, Schedule, Shape};
@@ -16,7 +10,8 @@ use keelway_node::settings::{MemoryPlan, Size};
 use keelway_peers::{Peer, PeerList};
 use rand::{RngCore, SeedableRng};
 use rustix::process::Signal;
-use support::{Running, keelway, leader};
+use support::leader;
+use support::member::{Node, own_address, until};
 
 const SLOT: u64 = 600;
 const TIP: u64 = 1000;
@@ -24,54 +19,20 @@ const FETCHES: usize = 4;
 /// Half of one block. It covers the log's caches too, which have their own place in the plan.
 const MOST_GROWTH: u64 = 30 << 20;
 
-struct Node {
-    process: Running,
-    client: Client,
-}
-
-impl Node {
-    async fn start(folder: &Path, name: &str, listen: SocketAddr, tip: u64, more: &str) -> Self {
-        let words = format!(
-            "run --listen {listen} --schedule schedule.json --chain-version 7 --tip host \
-             --genesis-unix-ms 0 --data-dir {name} --owners 1 {more}"
-        );
-        let mut command = keelway(folder, words.split_whitespace());
-        let process = Running(command.stderr(Stdio::null()).spawn().unwrap());
-        let client = Client::for_data_dir(folder.join(name));
-        until(async || client.set_tip(Some(tip)).await.is_ok()).await;
-        Self { process, client }
+/// No stream is read until the node has the blocks of them all.
+async fn fetch_slowly(node: &Node, id: Root, bytes: &[u8]) {
+    let mut calls = tokio::task::JoinSet::new();
+    for _ in 0..FETCHES {
+        let mut api = KeelwayClient::new(node.client.channel().await.unwrap());
+        let request = FetchBlockRequest { slot: SLOT, id: id.to_vec().into() };
+        calls.spawn(async move { api.fetch_block(request).await.unwrap().into_inner() });
     }
-
-    fn peak_bytes(&self) -> u64 {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.0.id()));
-        let status = status.unwrap();
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
-    }
-
-    /// No stream is read until the node has the blocks of them all.
-    async fn fetch_slowly(&self, id: Root, bytes: &[u8]) {
-        let mut calls = tokio::task::JoinSet::new();
-        for _ in 0..FETCHES {
-            let mut node = KeelwayClient::new(self.client.channel().await.unwrap());
-            let request = FetchBlockRequest { slot: SLOT, id: id.to_vec().into() };
-            calls.spawn(async move { node.fetch_block(request).await.unwrap().into_inner() });
+    for mut parts in calls.join_all().await {
+        let mut rest = bytes;
+        while let Some(part) = parts.message().await.unwrap() {
+            rest = rest.strip_prefix(&part.data[..]).expect("the leader's bytes");
         }
-        for mut parts in calls.join_all().await {
-            let mut rest = bytes;
-            while let Some(part) = parts.message().await.unwrap() {
-                rest = rest.strip_prefix(&part.data[..]).expect("the leader's bytes");
-            }
-            assert!(rest.is_empty());
-        }
-    }
-}
-
-async fn until(holds: impl AsyncFn() -> bool) {
-    let since = Instant::now();
-    while !holds().await {
-        assert!(since.elapsed() < Duration::from_secs(60));
-        tokio::time::sleep(Duration::from_millis(5)).await;
+        assert!(rest.is_empty());
     }
 }
 
@@ -89,11 +50,10 @@ async fn fetches_take_a_small_fixed_amount_of_memory() {
     let folder = folder.path();
     let schedule = Schedule::from_leaders((SLOT..TIP * 2).map(|slot| (slot, leader().public())));
     schedule.write_file(folder.join("schedule.json")).unwrap();
-    let [_, _, high, low] = std::process::id().to_be_bytes();
     let members = [("holder", 1), ("asker", 2)].map(|(name, number)| {
         let key = Keypair::from_seed([number + 1; 32]);
         key.write_new(folder.join(format!("{name}.json"))).unwrap();
-        (name, Peer::new(key.public(), ([127, high | 128, low, number], 16_900).into(), 1))
+        (name, Peer::new(key.public(), own_address(number), 1))
     });
     let list = PeerList::new(members.iter().map(|(_, peer)| peer.clone()).collect()).unwrap();
     list.write_file(&folder.join("peers")).unwrap();
@@ -119,7 +79,7 @@ async fn fetches_take_a_small_fixed_amount_of_memory() {
         for (name, node) in &nodes {
             until(async || node.client.status().await.unwrap().ready).await;
             let before = node.peak_bytes();
-            node.fetch_slowly(id, &bytes).await;
+            fetch_slowly(node, id, &bytes).await;
             let peak = node.peak_bytes();
             println!("{name} at {limit}: from {} to {} MiB", before >> 20, peak >> 20);
             assert!(peak < limit.0 && peak - before < MOST_GROWTH, "{name}: {before} to {peak}");

@@ -4,6 +4,7 @@
 //! each, in order. Decoding never panics, and checks every limit that the rest of the crate relies
 //! on. Nothing in a message is trusted: fragments go through the same checks as any others.
 
+use std::io::{self, Read};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +28,8 @@ const INDEX_LIMIT: u32 = 65_536;
 pub(crate) const MAX_SET_FRAGMENTS: usize = 134;
 /// A reply's first and last set may each reach 66 indices beyond the range asked for.
 pub(crate) const MAX_REPLY_FRAGMENTS: usize = MAX_REQUEST_INDICES as usize + MAX_SET_FRAGMENTS;
+const MAX_REPLY_SETS: usize = MAX_REQUEST_INDICES as usize;
+const PROOF_KINDS: usize = 8;
 
 /// What a node's log holds of one slot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,12 +87,13 @@ pub struct Proof {
     /// The kind's bit number in [`Holding::proof_kinds`].
     pub kind: u8,
     /// The evidence.
+    #[borsh(deserialize_with = "at_most::<MAX_SET_FRAGMENTS, _, _>")]
     pub fragments: Vec<Bytes>,
 }
 
 impl Proof {
     fn is_valid(&self) -> bool {
-        self.kind < 8 && self.fragments.len() <= MAX_SET_FRAGMENTS
+        usize::from(self.kind) < PROOF_KINDS && self.fragments.len() <= MAX_SET_FRAGMENTS
     }
 }
 
@@ -140,13 +144,13 @@ pub enum Answer {
     /// The node is not ready, and counts as holding nothing.
     CatchingUp,
     /// The slots that differ, with what the node holds of each.
-    Holdings(Vec<(u64, Holding)>),
+    Holdings(#[borsh(deserialize_with = "at_most::<MAX_POLL_SLOTS, _, _>")] Vec<(u64, Holding)>),
     /// For [`Request::Sets`].
-    Fragments(Vec<Bytes>),
+    Fragments(#[borsh(deserialize_with = "at_most::<MAX_REPLY_FRAGMENTS, _, _>")] Vec<Bytes>),
     /// For [`Request::Proofs`].
-    Proofs(Vec<Proof>),
+    Proofs(#[borsh(deserialize_with = "at_most::<PROOF_KINDS, _, _>")] Vec<Proof>),
     /// For [`Request::Chain`]: images of whole sets, last set first.
-    Chain(Vec<Bytes>),
+    Chain(#[borsh(deserialize_with = "at_most::<MAX_REPLY_SETS, _, _>")] Vec<Bytes>),
     /// For [`Request::TakeProof`].
     Taken,
 }
@@ -196,6 +200,14 @@ fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     bytes
 }
 
+/// Refuses a list by its length. Decoded, empty items would take many times the size of their frame.
+fn at_most<const ITEMS: usize, T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<Vec<T>> {
+    match u32::deserialize_reader(reader)? as usize {
+        len if len <= ITEMS => (0..len).map(|_| T::deserialize_reader(reader)).collect(),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
 impl Message for Call {
     const MAX_BYTES: usize = MAX_CALL_BYTES;
 
@@ -224,8 +236,10 @@ impl Message for Reply {
                 slots.len() <= MAX_POLL_SLOTS && slots.iter().all(|(_, held)| held.is_valid())
             }
             Answer::Fragments(fragments) => fragments.len() <= MAX_REPLY_FRAGMENTS,
-            Answer::Proofs(proofs) => proofs.len() <= 8 && proofs.iter().all(Proof::is_valid),
-            Answer::Chain(sets) => sets.len() <= MAX_REQUEST_INDICES as usize,
+            Answer::Proofs(proofs) => {
+                proofs.len() <= PROOF_KINDS && proofs.iter().all(Proof::is_valid)
+            }
+            Answer::Chain(sets) => sets.len() <= MAX_REPLY_SETS,
         }
     }
 }

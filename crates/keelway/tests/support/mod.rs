@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod member;
 pub mod set_up;
 
 use std::ffi::OsStr;

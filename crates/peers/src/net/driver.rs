@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::sleep_until;
 
 use super::{Host, Service};
 use crate::counters::Counter;
-use crate::message::{Call, Reply, Request};
+use crate::message::{Call, MAX_REPLY_BYTES, Reply, Request};
 use crate::repair::{Action, MAX_OPEN_REQUESTS, Readiness, Repairer};
 use crate::serve::Store;
 
@@ -30,7 +30,8 @@ const ANSWERS_QUEUED: usize = 64;
 struct Event {
     peer: PublicKey,
     link: tokio::task::Id,
-    what: io::Result<Reply>,
+    /// A reply comes with its share of the link's memory, which is held until the owners have had it.
+    what: io::Result<(Reply, OwnedSemaphorePermit)>,
 }
 
 struct Link {
@@ -74,7 +75,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         let now = service.now();
         let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
         drop(view);
-        driver.act();
+        driver.act(None);
         driver.publish();
 
         let soon = now + if driver.repairer.is_fetching() { FETCHING_STEP } else { QUIET_STEP };
@@ -84,12 +85,11 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                     if driver.take(event) {
                         due = due.min(now + FETCHING_STEP);
                     }
-                    driver.act();
                 }
                 Ok(()) = commits.changed(), if soon < due => due = soon,
                 Ok(()) = lists.changed() => {
                     driver.repairer.set_list(lists.borrow().clone(), &mut driver.actions);
-                    driver.act();
+                    driver.act(None);
                     break;
                 }
                 () = sleep_until(service.started + due) => {}
@@ -106,16 +106,21 @@ impl<H: Host> Driver<H> {
         }
         let (host, now) = (&self.service.parts.host, self.service.now());
         match what {
-            Ok(reply) => self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions),
+            Ok((reply, room)) => {
+                self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions);
+                self.act(Some(room));
+            }
             Err(error) => {
                 self.links.remove(&peer);
                 self.repairer.on_failure(peer, &error.to_string(), now, &mut self.actions);
+                self.act(None);
             }
         }
         self.repairer.has_news()
     }
 
-    fn act(&mut self) {
+    /// `room` is for the reply that caused the actions.
+    fn act(&mut self, mut room: Option<OwnedSemaphorePermit>) {
         while self.link_tasks.try_join_next().is_some() {}
         for action in std::mem::take(&mut self.actions) {
             let service = self.service.clone();
@@ -126,7 +131,11 @@ impl<H: Host> Driver<H> {
                     self.links.remove(&peer).iter().for_each(|l| l.task.abort())
                 }
                 Action::Ingest(fragments) => {
-                    self.ingests.spawn(async move { service.parts.host.ingest(fragments).await });
+                    let room = room.take();
+                    self.ingests.spawn(async move {
+                        service.parts.host.ingest(fragments).await;
+                        drop(room);
+                    });
                 }
                 Action::RelayProofs { slot, kinds, peers } => {
                     let links: Vec<_> =
@@ -203,13 +212,17 @@ async fn carry<H: Host>(
         }
     };
     let receive = async {
+        // Further answers wait in TCP, so a partner takes the same memory however much is asked of it.
+        let memory = Arc::new(Semaphore::new(MAX_REPLY_BYTES));
         loop {
+            let room = memory.clone().acquire_many_owned(receiver.next_size().await? as u32);
+            let room = room.await.map_err(io::Error::other)?;
             let (reply, bytes) = receiver.receive().await?;
             service.count(Counter::ReceivedBytes, bytes);
             if adjust(-1) <= 0 {
                 return Err(io::Error::other("it answered what was not asked"));
             }
-            let event = Event { peer, link: tokio::task::id(), what: Ok(reply) };
+            let event = Event { peer, link: tokio::task::id(), what: Ok((reply, room)) };
             events.send(event).await.map_err(|_| hung_up())?;
         }
     };

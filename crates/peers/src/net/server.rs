@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, try_join_all};
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -25,11 +25,18 @@ use crate::message::{Answer, Call, Reply, Request};
 use crate::repair::Readiness;
 use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
 
-const CONNECTIONS: usize = 512;
+/// TLS buffers up to 50 kB for each.
+const CONNECTIONS: usize = 256;
 /// One for repair, and one for each fetch.
 const CONNECTIONS_PER_PEER: usize = 1 + super::CONCURRENT_FETCHES;
-/// Answers that wait in memory for a peer to read them.
-const UNSENT_ANSWERS: usize = 32;
+/// Long calls that wait to be worked on, and answers that wait for a peer to read them.
+const WAITING_BYTES: usize = 6 << 20;
+/// What TLS may buffer of an answer, which is counted with it.
+const TLS_BUFFER_BYTES: usize = 64 << 10;
+/// Every connection may hold a call of this size, which is a poll of 1,000 slots or a usual proof.
+const SMALL_CALL_BYTES: usize = 4 << 10;
+/// Proofs that wait for the owners.
+const PROOFS_TAKEN: usize = 8;
 /// Requests that read the log at one time.
 const WORKERS: usize = 2;
 /// Most of the time for a set goes on waiting for the disk, so a request is spread over threads.
@@ -41,10 +48,11 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(10);
 
 struct Server<H> {
     service: Arc<Service<H>>,
-    connections: Mutex<Seats>,
-    unsent: Mutex<Seats>,
+    connections: Mutex<Seats<PublicKey>>,
+    waiting: Mutex<Seats>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
-    workers: Semaphore,
+    workers: Arc<Semaphore>,
+    proofs: Arc<Semaphore>,
 }
 
 /// Kept by identity, so that more connections, or new ones, give a peer no more.
@@ -60,9 +68,10 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
     let server = Arc::new(Server {
         service,
         connections: Mutex::new(Seats::new(CONNECTIONS)),
-        unsent: Mutex::new(Seats::new(UNSENT_ANSWERS)),
+        waiting: Mutex::new(Seats::new(WAITING_BYTES)),
         accounts: Mutex::default(),
-        workers: Semaphore::new(WORKERS),
+        workers: Arc::new(Semaphore::new(WORKERS)),
+        proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
     });
     let mut door = Door::new();
     let mut tasks = JoinSet::new();
@@ -89,6 +98,10 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
             }
         });
     }
+}
+
+async fn permit(of: &Arc<Semaphore>) -> io::Result<OwnedSemaphorePermit> {
+    of.clone().acquire_owned().await.map_err(io::Error::other)
 }
 
 /// Loss-based congestion control crawls on long links with random loss. BBR is taken only where the
@@ -125,7 +138,7 @@ impl<H: Host> Server<H> {
             let account = accounts.entry(peer).or_insert_with(new);
             (account.connections.take(), account.turns.clone())
         };
-        let seat = self.connections.lock().take();
+        let seat = self.connections.lock().take_for(peer, |_| 0);
         tokio::select! {
             _ = self.serve(peer, turns, sender, receiver) => {}
             _ = own_seat => {}
@@ -142,21 +155,26 @@ impl<H: Host> Server<H> {
     ) -> io::Result<()> {
         let service = &self.service;
         loop {
-            let (call, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
-            service.count(Counter::ReceivedBytes, bytes);
+            let bytes = timeout(IDLE_TIME, receiver.next_size()).await??;
             if service.list().index_of(&peer).is_none() {
                 return Ok(());
             }
-            let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+            let turn = permit(&turns).await?;
             let opens_at = self.with_limit(&peer, |limit| limit.opens_at());
             if opens_at > service.now() {
                 service.count(Counter::ThrottledRequests, 1);
                 sleep_until(service.started + opens_at).await;
             }
+            let seat = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take_many(bytes));
+            let (call, room) = tokio::select! {
+                next = self.next_call(&mut receiver) => next?,
+                Some(_) = OptionFuture::from(seat) => return Ok(()),
+            };
             // A task of its own, so that turning this connection out can't make the work free.
-            let frame = tokio::spawn(self.clone().reply_and_charge(peer, call, turn)).await??;
+            let reply = self.clone().reply_and_charge(peer, call, (turn, room));
+            let frame = tokio::spawn(reply).await??;
             let bytes = frame.len();
-            let seat = self.unsent.lock().take();
+            let seat = self.waiting.lock().take_many(bytes + TLS_BUFFER_BYTES);
             tokio::select! {
                 sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
                 _ = seat => return Ok(()),
@@ -166,12 +184,27 @@ impl<H: Host> Server<H> {
         }
     }
 
+    /// Reads a call, and waits until there is room to work on it.
+    async fn next_call(
+        &self,
+        receiver: &mut Receiver<Call>,
+    ) -> io::Result<(Call, Option<OwnedSemaphorePermit>)> {
+        let (call, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
+        self.service.count(Counter::ReceivedBytes, bytes);
+        let room = match call.request {
+            Request::Holdings { .. } => None,
+            Request::TakeProof(_) => Some(permit(&self.proofs).await?),
+            _ => Some(permit(&self.workers).await?),
+        };
+        Ok((call, room))
+    }
+
     /// A reply is charged before it is sent, or hanging up would make requests free.
     async fn reply_and_charge(
         self: Arc<Self>,
         peer: PublicKey,
         Call { id, request }: Call,
-        _turn: OwnedSemaphorePermit,
+        _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
     ) -> io::Result<Bytes> {
         let request = Arc::new(request);
         let (answer, work) = self.answer(&request).await?;
@@ -201,7 +234,6 @@ impl<H: Host> Server<H> {
         if matches!(**request, Request::Holdings { .. } | Request::TakeProof(_)) {
             return Ok((answer(request, parts.host.log()), Duration::ZERO));
         }
-        let _worker = self.workers.acquire().await.map_err(io::Error::other)?;
         let began = self.service.now();
         let answer = if let Request::Sets { slot, indices, held } = &**request {
             let rebuild = |start| {

@@ -303,6 +303,10 @@ impl Repairer {
             if view.congested {
                 let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
                 answered.for_each(|answered_at| *answered_at = now);
+                // Its next answers are not read until the owners have had those.
+                if partner.requests.iter().any(|open| open.answered_at.is_some()) {
+                    partner.waiting_since = now;
+                }
             }
             let is_overdue =
                 |answered_at: Option<_>| answered_at.is_some_and(|at| now >= at + PATIENCE);

@@ -1,41 +1,77 @@
 # Showing that the checks can fail
 
-A suite that always passes proves nothing until a real fault makes it fail. Twenty faults were planted at e34ed5f,
-one at a time, each as an edit of a line or two. The tests of `fragment`, `log`, `ledger`, `stream`, `node` and `sim`
-were then run. All twenty were caught.
+## The problem
 
-| Planted fault | Tests that failed | Simulator (200 seeds) | For example |
-| --- | --- | --- | --- |
-| Deliver before the sync | 19 | yes | `crashes_in_quick_succession` |
-| No sync when a log is opened | 2 | no | `kill_at_every_step` |
-| Blob checksums ignored | 10 | yes | `a_flipped_bit_is_harmless_or_named` |
-| Skip the re-encoding's check against the root | 5 | yes | `a_lie_in_one_parity_fragment` |
-| The top of a later fragment's proof unchecked | 2 | yes | `every_flipped_byte_is_refused_whatever_is_held` |
-| Keep a set before its signature is checked | 13 | yes | `bogus_set_keys_leave_nothing_behind` |
-| No single owner: a thread keeps what its socket gets | 6 | no | `a_set_sent_from_16_threads_to_16_owners_is_recovered_once` |
-| Waiting sets released only one at a time | 17 | yes | `reordered_chains_leave_no_backlog` |
-| No chain check | 4 | yes | `two_versions_are_never_spliced_into_a_block` |
-| `parent_root` abandons the child | 2 | yes | `a_wrong_parent_root_is_reported_in_either_order_and_abandons_nothing` |
-| Evict the newest | 3 | yes | `the_oldest_sets_of_all_owners_go_first_whatever_their_slots` |
-| Drops under pressure go unreported | 4 | yes | the same |
-| A dropped set counts as done | 2 | yes | `a_dropped_set_keeps_its_root_and_what_it_relayed_and_can_still_complete` |
-| A dropped set forgets what it relayed | 2 | yes | the same |
-| Owners forget logged sets at a restart | 6 | yes | `a_clean_stop_lists_incomplete_sets_and_a_restart_repeats_nothing` |
-| A failed set is tried again after a restart | 1 | no | `a_failed_set_is_never_tried_again_not_even_after_a_restart` |
-| Forget ended slots at a trim | 4 | no, then yes | `ended_slots_stay_ended_after_their_records_are_trimmed` |
-| Trim an open slot without abandoning it | 4 | yes | `trimming_abandons_an_open_slot_and_a_far_slot_shuts_out_no_other` |
-| A cursor's mark ignored | 7 | yes | `after_a_wipe_each_slot_goes_on_from_where_it_was` |
-| Slots expire by the wall clock alone | 2 | no | `a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window` |
+A suite that always passes proves nothing until a real fault makes it fail. Twenty faults were first planted by hand at e34ed5f,
+and all were caught. But that says nothing of any later commit, and nobody else could repeat it.
+
+## The decision
+
+Each fault is now an exact replacement of text in [planted/faults.toml](../planted/faults.toml), and
+[planted/run.py](../planted/README.md) tries them all in about 20 core-minutes. Patch files would break whenever a
+neighbouring line changed. Switches compiled into the product would ship the faults.
+
+Each fault names the tests that must fail, and all of them must. Running every suite would take far longer, and any flaky
+test would count as a catch. A text that is not found, a compile error and a hang are errors, never catches.
+
+## The faults
+
+All 26 are caught. "Simulator" is its quick batch of 200 seeds.
+
+| Planted fault | Test that fails | Simulator |
+| --- | --- | --- |
+| Deliver before the sync | `crashes_in_quick_succession` | yes |
+| No sync when a log is opened | `kill_at_every_step` | yes |
+| Blob checksums ignored | `a_flipped_bit_is_harmless_or_named` | yes |
+| Skip the re-encoding's check against the root | `a_lie_in_one_parity_fragment` | yes |
+| The top of a later fragment's proof unchecked | `every_flipped_byte_is_refused_whatever_is_held` | yes |
+| Keep a set without a good signature | `bogus_set_keys_leave_nothing_behind` | yes |
+| No single owner: a thread keeps what its socket gets | `packets_on_the_wrong_socket_still_reach_their_owner` | it has no threads |
+| Waiting sets released only one at a time | `reordered_chains_leave_no_backlog` | yes |
+| No chain check | `two_versions_are_never_spliced_into_a_block` | yes |
+| `parent_root` abandons the child | `a_wrong_parent_root_is_reported_in_either_order_and_abandons_nothing` | yes |
+| Evict the newest | `the_oldest_sets_of_all_owners_go_first_whatever_their_slots` | yes |
+| Drops under pressure go unreported | the same | yes |
+| A dropped set counts as done | `a_dropped_set_keeps_its_root_and_what_it_relayed_and_can_still_complete` | yes |
+| A dropped set forgets what it relayed | the same | yes |
+| Owners forget logged sets at a restart | `no_logged_set_is_recovered_or_delivered_again` | yes |
+| A failed set is tried again after a restart | `a_failed_set_is_never_tried_again_not_even_after_a_restart` | yes |
+| Forget ended slots at a trim | `ended_slots_stay_ended_after_their_records_are_trimmed` | yes |
+| Trim an open slot without abandoning it | `trimming_abandons_an_open_slot_and_a_far_slot_shuts_out_no_other` | yes |
+| A cursor's mark ignored | `after_a_wipe_each_slot_goes_on_from_where_it_was` | yes |
+| Slots expire by the wall clock alone | `a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window` | yes |
+| Ready before catching up | `a_wiped_node_is_ready_only_once_it_has_every_block_and_proof` | yes |
+| Peers are served while catching up | `a_node_that_is_catching_up_gives_peers_nothing` | it has no TLS server |
+| An unlisted key is served | `only_a_listed_key_of_the_same_chain_is_served` | it has no TLS server |
+| A fragment is relayed again when its set is recovered | | yes |
+| A peer's false offer is asked for without bound | | yes |
+| A block that can never complete is polled for without bound | `a_block_that_nobody_can_finish_costs_a_few_polls_and_still_completes_later` | it does not count polls |
 
 Rows six to eight remove the defences against the three failures at scale: bogus keys, racing threads and reordered
 chains.
 
 ## What it taught
 
-The simulator missed "forget ended slots at a trim", one of the faults it was built for. Its runs were too short: the
-records that close a slot were still in the log at each restart, so the forgotten checkpoint never mattered. One run
-in ten now wraps a tiny log twice within the window, and catches it.
+The simulator first missed four faults that it should have caught.
 
-Its other four misses are by design or harmless to its checks. It has no threads. A failed set that is tried again, or a slot
-that expires early, costs time and breaks no rule that it holds events against. Why it misses the missing sync at opening
-was not looked into; the log's own tests crash at every step and catch it.
+| Fault | Why it was missed | The mend |
+| --- | --- | --- |
+| Forget ended slots at a trim | Runs were too short: the records that close a slot were still in the log at each restart. | One run in ten wraps a tiny log twice within the window. |
+| No sync when a log is opened | The simulated disk's durable write synced the whole file, so a restart's first commit also saved what the killed run had left. And the power went only after that commit. | A durable write saves only its own bytes, as `RWF_DSYNC` may. The power goes at any step of the restart. |
+| A failed set is tried again | Only recovered sets were held to "once". | Failed sets are too. |
+| Slots expire by the wall clock alone | Any expiry counted as blameless. | Each is held against the simulator's own record of the clock. |
+
+One failing seed in 200 is luck, and the next change to the product can take it away. So the rare ones were counted:
+
+| Fault | Failing seeds of 400, before | After | The change |
+| --- | --- | --- | --- |
+| Forget ended slots at a trim | 5 | 53 | A lone node's run ends with a replay of everything, a restart and another replay. |
+| A failed set is tried again | 10 | 82 | the same |
+| A dropped set counts as done | 2 | 6 | the same |
+| A false offer asked for without bound | 1 | 4 | A liar keeps to one story, and every connection that ends with a request unmet counts as a try. |
+
+The last two are still thin. If one is missed, try it on more seeds before looking for a cause.
+
+"Relayed again at recovery" passed both tests that are named for relaying once, `a_standalone_node_forwards_each_authentic_or_recovered_fragment_once`
+and `the_one_missing_fragment_counts_after_any_flood_and_each_is_relayed_once`. It shows only in a set that holds more than k
+positions when it is recovered.

@@ -4,7 +4,7 @@
 
 The faults that matter are rare orders of events: a kill between a write and its sync, then a power cut after the
 restart; a rollback while a consumer is in the middle of a slot. Real processes reach a few hundred such orders an
-hour. The simulator reaches about ten runs a second on each core, with some thirty faults in each.
+hour. The simulator reaches about fifteen runs a second on each core, with some thirty faults in each.
 
 ## Decisions
 
@@ -12,18 +12,29 @@ hour. The simulator reaches about ten runs a second on each core, with some thir
 Only the disk, the clock and the wires are fakes. Threads, sockets, TLS and the node's queues are therefore outside it, and are
 left to the node's tests, the testnet and the audit.
 
-**Each run has only some kinds of fault.** With all sixteen on, a wipe soon erases whatever a rare fault had set up.
+**Each run has only some kinds of fault.** With all seventeen on, a wipe soon erases whatever a rare fault had set up.
 
 **The log is checked apart from the consumers.** A cursor filters out repeats, so a log that delivered a set twice would
 look right to every consumer.
 
 **It counts what it reached.** The quick test fails if no run got as far as, say, a drop under pressure.
 
+**The disk promises no more than the system calls do.** A durable write saves only its own bytes, and a power loss can undo
+a cut. A kinder disk hid a [planted fault](planted-faults.md).
+
+**Checks state the documented figures again.** Expiry, readiness and the four tries of a peer are judged from the simulator's own record of the
+clock and of the calls on the wire. With the product's constants, a change to one would pass.
+
+**Costly runs are rare, and small.** One run in five is a cluster of 2 to 9 nodes. Up to a third of them withhold, claim what they lack, forge, echo,
+answer slowly or stay silent. One cluster in ten has 10 to 28 nodes, one a partition of 30 s, and one a window or log that may be too short for repair, where
+no block need complete. Leaders' floods are cut to 16 sets, which fills the smallest memory limit. The tree's second layer starts at 200
+nodes, and the limit on a peer's requests is in the TLS server, so both are left to other tests.
+
 ## What it found
 
 In the product, nothing; the core's own tests came first, and it was reading and real processes that found the
-later bugs. Every failure so far was in the simulator's own assumptions, and each change to it was checked by another model,
-which had not written it. The one batch of 100,000 seeds, at 59e4115, took 123 core-minutes and caused 3.5 million faults.
+later bugs. Every failure so far was in the simulator's own assumptions. The first four mends below were checked by another model,
+which had not written them. The first batch of 100,000 seeds, at 59e4115, took 123 core-minutes and caused 3.5 million faults.
 
 | Failure | Cause |
 | --- | --- |
@@ -31,6 +42,7 @@ which had not written it. The one batch of 100,000 seeds, at 59e4115, took 123 c
 | 7 of 12,000: a full disk at a clean stop | Room was freed only in the step after the stop. |
 | 2 of 12,000: a consumer lacked a block that its node had | It had given up on a rotten log, and subscribed live after the node had caught up. |
 | 4 of 100,000: a consumer was told that its log had changed | A bit had rotted in the last commit before a crash, which can't be told from a torn tail. The model allowed for the loss when the bit flipped, not at the restart that discards the commit. |
+| 2 of 12,000: a node was not ready 20 s after the last block | A slow peer alone held blocks, and gave one set every 1.8 s. The spec has the node wait for such a peer. It may now stay unready only while it is being fed, and must be ready once that peer stops. |
 
 The review found one mend too loose: after one injected sync failure, any I/O error was excused for the rest of the run.
 

@@ -92,4 +92,7 @@ therefore weigh as much as one in memory, and the reserve is what a full parked 
 - A node without peers can't get back the fragments that a parked slot turned away.
 - With full load and a flood in every third slot, a starved node peaked at 239 MiB of 256, though only about 150 were in use. Each thread's heap
   keeps its own peak.
+- Floods that were refused are now taken and logged, which costs CPU. At 0.4 of full load, on cores with over two runnable threads each, the refusing
+  design completed 117 of 117 blocks on 0.49 cores. Parking, run beside it, completed 116 on 0.67 cores, after two overloads. Their cause was not found.
+  In a timed run that passed, parking took up to about 25 ms of the ledger thread for a full slot.
 - A restart reads every record of the window. After 70 s of full slots that took 3 s.

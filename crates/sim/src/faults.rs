@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keelway_reassembly::SLOT_DURATION;
+use keelway_stream::Start;
 use rand::Rng;
 
 use crate::consumer::Consumer;
@@ -81,6 +82,11 @@ impl Node {
                 self.disk.rot();
                 self.history.lineage += 1;
                 self.history.has_rotted = true;
+                // Prompt consumers are served from memory, and would seldom meet the damage.
+                if at.rng.random() {
+                    self.kill(until);
+                    self.consumers[1] = Consumer::new(Start::Oldest, self.history.lineage);
+                }
             }
             Fault::ClockJump => {
                 let jump_ms: i64 = pick(at.rng, &[1_000, 30_000, 300_000]);

@@ -28,13 +28,14 @@ clock and of the calls on the wire. With the product's constants, a change to on
 **Costly runs are rare, and small.** One run in five is a cluster of 2 to 9 nodes. Up to a third of them withhold, claim what they lack, forge, echo,
 answer slowly or stay silent. One cluster in ten has 10 to 28 nodes, one a partition of 30 s, and one a window or log that may be too short for repair, where
 no block need complete. Leaders' floods are cut to 16 sets, which fills the smallest memory limit. The tree's second layer starts at 200
-nodes, and the limit on a peer's requests is in the TLS server, so both are left to other tests.
+nodes, and the limit on a peer's requests is in the TLS server, so both are left to other tests. So is parking, which takes far more sets in a slot than a run has.
 
 ## What it found
 
 In the product, nothing; the core's own tests came first, and it was reading and real processes that found the
 later bugs. Every failure so far was in the simulator's own assumptions. The first four mends below were checked by another model,
 which had not written them. The first batch of 100,000 seeds, at 59e4115, took 123 core-minutes and caused 3.5 million faults.
+A second, with the wider faults, on the product of dc388a1, took 102 core-minutes and had no failure.
 
 | Failure | Cause |
 | --- | --- |

@@ -13,9 +13,9 @@ use crate::{
     start::{Place, locate},
 };
 
-/// A batch ends with the event that takes it past this. Sending one holds up other consumers for a
-/// fraction of a millisecond.
-const BATCH_BYTES: usize = 512 << 10;
+/// A batch ends with the event that takes it past this. Sending one holds up other consumers, and
+/// gRPC keeps a few for each consumer that stalls.
+const BATCH_BYTES: usize = 96 << 10;
 /// Bounds a poll that skips what it reads.
 const LISTINGS_PER_POLL: usize = 4;
 

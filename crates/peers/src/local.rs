@@ -81,8 +81,9 @@ impl Store for LocalLog {
         self.archive.read_sets(sets.collect()).map_while(|set| self.read(set)).collect()
     }
 
-    fn set_with_root(&self, slot: u64, root: &Root) -> Option<WholeSet> {
-        self.read(self.archive.set_by_root(slot, root))?
+    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet> {
+        let sets = self.read(self.archive.chain(slot, *root, indices)).into_iter().flatten();
+        sets.map_while(|set| self.read(set)).collect()
     }
 
     fn proofs(&self, slot: u64) -> Vec<Proof> {

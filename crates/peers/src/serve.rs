@@ -18,8 +18,9 @@ pub trait Store {
     fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)>;
     /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
     fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet>;
-    /// The set of any version with this root.
-    fn set_with_root(&self, slot: u64, root: &Root) -> Option<WholeSet>;
+    /// The set of any version with this root and those before it, last first, until they cover
+    /// `indices` indices.
+    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet>;
     /// The slot's proofs, one of each kind.
     fn proofs(&self, slot: u64) -> Vec<Proof>;
 }
@@ -54,7 +55,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             Answer::Proofs(proofs)
         }
         Request::Chain { slot, root, indices } => {
-            Answer::Chain(chain(store, *slot, root, *indices).iter().map(WholeSet::image).collect())
+            Answer::Chain(store.chain(*slot, root, *indices).iter().map(WholeSet::image).collect())
         }
         Request::TakeProof(_) => Answer::Taken,
     }
@@ -79,27 +80,6 @@ pub(crate) fn join_sets(mut sets: Vec<(u32, Vec<Bytes>)>) -> Answer {
     sets.dedup_by_key(|(index, _)| *index);
     let fragments = sets.into_iter().flat_map(|(_, fragments)| fragments);
     Answer::Fragments(fragments.take(MAX_REPLY_FRAGMENTS).collect())
-}
-
-/// The set with `root` and those before it, last first, until they cover `indices` indices.
-pub(crate) fn chain(
-    store: &(impl Store + ?Sized),
-    slot: u64,
-    root: &Root,
-    indices: u32,
-) -> Vec<WholeSet> {
-    let mut sets = Vec::new();
-    let (mut root, mut covered) = (*root, 0);
-    while let Some(set) = store.set_with_root(slot, &root) {
-        root = *set.chained_root();
-        covered += u32::from(set.coding().shape.k);
-        let is_first = set.key().index == 0;
-        sets.push(set);
-        if is_first || covered >= indices {
-            break;
-        }
-    }
-    sets
 }
 
 /// The fewest fragments that bring `held` to k positions. One is parity, so that the asker need not

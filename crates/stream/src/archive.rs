@@ -139,16 +139,6 @@ impl Archive {
         })
     }
 
-    /// The logged set of a slot that has this root.
-    pub fn set_by_root(&self, slot: u64, root: &Root) -> Result<Option<WholeSet>, LedgerError> {
-        let candidates: Vec<_> = self.look_up(slot, Need::Sets, |index, oldest| {
-            index.sets_from(oldest).filter(|set| set.may_have_root(root)).collect()
-        })?;
-        self.read_kept(candidates)
-            .find(|read| !read.as_ref().is_ok_and(|set| set.root() != root))
-            .transpose()
-    }
-
     /// The first proof of each kind of conflict in a slot.
     pub fn proofs(&self, slot: u64) -> Result<Vec<Proof>, LedgerError> {
         let mut proofs = Vec::new();
@@ -165,23 +155,32 @@ impl Archive {
         self.look_up(slot, Need::Sets, |index, _| index.ending)
     }
 
-    /// The logged set with `root` and those that it chains back to, last first, as far as the log
-    /// has them. They need not have been delivered, and are not checked against each other.
+    /// The logged set with `root` and those that it chains back to, last first, until they cover
+    /// `indices` indices or the log lacks one. They need not have been delivered, and are not checked against each other.
     pub fn chain(
         &self,
         slot: u64,
         mut root: Root,
+        indices: u32,
     ) -> Result<impl Iterator<Item = Result<WholeSet, LedgerError>>, LedgerError> {
         let mut earlier = self.sets(slot)?;
         earlier.truncate(
             earlier.iter().rposition(|set| set.may_have_root(&root)).map_or(0, |at| at + 1),
         );
+        let from = earlier.last().map_or(0, |last| last.end().saturating_sub(indices.max(1)));
+        earlier.retain(|set| set.end() > from);
+        let mut covered = 0;
         let mut reads = self.read_kept(earlier.iter().rev().copied().collect());
         // Asking the index first stops it at a hole, where reading on would find nothing.
         Ok(std::iter::from_fn(move || {
             earlier.truncate(earlier.iter().rposition(|set| set.may_have_root(&root))?);
+            // A lying leader's sets can overlap, and so hold more indices than they span.
+            (covered < indices.max(1)).then_some(())?;
             let read = reads.find(|read| !read.as_ref().is_ok_and(|set| *set.root() != root))?;
-            Some(read.inspect(|set| root = *set.chained_root()))
+            Some(read.inspect(|set| {
+                root = *set.chained_root();
+                covered += u32::from(set.coding().shape.k);
+            }))
         }))
     }
 

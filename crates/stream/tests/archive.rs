@@ -102,7 +102,7 @@ impl Node {
 }
 
 fn fetch(archive: &Archive, slot: u64, id: &[u8; 32]) -> Option<Vec<u8>> {
-    let sets: Vec<_> = archive.chain(slot, *id).unwrap().map(Result::unwrap).collect();
+    let sets: Vec<_> = archive.chain(slot, *id, u32::MAX).unwrap().map(Result::unwrap).collect();
     let is_whole = sets.first()?.ends_block() && sets.last()?.key().index == 0;
     is_whole.then(|| sets.iter().rev().flat_map(|set| set.payload()).collect())
 }
@@ -125,7 +125,14 @@ fn holdings_follow_a_slot_from_holes_to_its_block() {
     assert_eq!(archive.ending(5).unwrap(), Some(Ending::Complete { id: sets[4].root }));
     assert_eq!(fetch(&archive, 5, &sets[4].root), Some(payload(5, 0)));
     assert_eq!(fetch(&archive, 5, &sets[3].root), None, "only a last set's root is an id");
-    assert_eq!(archive.set_by_root(5, &sets[3].root).unwrap().unwrap().key().index, 12);
+    let starts = |indices| -> Vec<_> {
+        archive
+            .chain(5, sets[3].root, indices)
+            .unwrap()
+            .map(|set| set.unwrap().key().index)
+            .collect()
+    };
+    assert_eq!([starts(0), starts(4), starts(5)], [vec![12], vec![12], vec![12, 8]]);
 }
 
 #[test]

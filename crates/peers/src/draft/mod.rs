@@ -149,7 +149,7 @@ impl Work {
 
     fn add_from_log(&mut self, archive: &Archive, slot: u64) -> Result<(), LedgerError> {
         let Some(root) = self.progress().wanted else { return Ok(()) };
-        let mut sets = archive.chain(slot, root)?;
+        let mut sets = archive.chain(slot, root, u32::MAX)?;
         while self.progress().wanted.is_some()
             && let Some(set) = sets.next()
         {

@@ -77,8 +77,8 @@ impl Store for Log {
         unreachable!("the model answers for sets itself")
     }
 
-    fn set_with_root(&self, _: u64, _: &Root) -> Option<WholeSet> {
-        None
+    fn chain(&self, _: u64, _: &Root, _: u32) -> Vec<WholeSet> {
+        Vec::new()
     }
 
     fn proofs(&self, slot: u64) -> Vec<Proof> {

@@ -20,7 +20,7 @@ pub struct Now {
 pub struct Window {
     /// The oldest slot admitted.
     pub first: u64,
-    /// Slots from `first` up to this one are in the window only because of the host's root.
+    /// Slots from `first` up to this one are in the window only because its tail is held.
     pub held_below: u64,
     /// The current slot.
     pub tip: u64,
@@ -72,6 +72,9 @@ pub struct WindowTracker {
     settings: WindowSettings,
     source: TipSource,
     root: Option<u64>,
+    /// The tail as it was last, the root aside, and how far it may lag behind the tip's own.
+    tail: u64,
+    most_lag: u32,
     started: Duration,
     /// Rising tips of the last window's length of monotonic time, each with when it was last seen.
     recent_tips: VecDeque<(u64, Duration)>,
@@ -80,7 +83,8 @@ pub struct WindowTracker {
 impl WindowTracker {
     /// A tracker for a run that starts `now`.
     pub fn new(settings: WindowSettings, source: TipSource, now: Now) -> Self {
-        Self { settings, source, root: None, started: now.monotonic, recent_tips: VecDeque::new() }
+        let (started, recent_tips) = (now.monotonic, VecDeque::new());
+        Self { settings, source, root: None, tail: u64::MAX, most_lag: 0, started, recent_tips }
     }
 
     /// Takes the host's new tip, or hands the tip back to the clock.
@@ -93,6 +97,11 @@ impl WindowTracker {
         self.root = root;
     }
 
+    /// Keeps the tail where it is, until that is `slots` or a window's length further back than usual.
+    pub fn let_tail_lag(&mut self, slots: u32) {
+        self.most_lag = slots.min(self.settings.behind);
+    }
+
     /// The window at `now`.
     pub fn window(&mut self, now: Now) -> Window {
         let tip = match self.source {
@@ -103,7 +112,8 @@ impl WindowTracker {
             }
         };
         let held_below = tip.saturating_sub(self.settings.behind.into());
-        let first = held_below.min(self.root.unwrap_or(tip));
+        self.tail = self.tail.clamp(held_below.saturating_sub(self.most_lag.into()), held_below);
+        let first = self.tail.min(self.root.unwrap_or(tip));
         Window {
             first,
             held_below,

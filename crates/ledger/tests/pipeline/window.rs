@@ -79,6 +79,22 @@ fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
 }
 
 #[test]
+fn the_tail_lags_as_far_as_it_is_let_and_never_more_than_a_window() {
+    let host = |tip| TipSource::Host { tip };
+    let mut tracker = WindowTracker::new(WindowSettings::default(), host(0), Now::default());
+    let mut first = |tip, lag| {
+        tracker.set_source(host(tip));
+        tracker.let_tail_lag(lag);
+        tracker.window(Now::default()).first
+    };
+    assert_eq!([first(1_000, 0), first(1_003, 5), first(1_010, 5)], [850, 850, 855]);
+    assert_eq!(
+        [first(1_100, u32::MAX), first(1_200, u32::MAX), first(1_200, 0)],
+        [855, 900, 1_050]
+    );
+}
+
+#[test]
 fn the_hosts_root_holds_the_tail() {
     let source = TipSource::Host { tip: 1_000 };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());

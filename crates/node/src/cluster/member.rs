@@ -54,7 +54,8 @@ impl Member {
 
         let (readiness, mut changes) =
             watch::channel(Readiness::NoPeerReached { last_error: None });
-        match core.tip.lock().is_known() {
+        let knows_tip = core.tip.lock().is_known();
+        match knows_tip {
             true => publish(core, &changes.borrow()),
             false => core.change_readiness(|readiness| {
                 readiness.peers = Err("the host has not set the tip yet".into());
@@ -141,6 +142,7 @@ impl Member {
 }
 
 fn publish(core: &Core, state: &Readiness) {
+    core.tip.lock().tracker.let_tail_lag(state.tail_lag_slots());
     let verdict = if *state == Readiness::Ready {
         tracing::info!("caught up with peers");
         Ok(())

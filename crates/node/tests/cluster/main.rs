@@ -10,7 +10,9 @@ mod support;
 use std::collections::BTreeSet;
 
 use keelway_fragment::Fragment;
+use keelway_log::SimDisk;
 use keelway_node::proto::Kind;
+use keelway_node::settings::Size;
 use keelway_node::{Refusal, Settings, Start};
 use keelway_peers::repair::POLLS_PER_SLOT;
 use rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, until};
@@ -74,6 +76,24 @@ async fn a_wiped_node_answers_nobody_until_it_has_the_window_and_floods_nobody()
     assert_eq!(rig.blocks(0).await, 6);
     assert_eq!(rig.counts(0).relay_packets, 0);
     rig.all_deliver(&blocks[5]).await;
+}
+
+#[tokio::test]
+async fn blocks_that_leave_the_window_while_they_are_fetched_are_still_caught_up_with() {
+    let mut rig = Rig::new(2);
+    rig.settings.serve_rate = Size::mib(1);
+    let blocks: Vec<_> = (0..3).map(|n| Block::new(TIP - 150 + n, 20, 0)).collect();
+    rig.preload(0, &blocks.iter().collect::<Vec<_>>()).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig.stop(1);
+    rig.disks[1] = SimDisk::new(9);
+    rig.start(1);
+    until("it is fetching", || rig.nodes[&1].status().recoveries > 0).await;
+    rig.nodes.values().for_each(|node| _ = node.set_tip(Some(TIP + 20)));
+    rig.until_ready().await;
+    assert_eq!(rig.blocks(1).await, 3);
+    assert_eq!(rig.nodes[&1].status().window.unwrap().first, TIP - 130);
 }
 
 #[tokio::test]

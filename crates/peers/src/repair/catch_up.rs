@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use keelway_reassembly::SLOT_DURATION;
 use keelway_signature::PublicKey;
+
+use super::PATIENCE;
 
 /// A node is ready once it has all that this many peers held.
 const WITNESSES: usize = 3;
@@ -27,6 +30,18 @@ pub enum Readiness {
         /// The most slots that it lacks of any one peer's holdings.
         slots_behind: usize,
     },
+}
+
+impl Readiness {
+    /// For [`WindowTracker::let_tail_lag`](keelway_reassembly::WindowTracker::let_tail_lag). What
+    /// peers held when they were asked must not slide out of the window while it is fetched.
+    pub fn tail_lag_slots(&self) -> u32 {
+        match self {
+            Self::Ready => 0,
+            Self::NoPeerReached { .. } => PATIENCE.div_duration_f32(SLOT_DURATION).round() as u32,
+            Self::CatchingUp { .. } => u32::MAX,
+        }
+    }
 }
 
 impl fmt::Display for Readiness {

@@ -66,6 +66,10 @@ impl Member {
         (self.list, self.due) = (list, at.now);
     }
 
+    pub fn tail_lag_slots(&self) -> u32 {
+        self.repairer.readiness().tail_lag_slots()
+    }
+
     pub fn is_ready(&self) -> bool {
         *self.repairer.readiness() == Readiness::Ready
     }

@@ -356,6 +356,7 @@ impl Run {
 
     fn move_window(&mut self, now: Now) -> Result<()> {
         self.expiry.read_clock(now);
+        self.tracker.let_tail_lag(self.member.as_ref().map_or(0, Member::tail_lag_slots));
         self.window = self.tracker.window(now);
         self.pipeline.set_window(self.window);
         let books = &mut self.pipeline.books;

@@ -113,9 +113,9 @@ impl Keeper {
 
     /// Returns once no chore is left.
     pub fn finish(&mut self) {
-        if self.worker.is_some() {
+        if let Some((_, thread)) = &self.worker {
             let (sender, done) = mpsc::channel();
-            self.work.hurry.store(true, Ordering::Relaxed);
+            self.work.stop_filling(thread);
             self.assign(Chore::Acknowledge(sender));
             done.recv().expect("the keeper runs until it is dropped");
             self.work.hurry.store(false, Ordering::Relaxed);
@@ -143,7 +143,7 @@ impl Keeper {
 impl Drop for Keeper {
     fn drop(&mut self) {
         if let Some((sender, thread)) = self.worker.take() {
-            self.work.hurry.store(true, Ordering::Relaxed);
+            self.work.stop_filling(&thread);
             drop(sender);
             _ = thread.join();
         }
@@ -151,6 +151,12 @@ impl Drop for Keeper {
 }
 
 impl Work {
+    /// Also ends a pause, which after a stalled write can be seconds long.
+    fn stop_filling(&self, worker: &JoinHandle<()>) {
+        self.hurry.store(true, Ordering::Relaxed);
+        worker.thread().unpark();
+    }
+
     fn run(&self, chore: Chore) {
         let failed = self.failure.lock().is_some();
         let outcome = match chore {
@@ -250,9 +256,75 @@ impl Work {
             offset += zeros.len() as u64;
             if self.folder.disk.allows_threads() {
                 let took = self.folder.disk.now() - began;
-                std::thread::sleep(FILL_PAUSE.max(took * FILL_PAUSE_PER_WRITE));
+                std::thread::park_timeout(FILL_PAUSE.max(took * FILL_PAUSE_PER_WRITE));
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::path::Path;
+    use std::sync::atomic::AtomicU64;
+
+    use super::*;
+    use crate::{Disk, DiskFile, SimDisk};
+
+    /// An hour passes between any two readings of its clock.
+    struct Stalling(SimDisk, AtomicU64);
+
+    impl Disk for Stalling {
+        fn folder(&self) -> &Path {
+            self.0.folder()
+        }
+        fn list(&self) -> io::Result<Vec<(String, u64)>> {
+            self.0.list()
+        }
+        fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+            self.0.open(name)
+        }
+        fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+            self.0.open_or_create(name)
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+        fn sync_folder(&self) -> io::Result<()> {
+            self.0.sync_folder()
+        }
+        fn random(&self) -> u64 {
+            self.0.random()
+        }
+        fn now(&self) -> Duration {
+            Duration::from_secs(self.1.fetch_add(3600, Ordering::Relaxed))
+        }
+        fn allows_threads(&self) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn the_pause_after_a_stalled_write_holds_up_neither_the_writer_nor_a_stop() {
+        let ends: [fn(Keeper); 2] = [|mut keeper| _ = keeper.take_spare(1).unwrap(), drop];
+        for end in ends {
+            let disk = Arc::new(Stalling(SimDisk::new(1), 0.into()));
+            let folder = Folder::open_or_create(disk, 7).unwrap();
+            let mut keeper = Keeper::new(folder.clone(), 4 * FILL_BYTES, None).unwrap();
+            keeper.assign(Chore::Prepare { segment: 1, fill: true });
+            while !folder.segment(1).is_ok_and(|file| file.size().unwrap() > 0) {
+                std::thread::yield_now();
+            }
+            let (ended, has_ended) = mpsc::channel();
+            std::thread::spawn(move || {
+                end(keeper);
+                ended.send(())
+            });
+            has_ended.recv_timeout(Duration::from_secs(10)).expect("it waits out the pause");
+        }
     }
 }

@@ -221,3 +221,25 @@ async fn a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now() {
     assert!(matches!(refused, Err(Refusal::Busy(_))), "{:?}", refused.err());
     assert!(node.fetch_block(SLOT, block.id()).await.unwrap().pieces.concat() == block.bytes);
 }
+
+#[tokio::test]
+async fn the_only_holder_is_called_again_after_it_gave_sets_and_then_failed() {
+    let stage = Stage::new(1, 4).await;
+    let listener = TcpListener::bind(stage.rig.peers[2].address).await.unwrap();
+    let images = stage.images.clone();
+    let answer_once = async move |stream| {
+        let (_, mut replies, mut calls) = endpoint(2).accept(stream).await.ok()?;
+        let Request::Chain { root, .. } = calls.receive().await.ok()?.0.request else {
+            return None;
+        };
+        let (_, image) = images.iter().find(|(of, _)| *of == root)?;
+        replies.send(&Reply { id: 0, answer: Answer::Chain(vec![image.clone()]) }).await.ok()?;
+        calls.receive().await.ok()
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            answer_once(stream).await;
+        }
+    });
+    stage.fetch().await;
+}

@@ -51,8 +51,9 @@ struct Search<'a, H> {
 
 struct Candidate {
     peer: PublicKey,
-    /// It is called again only for another root than this.
-    last_asked: Option<Root>,
+    /// The root that it lacked, or else the first of its last visit. It is called only for another.
+    /// So a failure ends its part only if nothing was gained before it.
+    tried_for: Option<Root>,
     not_before: Instant,
     /// The size of its next request. A distant peer needs longer than one turn to reach a useful one.
     indices: u32,
@@ -78,7 +79,7 @@ impl<H: Host> Search<'_, H> {
         let (mut progress, mut deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
         while let Some(root) = progress.wanted {
             while visits.len() < PEERS_AT_ONCE
-                && let Some(next) = waiting.iter().position(|one| one.last_asked != Some(root))
+                && let Some(next) = waiting.iter().position(|one| one.tried_for != Some(root))
             {
                 visits.extend(waiting.remove(next).map(|candidate| self.visit(candidate)));
             }
@@ -105,7 +106,7 @@ impl<H: Host> Search<'_, H> {
         let (partners, leader) = (service.partners.lock(), self.leader());
         peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != leader));
         let (not_before, indices) = (Instant::now(), LEAST_INDICES);
-        let candidate = |peer| Candidate { peer, last_asked: None, not_before, indices };
+        let candidate = |peer| Candidate { peer, tried_for: None, not_before, indices };
         peers.into_iter().map(candidate).collect()
     }
 
@@ -117,7 +118,7 @@ impl<H: Host> Search<'_, H> {
         if candidate.not_before > Instant::now() {
             sleep_until(candidate.not_before).await;
         }
-        candidate.last_asked = self.draft.progress().wanted;
+        candidate.tried_for = self.draft.progress().wanted;
         if self.draw_from(&mut candidate).await.is_err() {
             candidate.indices = LEAST_INDICES;
         }
@@ -126,16 +127,16 @@ impl<H: Host> Search<'_, H> {
 
     /// Asks one peer until it has no more, fails or must make way.
     async fn draw_from(&self, candidate: &mut Candidate) -> io::Result<()> {
-        let Candidate { peer, last_asked, indices, .. } = candidate;
+        let Candidate { peer, tried_for, indices, .. } = candidate;
         let mut link = timeout(PATIENCE, self.service.connect(*peer)).await??;
         loop {
             let (turn_end, found_before) = (Instant::now() + TURN, self.draft.progress().indices);
             let mut given = 0;
             while Instant::now() < turn_end {
                 let Some(root) = self.draft.progress().wanted else { return Ok(()) };
-                *last_asked = Some(root);
                 let gain = self.ask(&mut link, root, *indices).await?;
                 if gain.proven == 0 {
+                    *tried_for = Some(root);
                     return Ok(());
                 }
                 given += gain.added;

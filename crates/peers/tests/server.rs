@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use keelway_fragment::Schedule;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_peers::local::{Chain, LocalLog};
@@ -131,6 +131,28 @@ async fn new_connections_do_not_free_a_peer_of_its_unfinished_requests() {
         served.serve_another_peer().await;
     }
     assert_eq!(served.fed.load(Relaxed), 3);
+}
+
+#[tokio::test]
+async fn peers_with_many_long_calls_waiting_do_not_turn_out_one_with_a_single_call() {
+    let served = Served::with_more_peers([[127, 0, 0, 1]; 20]).await;
+    let call_from = async |node, fragments| {
+        let (mut sender, receiver) =
+            endpoint(node).connect(key(0).public(), served.address).await.unwrap();
+        let proof = Proof { kind: 0, fragments: vec![vec![0; 1400].into(); fragments] };
+        sender.send(&Call { id: 0, request: Request::TakeProof(proof) }).await.unwrap();
+        served.serve_another_peer().await;
+        (sender, receiver)
+    };
+    // The owners never finish with these, so all later proofs wait.
+    let mut held: Vec<_> = stream::iter(3..23).then(|node| call_from(node, 0)).collect().await;
+    let (_sender, mut honest) = call_from(1, 134).await;
+    for node in (3..23).flat_map(|node| [node; 2]) {
+        held.push(call_from(node, 134).await);
+    }
+    let mut waiting = held[20..].iter_mut().map(|(_, it)| it.receive().now_or_never().is_none());
+    assert!(waiting.any(|is_waiting| !is_waiting), "room ran out");
+    assert!(honest.receive().now_or_never().is_none());
 }
 
 #[tokio::test]

@@ -62,7 +62,7 @@ impl Lane {
         }
         self.rested_at = rested_at;
         *self.begun.entry(from).or_default() += 1;
-        Verdict::Seated(self.seats.take_for(from, |of| *self.begun.get(&of).unwrap_or(&0)))
+        Verdict::Seated(self.seats.take_or_blame(from, 1, |of| *self.begun.get(&of).unwrap_or(&0)))
     }
 
     fn forget(&mut self, now: Instant) {

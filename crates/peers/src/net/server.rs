@@ -49,7 +49,7 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(10);
 struct Server<H> {
     service: Arc<Service<H>>,
     connections: Mutex<Seats<PublicKey>>,
-    waiting: Mutex<Seats>,
+    waiting: Mutex<Seats<PublicKey>>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
     workers: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
@@ -57,7 +57,7 @@ struct Server<H> {
 
 /// Kept by identity, so that more connections, or new ones, give a peer no more.
 struct Account {
-    connections: Seats,
+    connections: Seats<()>,
     limit: RateLimit,
     /// For requests that are not charged yet. Each connection and each such request holds a reference.
     turns: Arc<Semaphore>,
@@ -136,9 +136,9 @@ impl<H: Host> Server<H> {
                 turns: Arc::new(Semaphore::new(CONNECTIONS_PER_PEER)),
             };
             let account = accounts.entry(peer).or_insert_with(new);
-            (account.connections.take(), account.turns.clone())
+            (account.connections.take((), 1), account.turns.clone())
         };
-        let seat = self.connections.lock().take_for(peer, |_| 0);
+        let seat = self.connections.lock().take(peer, 1);
         tokio::select! {
             _ = self.serve(peer, turns, sender, receiver) => {}
             _ = own_seat => {}
@@ -165,7 +165,7 @@ impl<H: Host> Server<H> {
                 service.count(Counter::ThrottledRequests, 1);
                 sleep_until(service.started + opens_at).await;
             }
-            let seat = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take_many(bytes));
+            let seat = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(peer, bytes));
             let (call, room) = tokio::select! {
                 next = self.next_call(&mut receiver) => next?,
                 Some(_) = OptionFuture::from(seat) => return Ok(()),
@@ -174,7 +174,7 @@ impl<H: Host> Server<H> {
             let reply = self.clone().reply_and_charge(peer, call, (turn, room));
             let frame = tokio::spawn(reply).await??;
             let bytes = frame.len();
-            let seat = self.waiting.lock().take_many(bytes + TLS_BUFFER_BYTES);
+            let seat = self.waiting.lock().take(peer, bytes + TLS_BUFFER_BYTES);
             tokio::select! {
                 sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
                 _ = seat => return Ok(()),

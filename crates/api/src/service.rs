@@ -102,8 +102,9 @@ fn into_parts(
     let first = BlockPart { block: Some(block), batch_ends, data: Bytes::new() };
     let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
         while unsent.is_empty() {
-            let read = tokio::task::spawn_blocking(|| (pieces.next(), pieces)).await;
-            let (Some(piece), later) = read.map_err(|_| Refusal::Stopping)? else {
+            // At their end the pieces are dropped there too: freeing a large file takes time.
+            let read = tokio::task::spawn_blocking(|| Some((pieces.next()?, pieces))).await;
+            let Some((piece, later)) = read.map_err(|_| Refusal::Stopping)? else {
                 return Ok(None);
             };
             (unsent, pieces) = (piece?, later);

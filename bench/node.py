@@ -46,18 +46,27 @@ def figure(value: float | None) -> str:
     return "inf" if value is None else f"{value:.{1 if value < 20 else 0}f}"
 
 
-def worst_second(intervals: Path) -> str:
-    with intervals.open() as file:
-        rows = [row for row in csv.DictReader(file) if row["max_ms"]]
+def timed_rows(table: Path) -> list[dict[str, str]]:
+    with table.open() as file:
+        return [row for row in csv.DictReader(file) if row["max_ms"]]
+
+
+def worst_second(tables: Path) -> str:
+    rows = timed_rows(tables / "intervals.csv")
     return max(rows, key=lambda row: float(row["max_ms"]))["second"] if rows else "-"
 
 
-def describe(report: dict[str, Any], second: str) -> str:
+def undisturbed_p99(tables: Path) -> float | None:
+    rows = timed_rows(tables / "nodes.csv")
+    return max((float(row["p99_ms"]) for row in rows if row["faults"] == "0"), default=None)
+
+
+def describe(report: dict[str, Any], tables: Path) -> str:
     delivery = " ".join(figure(value) for value in report["delivery_ms"].values())
     parts = [
         f"{report['packets_per_s'] / 1000:.0f}"
         f" {report['blocks_complete']}/{report['blocks_expected']}",
-        f"{delivery}@{second}",
+        f"{delivery}@{worst_second(tables)}",
         figure(report["block_ms"]["p99"]),
         figure(report["sync_ms"]["p99"]),
         f"{report['node_cores']} {report['node_rss_mib']:.0f}",
@@ -66,6 +75,8 @@ def describe(report: dict[str, Any], second: str) -> str:
     ]
     if report["quietest_cores"] < 0.1:
         parts.append(f"idle {report['quietest_cores']}")
+    if report["catch_up_ms"]:
+        parts.append(f"peers' p99 {figure(undisturbed_p99(tables))}")
     extras = ("violations", "packets_uncounted", "catch_up_ms", "backlog_mb_per_s")
     return "|".join(parts + [f"{name} {report[name]}" for name in extras if report[name]])
 
@@ -80,7 +91,7 @@ def measure(keelway: str, request: str) -> str:
         )
         if not result.stdout:
             return f"did not run: {result.stderr.strip()[-200:]}"
-        return describe(json.loads(result.stdout), worst_second(Path(tables, "intervals.csv")))
+        return describe(json.loads(result.stdout), Path(tables))
 
 
 def main() -> None:

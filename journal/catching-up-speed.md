@@ -61,5 +61,33 @@ Next: a disk for each node, a profile of the restarted node and of its consumer,
 ## With larger commits
 
 The 2 MiB cap on a commit looked like a cause, since the restarted node must log over 200 MB/s while syncs take 4 to 24 ms. It was not the
-main one. At 6a08172, with 8 MiB, three runs on a quiet 32-core machine with one disk caught up after 42 s, 43 s and never. Next: a disk for
-each node, to tell the node from the machine, and a profile of the restarted node.
+main one. At 6a08172, with 8 MiB, three runs on a quiet 32-core machine with one disk caught up after 42 s, 43 s and never.
+
+## What it was
+
+| Cause | How it showed | Change |
+| --- | --- | --- |
+| The consumer's reads | The node was ready after 12 s, the time that three `serve-rate` limits allow. Its consumer then read a log in which live and repaired sets alternate, at 2.8 bytes from the disk for each delivered. | [Each reader lists what it wants](read-ahead.md) |
+| The testnet's `fork` | The peers' 30 to 104 ms fell in the second of the restart, on all three at once. Copying the testnet's page tables stopped its consumers, not the nodes. | It starts nodes without one, dc388a1 |
+| The measure | The clock stopped when the outage's blocks were in, with the consumer seconds behind on later ones. That flattered the node. | It runs until the consumer is live, 43b8f58 |
+
+On the quiet AVX-512 machine, with one disk that takes 4 GB/s, 21.3 s by the old measure became 14.8 to 15.0 s by the new one. The peers' p99 was about 4 ms.
+
+The audit then found that the oldest blocks slid out of the window during those 12 s, so the node was ready without them. Fetching oldest first
+can't prevent that, as a block at the very edge has no time at all. So the window's tail stands still while the node catches up, for at most one more window (d88afe3).
+
+## The slower machine's disk
+
+The AVX2 machine still missed in most runs, with the peers at up to 1.8 s. Suspects were its CPU, the shorter nap and the testnet. So the same build (907a922) ran
+alternately with its logs on a tmpfs and on the disk, with `vmstat` beside it.
+
+| Logs on | Caught up after | Peers' p99 | Idle CPU while catching up | Written meanwhile |
+| --- | --- | --- | --- | --- |
+| tmpfs | 16.3, 16.5 and 32.7 s | 3.9, 4.9 and 14 ms | 33–49% | |
+| the one disk | 17.9, 39.0 and 40.4 s | 0.9, 1.0 and 2.2 s | 27–46% | 710–940 MB/s in the quick run, and 390–460 MB/s in the slow ones after the first seconds |
+
+Four nodes need 420 MB/s for live blocks alone, so a disk that sinks to 450 MB/s leaves nothing for 3 GB more. The peers were late because they
+shared the restarted node's disk, not because they served it: they read as little as 31 MB/s then. In the 32.7 s run the host kept the machine's cores waiting for 50 s in all,
+against 1 and 12 s, and the ledger's thread was at 96% of a core.
+
+Nothing was changed for it. A node that is to catch up in 30 s needs a disk of its own with room for about 400 MB/s, and the sizing table says so.

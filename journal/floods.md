@@ -94,3 +94,26 @@ A threshold of 1.5 ms (03ad7c2, by a variable) lowered the median under `flood` 
 It is too close to the 1 ms nap, so 3 ms was chosen without a series of its own.
 
 Sighting signatures before hashing was not built. It would make a shed packet cheaper, which matters from 1,500,000 packets a second.
+
+## A long stall still looked like a flood
+
+The audit went on failing `no-overload`: 496 and 688 packets turned away, half a second into full load. Its senders take three times the
+node's CPU while they start, so on eight shared cores the node stood still for over 130 ms. Full load puts off 50,000 bogus packets a second,
+which fills the queue of 8,192 in 160 ms, with the sockets still half empty. Four cores on the AVX2 path showed it in every run, and so did
+a SIGSTOP of 200 ms (`a_stall_that_the_sockets_ride_out_costs_no_packet`).
+
+| Option | Verdict |
+| --- | --- |
+| A larger queue | Not built. It moves the limit, and costs 1.3 kB a packet. |
+| A budget of time, or a rule on the packets' age | Not built. Age is the same in both cases, which is what sank the rule on trends. |
+| **The share of packets that is put off** | Chosen, fec7a4a. Full load puts off one in six, and a flood over two in three. |
+
+Above a third, a full queue turns packets away as before. Below it the thread makes room by checking the oldest. That slows the draining of the
+socket, so a socket that is nearly full overrides it:
+
+| Turned away | Before | Override at 1/2 | **At 2/3** | At 3/4 |
+| --- | --- | --- | --- | --- |
+| SIGSTOP of 200 ms | 929–2,008 | 59–500 | 0–16 | not kept: three saturated cores lost packets at the socket |
+| The audit's start, on four cores | 3,080–9,837 | | 0 | |
+
+Under `flood:8` on the quiet machine p99 was 19–36 ms before and 16–26 ms after, with every block, in three alternating runs.

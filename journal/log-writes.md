@@ -53,6 +53,19 @@ with a journal, so it stays. That evidence is weak, and worth repeating on a qui
 Only a log that fills an eighth of a segment within 2 s is filled ahead. 2,500 light nodes would otherwise
 take 80 GiB for spare files alone.
 
+### On a disk with nothing to spare
+
+A 30-minute run lost 4 blocks while other programs used its disk. Filling doubles a young log's writes, and a fixed pause takes its share however
+slow the disk is. Since 66c040b the pause is four times as long as the write before it, and a file may be used half filled.
+
+| Full load beside `fio` writing flat out | Blocks of 20 | Delivery p99, ms |
+| --- | --- | --- |
+| Fixed pause | 16 and 20 | never, and 262 |
+| Pause grows | 20 in each run | 84 to 287 |
+
+That pause could not be cut short, so one write that stalled for 2 s held up the next segment for 8 s. A review found it, and since b861917 the
+writer wakes the thread.
+
 ## Not tried
 
 `fallocate` in place of zeros: the first write to such an extent still updates the file system's metadata.

@@ -113,3 +113,19 @@ only about nine to make after each nap, probably on cold caches.
 
 None comes near 1.5, so none was kept. Next would be to put off every unpromising stranger, not only when behind, and check them 64 at a time.
 That could save most of the 18%. After that come the receive path and fewer wake-ups, as above.
+
+## The nap, again
+
+With the tail under control, the nap was most of what was left of a set's latency. The first choice of 1 ms had rested on thin evidence.
+
+| Nap | AVX-512, quiet: p99, ms | Cores | AVX2, three alternating runs of 20 s: p99, ms | Cores |
+| --- | --- | --- | --- | --- |
+| 1 ms (007b7e3) | 1.76 | 1.10 | 3.1, 3.6, 3.5 | 1.99–2.23 |
+| **0.5 ms** (4e5e9a6) | 1.15 | 1.36 | 2.6, 2.6, 2.9 | 2.50–2.56 |
+| 0.25 ms | about 1.0 | 1.85–2.1 | | |
+
+The AVX2 runs compare 007b7e3 with c1209a1, so they include other changes. p99 ranks above cores, so 0.5 ms won: it takes a third off the p99 for a
+quarter of a core, and stays within 1.5 cores on the AVX-512 machine. On the AVX2 machine it widens a miss. The next halving buys a tenth for
+half a core.
+
+That machine's 1.1 cores also correct the last section. The vector width does matter: the 2.0 cores seen there were a busy host's.

@@ -47,3 +47,18 @@ share one address, and one peer may fetch many blocks in a row. So an address ma
   for each of its peers, and is refused after that. That lets 2,500 peers of one address in with none refused.
 
 Peers that share an address with a flooder still share its fate: before the handshake, nothing tells them apart.
+
+## What listed peers can make a node hold
+
+Each bound was a count, and the counts multiplied. Peers that sent the longest calls and read no answer took 45 MiB, outside the memory plan
+(`peers_that_send_the_longest_calls_and_read_nothing_stay_within_the_plan`). A list of empty items also took far more memory than its frame had
+bytes, so lengths are now checked before a list is read.
+
+| Option | Growth of the node | Verdict |
+| --- | --- | --- |
+| Long calls queue for permits, first come first served | | Dropped. A peer that sits on a permit stalls everyone behind it. |
+| Seats by size: 10 MB for long calls and unread answers, 512 connections | 28–34 MiB | Over the 28 MB planned. TLS buffers up to 50 kB a connection. |
+| **The same with 6 MB and 256 connections** | 20–25 MiB | Chosen, b17c78f. A node has four partners, so on average it serves four. |
+
+The oldest seat went first, so three peers with unread answers could turn out an honest peer on a slow link. Since 986699a it is the oldest of the
+peer with the most.

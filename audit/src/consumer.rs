@@ -187,6 +187,10 @@ impl Consumer {
         }
         let opened_us = now_us();
         self.note(opened_us, Seen::Opened { run, log_changed: batch.log_changed });
+        if self.role == Role::Prompt && batch.log_changed {
+            // The old log's number could pass for having read all of a shorter one.
+            link.last_seq.store(0, SeqCst);
+        }
         let (hang_up_us, mut taken) = (opened_us + self.rng.random_range(0..SECOND), 0);
         loop {
             let at_us = now_us();

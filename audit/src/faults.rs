@@ -16,7 +16,7 @@ use crate::findings::hold;
 use crate::proto::subscribe_request::{Oldest, Start};
 use crate::record::{Disk, Role, SECOND, now_us};
 use crate::run::Audit;
-use crate::scenario::Fault;
+use crate::scenario::{DOWNTIME_US, Fault};
 
 impl Audit {
     pub async fn inflict(&mut self, fault: Fault) -> Result<()> {
@@ -53,6 +53,13 @@ impl Audit {
                 sleep(Duration::from_micros(self.setup.scenario.window_us() + 3 * SECOND)).await;
                 self.start(one, Disk::Own)?;
             }
+            Fault::Downtime => {
+                self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
+                sleep(Duration::from_micros(DOWNTIME_US)).await;
+                self.start(one, Disk::Own)?;
+                self.nodes[one].wait(false).await?;
+                sleep(Duration::from_micros(DOWNTIME_US)).await;
+            }
             Fault::Pause => {
                 self.nodes[one].signal(SIGSTOP)?;
                 self.idle(50..2500).await;
@@ -86,7 +93,7 @@ impl Audit {
 
     fn start(&mut self, node: usize, disk: Disk) -> Result<()> {
         self.nodes[node].start(disk)?;
-        if self.nodes.len() > 1 {
+        if self.nodes.len() > 1 && !self.setup.scenario.one_consumer {
             self.add_consumer(node, Role::Newcomer);
         }
         Ok(())
@@ -101,6 +108,7 @@ impl Audit {
     async fn wipe_alone(&mut self, node: usize) -> Result<()> {
         self.cut_off(&[node]).await?;
         self.wipe(node).await?;
+        self.nodes[node].run().began_cut_off = true;
         self.nodes[node].wait(false).await?;
         // Longer than a node takes to give up on silent peers.
         for _ in 0..12 {

@@ -172,16 +172,16 @@ impl Node {
         (run.stopped_us, run.stopped_cleanly) = (signalled_us, exit.success());
         run.forwarded = forwarded;
         // A kill can come between a commit and the trim that follows it. A commit is cut at
-        // "about" 1/256 of the limit, which is taken as twice that and one more set.
-        let commit_bytes =
-            if exit.success() { 0 } else { (scenario.log_limit_mib << 20) / 128 + (128 << 10) };
+        // "about" 1/256 of the limit, taken as twice that, and at 8 MiB. One more set may follow.
+        let cut_bytes = ((scenario.log_limit_mib << 20) / 128).min(8 << 20);
+        let commit_bytes = if exit.success() { 0 } else { cut_bytes + (128 << 10) };
         let bytes = folder_bytes(&self.data);
         let within = bytes <= (scenario.log_limit_mib << 20) + commit_bytes;
         hold!(findings, "log-limit", within, "node {number} left {bytes} bytes after {signal}");
         Ok(())
     }
 
-    fn run(&mut self) -> &mut Run {
+    pub fn run(&mut self) -> &mut Run {
         self.record.runs.last_mut().expect("it was started")
     }
 

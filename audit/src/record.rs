@@ -152,6 +152,8 @@ pub struct Run {
     pub started_us: u64,
     /// When it first answered, if it did.
     pub up_us: Option<u64>,
+    /// It could reach no peer at first.
+    pub began_cut_off: bool,
     pub stopped_us: u64,
     pub stopped_cleanly: bool,
     pub disk: Disk,
@@ -272,6 +274,17 @@ impl NodeRecord {
     /// The last run that had started by then.
     pub fn run_at(&self, at_us: u64) -> usize {
         self.runs.partition_point(|run| run.started_us <= at_us).saturating_sub(1)
+    }
+
+    /// Whether what `writer` logged is part of the log that `run` goes on with.
+    pub fn inherits(&self, run: usize, writer: usize) -> bool {
+        let parent = |&run: &usize| match self.runs[run].disk {
+            Disk::Own => run.checked_sub(1),
+            // A snapshot undoes the one run before it.
+            Disk::Snapshot => run.checked_sub(2),
+            Disk::Empty => None,
+        };
+        std::iter::successors(Some(run), parent).any(|it| it == writer)
     }
 
     /// The run that began the log which `run` writes.

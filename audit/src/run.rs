@@ -99,8 +99,8 @@ impl Audit {
         for node in 0..scenario.nodes {
             self.nodes[node].wait(true).await?;
             let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
-            // Consumers who come and go would blur the count of subscriptions.
-            for role in roles.into_iter().filter(|&role| role == Role::Prompt || !scenario.edges) {
+            for role in roles.into_iter().filter(|&it| it == Role::Prompt || !scenario.one_consumer)
+            {
                 self.add_consumer(node, role);
             }
         }

@@ -1,6 +1,9 @@
 //! The workloads and faults that the audit runs, and what each must have put to the test.
 
-use crate::record::SLOT_US;
+use crate::record::{SECOND, SLOT_US};
+
+/// How long a node is down in `catch-up`, and how long it then has.
+pub const DOWNTIME_US: u64 = 30 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Name {
@@ -20,6 +23,8 @@ pub enum Name {
     Hostile,
     /// Seven nodes with kills, wipes and partitions
     Cluster,
+    /// Four nodes at full load, of which one is down for 30 s. For about 24 cores and 35 GB of disk
+    CatchUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +41,8 @@ pub enum Fault {
     RollBack,
     /// Down for longer than the window.
     Outage,
+    /// Down for 30 s, and then left alone for as long.
+    Downtime,
     Partition,
 }
 
@@ -53,6 +60,10 @@ pub struct Scenario {
     /// Recent blocks are fetched by id all along.
     pub fetches: bool,
     pub edges: bool,
+    /// Each node has just its prompt consumer.
+    pub one_consumer: bool,
+    /// Every block goes through node 0's API and the tree, so no set waits for repair by design.
+    pub all_hosted: bool,
     pub bogus_per_slot: usize,
     pub sender_threads: usize,
     pub window_behind: u64,
@@ -97,6 +108,8 @@ impl Name {
             unchained: false,
             fetches: false,
             edges: false,
+            one_consumer: false,
+            all_hosted: false,
             bogus_per_slot: 100,
             sender_threads: 1,
             window_behind: 15,
@@ -125,6 +138,8 @@ impl Name {
             Self::Edges => Scenario {
                 varied: false,
                 edges: true,
+                // Consumers who come and go would blur the count of subscriptions.
+                one_consumer: true,
                 window_behind: 50,
                 memory_limit_mib: 512,
                 log_limit_mib: 128,
@@ -152,6 +167,18 @@ impl Name {
                 least_packets_per_s: 0,
                 must_exercise: &["log-changed", "caught-up", "fetch", "fetch-memory"],
                 ..Self::LoadWipes.scenario()
+            },
+            Self::CatchUp => Scenario {
+                nodes: 4,
+                one_consumer: true,
+                all_hosted: true,
+                bogus_per_slot: 80_000,
+                log_limit_mib: 8192,
+                calm_s: 8,
+                faults: &[(Downtime, 1)],
+                least_packets_per_s: 198_000,
+                must_exercise: &["complete", "catch-up-time", "peer-latency"],
+                ..Self::Load.scenario()
             },
             Self::Load => Scenario {
                 sets_per_block: 1300,

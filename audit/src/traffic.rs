@@ -193,7 +193,8 @@ impl Planner {
         let varied = self.scenario.varied;
         for (slot, signed, sets) in blocks {
             let conduct = signed.conduct;
-            let hosted = self.scenario.nodes > 1 && conduct == Conduct::Honest && slot % 4 != 2;
+            let hosted = self.scenario.all_hosted
+                || self.scenario.nodes > 1 && conduct == Conduct::Honest && slot % 4 != 2;
             if !hosted {
                 self.broadcast(slot, &signed, &sets);
             }
@@ -346,19 +347,29 @@ impl Planner {
         let (shared, host, start_us) =
             (self.shared.clone(), self.host.clone(), self.chain.start_us(slot));
         let set_us = SLOT_US / sets.len() as u64;
+        let timed_from_calls = self.scenario.all_hosted;
         self.runtime.spawn(async move {
-            let mut client = host.client();
+            let client = host.client();
             // A call for each set of a large block would take several slots.
             let at_once = (5 * MS / set_us).max(1) as usize;
             for (first, sets) in (0..).step_by(at_once).zip(sets.chunks(at_once)) {
                 let wait_us = (start_us + first as u64 * set_us).saturating_sub(now_us());
                 tokio::time::sleep(Duration::from_micros(wait_us)).await;
                 let fragments = sets.iter().flatten().map(|it| it.to_vec()).collect();
-                let at_us = now_us();
-                if client.submit_fragments(SubmitFragmentsRequest { fragments }).await.is_ok() {
-                    for set in first..first + sets.len() {
-                        shared.note(Mark { slot, set, first: true, enough: true }, at_us);
+                let (mut client, shared) = (client.clone(), shared.clone());
+                let submitted = first..first + sets.len();
+                let call = async move {
+                    let at_us = now_us();
+                    if client.submit_fragments(SubmitFragmentsRequest { fragments }).await.is_ok() {
+                        for set in submitted {
+                            shared.note(Mark { slot, set, first: true, enough: true }, at_us);
+                        }
                     }
+                };
+                // Waiting for a slow answer would put off the next send, and so hide its delay.
+                match timed_from_calls {
+                    true => _ = tokio::spawn(call),
+                    false => call.await,
                 }
             }
         });

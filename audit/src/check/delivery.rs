@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::{Heard, SETTLING_US, calm};
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
-use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, Role, SECOND, Seen};
+use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, SECOND, SignedSlot};
 use crate::scenario::Scenario;
 
 /// Every node delivers each honest block that node 0 delivered or was surely sent.
@@ -24,7 +24,7 @@ pub(super) fn completeness(
         if heard.all_of(signed) || record.nodes.len() > 1 && blocks[0].contains_key(slot) {
             for (number, blocks) in blocks.iter().enumerate() {
                 let (node, kept) = (&record.nodes[number], blocks.contains_key(slot));
-                let sent = signed.sending().map_or(u64::MAX, |time| time.end);
+                let sent = signed.sending().map_or(record.chain.start_us(slot + 1), |it| it.end);
                 // Two slots' grace, for the node to start and ask.
                 let gone_us = record.chain.start_us(slot + scenario.window_behind - 1);
                 let outage = node.runs.iter().zip(&node.runs[1..]).any(|(before, after)| {
@@ -59,55 +59,19 @@ pub(super) fn most_sets(record: &Record, heard: &Heard, findings: &mut Findings)
     }
 }
 
-/// When a node first serves a consumer, it has each block that all its peers had at its start.
-pub(super) fn catching_up(record: &Record, scenario: &Scenario, findings: &mut Findings) {
-    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
-    for (number, node) in record.nodes.iter().enumerate() {
-        let peers = || (0..record.nodes.len()).filter(|&peer| peer != number);
-        for life in node.lives.iter().filter(|life| life.role == Role::Newcomer) {
-            let opened = life.entries.iter().find_map(|entry| match entry.seen {
-                Seen::Opened { run, .. } => Some((node.runs[run].started_us, entry.at_us)),
-                _ => None,
-            });
-            let Some((started_us, served_us)) = opened else { continue };
-            // What it read from a later process says nothing of this one.
-            let opens = life.entries.iter().filter(|it| matches!(it.seen, Seen::Opened { .. }));
-            let read_through =
-                opens.count() == 1 && life.events().any(|(_, got)| got.unix_us > served_us);
-            let steady = peers().all(|peer| record.nodes[peer].undisturbed(started_us..served_us));
-            if !read_through || !steady {
-                continue;
-            }
-            let (own, tip) = (life.blocks(), record.chain.slot_at(served_us));
-            for slot in tip + 2 - scenario.window_behind..tip {
-                let had = |peer: usize| blocks[peer].get(&slot).is_some_and(|it| it.0 < started_us);
-                let honest =
-                    record.sent.slots.get(&slot).is_some_and(|it| it.conduct == Conduct::Honest);
-                if honest && peers().all(had) {
-                    let logged_us = own.get(&slot).map(|(_, got)| got.unix_us);
-                    let kept = logged_us.is_some_and(|at_us| at_us <= served_us);
-                    hold!(
-                        findings,
-                        "caught-up",
-                        kept,
-                        "node {number} served at {served_us}, and had slot {slot} at {logged_us:?}"
-                    );
-                }
-            }
-        }
-    }
-}
-
-/// From the send that made a set and all before it recoverable, until the consumer had it.
-pub(super) fn latency(record: &Record, scenario: &Scenario, findings: &mut Findings) {
-    let node = &record.nodes[0];
+/// From the send that made a set and all before it recoverable, until the consumer had it. Sorted.
+pub(super) fn delays_us(
+    record: &Record,
+    node: &NodeRecord,
+    counts: impl Fn(&SignedSlot) -> bool,
+) -> Vec<u64> {
     let ranges = node.prompt().events().filter_map(|(at_us, got)| match &got.kind {
         Some(Kind::Range(range)) => Some(((range.slot, range.start), at_us)),
         _ => None,
     });
     let (had_us, mut delays_us) = (ranges.collect::<HashMap<_, _>>(), Vec::new());
     for (&slot, signed) in &record.sent.slots {
-        if signed.conduct == Conduct::Honest && signed.sending().is_some_and(|it| calm(node, &it)) {
+        if signed.conduct == Conduct::Honest && counts(signed) {
             let mut ready_us = 0;
             for set in &signed.sets {
                 ready_us = set.enough_sent_us.max(ready_us);
@@ -117,6 +81,12 @@ pub(super) fn latency(record: &Record, scenario: &Scenario, findings: &mut Findi
         }
     }
     delays_us.sort_unstable();
+    delays_us
+}
+
+pub(super) fn latency(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    let node = &record.nodes[0];
+    let delays_us = delays_us(record, node, |it| it.sending().is_some_and(|it| calm(node, &it)));
     let Some(last) = delays_us.len().checked_sub(1) else { return };
     let [p50, p99, p999, max] = [500, 990, 999, 1000].map(|it| delays_us[last * it / 1000]);
     findings.figures.push(format!(

@@ -1,5 +1,6 @@
 //! Holds a record against the promises. The names in `hold!` are those in the README's tables.
 
+mod catching_up;
 mod delivery;
 mod reports;
 mod requests;
@@ -12,7 +13,7 @@ use std::ops::Range;
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
 use crate::record::{MS, NodeRecord, Record, SECOND, SignedSlot};
-use crate::scenario::Scenario;
+use crate::scenario::{Fault, Scenario};
 
 /// Time for a slot's events, and a report of lost packets, to be logged and read.
 const SETTLING_US: u64 = 1500 * MS;
@@ -22,7 +23,10 @@ pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     let heard = Heard::new(&record.nodes[0]);
     delivery::completeness(record, scenario, &heard, findings);
     delivery::most_sets(record, &heard, findings);
-    delivery::catching_up(record, scenario, findings);
+    catching_up::first_answers(record, scenario, findings);
+    if scenario.has(Fault::Downtime) {
+        catching_up::speed(record, findings);
+    }
     reports::conflicts_owed(record, &heard, findings);
     if scenario.nodes == 1 {
         delivery::latency(record, scenario, findings);

@@ -381,3 +381,140 @@ fn a_block_missed_in_an_outage_must_be_fetched_or_named() {
     assert_eq!(broken(15, overload()), ["gap"]);
     assert_eq!(broken(14, gap()), ["complete"]);
 }
+
+/// Node 0 is wiped, logs the block and then 0.9 MiB more, and trims the block's first range.
+/// Its prompt consumer read all that. A newcomer is refused, and starts above the block.
+fn trimmed_after_a_wipe() -> Record {
+    let (mut record, peer) = (faultless(), faultless().nodes.remove(0));
+    let (first, block) = (got(&mut record, FIRST_RANGE).clone(), got(&mut record, BLOCK).clone());
+    let more = Got { bytes: 900 << 10, ..first.clone() };
+    record.nodes[0].runs.push(Run { started_us: STOP_US, disk: Disk::Empty, ..Run::default() });
+    entries(&mut record).truncate(1);
+    for (after_us, got) in (1..).zip([first, block, more]) {
+        append(&mut record, got, STOP_US + after_us);
+    }
+    let newcomer = |from, seen: Vec<Seen>, at_us| Life {
+        role: Role::Newcomer,
+        start: Start::FromSlot(from),
+        entries: seen.into_iter().map(|seen| Entry { at_us, seen }).collect(),
+    };
+    let later = Seen::Event(Got { seq: 9, unix_us: STOP_US + 30, ..event(overload()) });
+    let opened = Seen::Opened { run: 1, log_changed: false };
+    record.nodes[0].lives[1] = newcomer(95, vec![too_old(HONEST + 1, 2)], STOP_US + 10);
+    record.nodes[0].lives.push(newcomer(HONEST + 1, vec![opened, later], STOP_US + 20));
+    record.nodes.push(peer);
+    record
+}
+
+fn too_old(slot: u64, seq: u64) -> Seen {
+    Seen::Refused { name: "too_old".into(), oldest_slot: Some(slot), oldest_seq: Some(seq) }
+}
+
+#[test]
+fn only_a_block_that_was_logged_in_time_and_rightly_trimmed_may_be_missing() {
+    fn caught(doctor: Doctor) -> bool {
+        let (mut record, mut findings) = (trimmed_after_a_wipe(), Findings::default());
+        doctor(&mut record);
+        let scenario = Scenario { log_limit_mib: 1, ..Name::QuickNode.scenario() };
+        super::catching_up::first_answers(&record, &scenario, &mut findings);
+        assert_eq!(findings.promises["caught-up"].checked, 1);
+        findings.broken() == ["caught-up"]
+    }
+    fn refuse(record: &mut Record, slot: u64, seq: u64) {
+        record.nodes[0].lives[1].entries[0].seen = too_old(slot, seq);
+        record.nodes[0].lives[2].start = Start::FromSlot(slot);
+    }
+    /// The block's events are logged by a run that ends before the one that serves.
+    fn log_earlier(record: &mut Record, disk: Disk) {
+        let serving = Run { started_us: STOP_US + 3, disk, ..Run::default() };
+        record.nodes[0].runs.push(serving);
+        record.nodes[0].lives[2].entries[0].seen = Seen::Opened { run: 2, log_changed: false };
+    }
+    /// The trimmed event is not the block's, and was logged this long after the block was sent.
+    fn trim_before_first_event(record: &mut Record, after_us: u64) {
+        record.nodes[0].runs[1].disk = Disk::Own;
+        *got(record, 1) = Got { seq: 1, unix_us: HONEST * SLOT_US + after_us, ..event(overload()) };
+    }
+    assert!(!caught(|_| {}));
+    assert!(!caught(|r| log_earlier(r, Disk::Own)));
+    assert!(!caught(|r| trim_before_first_event(r, 1)));
+    let cases: [(&str, Doctor); 12] = [
+        ("never logged", |r| _ = entries(r).remove(2)),
+        ("logged after the first answer", |r| got(r, 2).unix_us = STOP_US + 15),
+        ("logged after another consumer's answer", |r| {
+            let seen = Seen::Opened { run: 1, log_changed: true };
+            entries(r).push(Entry { at_us: STOP_US + 1, seen });
+        }),
+        ("logged in a wiped log", |r| log_earlier(r, Disk::Empty)),
+        ("logged in a run that was rolled back", |r| log_earlier(r, Disk::Snapshot)),
+        ("trimmed below the limit", |r| got(r, 3).bytes = 800 << 10),
+        ("trimmed before an older part", |r| refuse(r, HONEST + 1, 1)),
+        ("trimmed before it was sent", |r| trim_before_first_event(r, 0)),
+        ("not live, and not reached", |r| got(r, 1).kind = Some(overload())),
+        ("refused for a slot that is not trimmed", |r| refuse(r, HONEST + 2, 2)),
+        ("above the slot that was named", |r| refuse(r, HONEST, 2)),
+        ("left out in silence", |r| r.nodes[0].lives[1].entries.clear()),
+    ];
+    for (how, doctor) in cases {
+        assert!(caught(doctor), "{how}");
+    }
+}
+
+#[test]
+fn a_block_that_leaves_the_window_while_the_node_catches_up_is_owed() {
+    let mut record = trimmed_after_a_wipe();
+    let newcomer = &mut record.nodes[0].lives[2].entries;
+    newcomer[0].at_us += 10 * SECOND;
+    newcomer[1].seen = Seen::Event(Got { unix_us: u64::MAX, ..event(overload()) });
+    record.nodes[0].lives.remove(1);
+    for (began_cut_off, broken) in [(false, &["caught-up"][..]), (true, &[])] {
+        record.nodes[0].runs[1].began_cut_off = began_cut_off;
+        let mut findings = Findings::default();
+        super::catching_up::first_answers(&record, &Name::QuickNode.scenario(), &mut findings);
+        assert_eq!(findings.broken(), broken);
+    }
+}
+
+/// Node 0 is down from slot 100 to 175, and its consumer has each block by `live_slot` or 1 ms
+/// after its send. Node 1's has each after 1 ms.
+fn downtime(live_slot: u64) -> Record {
+    let mut record = faultless();
+    record.nodes.append(&mut faultless().nodes);
+    record.nodes[0].runs[0].stopped_us = HONEST * SLOT_US;
+    record.nodes[0].runs.push(Run { started_us: 175 * SLOT_US, ..Run::default() });
+    record.nodes.iter_mut().for_each(|node| node.lives[0].entries.clear());
+    record.sent.slots.clear();
+    for slot in HONEST..300 {
+        let sent_us = slot * SLOT_US;
+        let set =
+            SignedSet { first_sent_us: sent_us, enough_sent_us: sent_us, ..Default::default() };
+        let block = event(Kind::Block(proto::Block { slot, ..Default::default() }));
+        let had_us = [(sent_us + MS).max(live_slot * SLOT_US), sent_us + MS];
+        for (node, at_us) in record.nodes.iter_mut().zip(had_us) {
+            let seen = [range(slot, &set), block.clone()].map(Seen::Event);
+            node.lives[0].entries.extend(seen.map(|seen| Entry { at_us, seen }));
+        }
+        record.sent.slots.insert(slot, SignedSlot { conduct: Conduct::Honest, sets: vec![set] });
+    }
+    record
+}
+
+#[test]
+fn slow_catching_up_and_slowed_peers_are_caught() {
+    let broken = |live_slot, doctor: Doctor| {
+        let (mut record, mut findings) = (downtime(live_slot), Findings::default());
+        doctor(&mut record);
+        super::catching_up::speed(&record, &mut findings);
+        findings.broken()
+    };
+    assert_eq!(broken(250, |_| {}), [""; 0]);
+    assert_eq!(broken(251, |_| {}), ["catch-up-time"]);
+    assert_eq!(broken(200, |r| _ = entries(r).remove(1)), ["catch-up-time"]);
+    let behind: Doctor = |r| entries(r).iter_mut().for_each(|it| it.at_us += SLOT_US);
+    assert_eq!(broken(200, behind), ["catch-up-time"]);
+    // Only slots 180 to 184 are late.
+    let slowed: Doctor =
+        |r| r.nodes[1].lives[0].entries[160..170].iter_mut().for_each(|it| it.at_us += 50 * MS);
+    assert_eq!(broken(200, slowed), ["peer-latency"]);
+    assert_eq!(broken(200, |r| _ = r.sent.slots.remove(&150)), ["load-offered"]);
+}

@@ -27,9 +27,9 @@ all shapes, on the first run: the wire format's page is enough to write a leader
 | A fresh node turned 496 packets away, 0.5 s into full load | `no-overload`, once in 269 s, on eight cores shared with the senders | Every block still completed. [Not seen](#results-at-the-first-limits) in four later runs, two of them before fec7a4a changed when packets are turned away. So those runs don't show that it is gone. |
 | With a log shorter than the window, a late fragment can release a range whose bytes are next to be trimmed | a consumer 2.7 s behind got `too_old` from a 1 GiB log at full load | First hidden by longer logs in the audit, then [fixed](commit-size-and-trimming.md). The first limits are back: 4, 64 and 1,024 MiB. |
 | Fetches of 40 MB blocks broke the memory limit | at 256 MiB, peaks of 508 MiB in `load-wipes` and 760 MiB in `big-blocks` | Fixed in f899198: at most 100 and 129 MiB. |
-| A node that was down for longer than the window says that it has caught up without the window's oldest blocks | `big-blocks`, `complete`. It started at tip 1316 with a window from 1276, was ready 2.8 s later, and gave 1278 and 1281 as `expired` | Open at 7fb5800. The window moves on while the node catches up. |
-| A block that leaves the window just after such a start gets no event | `big-blocks`, `gap`. Started at tip 1300: a `gap` up to 1259, and nothing of 1260 | Open at f899198. |
-| After a wipe, a block in the window is trimmed before older ones | `big-blocks`, `caught-up`. Slot 1332 was `too_old` at tip 1366, with a window of 40 and a log of 1.9 windows | Open at f899198. Live slots are logged first, so the log needs two windows, not the documented four thirds. |
+| A node that was down for longer than the window says that it has caught up without the window's oldest blocks | `big-blocks`, `complete`. It started at tip 1316 with a window from 1276, was ready 2.8 s later, and gave 1278 and 1281 as `expired` | Fixed in d88afe3, which holds the window's tail. [Confirmed](#catching-up). |
+| A block that leaves the window just after such a start gets no event | `big-blocks`, `gap`. Started at tip 1300: a `gap` up to 1259, and nothing of 1260 | Not seen since d88afe3, in three runs. The one run of its parent did not show it either. |
+| After a wipe, a block in the window is trimmed before older ones | `big-blocks`, `caught-up`. Slot 1332 was `too_old` at tip 1366, with a window of 40 and a log of 1.9 windows | The documented size was wrong. Live slots are logged first, so with peers the log needs about 2.7 windows, not four thirds. The node had delivered the block, and refused by name. |
 
 ## The audit's own mistakes
 
@@ -122,6 +122,52 @@ At 014c352, each on its own idle 8-core AMD EPYC virtual machine, seed 1. Latenc
 
 007b7e3 passed 21 power losses each way too. `load` also passed at 007b7e3, 800ddd8 and f899198, with a p99 of 12 to 21 ms.
 `big-blocks` failed `complete` at f899198 and 7fb5800 as well. It can pass by luck, since only every third slot has a block.
+
+## A review of the changed checks
+
+A second pass, again without the node's source, compared each changed check with the one at 007b7e3.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `log-limit` | a kill may leave one commit, not an eighth of the memory limit | Stricter in every scenario. The allowance grew with the log, so it now stops at the documented 8 MiB and one set. |
+| `streams-all` | events with `seq` 0 leave the consumer's place alone | Weaker in one case: a high number from before a wipe could pass for having read the new log. `log_changed` now resets it. |
+| `complete` | a block that left the window during an outage need only be named | The same in every older scenario, since none kept a peer down that long. A sum overflowed for a block that was not wholly sent, which is fixed. |
+| `caught-up` | it asks from the window's first slot, and again after `too_old` | Weaker in one case: after a refusal it took the second answer for the first. It now takes the first answer to any consumer. |
+
+Both older forms of `caught-up` also took the window at the first answer, so they never looked at the blocks that slid out
+while the node caught up. It now takes the window at the start.
+
+It also failed a node for a block that had been delivered and then rightly trimmed. A longer log would have hidden the case,
+and excusing every `too_old` would pass a node that never had the block. So the excuse [needs evidence](../audit/README.md#caught-up)
+from other consumers. If none happened to read the block from that log, the check fails.
+
+## Catching up
+
+These ran on the 32-core machine, at a load average of 20 to 36 that includes the audit.
+
+| `big-blocks` | Seed | `caught-up` | `complete` | Starts with a trimmed block |
+| --- | --- | --- | --- | --- |
+| dc35e4f, just before the fix | 1 | 6 of 181 broken | 1 of 453 broken | 1 |
+| 564c0d7 | 1 | 194 kept | 457 kept | 1 |
+| 564c0d7 | 2, 3 | all kept | all kept | 0 |
+
+The default scenarios and `cluster` passed at 564c0d7 too.
+
+`catch-up` ran three times at 564c0d7, with four nodes and their senders on 24 cores and one disk. Other work took about a third of the
+machine. Latencies are the worst peer's p99, from the call to node 0.
+
+| Seed | The node's stake | Served after | Live after | Before any fault | While it is down | While it catches up |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 40% | 12.7 s | 16.7 s | 52 ms | 432 ms | 46 ms |
+| 2 | 20% | 12.9 s | 17.3 s | 44 ms | 33 ms | 51 ms: **failed** |
+| 3 | 40% | 12.6 s | 17.3 s | 70 ms | 545 ms | 32 ms |
+
+Every block reached every node. The median while catching up was 4 to 7 ms. In the failed run nearly all of the late sets came in
+the 3 s after the start. The tail is no better before any fault, so these runs can't tell the node from the machine. That needs an idle one.
+
+A dead relay with 40% of the stake costs far more: a median of 225 ms at the two peers that depend on the tree. The likely cause
+is that a few sets in a hundred then get under 32 of their 64 fragments, and each holds up its slot until repair. The 50 ms are promised from a set's
+k-th position, which the audit can't see there, so it prints this and does not judge it.
 
 ## Limits
 

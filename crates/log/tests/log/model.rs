@@ -37,6 +37,7 @@ pub fn read_all(reader: &LogReader) -> Result<Records, LogError> {
         if page.entries.is_empty() {
             return Ok(records);
         }
+        reader.will_read(page.entries.iter().map(|entry| (entry.position, 16 << 10)));
         for entry in page.entries {
             assert!(entry.position >= from && entry.position < page.next);
             from = entry.position.after();

@@ -65,8 +65,9 @@ fn readers_race_a_wrapping_writer() {
     let mut seen = Vec::new();
     while !writer.is_finished() {
         let outside = LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap()));
-        for read in [read_all(&reader), outside.and_then(|outside| read_all(&outside))] {
-            match read {
+        let ahead = outside.clone().map(|outside| outside.reading_ahead());
+        for racer in [ahead, outside, Ok(reader.reading_ahead()), Ok(reader.clone())] {
+            match racer.and_then(|racer| read_all(&racer)) {
                 Ok(records) if seen.len() < 200 => seen.push(records),
                 Ok(_) | Err(LogError::Trimmed { .. }) => {}
                 Err(other) => panic!("{other}"),

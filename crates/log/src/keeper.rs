@@ -265,54 +265,16 @@ impl Work {
 
 #[cfg(test)]
 mod tests {
-    use std::io;
-    use std::path::Path;
-    use std::sync::atomic::AtomicU64;
-
     use super::*;
-    use crate::{Disk, DiskFile, SimDisk};
-
-    /// An hour passes between any two readings of its clock.
-    struct Stalling(SimDisk, AtomicU64);
-
-    impl Disk for Stalling {
-        fn folder(&self) -> &Path {
-            self.0.folder()
-        }
-        fn list(&self) -> io::Result<Vec<(String, u64)>> {
-            self.0.list()
-        }
-        fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-            self.0.open(name)
-        }
-        fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-            self.0.open_or_create(name)
-        }
-        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-            self.0.rename(from, to)
-        }
-        fn remove(&self, name: &str) -> io::Result<()> {
-            self.0.remove(name)
-        }
-        fn sync_folder(&self) -> io::Result<()> {
-            self.0.sync_folder()
-        }
-        fn random(&self) -> u64 {
-            self.0.random()
-        }
-        fn now(&self) -> Duration {
-            Duration::from_secs(self.1.fetch_add(3600, Ordering::Relaxed))
-        }
-        fn allows_threads(&self) -> bool {
-            true
-        }
-    }
+    use crate::SimDisk;
 
     #[test]
     fn the_pause_after_a_stalled_write_holds_up_neither_the_writer_nor_a_stop() {
         let ends: [fn(Keeper); 2] = [|mut keeper| _ = keeper.take_spare(1).unwrap(), drop];
         for end in ends {
-            let disk = Arc::new(Stalling(SimDisk::new(1), 0.into()));
+            // An hour passes between any two readings of the clock.
+            let mut hours = (0..).map(Duration::from_hours);
+            let disk = Arc::new(SimDisk::new(1).with_threads(move || hours.next().unwrap()));
             let folder = Folder::open_or_create(disk, 7).unwrap();
             let mut keeper = Keeper::new(folder.clone(), 4 * FILL_BYTES, None).unwrap();
             keeper.assign(Chore::Prepare { segment: 1, fill: true });

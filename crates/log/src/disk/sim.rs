@@ -135,6 +135,8 @@ struct State {
     syncs_until_failure: Option<u64>,
     capacity_bytes: Option<u64>,
     refuses_name_changes: bool,
+    /// From [`SimDisk::with_threads`].
+    clock: Option<Box<dyn FnMut() -> Duration + Send>>,
 }
 
 impl State {
@@ -200,7 +202,14 @@ impl SimDisk {
             syncs_until_failure: None,
             capacity_bytes: None,
             refuses_name_changes: false,
+            clock: None,
         })))
+    }
+
+    /// Lets the log start its threads, and tells it the time by `clock`. Runs then no longer repeat.
+    pub fn with_threads(self, clock: impl FnMut() -> Duration + Send + 'static) -> Self {
+        self.0.lock().clock = Some(Box::new(clock));
+        self
     }
 
     /// How many steps have been taken.
@@ -375,11 +384,11 @@ impl Disk for SimDisk {
     }
 
     fn now(&self) -> Duration {
-        Duration::ZERO
+        self.0.lock().clock.as_mut().map_or(Duration::ZERO, |clock| clock())
     }
 
     fn allows_threads(&self) -> bool {
-        false
+        self.0.lock().clock.is_some()
     }
 }
 

@@ -1,4 +1,4 @@
-//! `keelway tail` and `keelway fetch` as processes, against a node that is killed.
+//! `keelway tail` and `keelway fetch` as processes, across a kill and across an upgrade.
 
 mod support;
 
@@ -106,4 +106,46 @@ fn tail_waits_and_resumes_and_fetch_gives_the_same_block() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(cause), "{args}");
     }
     assert!(!folder.join("unknown").exists());
+}
+
+/// Version 0.1.0 wrote `released/data`, and its `tail --json` printed `released/events.jsonl`. Both
+/// must never be made anew. Slot 14 lacks its last set, and slots 1 to 3 have left the window.
+#[test]
+fn a_released_folder_and_its_cursors_go_on_exactly() {
+    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released");
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, leader) = (folder.path(), leader());
+    let copy = Command::new("cp").arg("-r").arg(released.join("data")).arg(folder).status();
+    assert!(copy.unwrap().success());
+    let schedule = Schedule::from_leaders((0..16).map(|slot| (slot, leader.public())));
+    schedule.write_file(folder.join("schedule.json")).unwrap();
+    let printed = |args| keelway(folder, args).output().unwrap().stdout;
+    let verdict = String::from_utf8(printed("log verify --schedule schedule.json")).unwrap();
+    assert!(verdict.contains("7 sets and 1 proofs.\nNo damage"), "{verdict}");
+
+    let summary: Value = serde_json::from_slice(&printed("slot 2 --json")).unwrap();
+    assert_eq!((&summary["reason"], &summary["drop_count"]), (&"expired".into(), &1.into()));
+
+    let plan = BlockPlan { chain_version: 7, slot: 14, parent_offset: 14, parent_id: [0; 32] };
+    let sets: Vec<_> =
+        BlockEncoder::new(plan).finish(&leader, Shape { k: 2, m: 2 }, &[14; 3000]).collect();
+    let _node = node_with(folder, &sets[1..]);
+    let events = std::fs::read_to_string(released.join("events.jsonl")).unwrap();
+    let events: Vec<Value> = events.lines().map(|line| line.parse().unwrap()).collect();
+    let resumed =
+        |event: &Value| format!("tail --json --cursor {}", event["cursor"].as_str().unwrap());
+    let starts = std::iter::once("tail --json".into()).chain(events.iter().map(resumed));
+    for (seen, start) in starts.enumerate() {
+        let mut tail = Tail::start(folder, &start);
+        for mut event in events[seen..].iter().cloned() {
+            let [line] = tail.expect([event["event"].as_str().unwrap()]);
+            // `tail` hashes only the blocks that it has seen from their start.
+            if seen > 0 && event["event"] == "block" && line.get("sha256").is_none() {
+                event.as_object_mut().unwrap().remove("sha256");
+            }
+            assert_eq!(line, event, "from {start}");
+        }
+        let [_, _, block] = tail.expect(["restart", "range", "block"]);
+        assert_eq!((&block["slot"], &block["bytes"]), (&14.into(), &3000.into()));
+    }
 }

@@ -62,3 +62,16 @@ bytes, so lengths are now checked before a list is read.
 
 The oldest seat went first, so three peers with unread answers could turn out an honest peer on a slow link. Since 986699a it is the oldest of the
 peer with the most.
+
+## Calls that come at once
+
+Long calls and unread answers share 6 MiB of seats. A test whose 510 connections each called as soon as they were made stayed within
+the plan, because the handshakes paced it. When all of them connected first, two holes showed, on two cores:
+
+| Growth of the node's peak, against a limit of 26.7 MiB | Before | After |
+| --- | --- | --- |
+| Polls of a window with 32,000 holes | 67–70 MiB | 11 MiB |
+| The longest calls | 24–26 MiB, and one failure in two | 19–22 MiB |
+
+- An answer gets its seat only once it is made, and every waiting poll was answered before any took one. Now two are answered at a time.
+- A call that lost its seat keeps its memory until its task runs. Now the call that took the seat lets that happen before it is read.

@@ -14,7 +14,7 @@ use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::door::Door;
@@ -35,6 +35,8 @@ const WAITING_BYTES: usize = 6 << 20;
 const TLS_BUFFER_BYTES: usize = 64 << 10;
 /// Every connection may hold a call of this size, which is a poll of 1,000 slots or a usual proof.
 const SMALL_CALL_BYTES: usize = 4 << 10;
+/// Polls that are being answered. An answer has no seat until it is made, and can take 512 kB.
+const POLLS_TAKEN: usize = 2;
 /// Proofs that wait for the owners.
 const PROOFS_TAKEN: usize = 8;
 /// Requests that read the log at one time.
@@ -52,6 +54,7 @@ struct Server<H> {
     waiting: Mutex<Seats<PublicKey>>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
     workers: Arc<Semaphore>,
+    polls: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
 }
 
@@ -71,6 +74,7 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
         waiting: Mutex::new(Seats::new(WAITING_BYTES)),
         accounts: Mutex::default(),
         workers: Arc::new(Semaphore::new(WORKERS)),
+        polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
         proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
     });
     let mut door = Door::new();
@@ -166,9 +170,14 @@ impl<H: Host> Server<H> {
                 sleep_until(service.started + opens_at).await;
             }
             let seat = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(peer, bytes));
+            if seat.is_some() {
+                // Those who lost their seats to it free their calls first.
+                yield_now().await;
+            }
             let (call, room) = tokio::select! {
-                next = self.next_call(&mut receiver) => next?,
+                biased;
                 Some(_) = OptionFuture::from(seat) => return Ok(()),
+                next = self.next_call(&mut receiver) => next?,
             };
             // A task of its own, so that turning this connection out can't make the work free.
             let reply = self.clone().reply_and_charge(peer, call, (turn, room));
@@ -188,15 +197,15 @@ impl<H: Host> Server<H> {
     async fn next_call(
         &self,
         receiver: &mut Receiver<Call>,
-    ) -> io::Result<(Call, Option<OwnedSemaphorePermit>)> {
+    ) -> io::Result<(Call, OwnedSemaphorePermit)> {
         let (call, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
         self.service.count(Counter::ReceivedBytes, bytes);
         let room = match call.request {
-            Request::Holdings { .. } => None,
-            Request::TakeProof(_) => Some(permit(&self.proofs).await?),
-            _ => Some(permit(&self.workers).await?),
+            Request::Holdings { .. } => &self.polls,
+            Request::TakeProof(_) => &self.proofs,
+            _ => &self.workers,
         };
-        Ok((call, room))
+        Ok((call, permit(room).await?))
     }
 
     /// A reply is charged before it is sent, or hanging up would make requests free.
@@ -204,7 +213,7 @@ impl<H: Host> Server<H> {
         self: Arc<Self>,
         peer: PublicKey,
         Call { id, request }: Call,
-        _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
+        _permits: (OwnedSemaphorePermit, OwnedSemaphorePermit),
     ) -> io::Result<Bytes> {
         let request = Arc::new(request);
         let (answer, work) = self.answer(&request).await?;

@@ -7,7 +7,7 @@ peers. Only the second checked parity ranges. A set that comes as data alone hid
 recovered, so a log can hold every set of such a block. `parity_ranges_that_meet_are_fetched_from_no_source` then got
 the block from that node. Neither walk checked the chain version or the limit of 16,384 sets.
 
-Now the archive only follows roots, and `BlockCheck` has all the rules. A set that has the wanted root and breaks a
+Now the archive only follows roots, in one walk that reads ahead and also answers peers, and `BlockCheck` has all the rules. A set that has the wanted root and breaks a
 rule ends the fetch at once, since every source has the same set under that root.
 
 ## Where the bytes wait
@@ -51,3 +51,6 @@ A peer kept its place for as long as it gave a set every 2 s, and was never aske
 eight peers that trickled kept out one that would have given everything (it gave 0 of 60 sets), and a block split
 between two peers was `not_found` if the holder of its start answered first. Now a peer keeps its place only if it gave
 over a third of what came in the last 2 s, and any peer is asked again, after the others, once the wanted root has changed.
+
+That includes a peer that failed. At first a broken connection or a late answer counted as lacking the root then wanted, so one such
+fault at a block's only holder gave `not_found`, however much had come. Now a failure ends a peer's part only if nothing came before it in that visit.

@@ -83,9 +83,10 @@ on the same disk, the new code fell to 0.1–0.2 GB/s and the old to 0.06–0.13
 **"Live p99 unharmed" is not shown.** With no reader at all it was 15–295 ms on the cores at hand, which hid any effect.
 
 gRPC keeps about 400 KB and a batch or two for each stalled consumer, outside the log's budget. 32 that stalled in a backlog
-raised a node's peak by 144–274 MiB before, and now by 67–80. Batches of 96 KiB, in place of 512, gave 40–42 at the same speed.
+raised a node's peak by 144–274 MiB with the shared cache, and by 67–80 without it. Batches then went from 512 KiB to 96, which
+gives 40–42 at the same speed.
 
-A peer that serves a block backwards names no sets, so each is a lone read.
+A peer's `Chain` request names its sets too, last first. Hints are sorted before they are joined, so the direction makes no difference.
 
 ## Commands
 
@@ -100,6 +101,5 @@ starting the process. These figures are from the time of the shared cache.
 | `fetch` from a peer, ms | 74–104 | 56–62 | 452–516 |
 
 The run of the old code on 40 MB blocks lost blocks while filling its log, and gave no figure. `tail` now reads
-the socket on one thread and prints on another, and `--json` shares its two hashes between two threads. A peer serves a
-block backwards, which made every set a lone read; chunks were made to double in that direction too. The rest of a fetch from a
+the socket on one thread and prints on another, and `--json` shares its two hashes between two threads. Most of a fetch from a
 peer is 81 requests and their checks, in turn, and the default rate limit would allow about 200 ms.

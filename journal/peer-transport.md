@@ -58,14 +58,14 @@ bytes, so lengths are now checked before a list is read.
 | --- | --- | --- |
 | Long calls queue for permits, first come first served | | Dropped. A peer that sits on a permit stalls everyone behind it. |
 | Seats by size: 10 MB for long calls and unread answers, 512 connections | 28–34 MiB | Over the 28 MB planned. TLS buffers up to 50 kB a connection. |
-| **The same with 6 MB and 256 connections** | 20–25 MiB | Chosen, b17c78f. A node has four partners, so on average it serves four. |
+| The same with 6 MB and 256 connections | 20–25 MiB | b17c78f, and cut again below. A node has four partners, so on average it serves four. |
 
 The oldest seat went first, so three peers with unread answers could turn out an honest peer on a slow link. Since 986699a it is the oldest of the
 peer with the most.
 
 ## Calls that come at once
 
-Long calls and unread answers share 6 MiB of seats. A test whose 510 connections each called as soon as they were made stayed within
+A test whose 510 connections each called as soon as they were made stayed within
 the plan, because the handshakes paced it. When all of them connected first, two holes showed, on two cores:
 
 | Growth of the node's peak, against a limit of 26.7 MiB | Before | After |
@@ -75,3 +75,13 @@ the plan, because the handshakes paced it. When all of them connected first, two
 
 - An answer gets its seat only once it is made, and every waiting poll was answered before any took one. Now two are answered at a time.
 - A call that lost its seat keeps its memory until its task runs. Now the call that took the seat lets that happen before it is read.
+
+The longest calls, sent as each connects, still took 24–27 MiB and failed one run in six beside other tests. About 5 MiB of that is free memory in other
+threads' heaps: with one heap it was 19. Counting a call at twice its size changed nothing. So the bounds were cut:
+
+| Connections | Proofs that wait for the owners | Seats | Growth, either way of calling |
+| --- | --- | --- | --- |
+| 192 | 4 | 6 MiB | 21–25 MiB in 32 runs |
+| **192** | **4** | **5 MiB** | 19–22 MiB in 24 runs |
+
+The price is that only seven full answers can wait for slow links at once. An eighth closes a connection, and that peer draws another partner.

@@ -26,11 +26,11 @@ use crate::repair::Readiness;
 use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
 
 /// TLS buffers up to 50 kB for each.
-const CONNECTIONS: usize = 256;
+const CONNECTIONS: usize = 192;
 /// One for repair, and one for each fetch.
 const CONNECTIONS_PER_PEER: usize = 1 + super::CONCURRENT_FETCHES;
 /// Long calls that wait to be worked on, and answers that wait for a peer to read them.
-const WAITING_BYTES: usize = 6 << 20;
+const WAITING_BYTES: usize = 5 << 20;
 /// What TLS may buffer of an answer, which is counted with it.
 const TLS_BUFFER_BYTES: usize = 64 << 10;
 /// Every connection may hold a call of this size, which is a poll of 1,000 slots or a usual proof.
@@ -38,7 +38,7 @@ const SMALL_CALL_BYTES: usize = 4 << 10;
 /// Polls that are being answered. An answer has no seat until it is made, and can take 512 kB.
 const POLLS_TAKEN: usize = 2;
 /// Proofs that wait for the owners.
-const PROOFS_TAKEN: usize = 8;
+const PROOFS_TAKEN: usize = 4;
 /// Requests that read the log at one time.
 const WORKERS: usize = 2;
 /// Most of the time for a set goes on waiting for the disk, so a request is spread over threads.

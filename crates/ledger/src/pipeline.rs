@@ -195,7 +195,8 @@ impl<B: Books> Pipeline<B> {
         self.pass_commands();
     }
 
-    fn pass_commands(&mut self) {
+    /// Tells the owners what the books have to say. Only a tick of the books makes this necessary.
+    pub fn pass_commands(&mut self) {
         for command in self.output.commands.drain(..).chain(self.books.take_commands()) {
             match command.key() {
                 Some(key) => self.owners[self.router.owner_of(key)].command(command),

@@ -110,7 +110,10 @@ impl View {
                 // It takes no more packets, not even a proof.
                 SlotStatus::Closed => return None,
             };
-            Some((slot, SlotView { ended, ..SlotView::default() }))
+            Some((
+                slot,
+                SlotView { ended, resumptions: sequencer.resumptions(slot), ..SlotView::default() },
+            ))
         });
         let mut view = Self { tip: window.tip, slots: slots.collect(), congested: false };
         for needs in sequencer.needs(window) {

@@ -32,8 +32,8 @@ pub use proof::{ProofError, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use route::Router;
 pub use sequencer::{
-    IncompleteSet, LEAST_SPARE_SETS, MAX_SETS_PER_SLOT, SETS_RESERVED_PER_SLOT, Sequencer,
-    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    IncompleteSet, LEAST_SPARE_SETS, MAX_SETS_PER_SLOT, Resumptions, SETS_RESERVED_PER_SLOT,
+    Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use slot_set::SlotSet;
 pub use strum::VariantArray;

@@ -7,6 +7,8 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use crate::SETS_RESERVED_PER_SLOT;
+
 /// The most that one fragment adds to the reports: a claim with two witnesses, and its part of a set.
 const REPORT_BYTES_PER_FRAGMENT: usize = 4608;
 
@@ -21,15 +23,22 @@ pub struct MemoryLimits {
     /// For the fragments of incomplete sets. Dropping starts at three quarters of it, which leaves
     /// the owners time to act before packets have to be turned away.
     pub incomplete_bytes: usize,
-    /// Finished and dropped sets in memory beyond each slot's
-    /// [reserve](crate::SETS_RESERVED_PER_SLOT), for all slots together. Past this, slots away from
-    /// the tip are parked in the log. It can't hold below [`LEAST_SPARE_SETS`](crate::LEAST_SPARE_SETS).
+    /// A slot of the window with no more finished and dropped sets is never parked. Only tests have
+    /// reason to go below [`SETS_RESERVED_PER_SLOT`].
+    pub reserved_sets: usize,
+    /// Finished and dropped sets in memory beyond each slot's reserve, for all slots together. Past
+    /// this, slots away from the tip are parked in the log. It can't hold below
+    /// [`LEAST_SPARE_SETS`](crate::LEAST_SPARE_SETS).
     pub spare_sets: usize,
 }
 
 impl Default for MemoryLimits {
     fn default() -> Self {
-        Self { incomplete_bytes: 128 << 20, spare_sets: 131_072 }
+        Self {
+            incomplete_bytes: 128 << 20,
+            reserved_sets: SETS_RESERVED_PER_SLOT,
+            spare_sets: 131_072,
+        }
     }
 }
 

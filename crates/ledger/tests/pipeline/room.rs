@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keelway_fragment::Shape;
 use keelway_reassembly::{
     ConflictKind, DropReason, Event, LEAST_SPARE_SETS, MAX_SETS_PER_SLOT, MemoryLimits, Outcome,
-    Record, SETS_RESERVED_PER_SLOT, Window,
+    Record, SETS_RESERVED_PER_SLOT, SlotStatus, Window,
 };
 
 use crate::rig::*;
@@ -22,7 +22,7 @@ fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
 }
 
 fn setup(spare_sets: usize) -> Setup {
-    let memory = MemoryLimits { incomplete_bytes: 8 << 20, spare_sets };
+    let memory = MemoryLimits { incomplete_bytes: 8 << 20, spare_sets, ..MemoryLimits::default() };
     Setup { window: at(TIP), memory, log_bytes: 4 << 30, ..Setup::default() }
 }
 
@@ -93,6 +93,60 @@ fn the_largest_block_completes_however_many_other_slots_are_hostile() {
 }
 
 #[test]
+fn away_from_the_tip_idle_slots_make_way_for_a_block_that_outgrows_its_reserve() {
+    let mut rig = Rig::with(setup(6_000));
+    rig.send(&first_parity(&block(920, &[SINGLE; 3_000])[1..]));
+    let honest = block(909, &[SINGLE; 3_000]);
+    rig.send(&first_parity(&honest));
+    rig.assert_delivered(&honest);
+    assert!(was_parked(&rig, 920));
+    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0);
+}
+
+#[test]
+fn a_flood_that_keeps_resuming_is_bounded_and_never_takes_another_slots_reserve() {
+    let mut rig = Rig::with(setup(100));
+    let flood = first_parity(&block(920, &[SINGLE; 8_000])[1..]);
+    rig.send(&flood);
+    assert!(tracked(&rig) <= SETS_RESERVED_PER_SLOT + 100, "{} sets", tracked(&rig));
+    let honest = block(909, &[SMALL; 1_300]);
+    for sets in honest.chunks(100) {
+        send_twice(&mut rig, &flood);
+        rig.send(&everything(sets));
+    }
+    rig.assert_delivered(&honest);
+}
+
+#[test]
+fn a_complete_block_that_is_parked_still_shows_conflicts_and_is_not_delivered_again() {
+    for restart in RESTARTS {
+        let mut rig = Rig::with(setup(0));
+        let sets = begin_large(&mut rig, TIP, &[]);
+        park_the_tip(&mut rig);
+        restart(&mut rig);
+        rig.send(&everything(&block(TIP + 1, &[SMALL])));
+        assert_eq!(rig.proven_conflicts(), [ConflictKind::ParentRoot]);
+
+        let before = rig.pipeline.counters().recoveries;
+        send_twice(&mut rig, &everything(&sets));
+        assert_eq!(rig.pipeline.counters().recoveries, before);
+        send_twice(&mut rig, &sets[5].edited(|_| {}).fragments);
+        assert_eq!(rig.proven_conflicts()[1..], [ConflictKind::Equivocation]);
+        rig.assert_delivered(&sets);
+    }
+}
+
+#[test]
+fn a_jump_of_the_clock_ends_no_held_slot_while_the_window_has_reserves_for_all() {
+    let (mut rig, sets) = (Rig::with(setup(0)), block(TIP, &[SMALL; 10]));
+    rig.send(&everything(&sets[1..]));
+    rig.move_window(Window { first: TIP - 10, expire_below: TIP - 150, ..at(TIP + 200) });
+    rig.move_window(at(TIP));
+    rig.send(&sets[0].fragments);
+    rig.assert_delivered(&sets);
+}
+
+#[test]
 fn a_parked_block_completes_and_none_of_its_sets_is_recovered_twice() {
     for restart in RESTARTS {
         let mut rig = Rig::with(setup(0));
@@ -128,7 +182,7 @@ fn parking_drops_no_incomplete_set_and_one_that_completes_resumes_its_slot() {
 
 #[test]
 fn a_parked_set_keeps_its_root_and_what_it_relayed() {
-    let memory = MemoryLimits { incomplete_bytes: 1 << 20, spare_sets: 0 };
+    let memory = MemoryLimits { incomplete_bytes: 1 << 20, ..setup(0).memory };
     let relay = Some(Arc::new(|key: keelway_fragment::SetKey, _| key.index < 30 * 32) as _);
     for is_honest in [true, false] {
         let mut rig = Rig::with(Setup { memory, relay: relay.clone(), ..setup(0) });
@@ -177,6 +231,33 @@ fn parking_does_not_lift_a_slots_limit_of_sets() {
 }
 
 #[test]
+fn a_peer_that_gets_only_the_logged_sets_of_a_slot_with_too_many_abandons_it_too() {
+    let (mut rig, sets) = (Rig::with(setup(0)), block(TIP, &[SINGLE; MAX_SETS_PER_SLOT + 100]));
+    rig.send(&first_parity(&sets[1..]));
+    let logged = rig.logged.iter().filter_map(|logged| match logged.record {
+        Record::Set(set) => Some(sets[set.claim.key.index as usize].parity()[0].clone()),
+        _ => None,
+    });
+    let mut peer = Rig::with(setup(0));
+    peer.send(&logged.collect::<Vec<_>>());
+    assert_eq!([rig.story(TIP), peer.story(TIP)], ["A", "A"]);
+}
+
+#[test]
+fn fragments_that_come_only_while_their_slots_are_parked_still_count() {
+    let mut rig = Rig::with(setup(0));
+    let blocks = [900, 902, 904].map(|slot| begin_large(&mut rig, slot, &[SMALL; 2]));
+    tick(&mut rig);
+    let packets = blocks.iter().flat_map(|sets| everything(&sets[..2])).collect::<Vec<_>>();
+    let before = rig.pipeline.counters().packets();
+    rig.send(&packets);
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    (0..6).for_each(|_| tick(&mut rig));
+    blocks.iter().for_each(|sets| rig.assert_delivered(sets));
+    assert_eq!(rig.pipeline.counters().packets() - before, packets.len() as u64);
+}
+
+#[test]
 fn replays_resume_one_large_slot_a_tick_and_starve_no_other() {
     let mut rig = Rig::with(setup(0));
     let blocks = [900, 901, 902, 903].map(|slot| block(slot, &[SINGLE; 1_500]));
@@ -212,12 +293,16 @@ fn another_leaders_sets_never_end_a_slot_that_the_root_holds() {
 
 #[test]
 fn a_stop_is_clean_though_its_drops_overfill_the_room() {
-    let mut rig = Rig::with(setup(100));
-    let ended = begin_large(&mut rig, 900, &[]);
-    rig.assert_delivered(&ended);
+    let window = Window { first: 0, expire_below: 0, ..at(TIP) };
+    let (mut rig, held) = (Rig::with(Setup { window, ..setup(100) }), block(2, &[SMALL; 10]));
+    rig.send(&everything(&held));
+    rig.assert_delivered(&held);
     let sets = begin_large(&mut rig, TIP, &[SMALL; 200]);
     rig.send(&first_parity(&sets[..200]));
+    let is_closed = |rig: &Rig| rig.pipeline.books.sequencer().status(2) == SlotStatus::Closed;
+    assert!(!is_closed(&rig));
     rig.stop_and_start();
+    assert!(is_closed(&rig));
     assert!(!rig.events().contains(&Event::Restart));
 }
 

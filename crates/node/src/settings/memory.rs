@@ -80,6 +80,7 @@ impl MemoryPlan {
             sets: MemoryLimits {
                 incomplete_bytes: (percent(72) - tables) as usize,
                 spare_sets: (spare_bytes / SPARE_SET_BYTES) as usize,
+                ..MemoryLimits::default()
             },
             signature_table_bytes: tables as usize,
             ledger_queue_bytes: percent(9) as usize,

@@ -55,7 +55,7 @@ impl Repairer {
         out: &mut Vec<Action>,
     ) {
         let Some(plan) = self.plans.get(&slot) else { return };
-        if !plan.is_stalled() && self.catch_up.is_none() {
+        if mine.resumptions.is_awaited || (!plan.is_stalled() && self.catch_up.is_none()) {
             return;
         }
         // After a failure whole sets are asked for, in case the positions held here were the cause.
@@ -102,6 +102,7 @@ impl Repairer {
                     id,
                     slot,
                     want,
+                    resumptions: mine.resumptions.count,
                     sent_at: now,
                     answered_at: None,
                 });

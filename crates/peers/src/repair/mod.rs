@@ -122,6 +122,8 @@ pub struct Repairer {
     /// The kinds of proof that each slot had at the last step. `None` before the first.
     known_proofs: Option<BTreeMap<u64, u8>>,
     rng: ChaCha8Rng,
+    /// Something on offer is for a slot that waits to resume. It may soon be parked again.
+    awaits_resumption: bool,
     last_id: u64,
     polled_at: Duration,
     rotated_at: Duration,
@@ -140,6 +142,7 @@ impl Repairer {
             readiness: Readiness::NoPeerReached { last_error: None },
             known_proofs: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
+            awaits_resumption: false,
             last_id: 0,
             polled_at: now,
             rotated_at: now,
@@ -165,7 +168,7 @@ impl Repairer {
 
     /// Whether the next change of the view should be followed by a step at once.
     pub fn is_fetching(&self) -> bool {
-        self.partners.iter().any(|partner| !partner.requests.is_empty())
+        self.awaits_resumption || self.partners.iter().any(|partner| !partner.requests.is_empty())
     }
 
     /// Whether a reply or a failure has left anything for a step to do. Most polls find nothing.
@@ -262,6 +265,7 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) -> Duration {
+        self.settle_requests(view, now);
         self.judge_partners(view, now, out);
         self.update_plans(view, now);
         self.relay_new_proofs(view, out);
@@ -294,12 +298,33 @@ impl Repairer {
         self.partners.iter().position(|partner| partner.identity == *peer)
     }
 
-    fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+    /// Closes the requests that are met. What a parked slot turned away is asked for again, first of
+    /// another partner: or one who sends junk could hide behind replays that keep the slot resuming.
+    fn settle_requests(&mut self, view: &View, now: Duration) {
         for at in (0..self.partners.len()).rev() {
             let partner = &mut self.partners[at];
             if partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
             }
+            let before = partner.requests.len();
+            for open in partner.requests.extract_if(.., |open| open.was_turned_away(view)) {
+                if let (Want::Proofs(kinds), Some(plan)) =
+                    (open.want, self.plans.get_mut(&open.slot))
+                {
+                    plan.note_proofs_turned_away(kinds);
+                }
+            }
+            if partner.requests.len() < before {
+                self.partners[at..].rotate_left(1);
+            }
+        }
+        let mut offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
+        self.awaits_resumption = offered.any(|slot| view.slots[slot].resumptions.is_awaited);
+    }
+
+    fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        for at in (0..self.partners.len()).rev() {
+            let partner = &mut self.partners[at];
             if view.congested {
                 let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
                 answered.for_each(|answered_at| *answered_at = now);

@@ -40,6 +40,8 @@ pub(super) struct OpenRequest {
     pub id: u64,
     pub slot: u64,
     pub want: Want,
+    /// How often the slot had resumed when this was sent.
+    pub resumptions: u32,
     pub sent_at: Duration,
     pub answered_at: Option<Duration>,
 }
@@ -55,6 +57,14 @@ impl OpenRequest {
     /// Whether other partners should still leave this to its partner.
     pub fn is_reserved(&self, now: Duration) -> bool {
         now < self.sent_at + RESERVATION
+    }
+
+    /// Whether its answer may have met a parked slot.
+    pub fn was_turned_away(&self, view: &View) -> bool {
+        self.answered_at.is_some()
+            && view.slots.get(&self.slot).is_some_and(|slot| {
+                slot.resumptions.is_awaited || slot.resumptions.count != self.resumptions
+            })
     }
 
     fn is_met(&self, view: &View) -> bool {
@@ -153,7 +163,11 @@ impl Partner {
         };
         self.offers.retain(trim);
         if let Debt::Owes(owed) = &mut self.debt {
-            owed.retain(trim);
+            // A parked slot may have every set of a block, and still have to deliver it.
+            let is_due = |slot: &u64| {
+                view.slots.get(slot).is_some_and(|mine| !mine.ended && mine.resumptions.is_awaited)
+            };
+            owed.retain(|slot, owed| trim(slot, owed) || (owed.id.is_some() && is_due(slot)));
         }
         any_met
     }

@@ -82,6 +82,12 @@ impl SlotPlan {
         self.proofs_fed[0] |= kinds;
     }
 
+    /// Takes back the last [`Self::note_proofs_fed`] of these kinds.
+    pub fn note_proofs_turned_away(&mut self, kinds: u8) {
+        self.proofs_fed[0] &= !kinds | self.proofs_fed[1];
+        self.proofs_fed[1] &= !kinds;
+    }
+
     pub fn has_fetched_proofs(&self) -> bool {
         self.proofs_fed[0] != 0
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keelway_fragment::Positions;
+use keelway_reassembly::Resumptions;
 
 use crate::message::Holding;
 
@@ -27,6 +28,8 @@ pub struct SlotView {
     pub ended: bool,
     /// The incomplete sets, by set index, with the positions held.
     pub partial_sets: Vec<(u32, Positions)>,
+    /// A parked slot turns good answers away.
+    pub resumptions: Resumptions,
 }
 
 impl SlotView {

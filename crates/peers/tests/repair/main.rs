@@ -5,6 +5,7 @@ mod model;
 use std::time::Duration;
 
 use keelway_peers::repair::{POLLS_PER_SLOT, Readiness};
+use keelway_reassembly::Resumptions;
 use model::{Cluster, Role, SLOTS};
 
 const SEEDS: std::ops::Range<u64> = 0..4;
@@ -94,6 +95,35 @@ fn a_congested_node_asks_for_nothing_and_blames_nobody() {
     assert_eq!((counters.requests, counters.fruitless_partners), (0, 0));
     cluster.nodes[1].congested = false;
     cluster.run_until(2, all_have(7));
+}
+
+#[test]
+fn what_a_parked_slot_turns_away_is_asked_for_again_and_nobody_is_blamed() {
+    let mut cluster = ready_cluster(2, 4, 0);
+    cluster.nodes[1].is_parked = true;
+    cluster.give(0, 7, 0..4);
+    for count in 1..10 {
+        cluster.run_until(2, |cluster| cluster.nodes[1].resumptions.is_awaited);
+        let requests = cluster.nodes[1].repairer.counters().requests;
+        cluster.run(3);
+        assert_eq!(cluster.nodes[1].repairer.counters().requests, requests, "asked while it waits");
+        cluster.nodes[1].resumptions = Resumptions { count, is_awaited: false };
+    }
+    cluster.nodes[1].is_parked = false;
+    cluster.run_until(2, all_have(7));
+    assert_eq!(cluster.nodes[1].repairer.counters().fruitless_partners, 0);
+}
+
+#[test]
+fn a_node_is_not_ready_until_a_parked_slot_has_delivered_its_block() {
+    let mut cluster = ready_cluster(2, 4, 0);
+    cluster.wipe(1);
+    (0..2).for_each(|node| cluster.give(node, 7, 0..4));
+    cluster.nodes[1].resumptions.is_awaited = true;
+    cluster.run(5);
+    assert!(!cluster.is_ready());
+    cluster.nodes[1].resumptions = Resumptions { count: 1, is_awaited: false };
+    cluster.run_until(2, Cluster::is_ready);
 }
 
 #[test]

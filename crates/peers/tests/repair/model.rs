@@ -10,6 +10,7 @@ use keelway_fragment::{Root, WholeSet};
 use keelway_peers::repair::{Action, Leaders, Readiness, Repairer, SlotView, View};
 use keelway_peers::serve::{Store, answer};
 use keelway_peers::{Answer, Call, Holding, Message, Peer, PeerList, Proof, Reply, Request};
+use keelway_reassembly::Resumptions;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
@@ -116,6 +117,9 @@ pub struct Node {
     pub repairer: Repairer,
     pub side: u8,
     pub congested: bool,
+    /// Its slots turn answers away, and then wait to resume.
+    pub is_parked: bool,
+    pub resumptions: Resumptions,
     due: Duration,
 }
 
@@ -145,6 +149,8 @@ impl Cluster {
             repairer: Repairer::new(key(n), list.clone(), seed << 16 | n as u64, Duration::ZERO),
             side: 0,
             congested: false,
+            is_parked: false,
+            resumptions: Resumptions::default(),
             due: Duration::ZERO,
         };
         let nodes = (0..count).map(node).collect();
@@ -225,9 +231,10 @@ impl Cluster {
             let node = &mut self.nodes[at];
             if node.role == Role::Honest && node.due <= self.now {
                 let slot_view = |slot| {
-                    let holding = node.log.holding(slot);
+                    let (mut holding, resumptions) = (node.log.holding(slot), node.resumptions);
+                    holding.id = holding.id.filter(|_| !resumptions.is_awaited);
                     let ended = holding.id.is_some() || holding.proof_kinds != 0;
-                    (slot, SlotView { holding, ended, partial_sets: Vec::new() })
+                    (slot, SlotView { holding, ended, resumptions, ..SlotView::default() })
                 };
                 let slots = SLOTS.map(slot_view).collect();
                 let view = View { tip: SLOTS.end, slots, congested: node.congested };
@@ -248,6 +255,9 @@ impl Cluster {
                 }
                 Action::HangUp(_) => {}
                 Action::Ingest(_) if self.nodes[node].congested => {}
+                Action::Ingest(_) if self.nodes[node].is_parked => {
+                    self.nodes[node].resumptions.is_awaited = true;
+                }
                 Action::Ingest(fragments) => self.nodes[node].log.ingest(&fragments),
                 Action::RelayProofs { slot, peers, .. } => {
                     for peer in peers {

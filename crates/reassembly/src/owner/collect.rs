@@ -31,6 +31,7 @@ impl Owner {
         let key = arrival.fragment.key();
         let Some(tracked) = self.sets.get_mut(key) else {
             if !self.sets.may_open_in(key.slot, out) {
+                self.lobby.keep(arrival);
                 return Outcome::TurnedAway;
             }
             self.sets.open(authentic);

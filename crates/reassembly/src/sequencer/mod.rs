@@ -6,7 +6,7 @@
 //!
 //! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
 //! the fact that it was there. An ended slot still logs its sets and reports conflicts.
-//! An open slot can also be *parked*, with most of its claims in the log instead of in memory.
+//! An open or ended slot can also be *parked*, with most of its claims in the log instead of in memory.
 
 mod conflicts;
 mod needs;
@@ -25,6 +25,7 @@ use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
 use keelway_log::Position;
 
 pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
+pub use self::parking::Resumptions;
 pub use self::restore::SequencerSnapshot;
 pub use self::room::{LEAST_SPARE_SETS, SETS_RESERVED_PER_SLOT};
 use self::roots::Roots;
@@ -177,7 +178,10 @@ impl Sequencer {
         turn: &mut Turn<'_>,
     ) {
         let claim = Claim::of_whole(set);
-        if !self.admit(claim, Vec::new(), turn) {
+        let is_one_too_many = self.is_one_too_many(claim.key);
+        if is_one_too_many {
+            self.check_and_deliver(turn);
+        } else if !self.admit(claim, Vec::new(), turn) {
             return;
         }
         let bytes = set.payload().len() as u32;
@@ -185,6 +189,10 @@ impl Sequencer {
         let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
         self.append(Record::Set(logged), set.image(), turn);
         self.counters.sets += 1;
+        if is_one_too_many {
+            // It was logged so that a peer that repairs from this node passes the limit too.
+            return self.close(claim.key.slot, AbandonReason::TooManySets, turn);
+        }
         self.headroom = self.headroom.saturating_sub(1);
         self.unsettled.push(claim.key);
     }
@@ -204,6 +212,11 @@ impl Sequencer {
         if self.is_closed(key.slot) {
             return false;
         }
+        if self.is_one_too_many(key) {
+            self.check_and_deliver(turn);
+            self.close(key.slot, AbandonReason::TooManySets, turn);
+            return false;
+        }
         let slot = self.slots.entry(key.slot).or_default();
         match slot.sets.get(&key.index) {
             Some(known) if known.claim.root != claim.root => {
@@ -215,16 +228,18 @@ impl Sequencer {
                 self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses, turn);
                 return true;
             }
-            None if slot.sets.len() + slot.parking.sets() >= MAX_SETS_PER_SLOT => {
-                self.check_and_deliver(turn);
-                self.close(key.slot, AbandonReason::TooManySets, turn);
-                return false;
-            }
             _ => {}
         }
         slot.file(claim, witnesses);
         self.note_lineage(&claim);
         true
+    }
+
+    fn is_one_too_many(&self, key: SetKey) -> bool {
+        self.slots.get(&key.slot).is_some_and(|slot| {
+            slot.sets.len() + slot.parking.sets() >= MAX_SETS_PER_SLOT
+                && !slot.sets.contains_key(&key.index)
+        })
     }
 
     fn is_closed(&self, slot: u64) -> bool {

@@ -9,16 +9,12 @@ use keelway_fragment::{Positions, SetKey};
 use keelway_log::Position;
 
 use super::room::is_near_tip;
-use super::slot::{Ending, Set};
+use super::slot::{Ending, Set, Slot};
 use super::{Sequencer, Turn};
-use crate::{AbandonReason, Command, Record};
+use crate::{Command, Record};
 
 /// A record of this many is about as large as the largest set's.
 const SETS_PER_RECORD: usize = 512;
-
-/// Replays of old fragments must not keep the log's thread busy. The slot that passes this is the
-/// last to resume until the next tick, apart from those at the tip.
-const RESUMED_SETS_PER_TICK: usize = 1024;
 
 /// A set and the positions that it relayed. A [`Record::Parked`] has a list of these as its blob.
 type ParkedSet = (Set, Positions);
@@ -31,6 +27,15 @@ enum Owners {
         answers: usize,
     },
     Parked,
+}
+
+/// Tells repair whether a slot may have turned authentic fragments away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Resumptions {
+    /// How often it has resumed.
+    pub count: u32,
+    /// It waits for its turn to resume, and opens no set until then.
+    pub is_awaited: bool,
 }
 
 /// One slot's part in this.
@@ -77,6 +82,13 @@ fn read(blob: Option<Bytes>) -> Option<Vec<ParkedSet>> {
 }
 
 impl Sequencer {
+    /// Fragments that came while this stayed the same and was not awaited met no parked slot.
+    pub fn resumptions(&self, slot: u64) -> Resumptions {
+        self.slots.get(&slot).map_or_else(Resumptions::default, |Slot { parking, .. }| {
+            Resumptions { count: parking.resumptions, is_awaited: parking.is_wanted }
+        })
+    }
+
     /// Takes one owner's answer.
     pub(super) fn take_parked(
         &mut self,
@@ -87,9 +99,6 @@ impl Sequencer {
     ) {
         self.check_and_deliver(turn);
         let Some(state) = self.slots.get_mut(&slot) else { return };
-        if state.ending != Ending::Open {
-            return self.close(slot, AbandonReason::Expired, turn);
-        }
         if let Owners::Asked { answers } = state.parking.owners {
             let answers = answers + 1;
             state.parking.owners =
@@ -112,8 +121,10 @@ impl Sequencer {
         }
     }
 
+    /// Replays of old fragments must not keep the log's thread busy. The slot that passes a reserve's
+    /// worth of sets is the last to resume until the next tick, apart from those at the tip.
     pub(super) fn resume_at_tick(&mut self, turn: &mut Turn<'_>) {
-        self.resume_allowance = RESUMED_SETS_PER_TICK;
+        self.resume_allowance = self.limits.reserved_sets;
         self.resume_wanted(turn);
     }
 
@@ -121,10 +132,13 @@ impl Sequencer {
     fn resume_wanted(&mut self, turn: &mut Turn<'_>) {
         let mut wanted: Vec<_> = (self.slots.iter())
             .filter(|(_, state)| state.parking.is_wanted && state.parking.owners == Owners::Parked)
-            .map(|(&slot, state)| (state.parking.resumptions, slot.abs_diff(self.window.tip), slot))
+            .map(|(&slot, state)| {
+                let has_ended = state.ending != Ending::Open;
+                (state.parking.resumptions, has_ended, slot.abs_diff(self.window.tip), slot)
+            })
             .collect();
         wanted.sort_unstable();
-        for (_, _, slot) in wanted {
+        for (.., slot) in wanted {
             if self.resume_allowance > 0 || is_near_tip(slot, self.window) {
                 self.resume(slot, turn);
             }
@@ -144,11 +158,20 @@ impl Sequencer {
             self.last_resumed = Some(slot);
         }
         self.commands.extend(sets.iter().map(|(set, relayed)| set.restore_command(*relayed)));
+        let state = self.slots.entry(slot).or_default();
+        // Its owner has forgotten it too.
+        self.commands
+            .extend(state.last_of_block().map(|set| set.restore_command(Positions::default())));
         self.commands.push(Command::Resume { slot });
-        if !sets.is_empty() {
+        if state.parking.has_sets() {
             self.append(Record::Resumed { slot }, Bytes::new(), turn);
         }
+        let unproven =
+            sets.iter().filter(|(set, _)| set.body.remnants().is_some() && !set.conflicted);
+        let unproven: Vec<_> = unproven.map(|(set, _)| set.claim).collect();
         let unchecked = self.put_back(slot, sets);
+        // Their roots may have turned up under other names meanwhile.
+        unproven.iter().for_each(|claim| self.check_root_has_one_name(claim, turn));
         self.unsettled.extend(unchecked.into_iter().map(|index| SetKey { slot, index }));
         self.check_and_deliver(turn);
         self.deliver(slot, turn);

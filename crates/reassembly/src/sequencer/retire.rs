@@ -21,7 +21,7 @@ impl Sequencer {
             excess = excess.saturating_sub(is_due.into());
             is_due
         });
-        self.window = window;
+        self.set_window(window);
         self.expire_excess_held_slots(turn);
         self.resume_at_tick(turn);
         self.make_room(turn);

@@ -22,7 +22,7 @@ const SLOT_WEIGHT: usize = 4;
 /// This many parked sets weigh as much as one in memory, since the archive still indexes them.
 const PARKED_SETS_PER_WEIGHT: usize = 12;
 
-/// A slot with no more sets is never parked or closed early. A 40 MB block has 1,299. It is also
+/// A slot with no more sets is never parked. A 40 MB block has 1,299. It is also
 /// what a full slot weighs when it is parked but for its first set.
 pub const SETS_RESERVED_PER_SLOT: usize = 1 + MAX_SETS_PER_SLOT / PARKED_SETS_PER_WEIGHT;
 
@@ -44,7 +44,7 @@ pub(super) fn is_near_tip(slot: u64, window: Window) -> bool {
 /// How a slot can make way, in the order of use.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Way {
-    /// It has ended, and loses only the chance of one more conflict.
+    /// It has ended and is only held, so a later conflict in it is not owed.
     Close,
     Park,
 }
@@ -54,8 +54,10 @@ fn is_held(slot: u64, window: Window) -> bool {
     (window.first..window.held_below).contains(&slot)
 }
 
+/// The first set stays in memory, and so does a block's last.
 fn parked_weight(state: &Slot) -> usize {
-    1 + (state.parking.sets() + state.resting_sets()) / PARKED_SETS_PER_WEIGHT
+    let staying = 1 + usize::from(state.ending == Ending::Complete);
+    staying + (state.parking.sets() + state.resting_sets()) / PARKED_SETS_PER_WEIGHT
 }
 
 /// A slot that the owners are parking counts as parked.
@@ -66,17 +68,17 @@ fn weight(state: &Slot) -> usize {
     }
 }
 
-fn spare_sets(slot: u64, state: &Slot, window: Window) -> usize {
+fn spare_sets(slot: u64, state: &Slot, window: Window, reserve: usize) -> usize {
     match is_held(slot, window) {
         true => SLOT_WEIGHT + weight(state),
-        false => weight(state).saturating_sub(SETS_RESERVED_PER_SLOT),
+        false => weight(state).saturating_sub(reserve),
     }
 }
 
-fn way_of(slot: u64, state: &Slot, window: Window) -> Option<Way> {
-    if spare_sets(slot, state, window) == 0 {
+fn way_of(slot: u64, state: &Slot, window: Window, reserve: usize) -> Option<Way> {
+    if spare_sets(slot, state, window, reserve) == 0 {
         None
-    } else if state.ending != Ending::Open {
+    } else if state.ending != Ending::Open && is_held(slot, window) {
         Some(Way::Close)
     } else {
         (parked_weight(state) < weight(state)).then_some(Way::Park)
@@ -84,22 +86,32 @@ fn way_of(slot: u64, state: &Slot, window: Window) -> Option<Way> {
 }
 
 impl Sequencer {
+    /// After a start or a jump of the clock, held slots use the reserves that the window leaves free.
+    pub(super) fn set_window(&mut self, mut window: Window) {
+        let reserves = window.last.saturating_sub(window.held_below).saturating_add(1);
+        if window.expire_below < window.first && self.slots.len() as u64 <= reserves {
+            window.held_below = window.first;
+        }
+        self.window = window;
+    }
+
     /// Nothing may be unsettled.
     pub(super) fn make_room(&mut self, turn: &mut Turn<'_>) {
-        let (all, window) = (self.limits.spare_sets, self.window);
+        let (all, reserve, window) =
+            (self.limits.spare_sets, self.limits.reserved_sets, self.window);
         let (mut favoured, mut used) = (0, 0);
         for (&slot, state) in &self.slots {
             *if self.is_favoured(slot) { &mut favoured } else { &mut used } +=
-                spare_sets(slot, state, window);
+                spare_sets(slot, state, window, reserve);
         }
         let limit = all.saturating_sub(favoured).min(all / OTHERS_ONE_IN);
         let order = if used > limit { self.order_of_making_way() } else { Vec::new() };
         for (way, slot) in order {
             let Some(state) = self.slots.get_mut(&slot).filter(|_| used > limit) else { break };
-            used -= spare_sets(slot, state, window);
+            used -= spare_sets(slot, state, window, reserve);
             if way == Way::Park {
                 self.commands.extend(state.parking.ask_owners(slot));
-                used += spare_sets(slot, state, window);
+                used += spare_sets(slot, state, window, reserve);
             } else {
                 self.close(slot, AbandonReason::Expired, turn);
             }
@@ -135,7 +147,8 @@ impl Sequencer {
         let mut order: Vec<_> = (self.slots.iter())
             .filter(|(slot, _)| !self.is_favoured(**slot))
             .filter_map(|(&slot, state)| {
-                Some((way_of(slot, state, self.window)?, state.last_progress, slot))
+                let way = way_of(slot, state, self.window, self.limits.reserved_sets)?;
+                Some((way, state.last_progress, slot))
             })
             .collect();
         order.sort_unstable();

@@ -192,11 +192,12 @@ impl Slot {
         self.sets.len() - self.collecting
     }
 
-    /// Takes out a finished or dropped set, to be parked.
+    /// Takes out a finished or dropped set, to be parked. A block's last set stays, for its children.
     pub fn take_resting(&mut self, index: u32) -> Option<Set> {
         self.by_parity.clear();
         let is_resting = !matches!(self.sets.get(&index)?.body, Body::Partial(_));
-        is_resting.then(|| self.sets.remove(&index))?.map(|set| *set)
+        let stays = self.last_of_block().is_some_and(|last| last.claim.key.index == index);
+        (is_resting && !stays).then(|| self.sets.remove(&index))?.map(|set| *set)
     }
 
     /// Puts all parked sets back, and returns the sets that are still to be checked.
@@ -240,10 +241,14 @@ impl Slot {
             .map(|set| &set.claim)
     }
 
+    pub fn last_of_block(&self) -> Option<&Set> {
+        let last = self.sets.get(&self.last_delivered?)?;
+        (self.ending == Ending::Complete).then_some(last)
+    }
+
     /// The last set of a complete block that nothing speaks against.
     pub fn undisputed_end(&self) -> Option<&Claim> {
-        let last = self.sets.get(&self.last_delivered?)?;
-        (self.ending == Ending::Complete && self.conflicts.is_empty()).then_some(&last.claim)
+        self.last_of_block().filter(|_| self.conflicts.is_empty()).map(|last| &last.claim)
     }
 
     /// The `range` or `block` that is due, if any.

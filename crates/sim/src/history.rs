@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use keelway_fragment::{Root, SetKey};
 use keelway_log::LogReader;
-use keelway_reassembly::{ConflictKind, Event, Record};
+use keelway_reassembly::{ConflictKind, DropReason, Event, Record};
 use keelway_stream::Kind;
 
 use crate::Tally;
@@ -24,6 +24,8 @@ pub(crate) struct History {
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
     first_of_their_kind: BTreeSet<u64>,
+    /// The slots of which a set was dropped for memory.
+    pub pressed: BTreeSet<u64>,
     /// Each event as a consumer first got it.
     given: BTreeMap<u64, Option<Kind>>,
     last_seq: Option<u64>,
@@ -63,6 +65,8 @@ impl History {
                 self.last_seq = Some(seq);
                 self.note_event(seq, event, tally)?;
             }
+            Record::Parked { .. } => tally.note("slot parked"),
+            Record::Resumed { .. } => tally.note("slot resumed"),
             _ => {}
         }
         Ok(())
@@ -110,7 +114,10 @@ impl History {
                 }
                 tally.note(format_args!("conflict: {kind}"));
             }
-            Event::Drop { reason, .. } => tally.note(format_args!("drop: {reason}")),
+            Event::Drop { slot, reason, .. } => {
+                self.pressed.extend((reason == DropReason::Pressure).then_some(slot));
+                tally.note(format_args!("drop: {reason}"));
+            }
             Event::Gap { .. } => tally.note("gap"),
             Event::Restart => tally.note("restart"),
             Event::Overload { .. } => {}

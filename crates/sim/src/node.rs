@@ -11,8 +11,8 @@ use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSett
 use keelway_log::{LogError, Options, SimDisk, Snapshot};
 use keelway_peers::PeerList;
 use keelway_reassembly::{
-    DropReason, Event, Load, Now, Origin, Packet, Record, SlotStatus, TipSource, Window,
-    WindowTracker,
+    DropReason, Event, Load, Now, Origin, Packet, Record, Resumptions, SLOT_DURATION, SlotStatus,
+    TipSource, Window, WindowTracker,
 };
 use keelway_stream::Start;
 use rand::Rng;
@@ -53,7 +53,8 @@ pub(crate) struct Run {
     /// Consumers are served from the run's first commit on.
     has_committed: bool,
     packets_fed: u64,
-    /// For each incomplete set of an open slot, `packets_fed` when it was first seen.
+    batches: u64,
+    /// For each incomplete set of an open slot, `batches` when it was first seen.
     ages: BTreeMap<SetKey, u64>,
     unreported_drops: BTreeSet<SetKey>,
 }
@@ -109,9 +110,7 @@ impl Node {
         run.move_window(now)?;
         // Timers fire when they are due, which is often between two steps.
         let mut then = Now { monotonic: at.now.saturating_sub(STEP), ..now };
-        while run.pipeline.next_deadline().is_some_and(|due| due <= at.now) {
-            run.pipeline.run_next_timer(&mut then);
-        }
+        run.run_timers(&mut then, at.now)?;
 
         let packets: Vec<_> = (datagrams.iter())
             .map(|(bytes, origin)| Packet { bytes, origin: *origin, received_unix: now.unix })
@@ -184,12 +183,23 @@ impl Node {
         Some(self.run.as_ref()?.pipeline.books.sequencer().status(slot))
     }
 
+    /// Those that are still open, and were wanted while they were parked.
+    pub fn honest_slots_that_turned_away(&self, at: &Moment<'_>) -> Vec<u64> {
+        let (Some(run), chain) = (&self.run, &at.scenario.chain) else { return Vec::new() };
+        let sequencer = run.pipeline.books.sequencer();
+        (chain.slots.clone())
+            .filter(|&slot| chain.is_honest(slot) && sequencer.status(slot) == SlotStatus::Open)
+            .filter(|&slot| sequencer.resumptions(slot) != Resumptions::default())
+            .collect()
+    }
+
     /// How a slot stands here, for a failure's message.
     pub fn describe(&self, slot: u64) -> String {
         let Some(run) = &self.run else { return "the node is down".into() };
         let sequencer = run.pipeline.books.sequencer();
         let needs = sequencer.needs(Window { first: slot, last: slot, ..run.window });
-        format!("{:?}, ready: {}, {needs:?}", sequencer.status(slot), run.is_ready())
+        let (status, resumptions) = (sequencer.status(slot), sequencer.resumptions(slot));
+        format!("{status:?}, ready: {}, {resumptions:?}, {needs:?}", run.is_ready())
     }
 
     pub fn kill(&mut self, until: Duration) {
@@ -267,6 +277,7 @@ impl Node {
             window,
             has_committed: false,
             packets_fed: 0,
+            batches: 0,
             ages: BTreeMap::new(),
             unreported_drops: BTreeSet::new(),
         });
@@ -306,7 +317,9 @@ impl Node {
 
     /// An error stops the node. It is a violation unless a fault explains it.
     fn fail(&mut self, error: LedgerError, at: &mut Moment<'_>) -> Result<()> {
-        let until = at.now + Duration::from_millis(at.rng.random_range(0..500));
+        // A sync that failed in the background may stop it after the storm, which ends all downtime.
+        let storm_ends = SLOT_DURATION * at.scenario.storm_ends as u32;
+        let until = (at.now + Duration::from_millis(at.rng.random_range(0..500))).min(storm_ends);
         if self.disk.has_crashed() {
             at.tally.note("crash at a write or sync");
             if self.ailments.power_goes_after_restart || at.rng.random() {
@@ -363,8 +376,21 @@ impl Run {
         let were_open = books.sequencer().needs(Window::EVERYTHING);
         books.tick(self.window, now);
         (were_open.iter().map(|open| open.slot))
-            .filter(|&slot| books.sequencer().status(slot) != SlotStatus::Open)
-            .try_for_each(|slot| self.expiry.check(slot))
+            .filter(|&slot| books.sequencer().status(slot) == SlotStatus::Closed)
+            .try_for_each(|slot| self.expiry.check(slot))?;
+        self.pipeline.pass_commands();
+        Ok(())
+    }
+
+    fn run_timers(&mut self, now: &mut Now, until: Duration) -> Result<()> {
+        while let Some(due) = self.pipeline.next_deadline().filter(|&due| due <= until) {
+            self.pipeline.run_next_timer(now);
+            // Fragments that waited for a resumption are a batch too, and open and drop sets.
+            if due.is_zero() {
+                self.check_drop_order()?;
+            }
+        }
+        Ok(())
     }
 
     fn feed(&mut self, batch: &[Packet<'_>], now: Now, load: Load, at: &Moment<'_>) -> Result<()> {
@@ -376,18 +402,20 @@ impl Run {
         );
         let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.incomplete_bytes);
         ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");
-        self.check_drop_order()
+        self.check_drop_order()?;
+        self.run_timers(&mut { now }, Duration::ZERO)
     }
 
     /// A set whose positions are gone was dropped, and no set that is kept may be older.
     fn check_drop_order(&mut self) -> Result<()> {
+        self.batches += 1;
         let (mut ages, mut youngest_dropped) = (BTreeMap::new(), None);
         for needs in self.pipeline.books.sequencer().needs(Window::EVERYTHING) {
             for set in needs.incomplete {
                 let key = SetKey { slot: needs.slot, index: set.index };
                 let age = self.ages.get(&key).copied();
                 if !set.held.is_empty() {
-                    ages.insert(key, age.unwrap_or(self.packets_fed));
+                    ages.insert(key, age.unwrap_or(self.batches));
                 } else if age.is_some() {
                     youngest_dropped = youngest_dropped.max(age);
                     self.unreported_drops.insert(key);

@@ -23,6 +23,8 @@ const RARE_CLUSTER_ONE_IN: u32 = 10;
 const LONG_PARTITION_SLOTS: u64 = 75;
 const FLOODS: [Lie; 4] = [Lie::NeverFinish, Lie::WithholdFirst, Lie::TinySets, Lie::DataPrefixes];
 const FLOODS_ONE_IN: u32 = 3;
+/// In these runs a slot's reserve is so small that ordinary blocks are parked.
+const PARKING_ONE_IN: u32 = 3;
 const LONG_STORM_ONE_IN: u32 = 8;
 const LONG_STORM_EXTRA_SLOTS: u64 = 40;
 
@@ -96,6 +98,11 @@ impl Scenario {
             scenario.make_cluster(rng);
         } else if rng.random_ratio(1, LONG_STORM_ONE_IN) {
             scenario.make_log_wrap_within_window();
+        }
+        // A cramped node that catches up holds more slots than its window has reserves for.
+        if rng.random_ratio(1, PARKING_ONE_IN) && !scenario.is_cramped {
+            scenario.memory.reserved_sets = pick(rng, &[1, 1, 3]);
+            scenario.memory.spare_sets = pick(rng, &[0, 20, 200]);
         }
         scenario
     }

@@ -32,7 +32,7 @@ pub(crate) fn lead(slot: u64, at: &mut Moment<'_>) {
 }
 
 /// In a cluster an honest leader submits its block to its own node, and a liar goes round it.
-fn send(slot: u64, at: &mut Moment<'_>) {
+pub(crate) fn send(slot: u64, at: &mut Moment<'_>) {
     let (scenario, rng) = (at.scenario, &mut *at.rng);
     let Some(block) = at.truth.blocks.get(&slot) else { return };
     let is_stormy = slot < scenario.storm_ends;
@@ -94,9 +94,9 @@ pub(crate) fn harass(slot: u64, forger: &mut Forger, at: &mut Moment<'_>) {
     }
 }
 
-/// Sends a node all that was ever signed. Each set goes twice, in case pressure drops it halfway.
-pub(crate) fn replay_all(to: usize, at: &mut Moment<'_>) {
-    for set in at.truth.blocks.values().flat_map(|block| &block.sets) {
+/// Sends a node all that was signed for a slot. Each set goes twice, in case pressure drops it halfway.
+pub(crate) fn replay(slot: u64, to: usize, at: &mut Moment<'_>) {
+    for set in at.truth.blocks.get(&slot).into_iter().flat_map(|block| &block.sets) {
         for bytes in set.fragments.iter().chain(&set.fragments) {
             at.network.inject(to, at.now, from_outside(bytes, 0));
         }

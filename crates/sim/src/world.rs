@@ -65,6 +65,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 
     let slots = scenario.chain.slots.clone();
     let judged = slots.end + if count > 1 { REPAIR_SLOTS } else { 0 };
+    let mut known_halfway = 0;
     for slot in slots.start..=judged {
         at.now = SLOT_DURATION * slot as u32;
         if slot == scenario.storm_ends {
@@ -74,6 +75,12 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         if scenario.long_partition == Some(slot) {
             at.tally.note("partition of 30 s");
             at.network.partition(Duration::MAX, at.rng);
+        }
+        if slot == slots.end + REPAIR_SLOTS / 2 {
+            known_halfway = known_to_the_honest(&nodes, at);
+        }
+        if slot == slots.end + 1 {
+            submit_dropped_blocks_again(&nodes, at);
         }
         if slots.contains(&slot) {
             senders::lead(slot, at);
@@ -87,6 +94,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
     outlast_dawdlers(&mut nodes, at)?;
+    outlast_echoes(&mut nodes, known_halfway, at)?;
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
     for node in &nodes {
         ensure!(node.is_ready(), "node {} is not ready", node.index);
@@ -145,6 +153,44 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Repair of floods can fill memory in the calm too. If a leader's node then drops a set of its own
+/// block, only the validator still has it.
+fn submit_dropped_blocks_again(nodes: &[Node], at: &mut Moment<'_>) {
+    let chain = &at.scenario.chain;
+    for slot in at.scenario.calm_slots().filter(|&slot| chain.is_honest(slot)) {
+        if chain.leader_node(slot).is_some_and(|own| nodes[own].history.pressed.contains(&slot))
+            && nodes.iter().all(|node| node.status(slot) != Some(SlotStatus::Complete))
+        {
+            at.tally.note("dropped block submitted again");
+            senders::send(slot, at);
+        }
+    }
+}
+
+/// How many slots some honest node has a block or a proof of.
+fn known_to_the_honest(nodes: &[Node], at: &Moment<'_>) -> usize {
+    let honest = || nodes.iter().filter(|node| at.scenario.conduct[node.index] == Conduct::Honest);
+    let is_known = |&slot: &u64| {
+        honest()
+            .any(|node| node.history.block_id(slot).is_some() || node.history.is_conflicted(slot))
+    };
+    at.scenario.chain.slots.clone().filter(is_known).count()
+}
+
+/// An echo is the right answer now and then, so it may give away a block that no honest node had, at
+/// any time. If that came late, the echoing stops and the block gets time to spread.
+fn outlast_echoes(nodes: &mut [Node], known_halfway: usize, at: &mut Moment<'_>) -> Result<()> {
+    let conduct = &at.scenario.conduct;
+    if !conduct.contains(&Conduct::Echoes) || known_to_the_honest(nodes, at) <= known_halfway {
+        return Ok(());
+    }
+    at.tally.note("late block in a cluster that echoes");
+    for node in nodes.iter_mut().filter(|node| conduct[node.index] == Conduct::Echoes) {
+        node.kill(Duration::MAX);
+    }
+    (0..REPAIR_SLOTS / 2 * u64::from(STEPS_PER_SLOT)).try_for_each(|_| step(nodes, at, STEP))
 }
 
 /// A slow peer that alone holds something may keep a node catching up, but only by feeding it.
@@ -207,8 +253,20 @@ fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
         if after_restart {
             node.kill(at.now);
         }
-        senders::replay_all(node.index, at);
+        let slots = at.scenario.chain.slots.clone();
+        slots.clone().for_each(|slot| senders::replay(slot, node.index, at));
         (0..3).try_for_each(|_| step(std::slice::from_mut(node), at, STEP))?;
+        // A lone node can't get back what a parked slot turned away, so that is sent again, for as
+        // many ticks as it takes to give every slot a turn.
+        for _ in slots {
+            let again = node.honest_slots_that_turned_away(at);
+            if again.is_empty() {
+                break;
+            }
+            at.tally.note("replay for a parked slot");
+            again.into_iter().for_each(|slot| senders::replay(slot, node.index, at));
+            step(std::slice::from_mut(node), at, STEP)?;
+        }
         let first = node.run.as_ref().context("the node is down")?.window.first;
         for slot in
             (first..at.scenario.chain.slots.end).filter(|&slot| at.scenario.chain.is_honest(slot))

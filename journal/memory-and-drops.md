@@ -46,12 +46,27 @@ The state is written as 32 or so records of its own, 2.6 MB in all. And only abo
 Parking leaves incomplete sets alone, since only the oldest may be dropped. The owners list what they forget, and the sequencer parks exactly
 that. Each owner's reports are in order, so no report can name a parked set. A slot resumes only when all owners have answered.
 
-Ended slots are closed instead of parked, or every late duplicate would bring one back. What is lost is the report of a conflict
-that turns up later still, in a block that is larger than its reserve.
+Ended slots were at first closed instead of parked, so that no late duplicate would bring one back. But a closed slot takes no proof, so a
+node with one half of a split block never heard of the other. They are now parked too, and wait behind open slots for their turn.
 
 The host's root can hold the window open for as many slots as the log reaches, so those slots have no reserve. Open ones used to
 expire when the pool was half full, which let one leader end another's slot. Now they are parked, and expire only if they fill
 a quarter of the spare room even then, the largest first.
+
+## Parking and repair
+
+The simulator [found](simulator.md#parking) that the two did not fit. The hardest fault was a livelock. An answer meets a parked slot and makes it
+resume, and repair asks again. Before that answer comes, another slot's answer has pushed the first one out. Two slots did this 98 times in a row.
+
+| Option | Why not |
+| --- | --- |
+| A turn that grows longer each time | Replays would earn long turns, and any cap fails at some round trip. |
+| Repair asks for one parked slot at a time | Two round trips a slot, in series, and a slow peer holds up all of them. |
+| Repair keeps its answers and feeds them again | Up to 40 MB more, and no help for a proof that is pushed. |
+| **Each owner keeps 128 turned-away fragments** | Chosen. 160 kB an owner, and every turn gets something done whatever the round trip. |
+
+A testnet run once ended with `too-many-sets` unreported on one of two nodes. A node logged only 16,384 sets of such a slot and then stopped relaying it.
+So a peer that had lost a few packets could repair up to the limit but never past it, and waited for the slot to expire. The set that passes the limit is now logged too.
 
 ## Evidence for proofs
 
@@ -89,7 +104,9 @@ therefore weigh as much as one in memory, and the reserve is what a full parked 
 
 - A flood of incomplete sets shortens every incomplete set's life, since the oldest must go first. At 256 MiB about 7,000 one-fragment
   sets fit, which is 170 ms at 16,384 a slot. An honest set that takes longer needs repair.
-- A node without peers can't get back the fragments that a parked slot turned away.
+- A node without peers gets back only 128 fragments for each owner of those that parked slots turned away. Replays can use up that room. Repair then
+  finishes a parked slot only if an answer comes within its turn, which lasts at least until the next tick.
+- No proof shows that a slot has too many sets. If no peer has logged more than 16,384, a node that saw fewer abandons it only when it expires.
 - With full load and a flood in every third slot, a starved node peaked at 239 MiB of 256, though only about 150 were in use. Each thread's heap
   keeps its own peak.
 - Floods that were refused are now taken and logged, which costs CPU. At 0.4 of full load, on cores with over two runnable threads each, the refusing

@@ -28,12 +28,12 @@ clock and of the calls on the wire. With the product's constants, a change to on
 **Costly runs are rare, and small.** One run in five is a cluster of 2 to 9 nodes. Up to a third of them withhold, claim what they lack, forge, echo,
 answer slowly or stay silent. One cluster in ten has 10 to 28 nodes, one a partition of 30 s, and one a window or log that may be too short for repair, where
 no block need complete. Leaders' floods are cut to 16 sets, which fills the smallest memory limit. The tree's second layer starts at 200
-nodes, and the limit on a peer's requests is in the TLS server, so both are left to other tests. So is parking, which takes far more sets in a slot than a run has.
+nodes, and the limit on a peer's requests is in the TLS server, so both are left to other tests.
 
 ## What it found
 
-In the product, nothing; the core's own tests came first, and it was reading and real processes that found the
-later bugs. Every failure so far was in the simulator's own assumptions. The first four mends below were checked by another model,
+Until it was made to [park slots](#parking), nothing in the product; the core's own tests came first, and it was reading and real processes that found the
+later bugs. Every failure was in the simulator's own assumptions. The first four mends below were checked by another model,
 which had not written them. The first batch of 100,000 seeds, at 59e4115, took 123 core-minutes and caused 3.5 million faults.
 A second, with the wider faults, on the product of dc388a1, took 102 core-minutes and had no failure.
 
@@ -46,6 +46,29 @@ A second, with the wider faults, on the product of dc388a1, took 102 core-minute
 | 2 of 12,000: a node was not ready 20 s after the last block | A slow peer alone held blocks, and gave one set every 1.8 s. The spec has the node wait for such a peer. It may now stay unready only while it is being fed, and must be ready once that peer stops. |
 
 The review found one mend too loose: after one injected sync failure, any I/O error was excused for the rest of the run.
+
+## Parking
+
+A run has far fewer sets in a slot than the reserve of 1,366. So one run in three gets a reserve of 1 or 3 sets, and 0 to 200 spare ones. Clusters
+with a short window are left out: catching up holds their tail, and with so little spare room held slots expire, as documented. Parking of held slots is
+left to the ledger's tests. At first 29 of 3,000 seeds failed. The rarer failures below came out of 40,000 seeds, and of 32,000 in which every run parked and half were clusters.
+
+| Fault in the product | Mend |
+| --- | --- |
+| Repair blamed a peer for an answer that a parked slot had turned away, until the peer's tries were used up. | It asks again when the slot has resumed. |
+| An ended slot that was closed for room took no proof. | It is parked. |
+| A jump of the clock made every slot a held one, and some expired. | Held slots use the reserves that the window leaves free. |
+| A node turned ready with all of a block's sets logged, before the parked slot had delivered them. | The block is owed until the slot resumes. |
+| Slots pushed each other out for ever. | [Owners keep some fragments](memory-and-drops.md#parking-and-repair). |
+
+| False assumption in the simulator | Mend |
+| --- | --- |
+| Only expiry ends a slot at a tick. A resumption can complete one. | Expiry is judged for the slots that a tick closes. |
+| One replay completes a lone node's blocks. | A slot that turned fragments away is replayed again, as repair would. |
+| Sets open and drop only while packets are fed. | The order of drops is also checked after the fragments that waited. |
+| A sync that fails in the background costs no time after the storm. It kept a node down into the calm. | The storm's end ends that downtime, as it does any other. |
+| The calm has no pressure. Repair of floods made a leader's node drop its own block's set, as the oldest. | If no node has that block, it is submitted again, and is still owed. |
+| Only a slow peer gives a block away late. One that echoes did, 1.1 s before the verdict. | If a block first reaches an honest node in the last 10 s, echoing stops and the run goes on for 10 s. |
 
 ## What it missed
 

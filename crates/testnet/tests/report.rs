@@ -11,9 +11,9 @@ struct Flags {
     options: Options,
 }
 
-/// Two hosts with a node each. Slots 1000 and 1001 are honest, and 1002 has a broken chain.
-fn plan() -> Plan {
-    let flags = Flags::parse_from(["testnet", "--nodes=2", "--seconds=1.2", "--lies=chain"]);
+/// Two hosts with a node each. Slots 1000 and 1001 are honest, and 1002 is the lie.
+fn plan(lie: &str) -> Plan {
+    let flags = Flags::parse_from(["testnet", "--nodes=2", "--seconds=1.2", "--lies", lie]);
     Plan::new(&flags.options, Machines::Hosts(vec!["a".into(), "b".into()]), 8002, 5000).unwrap()
 }
 
@@ -35,10 +35,14 @@ fn perfect_records() -> Vec<Value> {
 }
 
 fn judge(records: &[Value]) -> anyhow::Result<Summary> {
+    judge_with("chain", records)
+}
+
+fn judge_with(lie: &str, records: &[Value]) -> anyhow::Result<Summary> {
     let dir = tempfile::tempdir()?;
     let lines: String = records.iter().map(|record| format!("{record}\n")).collect();
     std::fs::write(dir.path().join("host.jsonl"), lines + "{\"cut sho")?;
-    let mut tally = Tally::new(plan());
+    let mut tally = Tally::new(plan(lie));
     tally.read(dir.path())?;
     Ok(tally.summary())
 }
@@ -79,6 +83,24 @@ fn a_block_is_owed_if_its_leader_sent_it_or_any_node_has_it() {
 fn an_unreported_lie_and_a_silent_checker_are_violations() {
     assert_eq!(without(&["conflict"]).violations, 2);
     assert_eq!(without(&["watched"]).violations, 2);
+}
+
+#[test]
+fn a_split_is_excused_only_if_one_half_was_down_and_nobody_saw_it() {
+    let violations = |kind: &str, from_us: u64, reporters: &[usize]| {
+        let mut records = perfect_records();
+        records.retain(|record| record["conflict"].is_null());
+        let down = json!({"node": 1, "kind": kind, "from_us": from_us, "to_us": 2_000_000});
+        records.push(json!({"disturbed": down}));
+        for node in reporters {
+            records.push(json!({"conflict": {"node": node, "slot": 1002, "kind": "equivocation"}}));
+        }
+        judge_with("split", &records).unwrap().violations
+    };
+    assert_eq!(violations("kill", 0, &[]), 0);
+    assert_eq!(violations("kill", 0, &[0]), 1);
+    assert_eq!(violations("kill", 1_500_000, &[]), 2);
+    assert_eq!(violations("partition", 0, &[]), 2);
 }
 
 #[test]

@@ -194,19 +194,31 @@ impl Tally {
     /// Whether `node` must have what the leader of `slot` sent. It need not if the slot was skipped, or
     /// if it was sent while no one who could pass it on was there.
     pub(super) fn owes(&self, node: &NodeTally, slot: u64) -> bool {
-        let (start, span) = self.plan.sending(slot);
         let missed = |disturbance: &Disturbance| {
             let nobody_heard = !self.plan.is_cluster()
                 || (disturbance.kind == Some(FaultKind::KillAll) && !self.is_proven_sent(slot));
-            nobody_heard
-                && disturbance.span_us.start < micros(start + span + SLOT / 2)
-                && micros(start) < disturbance.span_us.end + FAULT_MARGIN_US
+            nobody_heard && self.was_sent_during(slot, disturbance)
         };
         let was_sent = self.plan.is_local()
             || self.led.contains_key(&slot)
             || (self.plan.chain.is_honest(slot) && self.completed.contains(&slot));
         node.blocks.contains_key(&slot) && self.plan.chain.is_honest(slot)
             || was_sent && slot >= node.from_slot && !node.disturbances.iter().any(missed)
+    }
+
+    fn was_sent_during(&self, slot: u64, disturbance: &Disturbance) -> bool {
+        let (start, span) = self.plan.sending(slot);
+        disturbance.span_us.start < micros(start + span + SLOT / 2)
+            && micros(start) < disturbance.span_us.end + FAULT_MARGIN_US
+    }
+
+    /// One version of a split block goes only to the even nodes, and the other to the odd ones.
+    fn half_was_down(&self, slot: u64) -> bool {
+        let was_down = |node: &NodeTally| {
+            (node.disturbances.iter().filter(|it| it.kind != Some(FaultKind::Partition)))
+                .any(|disturbance| self.was_sent_during(slot, disturbance))
+        };
+        (0..2).any(|first| self.nodes.iter().skip(first).step_by(2).all(was_down))
     }
 
     fn is_proven_sent(&self, slot: u64) -> bool {
@@ -236,6 +248,7 @@ impl Tally {
                         && self.owes(node, slot - 1)
                         && !self.forgot_parent(node, slot)
                 }
+                Lie::Split => self.is_proven_sent(slot) || !self.half_was_down(slot),
                 _ => !lie.is_flood() || lie == Lie::TooManySets,
             };
             (is_reportable && self.owes(node, slot))

@@ -57,6 +57,7 @@ mod core;
 mod error;
 mod fetch;
 mod handle;
+mod heap;
 mod inbox;
 mod ledger_queue;
 mod ledger_thread;
@@ -69,6 +70,7 @@ mod udp;
 
 pub use error::NodeError;
 pub use handle::NodeHandle;
+pub use heap::trim_heaps_near;
 pub use keelway_api::{FetchedBlock, NodeStatus, Refusal, Start, Subscriber, proto};
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
 pub use node::{Host, Node};

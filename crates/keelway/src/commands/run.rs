@@ -30,7 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Before the start, so that a signal that comes during it is kept and not fatal.
     let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     start_logging(args.log_format, args.log_level);
-    let node = Node::start(args.settings.load()?)?;
+    let settings = args.settings.load()?;
+    keelway_node::trim_heaps_near(settings.memory_limit)?;
+    let node = Node::start(settings)?;
     let handle = node.handle();
     std::thread::Builder::new().name("kw-signals".into()).spawn(move || obey(signals, &handle))?;
     notify(NotifyState::Ready);

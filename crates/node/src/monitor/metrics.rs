@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 
 use super::Histogram;
 use crate::NodeHandle;
+use crate::heap::resident_bytes;
 
 pub fn render(node: &NodeHandle) -> String {
     let history = node.core.history.lock().clone();
@@ -113,12 +114,6 @@ impl Snapshot {
     fn seconds_since(&self, unix_ms: Option<u64>) -> Option<u64> {
         unix_ms.map(|then| self.status.unix_ms.saturating_sub(then) / 1000)
     }
-}
-
-fn resident_bytes() -> Option<u64> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
 }
 
 struct Page<'a>(DescriptorEncoder<'a>);

@@ -7,10 +7,14 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use crate::SETS_RESERVED_PER_SLOT;
+use crate::{Origin, SETS_RESERVED_PER_SLOT};
 
 /// The most that one fragment adds to the reports: a claim with two witnesses, and its part of a set.
 const REPORT_BYTES_PER_FRAGMENT: usize = 4608;
+
+/// A flood fills the budget whenever one owner is slow to drop its sets. No peer could give back the
+/// host's own fragments, so they may go this far past it.
+const HOST_EXTRA_BYTES: usize = 4 << 20;
 
 /// Each rise of the cut-off passes this fraction of the tickets in use.
 const CUT_OFF_STEP: u64 = 16;
@@ -69,8 +73,9 @@ impl MemoryBudget {
         self.held_bytes.load(Relaxed)
     }
 
-    pub(crate) fn is_exhausted(&self) -> bool {
-        self.held_bytes() >= self.limits.incomplete_bytes
+    pub(crate) fn is_exhausted_for(&self, origin: Origin) -> bool {
+        let extra = if origin == Origin::Host { HOST_EXTRA_BYTES } else { 0 };
+        self.held_bytes() >= self.limits.incomplete_bytes + extra
     }
 
     /// How many fragments each owner may accept while the log takes nothing. A finished set leaves

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use keelway_reassembly::{DropReason, Load, MemoryLimits};
+use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Outcome, Packet};
 use rand::Rng;
 
 use crate::rig::*;
@@ -80,4 +80,21 @@ fn open_sets_can_not_fill_the_queue_of_a_stalled_log_without_bound() {
     assert!((1..LIMIT_BYTES / 4).contains(&recovered_bytes), "{recovered_bytes} bytes queued");
     sets.iter().for_each(|set| rig.send(set.parity()));
     rig.assert_delivered(&sets);
+}
+
+#[test]
+fn the_hosts_own_block_gets_in_while_a_slow_owner_keeps_memory_full() {
+    let mut rig = Rig::with(tight(2));
+    let (flood, own) = (block(20, &[EVEN; 200]), block(9, &[EVEN; 20]));
+    flood[..20].iter().for_each(|set| rig.send(&set.parity()[..1]));
+    // Within one call, the second owner drops nothing until the first has had all of its share.
+    let hostile = flood.iter().flat_map(|set| &set.parity()[..31]).map(|it| (it, Origin::Repair));
+    let submitted = own.iter().flat_map(|set| &set.fragments).map(|it| (it, Origin::Host));
+    let packets: Vec<_> = (hostile.chain(submitted))
+        .map(|(bytes, origin)| Packet { bytes, origin, received_unix: rig.now.unix })
+        .collect();
+    rig.pipeline.ingest(&packets, rig.now, Load::Normal);
+    rig.send(&[]);
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    rig.assert_delivered(&own);
 }

@@ -7,7 +7,7 @@ use keelway_fragment::{Fragment, PartialSet, Positions, PublicKey};
 
 use super::intake::Arrival;
 use super::sets::State;
-use super::{Load, Owner};
+use super::{Load, Origin, Owner};
 use crate::{Counters, Outcome, SignatureTag};
 
 /// What it takes to authenticate a fragment.
@@ -76,7 +76,7 @@ impl Owner {
             let is_known = fingerprints.last() == Some(&print) || fingerprints.contains(&print);
             let known = is_known.then(|| fingerprints.iter().zip(&groups).rposition(is_own));
             let place = known.flatten().unwrap_or_else(|| {
-                groups.push(self.group_of(fragment, load));
+                groups.push(self.group_of(fragment, arrival.packet.origin, load));
                 fingerprints.push(print);
                 groups.len() - 1
             });
@@ -93,7 +93,7 @@ impl Owner {
         work
     }
 
-    fn group_of<'a>(&'a self, first: Fragment<'a>, load: Load) -> Group<'a> {
+    fn group_of<'a>(&'a self, first: Fragment<'a>, origin: Origin, load: Load) -> Group<'a> {
         let (mut set, mut settled) = (None, None);
         match self.sets.get(first.key()).map(|tracked| (&tracked.state, tracked.signature)) {
             Some((State::Finished, tag)) if tag == SignatureTag::from(first.signature()) => {
@@ -109,7 +109,7 @@ impl Owner {
             || self.accepted_while_saturated < self.sets.memory().fragments_while_saturated();
         let standing = match (settled, set) {
             (Some(outcome), _) => Err(outcome),
-            _ if self.sets.memory().is_exhausted() => Err(Outcome::TurnedAway),
+            _ if self.sets.memory().is_exhausted_for(origin) => Err(Outcome::TurnedAway),
             (None, Some(_)) if may_grow => Ok(Standing::Member),
             (None, Some(_)) => Err(Outcome::TurnedAway),
             (None, None) => match self.schedule.leader(first.slot()) {

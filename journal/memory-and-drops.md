@@ -65,8 +65,33 @@ resume, and repair asks again. Before that answer comes, another slot's answer h
 | Repair keeps its answers and feeds them again | Up to 40 MB more, and no help for a proof that is pushed. |
 | **Each owner keeps 128 turned-away fragments** | Chosen. 160 kB an owner, and every turn gets something done whatever the round trip. |
 
-A testnet run once ended with `too-many-sets` unreported on one of two nodes. A node logged only 16,384 sets of such a slot and then stopped relaying it.
-So a peer that had lost a few packets could repair up to the limit but never past it, and waited for the slot to expire. The set that passes the limit is now logged too.
+## Too many sets, unreported
+
+A testnet of two nodes once ended with `too-many-sets` unreported. There are two ways to get there.
+
+- **The product.** A node logged only 16,384 sets of such a slot and then stopped relaying it. So a peer that had lost a few packets could repair up
+  to the limit but never past it. The set that passes the limit is now logged too.
+- **The check.** A liar sends each of its 17,000 fragments once, by UDP. Overloaded nodes turn away more than the 615 that can be spared, and then no node has them.
+  On 3 or 4 cores for the whole testnet, both nodes ended with the same 12,114 to 15,983 sets. The testnet still counts that as a violation.
+
+A wrong guess on the way was that the fragments had been submitted, and were turned away because incomplete sets had filled their budget. Lifting that limit changed nothing. But a test
+showed that an honest host's fragments could be lost in that way, and no peer has those. They may now go 4 MiB past the budget.
+
+## Freed memory
+
+Starved nodes under floods peaked at 239 to 264 MiB with a limit of 256, though about 150 were in use. Each thread's heap keeps its own peak. A thread now
+calls `malloc_trim` from 5/8 of the limit on. Full load at the default limit stays far below that, so it pays for no page faults.
+These are single runs of full load with `never-finish`, `tiny-sets` and `too-many-sets` at 256 MiB, on a busy machine. None reached the earlier 264.
+
+| Node | Peak MiB without | With |
+| --- | --- | --- |
+| 6 owners on 2 cores, keeping up; p99 delivery 24 ms without and 18 ms with | 157 | 152 |
+| 6 owners on 1 core, 30 s | 203 | 187 |
+| The same for 65 s, with a lie in every second slot | 205 | 182 |
+| Two nodes on 2 cores | 167 | 160 |
+| 8 owners on shared cores, with the `flood` and `backlog-reader` attacks too | 235 | 211 |
+
+The starved nodes completed 9, 25, 70 and 43 blocks without, and 14, 18, 82 and 15 with. That is too noisy to say what trimming costs such a node.
 
 ## Evidence for proofs
 
@@ -107,8 +132,7 @@ therefore weigh as much as one in memory, and the reserve is what a full parked 
 - A node without peers gets back only 128 fragments for each owner of those that parked slots turned away. Replays can use up that room. Repair then
   finishes a parked slot only if an answer comes within its turn, which lasts at least until the next tick.
 - No proof shows that a slot has too many sets. If no peer has logged more than 16,384, a node that saw fewer abandons it only when it expires.
-- With full load and a flood in every third slot, a starved node peaked at 239 MiB of 256, though only about 150 were in use. Each thread's heap
-  keeps its own peak.
+- Trimming heaps is a reaction and no hard bound. It needs glibc, and a host that embeds a node has to ask for it.
 - Floods that were refused are now taken and logged, which costs CPU. At 0.4 of full load, on cores with over two runnable threads each, the refusing
   design completed 117 of 117 blocks on 0.49 cores. Parking, run beside it, completed 116 on 0.67 cores, after two overloads. Their cause was not found.
   In a timed run that passed, parking took up to about 25 ms of the ledger thread for a full slot.

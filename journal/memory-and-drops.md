@@ -47,7 +47,7 @@ Parking leaves incomplete sets alone, since only the oldest may be dropped. The 
 that. Each owner's reports are in order, so no report can name a parked set. A slot resumes only when all owners have answered.
 
 Ended slots were at first closed instead of parked, so that no late duplicate would bring one back. But a closed slot takes no proof, so a
-node with one half of a split block never heard of the other. They are now parked too, and wait behind open slots for their turn.
+node with one half of a split block never heard of the other. They are now parked too.
 
 The host's root can hold the window open for as many slots as the log reaches, so those slots have no reserve. Open ones used to
 expire when the pool was half full, which let one leader end another's slot. Now they are parked, and expire only if they fill

@@ -59,6 +59,7 @@ left to the ledger's tests. At first 29 of 3,000 seeds failed. The rarer failure
 | An ended slot that was closed for room took no proof. | It is parked. |
 | A jump of the clock made every slot a held one, and some expired. | Held slots use the reserves that the window leaves free. |
 | A node turned ready with all of a block's sets logged, before the parked slot had delivered them. | The block is owed until the slot resumes. |
+| Slots with the fewest turns went first, so one that had had three waited through up to three turns of every other. | The one that has waited longest goes first. |
 | Slots pushed each other out for ever. | [Owners keep some fragments](memory-and-drops.md#parking-and-repair). |
 
 | False assumption in the simulator | Mend |

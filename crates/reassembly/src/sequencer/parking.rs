@@ -4,6 +4,8 @@
 //! names a parked set. Incomplete sets stay and are logged as usual, but nothing of the slot is
 //! checked against its neighbours or delivered until an authentic fragment makes it resume.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use keelway_fragment::{Positions, SetKey};
 use keelway_log::Position;
@@ -46,6 +48,8 @@ pub(super) struct Parking {
     sets: usize,
     /// Something has come that only the whole slot can judge.
     pub is_wanted: bool,
+    /// How many ticks it has waited for its turn.
+    ticks_waited: u32,
     resumptions: u32,
 }
 
@@ -125,16 +129,24 @@ impl Sequencer {
     /// worth of sets is the last to resume until the next tick, apart from those at the tip.
     pub(super) fn resume_at_tick(&mut self, turn: &mut Turn<'_>) {
         self.resume_allowance = self.limits.reserved_sets;
+        for Slot { parking, .. } in self.slots.values_mut() {
+            parking.ticks_waited += u32::from(parking.is_wanted);
+        }
         self.resume_wanted(turn);
     }
 
-    /// Slots that have had the fewest turns go first, so replays can't starve one that is in repair.
+    /// Slots that have waited longest go first, so replays can't starve one that is in repair.
     fn resume_wanted(&mut self, turn: &mut Turn<'_>) {
         let mut wanted: Vec<_> = (self.slots.iter())
             .filter(|(_, state)| state.parking.is_wanted && state.parking.owners == Owners::Parked)
             .map(|(&slot, state)| {
                 let has_ended = state.ending != Ending::Open;
-                (state.parking.resumptions, has_ended, slot.abs_diff(self.window.tip), slot)
+                (
+                    Reverse(state.parking.ticks_waited),
+                    has_ended,
+                    slot.abs_diff(self.window.tip),
+                    slot,
+                )
             })
             .collect();
         wanted.sort_unstable();
@@ -150,6 +162,7 @@ impl Sequencer {
             // Without them a set could be recovered twice. The slot waits for another turn.
             let parking = &mut self.slots.entry(slot).or_default().parking;
             parking.resumptions = parking.resumptions.saturating_add(1);
+            parking.ticks_waited = 0;
             self.resume_allowance = 0;
             return;
         };

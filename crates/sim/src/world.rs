@@ -203,6 +203,13 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     let run_on = |nodes: &mut [Node], at: &mut Moment<'_>| {
         (0..DAWDLER_SLOTS * STEPS_PER_SLOT).try_for_each(|_| step(nodes, at, STEP))
     };
+    // Slow peers must not starve the repair of what honest nodes hold.
+    let honest = nodes.iter().filter(|node| conduct[node.index] == Conduct::Honest);
+    for node in honest.filter(|node| node.is_ready() && !at.scenario.is_cramped) {
+        for slot in at.scenario.calm_slots().filter(|&slot| at.scenario.chain.is_honest(slot)) {
+            check_delivered(node, slot).with_context(|| format!("node {}", node.index))?;
+        }
+    }
     if !nodes.iter().all(Node::is_ready) {
         let before: Vec<_> = nodes.iter().map(|node| node.history.sets_and_proofs()).collect();
         run_on(nodes, at)?;
@@ -217,16 +224,21 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     run_on(nodes, at)
 }
 
+fn check_delivered(node: &Node, slot: u64) -> Result<()> {
+    ensure!(
+        node.consumers.iter().all(|consumer| consumer.blocks.contains(&slot)),
+        "honest slot {slot} did not complete in the calm: {}",
+        node.describe(slot)
+    );
+    Ok(())
+}
+
 /// Every block of the calm is here, and so is every block and proof that another honest node has.
 fn check_calm(node: &Node, all: &[Node], at: &Moment<'_>) -> Result<()> {
     for slot in at.scenario.chain.slots.clone() {
         let is_calm = at.scenario.calm_slots().contains(&slot);
         match at.scenario.chain.lie(slot) {
-            None if is_calm => ensure!(
-                node.consumers.iter().all(|consumer| consumer.blocks.contains(&slot)),
-                "honest slot {slot} did not complete in the calm: {}",
-                node.describe(slot)
-            ),
+            None if is_calm => check_delivered(node, slot)?,
             None => ensure!(
                 matches!(node.status(slot), Some(SlotStatus::Complete | SlotStatus::Closed))
                     || all.iter().all(|peer| peer.status(slot) != Some(SlotStatus::Complete)),

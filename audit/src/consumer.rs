@@ -1,10 +1,9 @@
 //! Consumers on a stock gRPC client. They write down all that they get, and judge none of it.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -17,8 +16,8 @@ use tonic::{Status, Streaming};
 use crate::gateway;
 use crate::leader::Chain;
 use crate::proto::subscribe_request::{Live, Oldest, Start};
-use crate::proto::{self, EventBatch, event::Kind, keelway_client::KeelwayClient};
-use crate::record::{Entry, Got, Life, Role, SECOND, Seen, now_us};
+use crate::proto::{self, EventBatch, keelway_client::KeelwayClient};
+use crate::record::{Entry, Life, Place, Role, SECOND, Seen, now_us};
 use crate::scenario::Scenario;
 
 const RETRY: Duration = Duration::from_millis(10);
@@ -32,9 +31,7 @@ pub struct Link {
     /// The number of the node's current process. It changes before the next one starts.
     pub run: AtomicUsize,
     pub finished: AtomicBool,
-    /// The prompt consumer's last `seq` and open slots.
-    pub last_seq: AtomicU64,
-    pub open_slots: Mutex<BTreeSet<u64>>,
+    pub prompt: Mutex<Place>,
 }
 
 impl Link {
@@ -187,17 +184,14 @@ impl Consumer {
         }
         let opened_us = now_us();
         self.note(opened_us, Seen::Opened { run, log_changed: batch.log_changed });
-        if self.role == Role::Prompt && batch.log_changed {
-            // The old log's number could pass for having read all of a shorter one.
-            link.last_seq.store(0, SeqCst);
-        }
         let (hang_up_us, mut taken) = (opened_us + self.rng.random_range(0..SECOND), 0);
         loop {
             let at_us = now_us();
             for mut event in batch.events {
                 *start = Start::Cursor(std::mem::take(&mut event.cursor));
                 let logged_us = event.unix_us;
-                self.take(at_us, if link.digested { gateway::got(event) } else { event.into() });
+                let got = if link.digested { gateway::got(event) } else { event.into() };
+                self.note(at_us, Seen::Event(got));
                 taken += 1;
                 match self.role {
                     Role::Visitor if taken > 1500 || at_us > hang_up_us => return Ok(After::Leave),
@@ -218,23 +212,10 @@ impl Consumer {
         }
     }
 
-    fn take(&mut self, at_us: u64, got: Got) {
-        if self.role == Role::Prompt {
-            // An event that only this consumer gets has no number.
-            if got.seq > 0 {
-                self.link.last_seq.store(got.seq, SeqCst);
-            }
-            let mut open = self.link.open_slots.lock();
-            match (&got.kind, got.slot()) {
-                (Some(Kind::Range(_)), Some(slot)) => _ = open.insert(slot),
-                (Some(Kind::Block(_) | Kind::Abandoned(_)), Some(slot)) => _ = open.remove(&slot),
-                _ => {}
-            }
-        }
-        self.note(at_us, Seen::Event(got));
-    }
-
     fn note(&mut self, at_us: u64, seen: Seen) {
+        if self.role == Role::Prompt {
+            self.link.prompt.lock().follow(&seen);
+        }
         self.lives.last_mut().expect("a life has begun").entries.push(Entry { at_us, seen });
     }
 }

@@ -1,7 +1,7 @@
 //! What leaders signed and sent, what was done to the nodes, and what consumers got.
 //! Times are microseconds since 1970 on the auditor's clock.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -206,6 +206,46 @@ pub enum Seen {
     Opened { run: usize, log_changed: bool },
     Event(Got),
     Refused { name: String, oldest_slot: Option<u64>, oldest_seq: Option<u64> },
+}
+
+/// How far a consumer has read.
+#[derive(Clone, Debug, Default)]
+pub struct Place {
+    /// The process that last served it.
+    run: Option<usize>,
+    last_seq: u64,
+    pub open_slots: BTreeSet<u64>,
+}
+
+impl Place {
+    pub fn follow(&mut self, seen: &Seen) {
+        match seen {
+            Seen::Opened { run, log_changed } => {
+                self.run = Some(*run);
+                if *log_changed {
+                    self.last_seq = 0;
+                }
+            }
+            Seen::Event(got) => {
+                // An event that only this consumer gets has no number.
+                if got.seq > 0 {
+                    self.last_seq = got.seq;
+                }
+                match &got.kind {
+                    Some(Kind::Range(it)) => _ = self.open_slots.insert(it.slot),
+                    Some(Kind::Block(it)) => _ = self.open_slots.remove(&it.slot),
+                    Some(Kind::Abandoned(it)) => _ = self.open_slots.remove(&it.slot),
+                    _ => {}
+                }
+            }
+            Seen::Refused { .. } => {}
+        }
+    }
+
+    /// A number counts only once `run` has served the consumer, and so said whether the log changed.
+    pub fn has_all(&self, run: usize, next_seq: u64) -> bool {
+        self.run == Some(run) && self.last_seq + 1 >= next_seq
+    }
 }
 
 /// An event without its cursor. A range's data is replaced by its size and hash.

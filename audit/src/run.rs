@@ -190,10 +190,10 @@ pub async fn settle(link: &Link, expiry_us: u64, findings: &mut Findings) {
     loop {
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         let next_seq = link.status().await.and_then(|status| Some(status.log?.next_seq));
-        let last_seq = link.last_seq.load(SeqCst);
-        let current = next_seq.is_some_and(|next| last_seq + 1 >= next);
-        if current && link.open_slots.lock().is_empty() || now_us() > deadline_us {
-            return hold!(findings, "streams-all", current, "at {last_seq} of {next_seq:?}");
+        let (place, run) = (link.prompt.lock().clone(), link.run.load(SeqCst));
+        let current = next_seq.is_some_and(|next| place.has_all(run, next));
+        if current && place.open_slots.is_empty() || now_us() > deadline_us {
+            return hold!(findings, "streams-all", current, "{place:?} of {next_seq:?}, run {run}");
         }
     }
 }

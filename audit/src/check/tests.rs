@@ -284,6 +284,27 @@ fn bad_restarts_are_caught() {
 }
 
 #[test]
+fn a_high_seq_from_before_a_wipe_does_not_pass_for_the_new_log() {
+    // The consumer has read 7 events of run 0, and then sees this. Run 1 says that it has 3.
+    let streamed_all = |later: &[Seen]| {
+        let (record, mut place) = (faultless(), Place::default());
+        record.nodes[0].prompt().entries.iter().for_each(|entry| place.follow(&entry.seen));
+        assert!(place.has_all(0, 8) && !place.has_all(0, 9));
+        later.iter().for_each(|seen| place.follow(seen));
+        place.has_all(1, 4)
+    };
+    let opened = || Seen::Opened { run: 1, log_changed: true };
+    let numbered = |seq| Seen::Event(Got { seq, ..event(overload()) });
+    assert!(streamed_all(&[opened(), numbered(3)]));
+    assert!(streamed_all(&[opened(), numbered(3), numbered(0)]));
+    assert!(!streamed_all(&[]), "never served again");
+    assert!(!streamed_all(&[too_old(HONEST, 2)]), "refused");
+    assert!(!streamed_all(&[opened()]), "served nothing");
+    assert!(!streamed_all(&[opened(), numbered(0)]), "served only an event without a number");
+    assert!(!streamed_all(&[opened(), numbered(2)]), "served all but the last");
+}
+
+#[test]
 fn bad_fetches_are_caught() {
     fn fetch(record: &mut Record) -> &mut Fetch {
         &mut record.nodes[0].fetches[0]

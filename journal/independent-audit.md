@@ -169,6 +169,29 @@ A dead relay with 40% of the stake costs far more: a median of 225 ms at the two
 is that a few sets in a hundred then get under 32 of their 64 fragments, and each holds up its slot until repair. The 50 ms are promised from a set's
 k-th position, which the audit can't see there, so it prints this and does not judge it.
 
+## Results for 0.2.0
+
+At 2147fc3, each once on its own idle 8-core AMD EPYC (family 26) virtual machine, seed 1. No check was broken.
+
+| Run | Packets/s | Faults | Ranges checked | p99 | Peak, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `watch`, direct | 300,418 before a loss | 20 power losses | 2,021,416 | | |
+| `watch`, buffered | 300,521 before a loss | 20 power losses | 2,037,162 | | |
+| `load` | 300,652 | 210 kills, 12 pauses | 1,647,458 | 12 ms | 126 |
+| `load-wipes` | 300,651 | 6 wipes, 6 rollbacks, 6 kills | 1,332,623 | 11 ms | 92 |
+| `hostile` | 28,493 | kills, 3 wipes, 3 rollbacks, an outage | 107,025 | 7 ms | 99 |
+| `cluster` | 16,185 | kills, 6 wipes, 4 rollbacks, 4 partitions | 973,244 | | 76 |
+| `big-blocks` | 41,979 | 4 wipes, 4 rollbacks, 2 kills, an outage | 2,074,281 | | 109 |
+| `sized-log` | 41,870 | the same | 2,109,942 | | 121 |
+
+A third pass reviewed 4a7c6e6, and made two checks stricter. Of the runs above, only `sized-log` used them. The default scenarios pass with them too.
+
+- `caught-up` was as strict as before about what a node has logged when it first serves, and covered more slots. But it excused a proven trim
+  in a log of any size, and the documented size had been raised after the same failure, so nothing tested that size. The excuse now needs a shorter log.
+  `big-blocks` used it at one start. `sized-log` has the documented size and no excuse.
+- `streams-all` forgot a `seq` from before a wipe only when the consumer was served again. One that was refused or never answered still passed.
+  Its place now counts only once the current process has served it.
+
 ## Limits
 
 - Those machines tear no 4 KiB block, and can't show a missing flush of a direct write. Only the simulator covers those.

@@ -19,6 +19,8 @@ pub enum Name {
     LoadWipes,
     /// Three nodes with 40 MB blocks and 256 MiB, through wipes, rollbacks and fetches
     BigBlocks,
+    /// The same with the least log that the documents ask for, so no trim is excused
+    SizedLog,
     /// One node with little memory, lying leaders, wipes and an outage
     Hostile,
     /// Seven nodes with kills, wipes and partitions
@@ -82,6 +84,13 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// The log that a node with peers needs: 160 s for a window of 60 s, in full 32:32 sets.
+    pub fn sized_log_mib(&self) -> u64 {
+        let window_bytes =
+            self.sets_per_block as u64 * 30_816 * self.window_behind / self.block_every;
+        (window_bytes * 160 / 60).div_ceil(1 << 20)
+    }
+
     pub fn window_us(&self) -> u64 {
         self.window_behind * SLOT_US
     }
@@ -168,6 +177,10 @@ impl Name {
                 must_exercise: &["log-changed", "caught-up", "fetch", "fetch-memory"],
                 ..Self::LoadWipes.scenario()
             },
+            Self::SizedLog => {
+                let big = Self::BigBlocks.scenario();
+                Scenario { log_limit_mib: big.sized_log_mib(), ..big }
+            }
             Self::CatchUp => Scenario {
                 nodes: 4,
                 one_consumer: true,

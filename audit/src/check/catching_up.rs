@@ -80,8 +80,8 @@ fn served_us(node: &NodeRecord, run: usize) -> u64 {
 }
 
 /// The blocks of this log, with the times at which they were logged, that lie below the slot
-/// where a `too_old` made `life` start. None, unless the record shows that the log was full, and
-/// that its oldest part had reached the slot just below.
+/// where a `too_old` made `life` start. None, unless the log is shorter than the documents ask, and
+/// the record shows that it was full, and that its oldest part had reached the slot just below.
 fn rightly_refused(
     record: &Record,
     scenario: &Scenario,
@@ -122,7 +122,8 @@ fn rightly_refused(
         Some(Kind::Block(block)) if block.slot <= last_trimmed => Some((block.slot, got.unix_us)),
         _ => None,
     });
-    blocks.filter(|_| full && reached).collect()
+    let short = scenario.log_limit_mib < scenario.sized_log_mib();
+    blocks.filter(|_| short && full && reached).collect()
 }
 
 /// After 30 s down, a node's consumer is live again within 30 s, and its peers' stay prompt.

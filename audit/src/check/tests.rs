@@ -482,6 +482,18 @@ fn only_a_block_that_was_logged_in_time_and_rightly_trimmed_may_be_missing() {
 }
 
 #[test]
+fn a_log_of_the_documented_size_excuses_no_trim() {
+    // With one set in each slot, 1 MiB is enough for a window of 12.
+    for (window_behind, broken) in [(12, &["caught-up"][..]), (13, &[])] {
+        let quick = Name::QuickNode.scenario();
+        let scenario = Scenario { log_limit_mib: 1, sets_per_block: 1, window_behind, ..quick };
+        let mut findings = Findings::default();
+        super::catching_up::first_answers(&trimmed_after_a_wipe(), &scenario, &mut findings);
+        assert_eq!(findings.broken(), broken);
+    }
+}
+
+#[test]
 fn a_block_that_leaves_the_window_while_the_node_catches_up_is_owed() {
     let mut record = trimmed_after_a_wipe();
     let newcomer = &mut record.nodes[0].lives[2].entries;

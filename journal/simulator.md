@@ -64,12 +64,19 @@ left to the ledger's tests. At first 29 of 3,000 seeds failed. The rarer failure
 
 | False assumption in the simulator | Mend |
 | --- | --- |
-| Only expiry ends a slot at a tick. A resumption can complete one. | Expiry is judged for the slots that a tick closes. |
-| One replay completes a lone node's blocks. | A slot that turned fragments away is replayed again, as repair would. |
+| Only expiry ends a slot at a tick. A resumption can complete one. | Expiry is judged for every slot that a tick ends, unless it resumed and is not closed. |
+| One replay completes a lone node's blocks. | A slot that resumed during the last replay, or waits to, is replayed again, as repair would. |
 | Sets open and drop only while packets are fed. | The order of drops is also checked after the fragments that waited. |
 | A sync that fails in the background costs no time after the storm. It kept a node down into the calm. | The storm's end ends that downtime, as it does any other. |
-| The calm has no pressure. Repair of floods made a leader's node drop its own block's set, as the oldest. | If no node has that block, it is submitted again, and is still owed. |
-| Only a slow peer gives a block away late. One that echoes did, 1.1 s before the verdict. | If a block first reaches an honest node in the last 10 s, echoing stops and the run goes on for 10 s. |
+| The calm has no pressure. Repair of floods made a leader's node drop its own block's set, as the oldest. | If one of its sets is in no honest node's log, it is submitted again, and is still owed. |
+| Only a slow peer gives a block away late. One that echoes did, 1.1 s before the verdict. | If a block first reaches an honest node in the last 10 s, echoing stops and the run goes on for 10 s. All other slots are judged first. |
+
+A review found four of these too loose at first, and the table has them as narrowed. With expiry judged only for closed slots, a planted early
+abandonment failed 13 of 100 seeds instead of 57.
+
+The review also tried a stricter rule: while a slow peer still runs, every honest node, ready or not, must within 20 s have the calm's blocks and all that a ready
+honest node has. Three of some 7,800 clusters broke it. In seeds 38218 and 45138 the slow peer kept nodes catching up. In 41048 a block of the storm took over 20 s
+to spread from one honest node of six. The spec sets no such time, so those blocks are due only once slow peers have stopped.
 
 ## What it missed
 

@@ -183,13 +183,13 @@ impl Node {
         Some(self.run.as_ref()?.pipeline.books.sequencer().status(slot))
     }
 
-    /// Those that are still open, and were wanted while they were parked.
-    pub fn honest_slots_that_turned_away(&self, at: &Moment<'_>) -> Vec<u64> {
-        let (Some(run), chain) = (&self.run, &at.scenario.chain) else { return Vec::new() };
+    /// Each with how often it has resumed, and whether it waits to.
+    pub fn open_honest_slots(&self, at: &Moment<'_>) -> BTreeMap<u64, Resumptions> {
+        let (Some(run), chain) = (&self.run, &at.scenario.chain) else { return BTreeMap::new() };
         let sequencer = run.pipeline.books.sequencer();
         (chain.slots.clone())
             .filter(|&slot| chain.is_honest(slot) && sequencer.status(slot) == SlotStatus::Open)
-            .filter(|&slot| sequencer.resumptions(slot) != Resumptions::default())
+            .map(|slot| (slot, sequencer.resumptions(slot)))
             .collect()
     }
 
@@ -373,11 +373,19 @@ impl Run {
         self.window = self.tracker.window(now);
         self.pipeline.set_window(self.window);
         let books = &mut self.pipeline.books;
-        let were_open = books.sequencer().needs(Window::EVERYTHING);
+        let were_open: Vec<_> = (books.sequencer().needs(Window::EVERYTHING).iter())
+            .map(|open| (open.slot, books.sequencer().resumptions(open.slot).count))
+            .collect();
         books.tick(self.window, now);
-        (were_open.iter().map(|open| open.slot))
-            .filter(|&slot| books.sequencer().status(slot) == SlotStatus::Closed)
-            .try_for_each(|slot| self.expiry.check(slot))?;
+        for (slot, resumptions) in were_open {
+            match books.sequencer().status(slot) {
+                SlotStatus::Open => {}
+                // A slot that resumes may deliver its block, or show a conflict.
+                SlotStatus::Complete | SlotStatus::Abandoned
+                    if books.sequencer().resumptions(slot).count > resumptions => {}
+                _ => self.expiry.check(slot)?,
+            }
+        }
         self.pipeline.pass_commands();
         Ok(())
     }

@@ -98,7 +98,8 @@ pub(crate) fn harass(slot: u64, forger: &mut Forger, at: &mut Moment<'_>) {
 pub(crate) fn replay(slot: u64, to: usize, at: &mut Moment<'_>) {
     for set in at.truth.blocks.get(&slot).into_iter().flat_map(|block| &block.sets) {
         for bytes in set.fragments.iter().chain(&set.fragments) {
-            at.network.inject(to, at.now, from_outside(bytes, 0));
+            // Only what arrived before a step is taken in it.
+            at.network.inject(to, at.now - Duration::from_nanos(1), from_outside(bytes, 0));
         }
     }
 }

@@ -65,7 +65,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 
     let slots = scenario.chain.slots.clone();
     let judged = slots.end + if count > 1 { REPAIR_SLOTS } else { 0 };
-    let mut known_halfway = 0;
+    let mut known_halfway = BTreeSet::new();
     for slot in slots.start..=judged {
         at.now = SLOT_DURATION * slot as u32;
         if slot == scenario.storm_ends {
@@ -94,12 +94,12 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
     outlast_dawdlers(&mut nodes, at)?;
-    outlast_echoes(&mut nodes, known_halfway, at)?;
+    outlast_echoes(&mut nodes, &known_halfway, at)?;
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
     for node in &nodes {
         ensure!(node.is_ready(), "node {} is not ready", node.index);
         if !scenario.is_cramped {
-            (check_calm(node, &nodes, at).and_then(|()| check_fetches(node, at)))
+            (check_calm(node, &nodes, &BTreeSet::new(), at).and_then(|()| check_fetches(node, at)))
                 .with_context(|| format!("node {}", node.index))?;
         }
     }
@@ -160,8 +160,11 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
 fn submit_dropped_blocks_again(nodes: &[Node], at: &mut Moment<'_>) {
     let chain = &at.scenario.chain;
     for slot in at.scenario.calm_slots().filter(|&slot| chain.is_honest(slot)) {
+        // While each set is in some honest node's log, it is for repair to finish the block.
+        let honest = nodes.iter().filter(|node| at.scenario.conduct[node.index] == Conduct::Honest);
+        let is_lost = |root| !honest.clone().any(|node| node.history.has_logged(root));
         if chain.leader_node(slot).is_some_and(|own| nodes[own].history.pressed.contains(&slot))
-            && nodes.iter().all(|node| node.status(slot) != Some(SlotStatus::Complete))
+            && at.truth.blocks[&slot].sets.iter().any(|set| is_lost(&set.root))
         {
             at.tally.note("dropped block submitted again");
             senders::send(slot, at);
@@ -169,22 +172,31 @@ fn submit_dropped_blocks_again(nodes: &[Node], at: &mut Moment<'_>) {
     }
 }
 
-/// How many slots some honest node has a block or a proof of.
-fn known_to_the_honest(nodes: &[Node], at: &Moment<'_>) -> usize {
+/// The slots that some honest node has a block or a proof of.
+fn known_to_the_honest(nodes: &[Node], at: &Moment<'_>) -> BTreeSet<u64> {
     let honest = || nodes.iter().filter(|node| at.scenario.conduct[node.index] == Conduct::Honest);
     let is_known = |&slot: &u64| {
         honest()
             .any(|node| node.history.block_id(slot).is_some() || node.history.is_conflicted(slot))
     };
-    at.scenario.chain.slots.clone().filter(is_known).count()
+    at.scenario.chain.slots.clone().filter(is_known).collect()
 }
 
 /// An echo is the right answer now and then, so it may give away a block that no honest node had, at
-/// any time. If that came late, the echoing stops and the block gets time to spread.
-fn outlast_echoes(nodes: &mut [Node], known_halfway: usize, at: &mut Moment<'_>) -> Result<()> {
+/// any time. If that came late, the echoing stops and the block gets time to spread. No other does.
+fn outlast_echoes(
+    nodes: &mut [Node],
+    known_halfway: &BTreeSet<u64>,
+    at: &mut Moment<'_>,
+) -> Result<()> {
     let conduct = &at.scenario.conduct;
-    if !conduct.contains(&Conduct::Echoes) || known_to_the_honest(nodes, at) <= known_halfway {
+    let late = &known_to_the_honest(nodes, at) - known_halfway;
+    if !conduct.contains(&Conduct::Echoes) || late.is_empty() {
         return Ok(());
+    }
+    let honest = &nodes[..conduct.partition_point(|&it| it == Conduct::Honest)];
+    for node in honest.iter().filter(|_| !at.scenario.is_cramped) {
+        check_calm(node, honest, &late, at).with_context(|| format!("node {}", node.index))?;
     }
     at.tally.note("late block in a cluster that echoes");
     for node in nodes.iter_mut().filter(|node| conduct[node.index] == Conduct::Echoes) {
@@ -203,7 +215,7 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     let run_on = |nodes: &mut [Node], at: &mut Moment<'_>| {
         (0..DAWDLER_SLOTS * STEPS_PER_SLOT).try_for_each(|_| step(nodes, at, STEP))
     };
-    // Slow peers must not starve the repair of what honest nodes hold.
+    // Slow peers must not starve the repair of the calm's blocks.
     let honest = nodes.iter().filter(|node| conduct[node.index] == Conduct::Honest);
     for node in honest.filter(|node| node.is_ready() && !at.scenario.is_cramped) {
         for slot in at.scenario.calm_slots().filter(|&slot| at.scenario.chain.is_honest(slot)) {
@@ -234,8 +246,8 @@ fn check_delivered(node: &Node, slot: u64) -> Result<()> {
 }
 
 /// Every block of the calm is here, and so is every block and proof that another honest node has.
-fn check_calm(node: &Node, all: &[Node], at: &Moment<'_>) -> Result<()> {
-    for slot in at.scenario.chain.slots.clone() {
+fn check_calm(node: &Node, all: &[Node], not_due: &BTreeSet<u64>, at: &Moment<'_>) -> Result<()> {
+    for slot in at.scenario.chain.slots.clone().filter(|slot| !not_due.contains(slot)) {
         let is_calm = at.scenario.calm_slots().contains(&slot);
         match at.scenario.chain.lie(slot) {
             None if is_calm => check_delivered(node, slot)?,
@@ -266,12 +278,19 @@ fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
             node.kill(at.now);
         }
         let slots = at.scenario.chain.slots.clone();
+        let mut before = node.open_honest_slots(at);
         slots.clone().for_each(|slot| senders::replay(slot, node.index, at));
         (0..3).try_for_each(|_| step(std::slice::from_mut(node), at, STEP))?;
         // A lone node can't get back what a parked slot turned away, so that is sent again, for as
         // many ticks as it takes to give every slot a turn.
         for _ in slots {
-            let again = node.honest_slots_that_turned_away(at);
+            let after = node.open_honest_slots(at);
+            let turned_away = |slot: &u64| {
+                after[slot].is_awaited
+                    || after[slot] != before.get(slot).copied().unwrap_or_default()
+            };
+            let again: Vec<_> = after.keys().copied().filter(turned_away).collect();
+            before = after;
             if again.is_empty() {
                 break;
             }

@@ -184,6 +184,9 @@ At 2147fc3, each once on its own idle 8-core AMD EPYC (family 26) virtual machin
 | `big-blocks` | 41,979 | 4 wipes, 4 rollbacks, 2 kills, an outage | 2,074,281 | | 109 |
 | `sized-log` | 41,870 | the same | 2,109,942 | | 121 |
 
+On another such machine, `keelway testnet` kept one node at full load for 30 minutes: 4,500 of 4,500 blocks, a p99 of 1.2 ms, and no packet lost.
+The peak rose from 126.5 MiB in the first five minutes to 128.2 in the last, with 48 to 50 descriptors.
+
 A third pass reviewed 4a7c6e6, and made two checks stricter. Of the runs above, only `sized-log` used them. The default scenarios pass with them too.
 
 - `caught-up` was as strict as before about what a node has logged when it first serves, and covered more slots. But it excused a proven trim

@@ -54,3 +54,14 @@ over a third of what came in the last 2 s, and any peer is asked again, after th
 
 That includes a peer that failed. At first a broken connection or a late answer counted as lacking the root then wanted, so one such
 fault at a block's only holder gave `not_found`, however much had come. Now a failure ends a peer's part only if nothing came before it in that visit.
+
+That was not enough. With 50 nodes and 20% loss, one node got `not_found` for a version that a peer held. Few nodes complete either half of a split,
+and two lost SYNs already outlast the 2 s that a peer is given. No trace was kept, but a mock holder that is silent once gave the same answer.
+
+| Option | Verdict |
+| --- | --- |
+| A longer time-out | Not built. Dead peers would keep the eight places for longer, and it only moves the limit. |
+| Three or four tries | Not built. If one try in four fails, a sole holder is still missed by one fetch in 100 or so. |
+| **Silence or a hang-up says nothing, so the peer queues again** | Chosen. The 20 s without a new set still end the search. |
+
+The price is that `not_found` takes those 20 s whenever a listed peer is silent. A refused connection still counts at once.

@@ -243,3 +243,26 @@ async fn the_only_holder_is_called_again_after_it_gave_sets_and_then_failed() {
     });
     stage.fetch().await;
 }
+
+#[tokio::test]
+async fn the_only_holder_is_called_again_after_it_hung_up_or_was_silent() {
+    let stage = Stage::new(1, 1).await;
+    let listener = TcpListener::bind(stage.rig.peers[2].address).await.unwrap();
+    let (image, asked) = (stage.images[0].1.clone(), Arc::new(AtomicUsize::new(0)));
+    let answer_the_third = |stream, image, asked: Arc<AtomicUsize>| async move {
+        let (_, mut replies, mut calls) = endpoint(2).accept(stream).await.ok()?;
+        let Request::Chain { .. } = calls.receive().await.ok()?.0.request else { return None };
+        match asked.fetch_add(1, Relaxed) {
+            0 => return None,
+            1 => {}
+            _ => _ = replies.send(&Reply { id: 0, answer: Answer::Chain(vec![image]) }).await,
+        }
+        calls.receive().await.ok()
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(answer_the_third(stream, image.clone(), asked.clone()));
+        }
+    });
+    stage.fetch().await;
+}

@@ -52,7 +52,7 @@ struct Search<'a, H> {
 struct Candidate {
     peer: PublicKey,
     /// The root that it lacked, or else the first of its last visit. It is called only for another.
-    /// So a failure ends its part only if nothing was gained before it.
+    /// So a refusal or a bad answer ends its part only if nothing was gained before it.
     tried_for: Option<Root>,
     not_before: Instant,
     /// The size of its next request. A distant peer needs longer than one turn to reach a useful one.
@@ -66,6 +66,12 @@ struct Gain {
     /// Those of them that no other peer gave first.
     added: u32,
     is_quick_and_full: bool,
+}
+
+/// Such a failure says nothing of what the peer holds.
+fn may_be_the_links_fault(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
+    matches!(error.kind(), TimedOut | UnexpectedEof | ConnectionReset | BrokenPipe)
 }
 
 pub(super) async fn fetch<H: Host>(service: &Service<H>, draft: &Arc<Draft>) {
@@ -119,8 +125,9 @@ impl<H: Host> Search<'_, H> {
             sleep_until(candidate.not_before).await;
         }
         candidate.tried_for = self.draft.progress().wanted;
-        if self.draw_from(&mut candidate).await.is_err() {
+        if let Err(error) = self.draw_from(&mut candidate).await {
             candidate.indices = LEAST_INDICES;
+            candidate.tried_for.take_if(|_| may_be_the_links_fault(&error));
         }
         Candidate { not_before: Instant::now() + STAND_BY, ..candidate }
     }

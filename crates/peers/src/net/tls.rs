@@ -201,7 +201,8 @@ impl<M: Message> Receiver<M> {
                 Ok(1..) => {}
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
                 _ => {
-                    return Err(io::Error::other(
+                    return Err(io::Error::new(
+                        io::ErrorKind::UnexpectedEof,
                         "it closed the connection; is this node on its list?",
                     ));
                 }

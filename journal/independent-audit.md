@@ -187,6 +187,9 @@ At 2147fc3, each once on its own idle 8-core AMD EPYC (family 26) virtual machin
 On another such machine, `keelway testnet` kept one node at full load for 30 minutes: 4,500 of 4,500 blocks, a p99 of 1.2 ms, and no packet lost.
 The peak rose from 126.5 MiB in the first five minutes to 128.2 in the last, with 48 to 50 descriptors.
 
+`catch-up` passed seeds 1 to 3 at 2147fc3 on the idle 32-core machine. The node was live after 15.9 to 16.2 s, and its peers' p99 while it
+caught up was 16 to 21 ms.
+
 A third pass reviewed 4a7c6e6, and made two checks stricter. Of the runs above, only `sized-log` used them. The default scenarios pass with them too.
 
 - `caught-up` was as strict as before about what a node has logged when it first serves, and covered more slots. But it excused a proven trim

@@ -116,4 +116,14 @@ socket, so a socket that is nearly full overrides it:
 | SIGSTOP of 200 ms | 929–2,008 | 59–500 | 0–16 | not kept: three saturated cores lost packets at the socket |
 | The audit's start, on four cores | 3,080–9,837 | | 0 | |
 
-Under `flood:8` on the quiet machine p99 was 19–36 ms before and 16–26 ms after, with every block, in three alternating runs.
+Under `flood:8` on the quiet machine p99 was 19–36 ms before and 16–26 ms after, with every block, in three alternating runs. A second series, of
+007b7e3 against 22218f8, went the other way:
+
+| p99 of 8 s, ms | Before | After |
+| --- | --- | --- |
+| `flood` | 13, 20, 13 | 24, 34, 17 |
+| `wide` | 7.3, 6.5, 7.4 | 13, 11, 10 |
+| `one-set` | 17, 9.2, 8.7 | 50, 9.2, 9.7 |
+
+Each run's worst delay is in its first second, and `wide` is slower in every pair. The shorter nap is as likely a cause as this rule, since smaller batches
+cost more on cores that are already full. They were not timed apart.

@@ -8,16 +8,17 @@ sets often collide. The price is speed, about 700 runs a second.
 Checksums hide the log reader and the cursor parser in the same way. `log` damages a real log, and `cursor` seals its input with
 a good checksum.
 
-Each target ran for over 24 CPU-minutes at 59e4115, with debug assertions and no sanitizer, from a one-minute corpus. None failed.
+Each target ran for 24 CPU-minutes at 59e4115, 23 at 2147fc3 and 27 at ebe8961, with debug assertions and no sanitizer. The last went on from
+the corpus of the one before. None failed.
 
-| Target | Runs |
+| Target | Runs at ebe8961 |
 | --- | --- |
-| `fragment` | 169 million |
-| `core` | 1.0 million |
-| `log` | 4.5 million |
-| `proof` | 7.3 million |
-| `cursor` | 15 million |
-| `peer_message` | 310 million |
+| `fragment` | 240 million |
+| `core` | 1.9 million |
+| `log` | 3.4 million |
+| `proof` | 12 million |
+| `cursor` | 18 million |
+| `peer_message` | 536 million |
 
 `core` checks that what is reported is true, not that all that is true is reported. An earlier one-minute run passed on code that
 could miss a conflict within one batch.

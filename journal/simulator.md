@@ -35,7 +35,8 @@ nodes, and the limit on a peer's requests is in the TLS server, so both are left
 Until it was made to [park slots](#parking), nothing in the product; the core's own tests came first, and it was reading and real processes that found the
 later bugs. Every failure was in the simulator's own assumptions. The first four mends below were checked by another model,
 which had not written them. The first batch of 100,000 seeds, at 59e4115, took 123 core-minutes and caused 3.5 million faults.
-A second, with the wider faults, on the product of dc388a1, took 102 core-minutes and had no failure.
+A second, with the wider faults, on the product of dc388a1, took 102 core-minutes and had no failure. With parking, seeds 0 to 99,999 passed
+at 2147fc3, and again with the tightened checks at ebe8961, in 111 core-minutes.
 
 | Failure | Cause |
 | --- | --- |

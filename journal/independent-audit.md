@@ -198,6 +198,9 @@ A third pass reviewed 4a7c6e6, and made two checks stricter. Of the runs above, 
 - `streams-all` forgot a `seq` from before a wipe only when the consumer was served again. One that was refused or never answered still passed.
   Its place now counts only once the current process has served it.
 
+One more fix followed, to fetches from silent peers. At ebe8961 all six scenarios of the table that need no second machine passed again, with the stricter checks, three
+at a time on the 32-core machine beside a node at full load. `load` had a p99 of 16 ms. The power losses were not repeated; a lone node does not run that code.
+
 ## Limits
 
 - Those machines tear no 4 KiB block, and can't show a missing flush of a direct write. Only the simulator covers those.

@@ -1,5 +1,6 @@
 //! What the leader of each slot does, and how the blocks link up.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use keelway_fragment::{Keypair, Root, Schedule};
@@ -28,6 +29,10 @@ pub struct Chain {
     pub lie_every: u64,
     /// The node that leads each slot of the run. Any other slot has a key of its own.
     pub leaders: Vec<usize>,
+    /// The parent that a slot's block names, or `None` if its leader skips it. A named slot that has no
+    /// block is a false link. Any other slot builds on the one before it.
+    #[serde(default)]
+    pub parents: BTreeMap<u64, Option<u64>>,
 }
 
 impl Chain {
@@ -47,6 +52,7 @@ impl Chain {
             lies: Vec::new(),
             lie_every: 3,
             leaders: Vec::new(),
+            parents: BTreeMap::new(),
         }
     }
 
@@ -68,14 +74,14 @@ impl Chain {
 
     /// The lie told in `slot`.
     pub fn lie(&self, slot: u64) -> Option<Lie> {
-        let offset = self.slots.contains(&slot).then(|| slot - self.slots.start)?;
+        let offset = self.is_led(slot).then(|| slot - self.slots.start)?;
         let turn = (offset / self.lie_every).checked_rem(self.lies.len() as u64)?;
         (offset % self.lie_every == self.lie_every - 1).then(|| self.lies[turn as usize])
     }
 
     /// Whether `slot` has an honest block.
     pub fn is_honest(&self, slot: u64) -> bool {
-        self.slots.contains(&slot)
+        self.is_led(slot)
             && (self.slots.end - 1 - slot).is_multiple_of(self.block_every)
             && self.lie(slot).is_none()
     }
@@ -85,12 +91,20 @@ impl Chain {
         self.lie(slot).is_some_and(Lie::is_flood)
     }
 
+    /// Whether `slot` has a block, honest or not, that a later leader can build on.
+    pub fn has_block(&self, slot: u64) -> bool {
+        self.is_honest(slot) || self.lie(slot).is_some_and(|lie| !lie.is_flood())
+    }
+
     /// The block of this run on which the block of `slot` builds.
     pub fn parent(&self, slot: u64) -> Option<u64> {
-        let has_block =
-            |slot| self.is_honest(slot) || self.lie(slot).is_some_and(|lie| !lie.is_flood());
-        let starts_branch = slot.is_multiple_of(Self::BRANCH_SLOTS) || self.is_flood(slot);
-        (!starts_branch && has_block(slot - 1)).then(|| slot - 1)
+        let usual = (!slot.is_multiple_of(Self::BRANCH_SLOTS)).then(|| slot - 1);
+        let named = self.parents.get(&slot).copied().unwrap_or(usual);
+        named.filter(|&parent| self.has_block(parent) && !self.is_flood(slot))
+    }
+
+    fn is_led(&self, slot: u64) -> bool {
+        self.slots.contains(&slot) && self.parents.get(&slot) != Some(&None)
     }
 
     /// What the leader of `slot` signs, if anything.
@@ -99,7 +113,9 @@ impl Chain {
         if lie.is_none() && !self.is_honest(slot) {
             return None;
         }
-        let offset = if self.parent(slot).is_some() || lie == Some(Lie::ParentRoot) {
+        let offset = if let Some(Some(named)) = self.parents.get(&slot) {
+            (slot - named) as u16
+        } else if self.parent(slot).is_some() || lie == Some(Lie::ParentRoot) {
             1
         } else {
             (slot - self.slots.start + 1).min(u64::from(u16::MAX - 1)) as u16
@@ -112,27 +128,27 @@ impl Chain {
 
     /// Starts signing.
     pub fn signer(&self) -> ChainSigner<'_> {
-        ChainSigner { chain: self, last: None }
+        ChainSigner { chain: self, ids: BTreeMap::new() }
     }
 }
 
 /// Signs the blocks of a chain in any order. In rising order it signs each only once.
 pub struct ChainSigner<'a> {
     chain: &'a Chain,
-    last: Option<(u64, Root)>,
+    ids: BTreeMap<u64, Root>,
 }
 
 impl ChainSigner<'_> {
     /// The fragments of `slot`, if its leader signs any.
     pub fn sign(&mut self, slot: u64) -> Option<SignedBlock> {
         let plan = self.chain.plan(slot)?;
-        let parent_id = match (self.chain.parent(slot), self.last) {
-            (None, _) => self.chain.seed.derive("block before the run", 0),
-            (Some(parent), Some((last, id))) if parent == last => id,
-            (Some(parent), _) => self.sign(parent)?.id()?,
+        let parent_id = match self.chain.parent(slot) {
+            None => self.chain.seed.derive("block before the run", 0),
+            Some(parent) if let Some(&id) = self.ids.get(&parent) => id,
+            Some(parent) => self.sign(parent)?.id()?,
         };
         let block = plan.sign(&self.chain.leader(slot), self.chain.chain_version, parent_id);
-        self.last = block.id().map(|id| (slot, id));
+        self.ids.extend(block.id().map(|id| (slot, id)));
         Some(block)
     }
 }

@@ -9,6 +9,8 @@
 
 mod claim;
 mod conflict;
+mod fair;
+mod limits;
 mod memory;
 mod message;
 mod outcome;
@@ -17,11 +19,15 @@ mod proof;
 mod record;
 mod route;
 mod sequencer;
+mod set_table;
 mod slot_set;
+mod tag;
 mod window;
 
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
+pub use fair::{FairQueue, is_at_tip};
+pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
 pub use memory::{MemoryBudget, MemoryLimits};
 pub use message::{Command, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
@@ -32,9 +38,11 @@ pub use proof::{ProofError, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use route::Router;
 pub use sequencer::{
-    IncompleteSet, LEAST_SPARE_SETS, MAX_SETS_PER_SLOT, Resumptions, SETS_RESERVED_PER_SLOT,
-    Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    IncompleteSet, LEAST_SPARE_SETS, Resumptions, SETS_RESERVED_PER_SLOT, Sequencer,
+    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
+pub use set_table::SetTable;
 pub use slot_set::SlotSet;
 pub use strum::VariantArray;
+pub use tag::Tag;
 pub use window::{Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};

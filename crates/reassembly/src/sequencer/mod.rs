@@ -31,12 +31,9 @@ pub use self::room::{LEAST_SPARE_SETS, SETS_RESERVED_PER_SLOT};
 use self::roots::Roots;
 use self::slot::{Ending, Slot};
 use crate::{
-    AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MemoryLimits, Now,
-    Record, Report, SlotSet, Window, Witnessed, encode_fragments,
+    AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MAX_SETS_PER_SLOT,
+    MemoryLimits, Now, Record, Report, SlotSet, Window, Witnessed, encode_fragments,
 };
-
-/// A slot with more sets than this is abandoned.
-pub const MAX_SETS_PER_SLOT: usize = 16_384;
 
 /// Where records go. What is appended from one [`Sequencer::settle`] to the next must become durable
 /// all or not at all.

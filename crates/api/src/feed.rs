@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keelway_log::LogReader;
+use keelway_pool::Queue;
 use keelway_proto::{Refusal, Start};
 use keelway_stream::Subscription;
 use tokio::sync::{Semaphore, watch};
@@ -76,8 +77,8 @@ impl Feed {
             Refusal::Busy(format!("the node already has {MOST_SUBSCRIBERS} subscribers"))
         })?;
         let log = self.log.clone();
-        let opening = tokio::task::spawn_blocking(move || Subscription::open(log, &start));
-        let subscription = opening.await.map_err(|_| Refusal::Stopping)??;
+        let opening = keelway_pool::run(Queue::Host, move || Subscription::open(log, &start));
+        let subscription = opening.await?;
         Ok(Subscriber::new(
             subscription,
             self.expired_below_slot.subscribe(),

@@ -1,7 +1,7 @@
 //! The gRPC server of a node.
 //!
 //! The node tells a [`Feed`] when its log has grown, implements [`Backend`] for all other calls, and runs a
-//! [`Server`] over the two. A current-thread runtime is enough: the disk is read on blocking threads.
+//! [`Server`] over the two. A current-thread runtime is enough: the disk is read on the shared pool.
 
 mod feed;
 mod server;

@@ -7,6 +7,7 @@ use futures_util::{
     Stream, StreamExt,
     stream::{self, BoxStream},
 };
+use keelway_pool::Queue;
 use keelway_proto::{
     BlockPart, EventBatch, FetchBlockRequest, NodeStatus, Refusal, ReloadReply, ReloadRequest,
     SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
@@ -103,8 +104,8 @@ fn into_parts(
     let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
         while unsent.is_empty() {
             // At their end the pieces are dropped there too: freeing a large file takes time.
-            let read = tokio::task::spawn_blocking(|| Some((pieces.next()?, pieces))).await;
-            let Some((piece, later)) = read.map_err(|_| Refusal::Stopping)? else {
+            let read = keelway_pool::run(Queue::Host, || Some((pieces.next()?, pieces))).await;
+            let Some((piece, later)) = read else {
                 return Ok(None);
             };
             (unsent, pieces) = (piece?, later);

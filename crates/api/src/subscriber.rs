@@ -2,14 +2,13 @@
 //!
 //! A consumer pulls its next batch from the log when it has room for one, so a stalled consumer costs no
 //! time and holds no batch. Events come from the log's memory, on the task that asked. The log reads a
-//! backlog ahead, and a blocking thread waits for what has not come yet.
+//! backlog ahead, and a thread of the pool waits for what has not come yet.
 
+use futures_util::{FutureExt, future::BoxFuture};
+use keelway_pool::Queue;
 use keelway_proto::{EventBatch, Refusal};
 use keelway_stream::{Polled, Subscription};
-use tokio::{
-    sync::{OwnedSemaphorePermit, watch},
-    task::JoinHandle,
-};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 
 type Read = Result<Option<EventBatch>, Refusal>;
 
@@ -25,9 +24,9 @@ pub struct Subscriber {
 enum Reader {
     /// This task.
     Here(Box<Subscription>),
-    /// A blocking thread, which hands it back with what one poll gave.
-    Thread(JoinHandle<(Box<Subscription>, Read)>),
-    /// The runtime is shutting down.
+    /// A thread of the pool, which hands it back with what one poll gave.
+    Thread(BoxFuture<'static, (Box<Subscription>, Read)>),
+    /// Only while it changes hands.
     Gone,
 }
 
@@ -46,10 +45,7 @@ impl Subscriber {
     pub async fn next_batch(&mut self) -> Result<EventBatch, Refusal> {
         loop {
             if let Reader::Thread(thread) = &mut self.reader {
-                let Ok((subscription, polled)) = thread.await else {
-                    self.reader = Reader::Gone;
-                    continue;
-                };
+                let (subscription, polled) = thread.await;
                 self.reader = Reader::Here(subscription);
                 if let Some(batch) = polled? {
                     return Ok(batch);
@@ -74,10 +70,13 @@ impl Subscriber {
 
     fn start_thread(&mut self) {
         if let Reader::Here(mut subscription) = std::mem::replace(&mut self.reader, Reader::Gone) {
-            self.reader = Reader::Thread(tokio::task::spawn_blocking(move || {
-                let polled = subscription.poll();
-                (subscription, polled)
-            }));
+            self.reader = Reader::Thread(
+                keelway_pool::run(Queue::Subscribers, move || {
+                    let polled = subscription.poll();
+                    (subscription, polled)
+                })
+                .boxed(),
+            );
         }
     }
 }

@@ -39,7 +39,7 @@ pub trait Disk: Send + Sync {
     fn random(&self) -> u64;
     /// Monotonic time. It steers caching and preparing, never what is stored.
     fn now(&self) -> Duration;
-    /// Whether housekeeping may use a thread of its own.
+    /// Whether housekeeping and reading ahead may run on other threads.
     fn allows_threads(&self) -> bool;
 }
 

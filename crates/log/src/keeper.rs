@@ -1,14 +1,15 @@
 //! Housekeeping that commits must not wait for: writing indexes, trimming, and preparing the next file.
 //!
-//! Chores run in order, on a thread that starts with the first of them, or at once if the disk
-//! allows no threads. One that finds the disk full is skipped, since the log works without it.
+//! Chores run in order on the shared pool, or at once if the disk allows no threads. The writer does
+//! those that are left when it needs them done, so a busy pool never holds up a commit. A chore that
+//! finds the disk full is skipped, since the log works without it.
 
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
+use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_pool::Task;
 use parking_lot::Mutex;
 
 use crate::folder::{Folder, SegmentFile};
@@ -27,31 +28,15 @@ const FILL_PAUSE: Duration = Duration::from_millis(1);
 /// file is then only partly filled when it is needed, and commits and readers get the disk instead.
 const FILL_PAUSE_PER_WRITE: u32 = 4;
 
-const MOST_WAITING_CHORES: usize = 256;
-
 pub enum Chore {
     /// Writes a sealed segment's index, and cuts off its file's unused room if `shrink_to` is given.
-    Close {
-        segment: u64,
-        extent: Extent,
-        index: Arc<Index>,
-        shrink_to: Option<u64>,
-    },
+    Close { segment: u64, extent: Extent, index: Arc<Index>, shrink_to: Option<u64> },
     /// Writes a sealed segment's index if a crash came first.
-    RestoreIndex {
-        segment: u64,
-    },
+    RestoreIndex { segment: u64 },
     /// Removes segments, but keeps the first one's file as the spare if `reuse_as` is given.
-    Retire {
-        segments: Range<u64>,
-        reuse_as: Option<u64>,
-    },
+    Retire { segments: Range<u64>, reuse_as: Option<u64> },
     /// Makes the spare file. Writing it out in full saves each commit an update of the file system's journal.
-    Prepare {
-        segment: u64,
-        fill: bool,
-    },
-    Acknowledge(mpsc::Sender<()>),
+    Prepare { segment: u64, fill: bool },
 }
 
 /// The next segment's file. Its name is durable.
@@ -63,18 +48,31 @@ pub struct Spare {
 
 pub struct Keeper {
     work: Arc<Work>,
-    worker: Option<(mpsc::SyncSender<Chore>, JoinHandle<()>)>,
+    worker: Task<Worker>,
 }
 
 struct Work {
     folder: Folder,
     segment_bytes: u64,
-    /// The writer is waiting, so filling should stop.
-    hurry: AtomicBool,
+    chores: Mutex<VecDeque<Chore>>,
     spare: Mutex<Option<Spare>>,
     /// A trimmed segment whose file a full disk would not let go. Later ones must wait for it.
     unretired: Mutex<Option<u64>>,
     failure: Mutex<Option<LogError>>,
+}
+
+/// Whoever holds this does the chores.
+struct Worker {
+    work: Arc<Work>,
+    filling: Option<Filling>,
+}
+
+/// A spare that is being written out.
+struct Filling {
+    /// With its size before.
+    spare: Spare,
+    offset: u64,
+    zeros: Blocks,
 }
 
 impl Keeper {
@@ -83,50 +81,44 @@ impl Keeper {
         segment_bytes: u64,
         spare: Option<SegmentFile>,
     ) -> Result<Self, LogError> {
-        let work = Work {
+        let work = Arc::new(Work {
             folder,
             segment_bytes,
-            hurry: false.into(),
+            chores: Mutex::default(),
             spare: None.into(),
             unretired: None.into(),
             failure: None.into(),
-        };
+        });
         if let Some(file) = spare {
             work.adopt(file)?;
         }
-        Ok(Self { work: Arc::new(work), worker: None })
+        let worker = Worker { work: work.clone(), filling: None };
+        Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)) })
     }
 
     pub fn assign(&mut self, chore: Chore) {
-        if self.worker.is_none() && self.work.folder.disk.allows_threads() {
-            let (sender, chores) = mpsc::sync_channel(MOST_WAITING_CHORES);
-            let work = self.work.clone();
-            let thread = std::thread::Builder::new().name("log-keeper".into());
-            let spawned = thread.spawn(move || chores.iter().for_each(|chore| work.run(chore)));
-            self.worker = spawned.ok().map(|thread| (sender, thread));
-        }
-        match &self.worker {
-            Some((sender, _)) => sender.send(chore).expect("the keeper runs until it is dropped"),
-            None => self.work.run(chore),
+        self.work.chores.lock().push_back(chore);
+        match self.work.folder.disk.allows_threads() {
+            true => self.worker.wake_after(Duration::ZERO),
+            false => self.do_chores(true),
         }
     }
 
-    /// Returns once no chore is left.
+    /// Returns once no chore is left. A spare stays as far filled as it is.
     pub fn finish(&mut self) {
-        if let Some((_, thread)) = &self.worker {
-            let (sender, done) = mpsc::channel();
-            self.work.stop_filling(thread);
-            self.assign(Chore::Acknowledge(sender));
-            done.recv().expect("the keeper runs until it is dropped");
-            self.work.hurry.store(false, Ordering::Relaxed);
-        }
+        self.do_chores(false);
+    }
+
+    fn do_chores(&self, may_fill: bool) {
+        let mut worker = self.worker.lock();
+        while worker.step(may_fill).is_some() {}
     }
 
     /// Hands over the file for `segment`, making it now if it was not prepared.
     pub fn take_spare(&mut self, segment: u64) -> Result<Spare, LogError> {
         self.finish();
         self.check()?;
-        self.work.prepare(segment, false)?;
+        self.work.prepare(segment)?;
         Ok(self.work.spare.lock().take().expect("it was just prepared"))
     }
 
@@ -142,42 +134,74 @@ impl Keeper {
 
 impl Drop for Keeper {
     fn drop(&mut self) {
-        if let Some((sender, thread)) = self.worker.take() {
-            self.work.stop_filling(&thread);
-            drop(sender);
-            _ = thread.join();
+        self.finish();
+    }
+}
+
+impl Worker {
+    /// Does one chore, or one write of a filling. Returns the pause before the next step, if any is left.
+    fn step(&mut self, may_fill: bool) -> Option<Duration> {
+        if self.work.failure.lock().is_some() {
+            return None;
         }
+        let outcome = match self.filling.take() {
+            Some(filling) => self.fill(filling, may_fill),
+            None => {
+                let chore = self.work.chores.lock().pop_front()?;
+                self.run(chore).map(|()| Duration::ZERO)
+            }
+        };
+        match outcome {
+            Ok(pause) => return Some(pause),
+            // Damage is named to whoever reads that part.
+            Err(LogError::Full { .. } | LogError::Damaged { .. }) => {}
+            Err(error) => *self.work.failure.lock() = Some(error),
+        }
+        Some(Duration::ZERO)
+    }
+
+    fn run(&mut self, chore: Chore) -> Result<(), LogError> {
+        let work = &self.work;
+        match chore {
+            Chore::Close { segment, extent, index, shrink_to } => {
+                work.write_index(segment, extent, &index)?;
+                shrink_to.map_or(Ok(()), |len| work.folder.segment(segment)?.truncate(len))
+            }
+            Chore::RestoreIndex { segment } => work.restore_index(segment),
+            Chore::Retire { segments, reuse_as } => work.retire(segments, reuse_as),
+            Chore::Prepare { segment, fill } => {
+                let spare = work.prepare(segment)?;
+                if fill && spare.size < work.segment_bytes {
+                    let offset = spare.size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
+                    self.filling = Some(Filling { spare, offset, zeros: Blocks::default() });
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn fill(&mut self, mut filling: Filling, goes_on: bool) -> Result<Duration, LogError> {
+        let Filling { spare: Spare { file, size }, offset, zeros } = &mut filling;
+        let (disk, mut outcome) = (&self.work.folder.disk, Ok(Duration::ZERO));
+        if goes_on && *offset < self.work.segment_bytes {
+            zeros.reuse_for(FILL_BYTES.min(self.work.segment_bytes - *offset) as usize);
+            let began = disk.now();
+            let Err(error) = file.write(*offset, zeros) else {
+                *offset += zeros.len() as u64;
+                self.filling = Some(filling);
+                return Ok(FILL_PAUSE.max((disk.now() - began) * FILL_PAUSE_PER_WRITE));
+            };
+            // On a full disk, commits need the room more.
+            file.truncate(*size)?;
+            outcome = Err(error);
+        }
+        file.sync()?;
+        self.work.adopt(filling.spare.file)?;
+        outcome
     }
 }
 
 impl Work {
-    /// Also ends a pause, which after a stalled write can be seconds long.
-    fn stop_filling(&self, worker: &JoinHandle<()>) {
-        self.hurry.store(true, Ordering::Relaxed);
-        worker.thread().unpark();
-    }
-
-    fn run(&self, chore: Chore) {
-        let failed = self.failure.lock().is_some();
-        let outcome = match chore {
-            Chore::Acknowledge(sender) => sender.send(()).or(Ok(())),
-            _ if failed => return,
-            Chore::Close { segment, extent, index, shrink_to } => {
-                self.write_index(segment, extent, &index).and_then(|()| {
-                    shrink_to.map_or(Ok(()), |len| self.folder.segment(segment)?.truncate(len))
-                })
-            }
-            Chore::RestoreIndex { segment } => self.restore_index(segment),
-            Chore::Retire { segments, reuse_as } => self.retire(segments, reuse_as),
-            Chore::Prepare { segment, fill } => self.prepare(segment, fill),
-        };
-        match outcome {
-            // Damage is named to whoever reads that part.
-            Ok(()) | Err(LogError::Full { .. } | LogError::Damaged { .. }) => {}
-            Err(error) => *self.failure.lock() = Some(error),
-        }
-    }
-
     fn write_index(&self, segment: u64, extent: Extent, index: &Index) -> Result<(), LogError> {
         let file = self.folder.segment(segment)?;
         file.write_durably(extent.end, &index.encode(self.folder.secret, file.at(extent.end)))
@@ -223,48 +247,20 @@ impl Work {
         Ok(self.spare.lock().insert(Spare { file, size: size.min(self.segment_bytes) }).clone())
     }
 
-    fn prepare(&self, segment: u64, fill: bool) -> Result<(), LogError> {
-        let held = self.spare.lock().clone();
-        let Spare { file, size } = match held {
-            Some(spare) => spare,
-            None => {
-                let file = self.folder.segment_or_create(segment)?;
-                self.folder.sync()?;
-                self.adopt(file)?
-            }
-        };
-        if !fill || size >= self.segment_bytes {
-            return Ok(());
+    fn prepare(&self, segment: u64) -> Result<Spare, LogError> {
+        if let Some(spare) = self.spare.lock().clone() {
+            return Ok(spare);
         }
-        let filled = self.fill(&file, size);
-        if filled.is_err() {
-            // On a full disk, commits need the room more.
-            file.truncate(size)?;
-        }
-        file.sync()?;
-        self.adopt(file)?;
-        filled
-    }
-
-    fn fill(&self, file: &SegmentFile, size: u64) -> Result<(), LogError> {
-        let mut zeros = Blocks::default();
-        let mut offset = size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-        while offset < self.segment_bytes && !self.hurry.load(Ordering::Relaxed) {
-            zeros.reuse_for(FILL_BYTES.min(self.segment_bytes - offset) as usize);
-            let began = self.folder.disk.now();
-            file.write(offset, &zeros)?;
-            offset += zeros.len() as u64;
-            if self.folder.disk.allows_threads() {
-                let took = self.folder.disk.now() - began;
-                std::thread::park_timeout(FILL_PAUSE.max(took * FILL_PAUSE_PER_WRITE));
-            }
-        }
-        Ok(())
+        let file = self.folder.segment_or_create(segment)?;
+        self.folder.sync()?;
+        self.adopt(file)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use super::*;
     use crate::SimDisk;
 

@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_pool::Queue;
 use parking_lot::Mutex;
 
 use crate::cache::KEEP_FOR;
@@ -23,8 +24,6 @@ const MOST_BYTES_AHEAD: usize = 4 << 20;
 const MOST_OLD_HINTS: usize = 1024;
 /// A smaller budget belongs to a log too small to need threads.
 const LEAST_BUDGET_FOR_THREADS: usize = 1 << 20;
-/// Each has one read in flight, and a commit may have to wait behind them all.
-const FETCHERS: usize = 6;
 
 /// What all the readers of a log share.
 pub struct ReadAhead {
@@ -32,8 +31,6 @@ pub struct ReadAhead {
     budget_bytes: usize,
     held_bytes: Arc<AtomicUsize>,
     plans: Mutex<Vec<Weak<Mutex<Plan>>>>,
-    /// Started when first needed. They end when this is dropped.
-    fetchers: OnceLock<mpsc::Sender<Weak<Span>>>,
 }
 
 /// The blobs that one reader will want, in that order.
@@ -109,8 +106,7 @@ impl Drop for Span {
 
 impl ReadAhead {
     pub fn new(folder: Folder, budget_bytes: usize) -> Self {
-        let (held_bytes, plans, fetchers) = Default::default();
-        Self { folder, budget_bytes, held_bytes, plans, fetchers }
+        Self { folder, budget_bytes, held_bytes: Arc::default(), plans: Mutex::default() }
     }
 
     pub fn new_plan(&self) -> Arc<Mutex<Plan>> {
@@ -172,9 +168,11 @@ impl ReadAhead {
             && self.budget_bytes >= LEAST_BUDGET_FOR_THREADS
             && self.folder.disk.allows_threads()
         {
-            let fetchers = self.fetchers.get_or_init(start_fetchers);
-            // If they are busy or gone, the span's reader reads it.
-            spans.iter().for_each(|span| _ = fetchers.send(Arc::downgrade(span)));
+            // If the pool is busy, the span's reader reads it.
+            for span in spans.iter().map(Arc::downgrade) {
+                let read = move || _ = span.upgrade().inspect(|span| _ = span.read());
+                keelway_pool::spawn(Queue::ReadAhead, read);
+            }
         }
         plan.started.extend(hints.into_iter().map(|hint| {
             let after = spans.partition_point(|span| span.positions[0] <= hint.position);
@@ -207,16 +205,4 @@ impl ReadAhead {
         };
         runs.into_iter().map(span).collect()
     }
-}
-
-fn start_fetchers() -> mpsc::Sender<Weak<Span>> {
-    let (sender, receiver) = mpsc::channel::<Weak<Span>>();
-    let receiver = Arc::new(Mutex::new(receiver));
-    for _ in 0..FETCHERS {
-        let receiver = receiver.clone();
-        let planned = std::iter::from_fn(move || receiver.lock().recv().ok());
-        let fetch = || planned.filter_map(|span| span.upgrade()).for_each(|span| _ = span.read());
-        _ = std::thread::Builder::new().name("log-read-ahead".into()).spawn(fetch);
-    }
-    sender
 }

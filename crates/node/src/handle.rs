@@ -8,6 +8,7 @@ use keelway_api::{
     Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, WaitingBlock, proto,
 };
 use keelway_fragment::{Fragment, Root, Schedule, ScheduleError};
+use keelway_pool::Queue;
 use keelway_reassembly::{TipSource, Window};
 
 use crate::cluster::Cluster;
@@ -170,9 +171,7 @@ impl Backend for ApiBackend {
 
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
         let node = self.0.clone();
-        let reloaded = tokio::task::spawn_blocking(move || node.reload()).await;
-        reloaded
-            .map_err(|_| Refusal::Stopping)?
-            .map_err(|error| Refusal::Invalid(error.to_string()))
+        let reloaded = keelway_pool::run(Queue::Host, move || node.reload()).await;
+        reloaded.map_err(|error| Refusal::Invalid(error.to_string()))
     }
 }

@@ -30,9 +30,6 @@ use crate::settings::MemoryPlan;
 use crate::udp::Port;
 use crate::{NodeError, NodeHandle, Settings, schedules};
 
-/// Threads that read the disk for consumers. They end when they have been idle for a while.
-const MOST_READING_THREADS: usize = 4;
-
 /// What a host can give a node in place of files.
 #[derive(Clone, Default)]
 pub struct Host {
@@ -61,6 +58,8 @@ impl Node {
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
         settings.validate()?;
         let plan = MemoryPlan::new(&settings)?;
+        let is_small = settings.owners == Some(1);
+        keelway_pool::reserve(if is_small { 1 } else { keelway_pool::USUAL_THREADS })?;
         let signer = match (&host.signer, &settings.identity) {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
             (signer, _) => signer.clone(),
@@ -174,11 +173,11 @@ impl Node {
         }
         let (core, window, schedule) =
             (self.core.clone(), self.core.window(), self.core.schedule());
-        self.spawn("kw-tables".into(), move || {
+        keelway_pool::spawn(keelway_pool::Queue::Upkeep, move || {
             let slots = (window.first..=window.last).take_while(|_| !core.is_stopping());
             slots.filter_map(|slot| schedule.leader(slot)).for_each(|key| verifier.prepare(key));
-            Ok(())
-        })
+        });
+        Ok(())
     }
 
     fn start_services(
@@ -307,9 +306,5 @@ fn bind_metrics(address: SocketAddr) -> Result<TcpListener, NodeError> {
 }
 
 fn new_runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(MOST_READING_THREADS)
-        .thread_name("kw-read")
-        .build()
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keelway_ledger::{Checkpoint, decode_record};
 use keelway_log::{LogReader, Position};
+use keelway_pool::Queue;
 use keelway_reassembly::{Outcome, Record};
 
 use crate::core::Core;
@@ -21,8 +22,8 @@ pub async fn run(core: Arc<Core>) {
         let oldest = Some(core.reader.segments().start);
         if dated_segment != oldest {
             let core = core.clone();
-            let dated = tokio::task::spawn_blocking(move || note_log_start(&core)).await;
-            dated_segment = oldest.filter(|_| matches!(dated, Ok(Some(()))));
+            let dated = keelway_pool::run(Queue::Upkeep, move || note_log_start(&core)).await;
+            dated_segment = dated.and(oldest);
         }
         let troubles = Troubles::of(&core);
         if troubles != told {

@@ -1,0 +1,81 @@
+//! The process's one pool of threads for work that waits for the disk or takes milliseconds.
+//!
+//! A node calls [`reserve`] as it starts, and no job starts a thread after that. So a limit on
+//! threads can refuse a start, and can't stop a node that runs. A program that reserves none gets
+//! [`USUAL_THREADS`] with its first job. The threads last as long as the process.
+//!
+//! There may be only one thread, so a job must never wait for a job that has not begun.
+
+mod queues;
+mod task;
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::{Duration, Instant};
+
+use queues::Pool;
+pub use task::Task;
+use tokio::sync::oneshot;
+
+/// Enough reads in flight to keep a fast drive busy.
+pub const USUAL_THREADS: usize = 8;
+
+static POOL: Pool = Pool::new();
+
+/// Whom a job is for. The queues take turns, and no one of them gets over 3/4 of the threads.
+#[derive(Clone, Copy, Debug)]
+pub enum Queue {
+    /// What a subscriber is waiting for now.
+    Subscribers,
+    /// Reads ahead of any reader.
+    ReadAhead,
+    /// Whole blocks for the host, and its other slow calls.
+    Host,
+    /// Answers to peers.
+    Peers,
+    /// The node's own housekeeping.
+    Upkeep,
+}
+
+/// Starts threads until the pool has at least so many.
+pub fn reserve(threads: usize) -> io::Result<()> {
+    POOL.reserve(threads)
+}
+
+/// Queues a job that nobody waits for.
+pub fn spawn(queue: Queue, job: impl FnOnce() + Send + 'static) {
+    POOL.push(queue, None, Box::new(job));
+}
+
+/// Queues a job at once, and resolves to its result or passes on its panic. If the future is dropped
+/// before the job's turn, the job is skipped.
+pub fn run<T: Send + 'static>(
+    queue: Queue,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> + Send + 'static {
+    let (result, has_result) = oneshot::channel();
+    spawn(queue, move || {
+        if !result.is_closed() {
+            _ = result.send(catch_unwind(AssertUnwindSafe(job)));
+        }
+    });
+    async { has_result.await.expect("every job runs").unwrap_or_else(|panic| resume_unwind(panic)) }
+}
+
+fn spawn_after(pause: Duration, queue: Queue, job: impl FnOnce() + Send + 'static) {
+    POOL.push(queue, (!pause.is_zero()).then(|| Instant::now() + pause), Box::new(job));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_reaches_the_caller_and_costs_no_thread() {
+        for _ in 0..2 * USUAL_THREADS {
+            let job = tokio::spawn(run(Queue::Host, || panic!("on purpose")));
+            assert!(job.await.unwrap_err().is_panic());
+        }
+        assert_eq!(run(Queue::Host, || 7).await, 7);
+    }
+}

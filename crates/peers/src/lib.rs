@@ -14,8 +14,10 @@ pub mod relay;
 pub mod repair;
 pub mod serve;
 mod tree;
+mod upload;
 
 pub use counters::{Counter, Counters};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};
 pub use message::*;
 pub use tree::{FAN_OUT, FragmentId, Tree};
+pub use upload::Upload;

@@ -3,7 +3,7 @@
 //! The file has one peer a line, and `#` starts a comment:
 //!
 //! ```text
-//! IDENTITY  IP:PORT  STAKE[@SLOT]...
+//! IDENTITY  IP:PORT  STAKE[@SLOT]...  [upload=RATE]
 //! ```
 //!
 //! `500 700@864000` is a stake of 500 that becomes 700 at slot 864,000. A peer is outside the relay
@@ -18,7 +18,8 @@ use std::path::{Path, PathBuf};
 
 use keelway_signature::PublicKey;
 
-use crate::tree::{FAN_OUT, FragmentId, Tree};
+use crate::tree::{FragmentId, Tree};
+use crate::upload::Upload;
 
 /// A peer's place in one [`PeerList`]. It is not stable across reloads.
 pub type PeerIndex = u16;
@@ -46,13 +47,15 @@ pub struct Peer {
     pub address: SocketAddr,
     /// In rising order of slot.
     pub stakes: Box<[StakeChange]>,
+    /// What the peer can send, which caps its relay duty.
+    pub upload: Upload,
 }
 
 impl Peer {
     /// A peer with one stake for all slots.
     pub fn new(identity: PublicKey, address: SocketAddr, stake: u64) -> Self {
         let stakes = Box::new([StakeChange { from_slot: 0, stake: Some(stake) }]);
-        Self { identity, address, stakes }
+        Self { identity, address, stakes, upload: Upload::default() }
     }
 
     /// The stake in `slot`, if the peer is in that slot's tree.
@@ -76,12 +79,17 @@ impl Peer {
         let address = address.parse().map_err(|_| {
             format!("{address:?} is not an IP address with a port, such as 192.0.2.1:8001")
         })?;
-        let stakes = words.map(parse_stake).collect::<Result<_, _>>()?;
-        Ok(Self { identity, address, stakes })
+        let mut words: Vec<_> = words.collect();
+        let upload = words.last().and_then(|word| word.strip_prefix("upload="));
+        let upload = upload.map(str::parse::<Upload>).transpose()?;
+        words.truncate(words.len() - usize::from(upload.is_some()));
+        let stakes = words.into_iter().map(parse_stake).collect::<Result<_, _>>()?;
+        Ok(Self { identity, address, stakes, upload: upload.unwrap_or_default() })
     }
 
     fn check(&self) -> Result<(), String> {
-        if self.address.port() == 0 || self.address.ip().is_unspecified() {
+        let ip = self.address.ip();
+        if self.address.port() == 0 || ip.is_unspecified() || ip.is_multicast() {
             Err(format!("{} can't be reached at {}", self.identity, self.address))
         } else if self.stakes.is_empty() {
             Err(format!("{} has no stake", self.identity))
@@ -94,6 +102,9 @@ impl Peer {
 }
 
 fn parse_stake(word: &str) -> Result<StakeChange, String> {
+    if word.starts_with("upload") {
+        return Err("the upload goes last, as one word such as upload=25Gbit".into());
+    }
     let bad = |_| format!("{word:?} is not a stake such as 500, 700@864000 or none@864000");
     let (stake, slot) = word.split_once('@').unwrap_or((word, "0"));
     let stake = if stake == "none" { None } else { Some(stake.parse().map_err(bad)?) };
@@ -145,11 +156,7 @@ impl PeerList {
             let cause = format!("stakes start at over {MAX_CHANGE_SLOTS} slots; remove past ones");
             return Err(cause.into());
         }
-        let tree_at = |slot| {
-            let stakes = (0..).zip(&peers).filter_map(|(i, p)| Some((i, p.stake_at(slot)?)));
-            (slot, Tree::new(stakes.collect(), FAN_OUT))
-        };
-        let trees = first_slots.into_iter().map(tree_at).collect();
+        let trees = first_slots.into_iter().map(|slot| (slot, Tree::of(&peers, slot))).collect();
         Ok(Self { peers, trees })
     }
 
@@ -242,6 +249,9 @@ impl fmt::Display for PeerList {
                 if change.from_slot > 0 {
                     write!(out, "@{}", change.from_slot)?;
                 }
+            }
+            if peer.upload != Upload::default() {
+                write!(out, " upload={}", peer.upload)?;
             }
             out.write_char('\n')?;
         }

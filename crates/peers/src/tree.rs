@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use crate::list::PeerIndex;
+use crate::list::{Peer, PeerIndex};
 
 /// The most members in one relay's group.
 pub const FAN_OUT: usize = 200;
@@ -59,6 +59,12 @@ pub struct Tree {
 }
 
 impl Tree {
+    /// The tree of those `peers` that are members in `slot`.
+    pub fn of(peers: &[Peer], slot: u64) -> Self {
+        let stakes = (0..).zip(peers).filter_map(|(i, peer)| Some((i, peer.stake_at(slot)?)));
+        Self::new(stakes.collect(), FAN_OUT)
+    }
+
     /// Takes each member's index and stake, in rising order of index. If all stakes are zero, they
     /// count as equal.
     pub fn new(stakes: Vec<(PeerIndex, u64)>, fan_out: usize) -> Self {

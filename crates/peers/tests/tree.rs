@@ -63,10 +63,11 @@ fn upload_follows_stake_and_not_cluster_size() {
 fn stakes_take_effect_at_their_slot_whatever_the_file_looks_like() {
     let [a, b, c] = [1, 2, 3].map(|n| PublicKey([n; 32]));
     let text = format!(
-        "\u{feff}# peers\r\n{c} [::1]:3 5@100\r\n\r\n{a} 127.0.0.1:1 9 0@100 # old\r\n{b}\t127.0.0.1:2 0 none@100"
+        "\u{feff}# peers\r\n{c} [::1]:3 5@100 upload=2.5gbit/s\r\n\r\n{a} 127.0.0.1:1 9 0@100 # old\r\n{b}\t127.0.0.1:2 0 none@100"
     );
     let list = PeerList::parse(&text).unwrap();
     assert_eq!(PeerList::parse(&list.to_string()).unwrap().peers(), list.peers());
+    assert_eq!(list.find(&c).unwrap().upload.bits_per_s(), 2_500_000_000);
     for (slot, relay, child) in [(99, a, b), (100, c, a)] {
         let fragment = FragmentId { slot, set_index: 0, position: 7 };
         assert_eq!(list.first_hop(fragment).unwrap().identity, relay);
@@ -86,6 +87,11 @@ fn a_bad_list_names_its_cause() {
         (format!("{a} 0.0.0.0:1 1"), "can't be reached"),
         (format!("{a} 127.0.0.1:1"), "has no stake"),
         (format!("{a} 127.0.0.1:1 -1"), "is not a stake"),
+        (format!("{a} 224.0.0.1:1 1"), "can't be reached"),
+        (format!("{a} 127.0.0.1:1 upload=1Gbit"), "has no stake"),
+        (format!("{a} 127.0.0.1:1 upload=1Gbit 1"), "the upload goes last"),
+        (format!("{a} 127.0.0.1:1 1 upload=25GB"), "\"25GB\" is not an upload"),
+        (format!("{a} 127.0.0.1:1 1 upload=0Gbit"), "is not an upload"),
         (format!("{a} 127.0.0.1:1 1@5 2@5"), "rising order"),
         (format!("{a} 127.0.0.1:1 1\n{a} 127.0.0.1:2 1"), "is listed twice"),
         (format!("{a} 127.0.0.1:1 1\n{b} 127.0.0.1:1 1"), "127.0.0.1:1 is listed twice"),

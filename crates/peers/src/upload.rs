@@ -1,0 +1,51 @@
+//! A member's upload, as the peer list states it.
+
+use std::fmt;
+use std::str::FromStr;
+
+/// A rate in whole Mbit/s, written like `25Gbit`, `2.5Gbit` or `500Mbit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Upload(u32);
+
+impl Upload {
+    const MOST_MBIT: u32 = 10_000_000;
+
+    /// The nearest rate from 1 Mbit/s to 10,000 Gbit/s.
+    pub fn from_mbit(mbit: u32) -> Self {
+        Self(mbit.clamp(1, Self::MOST_MBIT))
+    }
+
+    /// The rate in bits a second.
+    pub fn bits_per_s(self) -> u64 {
+        u64::from(self.0) * 1_000_000
+    }
+}
+
+impl Default for Upload {
+    fn default() -> Self {
+        Self(10_000)
+    }
+}
+
+impl FromStr for Upload {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let lower = text.to_ascii_lowercase();
+        let rate = lower.strip_suffix("/s").unwrap_or(&lower);
+        let in_unit = |unit, mbit: f64| Some(rate.strip_suffix(unit)?.parse::<f64>().ok()? * mbit);
+        (in_unit("gbit", 1000.0).or_else(|| in_unit("mbit", 1.0)))
+            .filter(|mbit| (1.0..=f64::from(Self::MOST_MBIT)).contains(mbit))
+            .map(|mbit| Self(mbit.round() as u32))
+            .ok_or_else(|| format!("{text:?} is not an upload from 1Mbit to 10000Gbit"))
+    }
+}
+
+impl fmt::Display for Upload {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 % 1000 {
+            0 => write!(out, "{}Gbit", self.0 / 1000),
+            _ => write!(out, "{}Mbit", self.0),
+        }
+    }
+}

@@ -10,11 +10,12 @@
 //! tree before its first stake, and again from `none@SLOT`. The file holds past and future stakes
 //! alike, so nodes agree on each slot's tree whenever they load it. The order of lines is free.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write as _};
 use std::io::Read;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use keelway_signature::PublicKey;
 
@@ -130,7 +131,7 @@ impl From<String> for PeerListError {
 pub struct PeerList {
     peers: Vec<Peer>,
     /// Each tree with its first slot, in rising order from slot 0.
-    trees: Vec<(u64, Tree)>,
+    trees: Arc<[(u64, Tree)]>,
 }
 
 impl PeerList {
@@ -140,10 +141,6 @@ impl PeerList {
             return Err(format!("has {} peers, but needs 1 to {MAX_PEERS}", peers.len()).into());
         }
         peers.iter().try_for_each(Peer::check)?;
-        peers.sort_unstable_by_key(|peer| peer.address);
-        if let Some(pair) = peers.windows(2).find(|pair| pair[0].address == pair[1].address) {
-            return Err(format!("address {} is listed twice", pair[0].address).into());
-        }
         peers.sort_unstable_by_key(|peer| peer.identity);
         if let Some(pair) = peers.windows(2).find(|pair| pair[0].identity == pair[1].identity) {
             return Err(format!("identity {} is listed twice", pair[0].identity).into());
@@ -155,6 +152,14 @@ impl PeerList {
         if first_slots.len() > MAX_CHANGE_SLOTS {
             let cause = format!("stakes start at over {MAX_CHANGE_SLOTS} slots; remove past ones");
             return Err(cause.into());
+        }
+        // A member that changes its key keeps its address.
+        for &slot in &first_slots {
+            let mut taken = BTreeSet::new();
+            let mut members = peers.iter().filter(|peer| peer.stake_at(slot).is_some());
+            if let Some(peer) = members.find(|peer| !taken.insert(peer.address)) {
+                return Err(format!("address {} is listed twice", peer.address).into());
+            }
         }
         let trees = first_slots.into_iter().map(|slot| (slot, Tree::of(&peers, slot))).collect();
         Ok(Self { peers, trees })
@@ -198,6 +203,34 @@ impl PeerList {
     /// Writes the list in the form that [`Self::from_file`] reads.
     pub fn write_file(&self, path: &Path) -> std::io::Result<()> {
         std::fs::write(path, self.to_string())
+    }
+
+    /// The same list, with the peers in `moved` at their new addresses.
+    pub fn with_addresses(&self, moved: &BTreeMap<PublicKey, SocketAddr>) -> Self {
+        let mut peers = self.peers.clone();
+        for (identity, &address) in moved {
+            if let Some(index) = self.index_of(identity) {
+                peers[usize::from(index)].address = address;
+            }
+        }
+        Self { peers, trees: self.trees.clone() }
+    }
+
+    /// A hash of all that decides the trees from `from_slot` on. Addresses and past stakes don't.
+    pub fn fingerprint(&self, from_slot: u64) -> u64 {
+        let mut bytes = Vec::new();
+        for peer in &self.peers {
+            let current = StakeChange { from_slot: 0, stake: peer.stake_at(from_slot) };
+            let mut stakes = vec![current];
+            stakes.extend(peer.stakes.iter().filter(|change| change.from_slot > from_slot));
+            stakes.dedup_by_key(|change| change.stake);
+            if stakes.iter().any(|change| change.stake.is_some()) {
+                let stakes: Vec<_> = stakes.iter().map(|it| (it.from_slot, it.stake)).collect();
+                let member = (peer.identity.0, peer.upload.bits_per_s(), stakes);
+                borsh::to_writer(&mut bytes, &member).expect("a vector takes any write");
+            }
+        }
+        twox_hash::XxHash3_64::oneshot(&bytes)
     }
 
     /// All peers; a [`PeerIndex`] indexes this slice.

@@ -132,7 +132,7 @@ impl Node {
             summary_limit_bytes(settings.log_limit.0),
             core.reader.clone(),
             move |slot| core.schedule().leader(slot).copied(),
-        )?;
+        );
         let thread = LedgerThread::new(self.core.clone(), ledger, summaries)?;
         self.spawn("kw-ledger".into(), move || Ok(thread.run()?))
     }

@@ -1,45 +1,56 @@
-//! Look-ups by slot in a node's log: for repair, fetch by id and `keelway slot`.
+//! Look-ups by slot in a node's log: for repair, history, fetch by id and `keelway slot`.
 //!
-//! An [`Archive`] follows the log by itself. It keeps 16 bytes for each set of the slots that are
-//! not closed yet, and of some that are. Any other slot is found by a binary search of the
-//! checkpoints, and a walk through the metas from there.
+//! An [`Archive`] follows the log by itself, and keeps 12 bytes for each set of the slots that are
+//! not closed yet, within [`ARCHIVE_BYTES`]. Any other slot is found on the disk, in a time that
+//! grows only with the logarithm of the log's length.
 //!
-//! Every method but [`Archive::holdings`] may wait for the disk.
+//! Every method but [`Archive::holdings`] and [`Archive::refresh_from_memory`] may wait for the
+//! disk. No lock is held meanwhile, so those two never wait.
 
 mod audit;
+mod search;
+mod slot_index;
 mod slots;
 mod summary;
 mod summary_store;
 
-use std::ops::{ControlFlow, Range};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use keelway_fragment::{Root, WholeSet};
-use keelway_ledger::{Checkpoint, LedgerError};
+use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{LogError, LogReader, Position};
-use keelway_reassembly::{ConflictKind, decode_fragments};
+use keelway_reassembly::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
 
 pub use self::audit::{Audit, audit_checksums, audit_segment};
-pub use self::slots::{ArchivedSet, Ending};
-use self::slots::{SlotIndex, Slots, merged_ranges};
+use self::search::{Need, end_of_hole, index_slots};
+use self::slot_index::SlotIndex;
+pub use self::slot_index::{ArchivedSet, Ending, Holdings};
+use self::slots::Slots;
 pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};
 pub use self::summary_store::{
     Remembered, SUMMARY_FOLDER, SummaryWriter, recall, summary_limit_bytes,
 };
-use crate::walk::{first_segment_of, replay_start, walk};
+use crate::walk::replay_start;
 
-/// What the log holds of one slot.
+/// The most memory that an archive and a summary writer keep between calls, for the default window.
+pub const ARCHIVE_BYTES: usize = 20 << 20;
+
+/// The most slots that one call of [`Archive::held_in`] describes.
+pub const MOST_SLOTS_PER_LOOK_UP: usize = 64;
+
+/// The lock is held while this many are taken in.
+const RECORDS_PER_READ: usize = 1024;
+
+/// The first part of the answer to "what does the log hold of these slots?".
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Holdings {
-    /// The data indices that logged sets cover, merged and in order.
-    pub ranges: Vec<Range<u32>>,
-    /// One past the end marker, if the set that carries it is logged.
-    pub end: Option<u32>,
-    /// `None` while the slot is open.
-    pub ending: Option<Ending>,
-    /// The conflicts that have a proof.
-    pub proof_kinds: Vec<ConflictKind>,
+pub struct Held {
+    /// Each slot below `next` that has a record. A complete one may lack proofs that came after its block.
+    pub slots: BTreeMap<u64, Holdings>,
+    /// Where to ask on from. It is the end of the range once all is told.
+    pub next: u64,
 }
 
 /// Signed fragments that show a conflict.
@@ -55,59 +66,103 @@ pub struct Proof {
 #[derive(Clone)]
 pub struct Archive {
     reader: LogReader,
-    /// Where to read on from. It is locked while reading, so that `slots` never is.
-    next: Arc<Mutex<Option<Position>>>,
-    slots: Arc<Mutex<Slots>>,
-}
-
-/// How far a walk through a closed slot's records must go. Conflicts can come long after its block.
-#[derive(Clone, Copy, PartialEq)]
-enum Need {
-    Sets,
-    Everything,
+    /// `None` until the first refresh.
+    slots: Arc<Mutex<Option<Slots>>>,
 }
 
 impl Archive {
     /// Reads nothing, and takes no memory, until it is first used.
     pub fn new(reader: LogReader) -> Self {
-        Self { reader, next: Arc::default(), slots: Arc::default() }
+        Self { reader, slots: Arc::default() }
     }
 
-    /// Takes in the records that have become durable. Called often, it reads only memory.
+    /// Takes in the records that have become durable.
     pub fn refresh(&self) -> Result<(), LedgerError> {
-        let mut next = self.next.lock();
-        while let Some(newest) = self.reader.segments().next_back() {
-            let from = match &mut *next {
-                Some(from) => from,
-                None => {
-                    let snapshot = Checkpoint::read(&self.reader, newest)?.sequencer;
-                    let start = replay_start(&self.reader, newest, &snapshot);
-                    *self.slots.lock() = Slots::new(snapshot.closed);
-                    next.insert(start)
+        unless_overtaken(|| self.read_on(&self.reader))
+    }
+
+    /// Refreshes as far as the log's memory allows, which is all the way if it is called often.
+    /// If it returns false, [`Self::refresh`] must do the rest.
+    pub fn refresh_from_memory(&self) -> bool {
+        self.read_on(&self.reader.memory_only()).is_ok()
+    }
+
+    /// Several threads may read the same page. Only the first to come back with it takes it in.
+    fn read_on(&self, reader: &LogReader) -> Result<(), LedgerError> {
+        while let Some(newest) = reader.segments().next_back() {
+            let next = self.with_slots(|slots| slots.next);
+            let Some(from) = next.filter(|next| *next >= self.oldest()) else {
+                let snapshot = Checkpoint::read(reader, newest)?.sequencer;
+                let fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot.closed);
+                let mut slots = self.slots.lock();
+                if slots.as_ref().map(|slots| slots.next) == next {
+                    *slots = Some(fresh);
                 }
+                continue;
             };
-            match walk(&self.reader, from, |position, record| {
-                self.slots.lock().note(position, record);
-                Ok(ControlFlow::Continue(()))
-            }) {
-                Err(LedgerError::Log(LogError::Trimmed { .. })) => *next = None,
-                outcome => return outcome,
+            let page = reader.entries(from, RECORDS_PER_READ)?;
+            let records: Vec<_> =
+                page.entries.iter().map(decode_record).collect::<Result<_, _>>()?;
+            if let Some(slots) = self.slots.lock().as_mut().filter(|slots| slots.next == from) {
+                for (entry, record) in page.entries.iter().zip(&records) {
+                    slots.note(entry.position, record);
+                }
+                slots.next = page.next;
+            }
+            if records.is_empty() {
+                break;
             }
         }
         Ok(())
     }
 
-    /// What was logged of a slot by the last [`Self::refresh`], from memory alone. `None` if nothing
-    /// was, and perhaps if the slot is closed.
+    /// The memory that its index takes now.
+    pub fn memory_bytes(&self) -> usize {
+        self.with_slots(|slots| slots.bytes()).unwrap_or_default()
+    }
+
+    /// What was logged of a slot by the last refresh, from memory alone. `None` if nothing was, and
+    /// perhaps if the slot is closed.
     pub fn holdings(&self, slot: u64) -> Option<Holdings> {
         let oldest = self.oldest();
-        let slots = self.slots.lock();
-        let index = slots.get(slot)?;
-        Some(Holdings {
-            ranges: merged_ranges(index.sets_from(oldest)),
-            end: index.sets_from(oldest).find(|set| set.ends_block).map(ArchivedSet::end),
-            ending: index.ending,
-            proof_kinds: index.proofs_from(oldest).map(|(kind, _)| kind).collect(),
+        let holdings = |index: &SlotIndex| match index.first >= oldest {
+            true => index.holdings(),
+            false => Holdings { ending: index.ending(), ..Holdings::default() },
+        };
+        self.with_slots(|slots| slots.get(slot).map(holdings))?
+    }
+
+    /// What the log holds of the lowest of these slots, however old they are and wherever in the log
+    /// they lie. Stretches that it lacks are passed over in a call or two.
+    pub fn held_in(&self, range: Range<u64>) -> Result<Held, LedgerError> {
+        if range.is_empty() || self.reader.segments().is_empty() {
+            return Ok(Held { next: range.end, ..Held::default() });
+        }
+        unless_overtaken(|| {
+            self.refresh()?;
+            let oldest = self.oldest();
+            let trimmed = Checkpoint::read(&self.reader, oldest.segment())?.sequencer.closed;
+            let (mut held, mut on_disk) = (Held::default(), BTreeSet::new());
+            self.with_slots(|slots| {
+                let begun = slots.begun_in(&range, &trimmed, MOST_SLOTS_PER_LOOK_UP);
+                held.next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(range.end, |at| at + 1);
+                for slot in begun {
+                    match slots.get(slot).filter(|index| index.first >= oldest) {
+                        Some(index) => _ = held.slots.insert(slot, index.holdings()),
+                        None => _ = on_disk.insert(slot),
+                    }
+                }
+            });
+            for (slot, index) in index_slots(&self.reader, on_disk, Need::Sets)? {
+                held.slots.insert(slot, index.holdings());
+                self.with_slots(|slots| slots.cache(slot, index));
+            }
+            if held.slots.is_empty() && held.next < range.end {
+                let closed: Option<SlotSet> = self.with_slots(|slots| slots.closed.clone());
+                let end = end_of_hole(&self.reader, held.next - 1, &closed.unwrap_or_default())?;
+                held.next = end.min(range.end);
+            }
+            Ok(held)
         })
     }
 
@@ -118,12 +173,7 @@ impl Archive {
 
     /// The logged sets of a slot that cover any of these data indices, in index order.
     pub fn sets_in(&self, slot: u64, indices: Range<u32>) -> Result<Vec<ArchivedSet>, LedgerError> {
-        self.look_up(slot, Need::Sets, |index, oldest| {
-            index
-                .sets_from(oldest)
-                .filter(|set| set.start() < indices.end && indices.start < set.end())
-                .collect()
-        })
+        self.look_up(slot, Need::Sets, |index| index.sets_in(&indices))
     }
 
     /// Reads these sets in this order, ahead of their use.
@@ -142,9 +192,8 @@ impl Archive {
     /// The first proof of each kind of conflict in a slot.
     pub fn proofs(&self, slot: u64) -> Result<Vec<Proof>, LedgerError> {
         let mut proofs = Vec::new();
-        let logged: Vec<_> = self
-            .look_up(slot, Need::Everything, |index, oldest| index.proofs_from(oldest).collect())?;
-        for (kind, position) in logged {
+        let logged = |index: &SlotIndex| Some(index.proofs.clone());
+        for (kind, position) in self.look_up(slot, Need::Everything, logged)? {
             proofs.push(Proof { kind, fragments: read_fragments(&self.reader, position)? });
         }
         Ok(proofs)
@@ -152,7 +201,7 @@ impl Archive {
 
     /// How a slot ended, if the log still says so.
     pub fn ending(&self, slot: u64) -> Result<Option<Ending>, LedgerError> {
-        self.look_up(slot, Need::Sets, |index, _| index.ending)
+        self.look_up(slot, Need::Sets, |index| Some(index.ending()))
     }
 
     /// The logged set with `root` and those that it chains back to, last first, until they cover
@@ -164,9 +213,7 @@ impl Archive {
         indices: u32,
     ) -> Result<impl Iterator<Item = Result<WholeSet, LedgerError>>, LedgerError> {
         let mut earlier = self.sets(slot)?;
-        earlier.truncate(
-            earlier.iter().rposition(|set| set.may_have_root(&root)).map_or(0, |at| at + 1),
-        );
+        earlier.truncate(self.position_of(&earlier, &root)?.map_or(0, |at| at + 1));
         let from = earlier.last().map_or(0, |last| last.end().saturating_sub(indices.max(1)));
         earlier.retain(|set| set.end() > from);
         let mut covered = 0;
@@ -184,6 +231,19 @@ impl Archive {
         }))
     }
 
+    /// Which of `sets` may have this root. The disk is read only if several share its first bytes.
+    fn position_of(&self, sets: &[ArchivedSet], root: &Root) -> Result<Option<usize>, LedgerError> {
+        let mut likely = (0..sets.len()).filter(|&at| sets[at].may_have_root(root));
+        let last_resort = likely.next();
+        for at in likely {
+            let read = self.read_kept(vec![sets[at]]).next().transpose()?;
+            if read.is_some_and(|set| set.root() == root) {
+                return Ok(Some(at));
+            }
+        }
+        Ok(last_resort)
+    }
+
     /// Leaves out the sets that have just been trimmed.
     fn read_kept(
         &self,
@@ -197,50 +257,47 @@ impl Archive {
         Position::start_of(self.reader.segments().start)
     }
 
-    /// Answers from a slot's index, and the oldest position that is not trimmed.
+    fn with_slots<T>(&self, with: impl FnOnce(&mut Slots) -> T) -> Option<T> {
+        self.slots.lock().as_mut().map(with)
+    }
+
+    /// Answers from the slot's index in memory, or else from the disk.
     fn look_up<T: Default>(
         &self,
         slot: u64,
         need: Need,
-        answer: impl FnOnce(&SlotIndex, Position) -> T,
+        answer: impl Fn(&SlotIndex) -> Option<T>,
     ) -> Result<T, LedgerError> {
         self.refresh()?;
-        let slots = self.slots.lock();
-        match slots.get(slot) {
-            Some(index) if need == Need::Sets || !index.lacks_late_conflicts => {
-                return Ok(answer(index, self.oldest()));
+        let (oldest, mut was_closed) = (self.oldest(), false);
+        let from_memory = self.with_slots(|slots| {
+            was_closed = slots.closed.contains(slot);
+            match slots.get(slot) {
+                Some(index) if need == Need::Everything && index.lacks_late_conflicts => None,
+                Some(index) => (index.first >= oldest).then(|| answer(index))?,
+                None => (!was_closed).then(T::default),
             }
-            None if !slots.is_closed(slot) => return Ok(T::default()),
-            _ => drop(slots),
+        });
+        if let Some(found) = from_memory.flatten() {
+            return Ok(found);
         }
-        let index = loop {
-            match self.index_closed_slot(slot, need) {
-                Err(LedgerError::Log(LogError::Trimmed { .. })) => {}
-                outcome => break outcome?,
-            }
-        };
-        let found = answer(&index, self.oldest());
-        self.slots.lock().keep_closed(slot, index);
+        let mut indexes = unless_overtaken(|| index_slots(&self.reader, [slot].into(), need))?;
+        let Some(index) = indexes.remove(&slot) else { return Ok(T::default()) };
+        let found = answer(&index).unwrap_or_default();
+        if was_closed {
+            self.with_slots(|slots| slots.cache(slot, index));
+        }
         Ok(found)
     }
+}
 
-    fn index_closed_slot(&self, slot: u64, need: Need) -> Result<SlotIndex, LedgerError> {
-        let mut index = SlotIndex::default();
-        let Some(first) = first_segment_of(&self.reader, slot)? else { return Ok(index) };
-        walk(&self.reader, &mut Position::start_of(first.segment), |position, record| {
-            if record.slot() != Some(slot) {
-                return Ok(ControlFlow::Continue(()));
-            }
-            let is_last = index.note(position, record);
-            index.lacks_late_conflicts =
-                need == Need::Sets && matches!(index.ending, Some(Ending::Complete { .. }));
-            Ok(if is_last || index.lacks_late_conflicts {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            })
-        })?;
-        Ok(index)
+/// Starts again if a trim overtakes the reading.
+fn unless_overtaken<T>(mut read: impl FnMut() -> Result<T, LedgerError>) -> Result<T, LedgerError> {
+    loop {
+        match read() {
+            Err(LedgerError::Log(LogError::Trimmed { .. })) => {}
+            outcome => return outcome,
+        }
     }
 }
 

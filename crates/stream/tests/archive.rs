@@ -90,7 +90,6 @@ impl Node {
 
     fn summary_writer(&self, data_dir: &std::path::Path, limit_bytes: u64) -> SummaryWriter {
         SummaryWriter::start(data_dir, limit_bytes, self.reader(), |_| Some(leader().public()))
-            .unwrap()
     }
 
     fn audit(&self, schedule: &Schedule) -> Audit {
@@ -113,7 +112,15 @@ fn holdings_follow_a_slot_from_holes_to_its_block() {
     let archive = Archive::new(node.reader());
     node.send_sets([&sets[4], &sets[1], &sets[0]]);
     archive.refresh().unwrap();
-    let with_hole = Holdings { ranges: vec![0..8, 16..20], end: Some(20), ..Holdings::default() };
+    let with_hole = Holdings {
+        ranges: vec![0..8, 16..20],
+        end: Some(20),
+        last_root: Some(sets[4].root),
+        parent_slot: Some(0),
+        parent_id: Some([0; 32]),
+        bytes: 2 * SHAPE.capacity(false) as u64 + 100,
+        ..Holdings::default()
+    };
     assert_eq!(archive.holdings(5), Some(with_hole));
     assert_eq!(archive.holdings(6), None);
     assert_eq!(fetch(&archive, 5, &sets[4].root), None);

@@ -9,7 +9,7 @@ use keelway_log::{LogReader, Position};
 use keelway_reassembly::{ConflictKind, DropReason, Event, LoggedSet, Record};
 
 use super::read_fragments;
-use super::slots::{Ending, SlotIndex, merged_ranges};
+use super::slot_index::{Ending, SlotIndex};
 use crate::walk::{first_segment_of, walk};
 
 /// Longer lists of ranges and drops are only counted.
@@ -121,7 +121,8 @@ pub struct Draft {
 impl Draft {
     pub fn new(slot: u64, first_segment: u64, is_partial: bool) -> Self {
         let summary = SlotSummary { slot, is_partial, ..SlotSummary::default() };
-        Self { summary, index: SlotIndex::default(), proofs_read: 0, first_segment }
+        let index = SlotIndex::without_sets(Position::start_of(first_segment));
+        Self { summary, index, proofs_read: 0, first_segment }
     }
 
     /// Takes in one of the slot's records, and returns whether it is the last.
@@ -156,7 +157,8 @@ impl Draft {
             }
             _ => {}
         }
-        self.index.note(position, record)
+        self.index.note(position, record);
+        matches!(record, Record::Closed { .. })
     }
 
     /// Takes in a record that is about no slot.
@@ -178,8 +180,7 @@ impl Draft {
     /// Reads the proofs of new conflicts, leaving out any that is unreadable or would pass `most_bytes` in all.
     pub fn read_proofs(&mut self, reader: &LogReader, most_bytes: usize) {
         let conflicts = &mut self.summary.conflicts;
-        for (number, (_, position)) in
-            self.index.proofs_from(Position::default()).enumerate().skip(self.proofs_read)
+        for (number, &(_, position)) in self.index.proofs.iter().enumerate().skip(self.proofs_read)
         {
             let proof = read_fragments(reader, position).unwrap_or_default();
             let held = conflicts.iter().flat_map(|conflict| &conflict.proof);
@@ -190,11 +191,16 @@ impl Draft {
         self.proofs_read = conflicts.len();
     }
 
+    /// The size of the proofs that it holds.
+    pub fn proof_bytes(&self) -> usize {
+        self.summary.conflicts.iter().flat_map(|conflict| &conflict.proof).map(Vec::len).sum()
+    }
+
     pub fn finish(self, leader: Option<PublicKey>) -> SlotSummary {
         let mut summary = self.summary;
         summary.leader = leader.map(|leader| leader.0);
         summary.logged_end = summary.delivered_end;
-        for range in merged_ranges(self.index.sets_from(Position::default())) {
+        for range in self.index.ranges() {
             if range.start > summary.logged_end {
                 summary.missing_count += 1;
                 summary.missing.push(summary.logged_end..range.start);

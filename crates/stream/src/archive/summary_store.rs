@@ -1,13 +1,12 @@
 //! A small log of its own that keeps each closed slot's summary long after its blocks are trimmed.
 //!
-//! A thread follows the main log and writes here. Commits never wait for it, and its failures never
-//! stop the node. After a crash it reads on from the last position that it had saved.
+//! A task on the shared pool follows the main log. Commits never wait for it, and its
+//! failures never stop the node. After a crash it reads on from the last position that it had saved.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
-use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,16 +14,23 @@ use bytes::Bytes;
 use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
+use keelway_pool::Task;
 use keelway_reassembly::{Event, Record, SlotSet};
 
 use super::summary::{Draft, SlotSummary};
+use super::unless_overtaken;
 use crate::walk::{replay_start, walk};
 
 /// The summaries' folder within a node's data folder.
 pub const SUMMARY_FOLDER: &str = "slots";
 
-/// Reading the main log in batches keeps the thread asleep nearly all the time.
+/// The main log is read in batches, since each wake-up costs more than many records.
 const READ_EVERY: Duration = Duration::from_millis(200);
+
+/// Others wait for the pool's thread. This is about two seconds of full load.
+const MOST_RECORDS_PER_STEP: usize = 1 << 14;
+/// A stop waits for no more. The next start reads on from there.
+const MOST_RECORDS_AT_A_STOP: usize = 1 << 20;
 
 /// Each commit is padded to a block, so summaries are saved in batches. Until then the main log has them.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
@@ -32,8 +38,11 @@ const SAVE_EVERY: Duration = Duration::from_secs(30);
 /// Enough for a failed 32:32 set and a few pairs. More would let one lying leader flush the store.
 const MOST_PROOF_BYTES: usize = 48 << 10;
 
-/// On a full disk, further summaries are lost.
-const MOST_UNSAVED_BYTES: usize = 4 << 20;
+/// Proofs are read early, in case a trim closes their slot. Past this, they wait for its closing.
+const MOST_EARLY_PROOF_BYTES: usize = 256 << 10;
+
+/// At half of this, summaries are saved at once. On a full disk, further ones are lost.
+const MOST_UNSAVED_BYTES: usize = 512 << 10;
 
 /// The part of a node's byte limit that goes to summaries. Of 16 GiB it is 256 MiB.
 pub fn summary_limit_bytes(node_limit_bytes: u64) -> u64 {
@@ -104,11 +113,13 @@ fn find_last<T>(
     Ok(None)
 }
 
-/// Keeps a data folder's summaries up to date. Dropping it saves them and ends its thread.
-pub struct SummaryWriter {
-    /// Closing either channel tells the thread to stop.
-    channels: Option<(mpsc::SyncSender<()>, mpsc::Sender<()>)>,
-    thread: Option<JoinHandle<()>>,
+/// Keeps a data folder's summaries up to date, with no thread of its own. Dropping it saves them.
+pub struct SummaryWriter(Task<Stage>);
+
+enum Stage {
+    Unopened { folder: PathBuf, limit_bytes: u64, log: LogReader, leader_of: LeaderOf },
+    Following(Box<Follower>),
+    Failed,
 }
 
 impl SummaryWriter {
@@ -118,39 +129,54 @@ impl SummaryWriter {
         limit_bytes: u64,
         log: LogReader,
         leader_of: impl Fn(u64) -> Option<PublicKey> + Send + 'static,
-    ) -> std::io::Result<Self> {
-        let folder = data_dir.join(SUMMARY_FOLDER);
-        let ((wake, woken), (stop, stopped)) = (mpsc::sync_channel(1), mpsc::channel());
-        let thread = std::thread::Builder::new().name("summaries".into()).spawn(move || {
-            let follower = Follower::open(&folder, limit_bytes, log, Box::new(leader_of));
-            if let Err(error) = follower.and_then(|follower| follower.run(&woken, &stopped)) {
-                tracing::warn!(%error, "no more slot summaries will be kept; blocks are not affected");
-            }
-        })?;
-        Ok(Self { channels: Some((wake, stop)), thread: Some(thread) })
+    ) -> Self {
+        let (folder, leader_of) = (data_dir.join(SUMMARY_FOLDER), Box::new(leader_of));
+        let unopened = Stage::Unopened { folder, limit_bytes, log, leader_of };
+        Self(Task::new(unopened, |stage| stage.step(false)))
     }
 
     /// Call this after each commit of the main log. It never blocks.
     pub fn note_commit(&self) {
-        if let Some((wake, _)) = &self.channels {
-            _ = wake.try_send(());
-        }
+        self.0.wake_after(READ_EVERY);
     }
 }
 
 impl Drop for SummaryWriter {
     fn drop(&mut self) {
-        self.channels = None;
-        _ = self.thread.take().map(JoinHandle::join);
+        self.0.lock().step(true);
     }
 }
 
-type LeaderOf = Box<dyn Fn(u64) -> Option<PublicKey>>;
+impl Stage {
+    /// Returns the pause before the next step, if one is needed even without a commit.
+    fn step(&mut self, is_last: bool) -> Option<Duration> {
+        let follower = match std::mem::replace(self, Self::Failed) {
+            Self::Unopened { folder, limit_bytes, log, leader_of } => {
+                Follower::open(&folder, limit_bytes, log, leader_of).map(Box::new)
+            }
+            Self::Following(follower) => Ok(follower),
+            Self::Failed => return None,
+        };
+        let stepped = follower.and_then(|mut follower| {
+            let pause = follower.step(is_last)?;
+            *self = Self::Following(follower);
+            Ok(pause)
+        });
+        stepped.unwrap_or_else(|error| {
+            tracing::warn!(%error, "no more slot summaries will be kept; blocks are not affected");
+            None
+        })
+    }
+}
+
+type LeaderOf = Box<dyn Fn(u64) -> Option<PublicKey> + Send>;
 
 struct Follower {
     log: LogReader,
     store: Log,
     leader_of: LeaderOf,
+    /// Where to read on from. `None` before the first read, and once a trim has overtaken it.
+    next: Option<Position>,
     drafts: BTreeMap<u64, Draft>,
     /// Slots that were closed before the point where reading began.
     closed_earlier: SlotSet,
@@ -180,54 +206,40 @@ impl Follower {
         })?;
         // A position past the end is from a log that has been wiped or rolled back.
         let summed_up_to = saved.filter(|saved| *saved <= log.end()).unwrap_or_default();
-        let (drafts, closed_earlier) = Default::default();
-        Ok(Self { log, store, leader_of, drafts, closed_earlier, summed_up_to, unsaved: None })
+        let (next, drafts, closed_earlier, unsaved) = Default::default();
+        Ok(Self { log, store, leader_of, next, drafts, closed_earlier, summed_up_to, unsaved })
     }
 
-    fn run(
-        mut self,
-        woken: &mpsc::Receiver<()>,
-        stopped: &mpsc::Receiver<()>,
-    ) -> Result<(), LedgerError> {
-        let (mut next, mut is_stopping) = (None, false);
-        loop {
-            match self.read_on(&mut next) {
-                Err(LedgerError::Log(LogError::Trimmed { .. })) => {
-                    next = None;
-                    continue;
-                }
-                outcome => outcome?,
-            }
-            let oldest = self.log.segments().start;
-            if self
-                .unsaved
-                .is_some_and(|(due, first)| is_stopping || first < oldest || Instant::now() >= due)
+    fn step(&mut self, is_last: bool) -> Result<Option<Duration>, LedgerError> {
+        let mut allowance = if is_last { MOST_RECORDS_AT_A_STOP } else { MOST_RECORDS_PER_STEP };
+        unless_overtaken(|| self.read_on(&mut allowance))?;
+        let oldest = self.log.segments().start;
+        let is_due = |(due, first)| is_last || first < oldest || Instant::now() >= due;
+        if self.unsaved.is_some_and(is_due) {
+            self.save()?;
+        }
+        Ok(if allowance == 0 { Some(Duration::ZERO) } else { self.unsaved.map(|_| READ_EVERY) })
+    }
+
+    /// Reads to the end of the log, or until `allowance` records are read.
+    fn read_on(&mut self, allowance: &mut usize) -> Result<(), LedgerError> {
+        let mut next = match self.next.take() {
+            Some(next) => next,
+            None if self.log.segments().is_empty() => return Ok(()),
+            None => self.rewind()?,
+        };
+        walk(&self.log.clone(), &mut next, |position, record| {
+            let pending_bytes = self.store.pending_bytes();
+            self.note(position, record);
+            if (pending_bytes + 1..=self.store.pending_bytes()).contains(&(MOST_UNSAVED_BYTES / 2))
             {
                 self.save()?;
             }
-            if is_stopping {
-                return Ok(());
-            }
-            _ = match self.unsaved {
-                Some((due, _)) => {
-                    woken.recv_timeout(due.saturating_duration_since(Instant::now())).ok()
-                }
-                None => woken.recv().ok(),
-            };
-            is_stopping = stopped.recv_timeout(READ_EVERY) != Err(mpsc::RecvTimeoutError::Timeout);
-        }
-    }
-
-    fn read_on(&mut self, next: &mut Option<Position>) -> Result<(), LedgerError> {
-        let next = match next {
-            Some(next) => next,
-            None if self.log.segments().is_empty() => return Ok(()),
-            None => next.insert(self.rewind()?),
-        };
-        walk(&self.log.clone(), next, |position, record| {
-            self.note(position, record);
-            Ok(ControlFlow::Continue(()))
-        })
+            *allowance = allowance.saturating_sub(1);
+            Ok(if *allowance == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        self.next = Some(next);
+        Ok(())
     }
 
     /// Returns where the records of the slots that are not summed up yet start.
@@ -250,12 +262,18 @@ impl Follower {
         match (record.slot(), record) {
             (Some(slot), _) if self.closed_earlier.contains(slot) => {}
             (Some(slot), _) => {
+                let has_room_for_proof =
+                    matches!(record, Record::Event { event: Event::Conflict { .. }, .. })
+                        && self.drafts.values().map(Draft::proof_bytes).sum::<usize>()
+                            < MOST_EARLY_PROOF_BYTES;
                 let draft = self
                     .drafts
                     .entry(slot)
                     .or_insert_with(|| Draft::new(slot, position.segment(), false));
                 let is_last = draft.note(position, record);
-                draft.read_proofs(&self.log, MOST_PROOF_BYTES);
+                if is_last || has_room_for_proof {
+                    draft.read_proofs(&self.log, MOST_PROOF_BYTES);
+                }
                 if is_last && let Some(draft) = self.drafts.remove(&slot).filter(|_| is_new) {
                     let first_segment = draft.first_segment;
                     let summary = borsh::to_vec(&draft.finish((self.leader_of)(slot)))

@@ -1,39 +1,27 @@
 //! A consumer that keeps its cursor through everything, and checks what it is given.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_log::LogReader;
 use keelway_stream::{Event, Kind, Refusal, Start, Subscription};
+use keelway_testnet::check::StreamRules;
 use rand::Rng;
 
 use crate::Tally;
 use crate::history::History;
 use crate::truth::Truth;
 
-#[derive(Default)]
-struct SlotSeen {
-    next_index: u32,
-    last_root: Option<Bytes>,
-    parent_slot: Option<u64>,
-    bytes: u64,
-    saw_end_marker: bool,
-    ended: bool,
-}
-
 pub(crate) struct Consumer {
     start: Start,
     subscription: Option<Subscription>,
     /// `None` where any number may come next.
     last_seq: Option<u64>,
-    /// Which of the disk's histories the cursor is from.
+    /// Which history of which disk the cursor is from.
     lineage: u64,
-    /// Set once it has been through a change of log, after which it is spared what it already had.
-    may_skip: bool,
-    slots: BTreeMap<u64, SlotSeen>,
-    pub blocks: BTreeSet<u64>,
+    pub rules: StreamRules,
+    /// What it had before it was refused and started over.
+    earlier: Vec<StreamRules>,
     pub stalled_until: Duration,
 }
 
@@ -42,6 +30,10 @@ pub(crate) struct Surroundings<'a> {
     pub truth: &'a Truth,
     pub history: &'a mut History,
     pub expire_below: u64,
+    /// The chain's true current slot.
+    pub tip: u64,
+    /// The first slot of which no leader has sent anything yet.
+    pub first_unsent: u64,
     pub tally: &'a mut Tally,
 }
 
@@ -52,11 +44,14 @@ impl Consumer {
             subscription: None,
             last_seq: None,
             lineage,
-            may_skip: false,
-            slots: BTreeMap::new(),
-            blocks: BTreeSet::new(),
+            rules: StreamRules::default(),
+            earlier: Vec::new(),
             stalled_until: Duration::ZERO,
         }
+    }
+
+    pub fn has_block(&self, slot: u64) -> bool {
+        self.earlier.iter().chain([&self.rules]).any(|rules| rules.has_block(slot))
     }
 
     pub fn disconnect(&mut self) {
@@ -72,11 +67,6 @@ impl Consumer {
         }
     }
 
-    /// Slots of which it has ranges and no ending.
-    pub fn open_slots(&self) -> Vec<u64> {
-        self.slots.iter().filter(|(_, seen)| !seen.ended).map(|(&slot, _)| slot).collect()
-    }
-
     /// Reads all there is. Now and then it hangs up in the middle of a batch, and resumes.
     pub fn read(
         &mut self,
@@ -85,14 +75,15 @@ impl Consumer {
         rng: &mut impl Rng,
     ) -> Result<()> {
         loop {
-            let batch = match self.next_batch(log, at.expire_below) {
+            let batch = match self.next_batch(log, at) {
                 Ok(Some(batch)) => batch,
                 Ok(None) => return Ok(()),
                 Err(refusal) => return self.start_over(refusal, log, at),
             };
             if batch.log_changed {
                 ensure!(self.lineage != at.history.lineage, "a delivered event was not durable");
-                (self.last_seq, self.may_skip) = (None, true);
+                self.last_seq = None;
+                self.rules.log_changed();
                 at.tally.note("consumer resumed on another log");
             }
             let hangs_up_after = rng.random_range(0..20 * batch.events.len().max(1));
@@ -113,13 +104,21 @@ impl Consumer {
     fn next_batch(
         &mut self,
         log: &LogReader,
-        expire_below: u64,
+        at: &Surroundings<'_>,
     ) -> Result<Option<keelway_stream::EventBatch>, Refusal> {
+        match self.start {
+            Start::Cursor(_) => {}
+            Start::Slot(slot) => self.rules = StreamRules::from_slot(slot),
+            Start::Oldest if log.segments().start == 0 => self.rules = StreamRules::default(),
+            Start::Oldest | Start::Live => {
+                self.rules = StreamRules::joining_before(at.first_unsent)
+            }
+        }
         let subscription = match &mut self.subscription {
             Some(subscription) => subscription,
             none => none.insert(Subscription::open(log.clone(), &self.start)?),
         };
-        subscription.expire_below(expire_below);
+        subscription.expire_below(at.expire_below);
         subscription.poll()
     }
 
@@ -143,63 +142,43 @@ impl Consumer {
             Refusal::DamagedLog(_) if at.history.has_rotted => at.tally.note("consumer met damage"),
             _ => bail!("the consumer was refused: {refusal}"),
         }
-        *self = Self { blocks: std::mem::take(&mut self.blocks), ..Self::new(Start::Live, 0) };
+        let old = std::mem::replace(self, Self::new(Start::Live, 0));
+        self.earlier = old.earlier;
+        self.earlier.push(old.rules);
         Ok(())
     }
 
     fn take(&mut self, event: &Event, at: &mut Surroundings<'_>) -> Result<()> {
-        if event.seq == 0 {
-            ensure!(self.may_skip, "an event of its own, though its log never changed");
-        } else {
+        let kind = event.kind.as_ref().context("no kind")?;
+        let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
+        self.rules.note_tip(at.tip);
+        let restart = Some(Kind::Restart(Default::default()));
+        let stand_in = Event { seq: event.seq, kind: restart, ..Event::default() };
+        let is_unjudged = matches!(kind, Kind::Gap(_)) && !crate::judges_gaps();
+        if is_unjudged && event.seq == 0 {
+            return Ok(());
+        }
+        let judged = if is_unjudged { &stand_in } else { event };
+        let set = self.rules.check(&at.truth.chain, judged, block.map(|block| &block.plan));
+        let set = set.map_err(|why| anyhow!(why))?;
+        if event.seq > 0 {
             at.history.check_unchanged(event)?;
-            ensure!(self.last_seq < Some(event.seq), "out of order, or a repeat");
             self.last_seq = Some(event.seq);
         }
-        match event.kind.as_ref().context("no kind")? {
-            Kind::Range(range) => {
-                let spec = at.truth.set_of(range)?;
-                let seen = self.slots.entry(range.slot).or_default();
-                ensure!(!seen.ended && !seen.saw_end_marker, "a range after the end");
-                ensure!(range.start == seen.next_index, "a repeat or a gap");
-                ensure!(seen.last_root.iter().all(|root| *root == range.chained_root), "a splice");
-                ensure!(
-                    *seen.parent_slot.get_or_insert(range.parent_slot) == range.parent_slot,
-                    "two parents"
-                );
-                (seen.next_index, seen.last_root) = (range.end, Some(range.root.clone()));
-                seen.bytes += range.data.len() as u64;
-                seen.saw_end_marker = spec.ends_block();
+        match (kind, block.zip(set)) {
+            (Kind::Range(range), Some((block, set))) => ensure!(
+                block.sets[set].root == *range.root
+                    && block.chained_roots[set] == *range.chained_root,
+                "the roots are not the leader's"
+            ),
+            (Kind::Conflict(conflict), _) => {
+                at.truth.check_proof(conflict, at.history.owes_proof(event.seq))?;
             }
-            Kind::Block(block) => {
-                let seen = self.slots.entry(block.slot).or_default();
-                ensure!(
-                    seen.saw_end_marker && !std::mem::replace(&mut seen.ended, true),
-                    "not due"
-                );
-                ensure!(
-                    seen.last_root.as_ref() == Some(&block.id) && seen.bytes == block.bytes,
-                    "wrong id or size"
-                );
-                let lie = at.truth.chain.lie(block.slot);
-                ensure!(
-                    lie != Some(keelway_testnet::traffic::Lie::ParityOverlap),
-                    "its sets conflict"
-                );
-                self.blocks.insert(block.slot);
+            (Kind::Abandoned(abandoned), _) if event.seq == 0 => {
+                at.tally.note(format_args!("consumer's slot {}", abandoned.reason));
             }
-            Kind::Abandoned(abandoned) => {
-                let seen = self.slots.entry(abandoned.slot).or_default();
-                ensure!(!std::mem::replace(&mut seen.ended, true), "a second ending");
-                let is_blameless = ["expired", "lost"].contains(&abandoned.reason.as_str());
-                ensure!(is_blameless || !at.truth.chain.is_honest(abandoned.slot), "it was honest");
-                if event.seq == 0 {
-                    at.tally.note(format_args!("consumer's slot {}", abandoned.reason));
-                }
-            }
-            Kind::Conflict(conflict) => {
-                at.truth.check_conflict(conflict, at.history.owes_proof(event.seq))?;
-            }
-            Kind::Drop(_) | Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => {}
+            (Kind::Gap(_), _) if event.seq == 0 => at.tally.note("consumer's gap"),
+            _ => {}
         }
         Ok(())
     }

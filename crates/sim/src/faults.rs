@@ -10,7 +10,7 @@ use rand::Rng;
 use crate::consumer::Consumer;
 use crate::history::History;
 use crate::node::Node;
-use crate::scenario::pick;
+use crate::scenario::{FIRST_SLOT, pick};
 use crate::world::Moment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
@@ -37,7 +37,15 @@ pub(crate) enum Fault {
     Partition,
     /// The machine is destroyed, and one with an empty disk and another address takes its place.
     Replace,
+    /// One run, between two clean stops, has a wrong clock from its start.
+    StartWithWrongClock,
+    /// Another consumer subscribes, from a slot that may be far older than the node's log.
+    NewConsumer,
+    /// A consumer takes its cursor to the next node.
+    MoveConsumer,
 }
+
+const MOST_CONSUMERS: usize = 5;
 
 impl Node {
     pub fn suffer(&mut self, fault: Fault, at: &mut Moment<'_>) -> Result<()> {
@@ -93,7 +101,21 @@ impl Node {
                 self.ailments.clock_error_ms = if at.rng.random() { jump_ms } else { -jump_ms };
                 self.ailments.clock_wrong_until = until;
             }
-            Fault::Partition => at.network.partition(until, at.rng),
+            Fault::StartWithWrongClock => {
+                self.stop(at.now, at)?;
+                self.ailments.clock_error_ms = pick(at.rng, &[-300_000, 30_000, 600_000]);
+                self.ailments.clock_wrong_until = until;
+                self.ailments.restarts_at = Some(until);
+            }
+            Fault::NewConsumer if self.consumers.len() < MOST_CONSUMERS => {
+                let slot = at.rng.random_range(FIRST_SLOT - 20..=at.scenario.tip(at.now) + 1);
+                self.consumers.push(Consumer::new(Start::Slot(slot), self.history.lineage));
+            }
+            Fault::NewConsumer | Fault::MoveConsumer => {}
+            Fault::Partition => {
+                let side = at.rng.random();
+                at.network.partition(side, until, at.rng);
+            }
             Fault::Pause => self.ailments.paused_until = until,
             Fault::FallBehind => self.ailments.behind_until = until,
             Fault::StallConsumer => self.consumers[1].stalled_until = until + (until - at.now),
@@ -136,6 +158,8 @@ pub(crate) struct Ailments {
     pub behind_until: Duration,
     pub clock_wrong_until: Duration,
     pub clock_error_ms: i64,
+    pub restarts_at: Option<Duration>,
+    pub deaf_until: Duration,
     pub sync_may_fail: u32,
     pub power_goes_after_restart: bool,
 }

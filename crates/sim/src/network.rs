@@ -142,10 +142,9 @@ impl Network {
         std::mem::replace(&mut self.in_flight[node], later).into_values().flatten().collect()
     }
 
-    /// Adds a partition to those in force.
-    pub fn partition(&mut self, until: Duration, rng: &mut impl Rng) {
-        let (side, is_one_way) = (rng.random(), rng.random_ratio(1, 4));
-        self.partitions.push(Partition { side, is_one_way, until });
+    /// Adds a partition to those in force. The bits of `side` are the nodes on one side.
+    pub fn partition(&mut self, side: u64, until: Duration, rng: &mut impl Rng) {
+        self.partitions.push(Partition { side, is_one_way: rng.random_ratio(1, 4), until });
     }
 
     /// Ends loss, partitions and stale lists, and forgets the packets that the storm delayed.

@@ -1,4 +1,4 @@
-//! One simulated machine: a disk, the production pipeline while it runs, and two consumers.
+//! One simulated machine: a disk, the production pipeline while it runs, and its consumers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSett
 use keelway_log::{LogError, Options, SimDisk, Snapshot};
 use keelway_peers::PeerList;
 use keelway_reassembly::{
-    DropReason, Event, Load, Now, Origin, Packet, Record, Resumptions, SLOT_DURATION, SlotStatus,
-    TipSource, Window, WindowTracker,
+    DropReason, Event, Load, Now, Origin, Packet, Record, SLOT_DURATION, SlotStatus, TipSource,
+    Window, WindowTracker,
 };
 use keelway_stream::Start;
 use rand::Rng;
@@ -21,6 +21,7 @@ use crate::consumer::{Consumer, Surroundings};
 use crate::expiry::Expiry;
 use crate::faults::Ailments;
 use crate::history::History;
+use crate::host::Word;
 use crate::member::Member;
 use crate::network::Delivery;
 use crate::scenario::CHAIN_VERSION;
@@ -38,7 +39,7 @@ pub(crate) struct Node {
     pub snapshot: Option<(Snapshot, History)>,
     pub ailments: Ailments,
     /// The second one may stall.
-    pub consumers: [Consumer; 2],
+    pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
     largest_commit_bytes: u64,
 }
@@ -49,6 +50,8 @@ pub(crate) struct Run {
     pub member: Option<Member>,
     tracker: WindowTracker,
     expiry: Expiry,
+    host_tip: Option<u64>,
+    next_host_word: Duration,
     pub window: Window,
     /// Consumers are served from the run's first commit on.
     has_committed: bool,
@@ -61,14 +64,16 @@ pub(crate) struct Run {
 
 impl Node {
     pub fn new(index: usize, peers: Option<Arc<PeerList>>, disk_seed: u64) -> Self {
+        // No two disks share a lineage.
+        let lineage = (index as u64) << 32;
         Self {
             index,
             peers,
             disk: SimDisk::new(disk_seed),
-            history: History::default(),
+            history: History::fresh(lineage, false),
             snapshot: None,
             ailments: Ailments::default(),
-            consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, 0)),
+            consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, lineage)).into(),
             run: None,
             largest_commit_bytes: 0,
         }
@@ -87,7 +92,12 @@ impl Node {
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.make_room_if_due(at.now);
         self.reload_if_due(at);
-        if self.run.is_some() || at.now < self.ailments.down_until {
+        if self.ailments.restarts_at.take_if(|due| at.now >= *due).is_some() {
+            self.stop(at.now, at)?;
+        }
+        let is_kept_down =
+            at.scenario.outage.as_ref().is_some_and(|it| it.keeps_down(self.index, at));
+        if self.run.is_some() || at.now < self.ailments.down_until || is_kept_down {
             return self.work(at);
         }
         let power_goes = std::mem::take(&mut self.ailments.power_goes_after_restart);
@@ -104,9 +114,13 @@ impl Node {
     }
 
     fn work(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        let (now, is_awake) = (self.clock(at.now), self.is_awake(at.now));
+        let (now, is_awake) = (self.clock(at), self.is_awake(at.now));
         let datagrams = self.take_deliveries(at)?;
         let Some(run) = self.run.as_mut().filter(|_| is_awake) else { return Ok(()) };
+        if at.now >= run.next_host_word {
+            run.next_host_word = at.now + SLOT_DURATION / 2;
+            run.hear_host(at.scenario.host.word(self.index, at));
+        }
         run.move_window(now)?;
         // Timers fire when they are due, which is often between two steps.
         let mut then = Now { monotonic: at.now.saturating_sub(STEP), ..now };
@@ -162,6 +176,7 @@ impl Node {
         let mut member = self.run.as_mut().and_then(|run| run.member.as_mut()).filter(|_| is_awake);
         for delivery in at.network.take_due(self.index, at.now) {
             match (delivery, &mut member) {
+                (Delivery::Packet(..), _) if at.now < self.ailments.deaf_until => {}
                 (Delivery::Packet(bytes, origin), _) => packets.push((bytes, origin)),
                 (delivery, Some(member)) => member.take(delivery, at)?,
                 (Delivery::Call(link, _), None) if !is_running => {
@@ -183,23 +198,12 @@ impl Node {
         Some(self.run.as_ref()?.pipeline.books.sequencer().status(slot))
     }
 
-    /// Each with how often it has resumed, and whether it waits to.
-    pub fn open_honest_slots(&self, at: &Moment<'_>) -> BTreeMap<u64, Resumptions> {
-        let (Some(run), chain) = (&self.run, &at.scenario.chain) else { return BTreeMap::new() };
-        let sequencer = run.pipeline.books.sequencer();
-        (chain.slots.clone())
-            .filter(|&slot| chain.is_honest(slot) && sequencer.status(slot) == SlotStatus::Open)
-            .map(|slot| (slot, sequencer.resumptions(slot)))
-            .collect()
-    }
-
     /// How a slot stands here, for a failure's message.
     pub fn describe(&self, slot: u64) -> String {
         let Some(run) = &self.run else { return "the node is down".into() };
         let sequencer = run.pipeline.books.sequencer();
         let needs = sequencer.needs(Window { first: slot, last: slot, ..run.window });
-        let (status, resumptions) = (sequencer.status(slot), sequencer.resumptions(slot));
-        format!("{status:?}, ready: {}, {resumptions:?}, {needs:?}", run.is_ready())
+        format!("{:?}, ready: {}, {needs:?}", sequencer.status(slot), run.is_ready())
     }
 
     pub fn kill(&mut self, until: Duration) {
@@ -213,7 +217,7 @@ impl Node {
     }
 
     pub fn stop(&mut self, until: Duration, at: &mut Moment<'_>) -> Result<()> {
-        let now = self.clock(at.now);
+        let now = self.clock(at);
         self.make_room_if_due(at.now);
         if let Some(run) = &mut self.run {
             run.pipeline.shut_down(now);
@@ -237,15 +241,16 @@ impl Node {
         self.consumers.iter_mut().for_each(Consumer::disconnect);
     }
 
-    pub fn clock(&self, now: Duration) -> Now {
+    pub fn clock(&self, at: &Moment<'_>) -> Now {
+        let now = at.now;
         let error_ms =
             if now < self.ailments.clock_wrong_until { self.ailments.clock_error_ms } else { 0 };
         let unix = Duration::from_millis((now.as_millis() as u64).saturating_add_signed(error_ms));
-        Now { monotonic: now, unix }
+        Now { monotonic: now, unix: unix + at.scenario.host.clock_lead }
     }
 
     fn start(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        let (scenario, now) = (at.scenario, self.clock(at.now));
+        let (scenario, now) = (at.scenario, self.clock(at));
         let source = TipSource::Clock { genesis_unix: Duration::ZERO };
         let mut tracker = WindowTracker::new(scenario.window, source, now);
         let window = tracker.window(now);
@@ -273,7 +278,9 @@ impl Node {
             pipeline: Pipeline::new(settings, ledger),
             member,
             tracker,
-            expiry: Expiry::new(scenario.window.behind, now),
+            expiry: Expiry::new(scenario.window.behind, at.now),
+            host_tip: None,
+            next_host_word: at.now,
             window,
             has_committed: false,
             packets_fed: 0,
@@ -285,7 +292,7 @@ impl Node {
     }
 
     fn commit(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        let now = self.clock(at.now);
+        let now = self.clock(at);
         let Some(run) = &mut self.run else { return Ok(()) };
         let pending_bytes = run.pipeline.books.log().pending_bytes() as u64;
         self.largest_commit_bytes = self.largest_commit_bytes.max(pending_bytes);
@@ -318,7 +325,7 @@ impl Node {
     /// An error stops the node. It is a violation unless a fault explains it.
     fn fail(&mut self, error: LedgerError, at: &mut Moment<'_>) -> Result<()> {
         // A sync that failed in the background may stop it after the storm, which ends all downtime.
-        let storm_ends = SLOT_DURATION * at.scenario.storm_ends as u32;
+        let storm_ends = at.scenario.start_of(at.scenario.storm_ends);
         let until = (at.now + Duration::from_millis(at.rng.random_range(0..500))).min(storm_ends);
         if self.disk.has_crashed() {
             at.tally.note("crash at a write or sync");
@@ -349,11 +356,13 @@ impl Node {
         if self.disk.has_crashed() {
             return Ok(());
         }
-        let log = run.pipeline.books.log().reader();
+        let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
         let mut surroundings = Surroundings {
             truth: at.truth,
             history: &mut self.history,
             expire_below: run.window.expire_below,
+            tip,
+            first_unsent: tip + u64::from(at.scenario.window.ahead) + 1,
             tally: at.tally,
         };
         let mut awake =
@@ -367,23 +376,28 @@ impl Run {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
     }
 
+    fn hear_host(&mut self, word: Word) {
+        if let Some(tip) = word.tip {
+            self.host_tip = Some(tip);
+            self.tracker.set_source(TipSource::Host { tip });
+        }
+        if word.root.is_some() {
+            self.tracker.set_root(word.root);
+        }
+    }
+
     fn move_window(&mut self, now: Now) -> Result<()> {
-        self.expiry.read_clock(now);
+        let by_clock = (now.unix.as_millis() / SLOT_DURATION.as_millis()) as u64;
+        self.expiry.note_tip(self.host_tip.unwrap_or(by_clock), now.monotonic);
         self.tracker.let_tail_lag(self.member.as_ref().map_or(0, Member::tail_lag_slots));
         self.window = self.tracker.window(now);
         self.pipeline.set_window(self.window);
         let books = &mut self.pipeline.books;
-        let were_open: Vec<_> = (books.sequencer().needs(Window::EVERYTHING).iter())
-            .map(|open| (open.slot, books.sequencer().resumptions(open.slot).count))
-            .collect();
+        let were_open = books.sequencer().needs(Window::EVERYTHING);
         books.tick(self.window, now);
-        for (slot, resumptions) in were_open {
-            match books.sequencer().status(slot) {
-                SlotStatus::Open => {}
-                // A slot that resumes may deliver its block, or show a conflict.
-                SlotStatus::Complete | SlotStatus::Abandoned
-                    if books.sequencer().resumptions(slot).count > resumptions => {}
-                _ => self.expiry.check(slot)?,
+        for open in were_open {
+            if books.sequencer().status(open.slot) != SlotStatus::Open {
+                self.expiry.check(open.slot)?;
             }
         }
         self.pipeline.pass_commands();
@@ -391,12 +405,8 @@ impl Run {
     }
 
     fn run_timers(&mut self, now: &mut Now, until: Duration) -> Result<()> {
-        while let Some(due) = self.pipeline.next_deadline().filter(|&due| due <= until) {
+        while self.pipeline.next_deadline().is_some_and(|due| due <= until) {
             self.pipeline.run_next_timer(now);
-            // Fragments that waited for a resumption are a batch too, and open and drop sets.
-            if due.is_zero() {
-                self.check_drop_order()?;
-            }
         }
         Ok(())
     }

@@ -3,16 +3,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_reassembly::{MemoryLimits, VariantArray, WindowSettings};
+use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray, WindowSettings};
 use keelway_testnet::traffic::{Chain, Lie, Seed, Shapes, Weather};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::conduct::Conduct;
 use crate::faults::Fault;
+use crate::host::Host;
+use crate::outage::{Outage, OutageKind};
 
 pub(crate) const CHAIN_VERSION: u16 = 7;
-const FIRST_SLOT: u64 = 1000;
+pub(crate) const FIRST_SLOT: u64 = 1000;
 /// After the storm, for restarts and stalls to end before any block must complete.
 const SETTLING_SLOTS: u64 = 2;
 const CALM_SLOTS: u64 = 4;
@@ -23,8 +25,10 @@ const RARE_CLUSTER_ONE_IN: u32 = 10;
 const LONG_PARTITION_SLOTS: u64 = 75;
 const FLOODS: [Lie; 4] = [Lie::NeverFinish, Lie::WithholdFirst, Lie::TinySets, Lie::DataPrefixes];
 const FLOODS_ONE_IN: u32 = 3;
-/// In these runs a slot's reserve is so small that ordinary blocks are parked.
-const PARKING_ONE_IN: u32 = 3;
+const OUTAGE_ONE_IN: u32 = 4;
+const FORKS_ONE_IN: u32 = 2;
+/// How many blocks back a fork may start.
+const DEEPEST_FORK: usize = 4;
 const LONG_STORM_ONE_IN: u32 = 8;
 const LONG_STORM_EXTRA_SLOTS: u64 = 40;
 
@@ -42,6 +46,10 @@ pub struct Scenario {
     pub(crate) long_partition: Option<u64>,
     /// A cluster whose window or log may be too short for repair. It need not complete any block.
     pub(crate) is_cramped: bool,
+    /// Some nodes are away for several windows.
+    pub(crate) outage: Option<Outage>,
+    /// The validator beside each node, if it sets the tip or a root.
+    pub(crate) host: Host,
     pub(crate) weather: Weather,
     /// The share of sets of which too little arrives at first.
     pub(crate) starved_sets: f64,
@@ -78,6 +86,8 @@ impl Scenario {
             storm_ends,
             long_partition: None,
             is_cramped: false,
+            outage: None,
+            host: Host::default(),
             weather: Weather {
                 loss: pick(rng, &[0.0, 0.2, 0.5]),
                 longest_delay_us: pick(rng, &[1_000, 100_000, 2_000_000]),
@@ -94,17 +104,70 @@ impl Scenario {
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
         };
-        if rng.random_ratio(1, CLUSTER_ONE_IN) {
+        if rng.random_ratio(1, OUTAGE_ONE_IN) && crate::judges_gaps() {
+            if rng.random() {
+                scenario.add_peers(rng.random_range(2..7), rng);
+            }
+            Outage::add_to(&mut scenario, rng);
+        } else if rng.random_ratio(1, CLUSTER_ONE_IN) {
             scenario.make_cluster(rng);
         } else if rng.random_ratio(1, LONG_STORM_ONE_IN) {
             scenario.make_log_wrap_within_window();
         }
-        // A cramped node that catches up holds more slots than its window has reserves for.
-        if rng.random_ratio(1, PARKING_ONE_IN) && !scenario.is_cramped {
-            scenario.memory.reserved_sets = pick(rng, &[1, 1, 3]);
-            scenario.memory.spare_sets = pick(rng, &[0, 20, 200]);
-        }
+        scenario.choose_leaders(rng);
+        scenario.choose_parents(rng);
         scenario
+    }
+
+    fn choose_leaders(&mut self, rng: &mut impl Rng) {
+        let honest = self.conduct.partition_point(|&it| it == Conduct::Honest);
+        if self.conduct.len() > 1 {
+            self.chain.leaders =
+                self.chain.slots.clone().map(|_| rng.random_range(0..honest)).collect();
+        }
+    }
+
+    /// Each side of a long partition builds on its own blocks. In some runs leaders also skip slots,
+    /// fork, and name parents that never were.
+    fn choose_parents(&mut self, rng: &mut impl Rng) {
+        let odds = if rng.random_ratio(1, FORKS_ONE_IN) { 0.12 } else { 0.0 };
+        let mut blocks: Vec<u64> = Vec::new();
+        let mut empty = vec![0, FIRST_SLOT - 200, FIRST_SLOT - 1];
+        for slot in self.chain.slots.clone() {
+            let side = |slot| self.outage.as_ref()?.side_of_leader(&self.chain, slot);
+            let is_in_reach =
+                |&&block: &&u64| side(slot).zip(side(block)).is_none_or(|(a, b)| a == b);
+            let back = if rng.random_bool(odds) { rng.random_range(1..=DEEPEST_FORK) } else { 0 };
+            let parent = blocks.iter().rev().filter(is_in_reach).nth(back).copied();
+            let named = match self.chain.lie(slot) {
+                Some(lie) if lie.is_flood() => Some(FIRST_SLOT - 1),
+                Some(_) => Some(parent.unwrap_or(FIRST_SLOT - 1)),
+                None if rng.random_bool(odds) => None,
+                None if rng.random_bool(odds / 2.0) => Some(pick(rng, &empty)),
+                None => Some(parent.unwrap_or(FIRST_SLOT - 1)),
+            };
+            self.chain.parents.insert(slot, named);
+            if self.chain.has_block(slot) { blocks.push(slot) } else { empty.push(slot) }
+        }
+    }
+
+    /// The true time at which the chain enters `slot`.
+    pub(crate) fn start_of(&self, slot: u64) -> Duration {
+        let halt =
+            self.halt().filter(|halt| slot > halt.start).map_or(0, |halt| halt.end - halt.start);
+        SLOT_DURATION * (slot + halt) as u32
+    }
+
+    /// The slot that the chain is in.
+    pub(crate) fn tip(&self, now: Duration) -> u64 {
+        let elapsed = (now.as_millis() / SLOT_DURATION.as_millis()) as u64;
+        self.halt()
+            .map_or(elapsed, |halt| elapsed - (elapsed.clamp(halt.start, halt.end) - halt.start))
+    }
+
+    /// While the clock passes these slots, the chain stays in the first.
+    fn halt(&self) -> Option<&Range<u64>> {
+        self.outage.as_ref().filter(|it| it.kind == OutageKind::Halt).map(|it| &it.slots)
     }
 
     /// Old blocks are then replayed after every record of them, their closing too, has been trimmed.
@@ -113,7 +176,7 @@ impl Scenario {
         (self.window.behind, self.log_bytes) = (100, 768 << 10);
     }
 
-    fn lengthen_storm(&mut self, slots: u64) {
+    pub(crate) fn lengthen_storm(&mut self, slots: u64) {
         self.storm_ends += slots;
         self.chain.slots.end += slots;
     }
@@ -133,18 +196,25 @@ impl Scenario {
             2 => self.is_cramped = true,
             _ => {}
         }
+        self.add_peers(honest, rng);
+        if !self.is_cramped {
+            (self.window.behind, self.log_bytes) = (150, 64 << 20);
+        }
+    }
+
+    fn add_peers(&mut self, honest: usize, rng: &mut impl Rng) {
         // Or few clusters would see a split block.
         let lies = self.chain.lies.len();
         self.chain.lies.insert(rng.random_range(0..lies / 2), Lie::Split);
         let vices = &Conduct::VARIANTS[1..];
         self.conduct = vec![Conduct::Honest; honest];
         self.conduct.extend((0..rng.random_range(0..=honest / 2)).map(|_| pick(rng, vices)));
-        self.chain.leaders =
-            self.chain.slots.clone().map(|_| rng.random_range(0..honest)).collect();
         self.one_way = Duration::from_millis(pick(rng, &[1, 20, 75]));
-        if !self.is_cramped {
-            (self.window.behind, self.log_bytes) = (150, 64 << 20);
-        }
+    }
+
+    /// Whether every slot of the run can be judged by the node's own state when the calm ends.
+    pub(crate) fn keeps_whole_run(&self) -> bool {
+        !self.is_cramped && self.outage.is_none()
     }
 
     /// The slots whose honest blocks every node must deliver.

@@ -13,6 +13,7 @@ use crate::world::Moment;
 
 /// A leader sends its block over this long.
 const SENDING: Duration = Duration::from_millis(200);
+const EARLY_FRAGMENT_ONE_IN: u32 = 20;
 const FORGERIES_PER_SLOT: usize = 12;
 
 fn from_outside(bytes: &[u8], source: u16) -> Delivery {
@@ -28,6 +29,17 @@ pub(crate) fn lead(slot: u64, at: &mut Moment<'_>) {
     if at.scenario.chain.is_flood(slot + 1) && slot + 1 < at.scenario.storm_ends {
         at.tally.note("flood from an upcoming leader");
         send(slot + 1, at);
+    }
+    // The furthest leader in the window sends one fragment early, just before an outage too.
+    let is_eve = at.scenario.outage.as_ref().is_some_and(|outage| outage.slots.start == slot + 1);
+    if at.rng.random_ratio(1, if is_eve { 2 } else { EARLY_FRAGMENT_ONE_IN })
+        && let early = slot + u64::from(at.scenario.window.ahead)
+        && early < at.scenario.storm_ends
+        && let Some(bytes) = at.truth.blocks.get(&early).and_then(|block| fragments(block).last())
+    {
+        at.tally.note("early fragment");
+        let nodes = 0..at.scenario.conduct.len();
+        nodes.for_each(|to| at.network.inject(to, at.now + SENDING, from_outside(bytes, 0)));
     }
 }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use keelway_fragment::Schedule;
 use keelway_reassembly::{ConflictKind, verify_proof};
-use keelway_stream::proto::{Conflict, Range};
-use keelway_testnet::traffic::{Chain, Lie, SetSpec, SignedBlock};
+use keelway_stream::proto::Conflict;
+use keelway_testnet::traffic::{Chain, SignedBlock};
 
 use crate::scenario::CHAIN_VERSION;
 
@@ -49,34 +49,8 @@ impl Truth {
         sets.any(|set| set.fragments.get(usize::from(position)).is_some_and(|real| real == bytes))
     }
 
-    /// The sound set that this range is, byte for byte.
-    pub fn set_of(&self, range: &Range) -> Result<&SetSpec> {
-        let block = self.blocks.get(&range.slot).context("nobody signed this slot")?;
-        let place = block.sets.iter().position(|set| set.root == *range.root);
-        let place = place.context("nobody signed this root")?;
-        let spec = &block.plan.sets[place];
-        ensure!(spec.damage.is_none(), "a bad set was delivered");
-        ensure!((range.start, range.end) == (spec.index, spec.end()), "wrong indices");
-        ensure!(block.chained_roots[place] == *range.chained_root, "wrong chained root");
-        ensure!(range.parent_slot == range.slot - u64::from(spec.parent_offset), "wrong parent");
-        ensure!(
-            range.data.len() == spec.bytes && spec.content.starts_with(&range.data),
-            "wrong bytes"
-        );
-        Ok(spec)
-    }
-
-    /// The kinds that a slot may be accused of. A lying parent can cast doubt on an honest child.
-    pub fn check_conflict(&self, conflict: &Conflict, needs_proof: bool) -> Result<()> {
+    pub fn check_proof(&self, conflict: &Conflict, needs_proof: bool) -> Result<()> {
         let (slot, kind) = (conflict.slot, conflict.kind.parse::<ConflictKind>()?);
-        let lie = self.chain.lie(slot);
-        let is_fair = match kind {
-            ConflictKind::ParentRoot => lie.is_some() || self.chain.lie(slot - 1).is_some(),
-            // Sets of two versions also fail to chain.
-            ConflictKind::Chain if lie == Some(Lie::Split) => true,
-            _ => lie.and_then(Lie::conflict_kind) == Some(kind.name()),
-        };
-        ensure!(is_fair, "accused of {kind}, but the lie was {lie:?}");
         if needs_proof || !conflict.proof.is_empty() {
             verify_proof(kind, slot, &conflict.proof, &self.schedule, CHAIN_VERSION)?;
         }

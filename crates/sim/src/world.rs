@@ -20,6 +20,10 @@ use crate::network::{Network, address};
 use crate::node::Node;
 use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
+use crate::verdict::{
+    check_all_ended, check_calm, check_delivered, check_fetches, check_no_silent_hole,
+    check_outage_is_filled,
+};
 use crate::{Scenario, Tally, senders};
 
 pub(crate) const STEP: Duration = Duration::from_millis(25);
@@ -36,6 +40,8 @@ const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
 pub(crate) struct Moment<'a> {
     /// The true time since slot 0.
     pub now: Duration,
+    /// The run only waits for the window to pass, and hosts root every slot.
+    pub is_winding_down: bool,
     pub scenario: &'a Scenario,
     pub truth: &'a Truth,
     pub network: &'a mut Network,
@@ -56,6 +62,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     let mut forger = Forger::new(scenario.seed, CHAIN_VERSION, 0, 1);
     let at = &mut Moment {
         now: Duration::ZERO,
+        is_winding_down: false,
         scenario,
         truth: &Truth::new(&scenario.chain),
         network: &mut Network::new(list, scenario.one_way, scenario.weather.loss),
@@ -67,14 +74,17 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     let judged = slots.end + if count > 1 { REPAIR_SLOTS } else { 0 };
     let mut known_halfway = BTreeSet::new();
     for slot in slots.start..=judged {
-        at.now = SLOT_DURATION * slot as u32;
+        at.now = scenario.start_of(slot);
+        if let Some(outage) = &scenario.outage {
+            outage.apply(slot, &mut nodes, at)?;
+        }
         if slot == scenario.storm_ends {
             nodes.iter_mut().for_each(|node| node.heal(at.now));
             at.network.calm();
         }
         if scenario.long_partition == Some(slot) {
             at.tally.note("partition of 30 s");
-            at.network.partition(Duration::MAX, at.rng);
+            at.network.partition(at.rng.random(), Duration::MAX, at.rng);
         }
         if slot == slots.end + REPAIR_SLOTS / 2 {
             known_halfway = known_to_the_honest(&nodes, at);
@@ -86,7 +96,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             senders::lead(slot, at);
             senders::harass(slot, &mut forger, at);
         }
-        for _ in 0..STEPS_PER_SLOT {
+        while at.now < scenario.start_of(slot + 1) {
             if slot < scenario.storm_ends {
                 cause_faults(&mut nodes, at)?;
             }
@@ -98,7 +108,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
     for node in &nodes {
         ensure!(node.is_ready(), "node {} is not ready", node.index);
-        if !scenario.is_cramped {
+        if scenario.keeps_whole_run() {
             (check_calm(node, &nodes, &BTreeSet::new(), at).and_then(|()| check_fetches(node, at)))
                 .with_context(|| format!("node {}", node.index))?;
         }
@@ -114,8 +124,13 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         check_replays(node, at).context("replaying everything")?;
     }
 
+    at.is_winding_down = true;
     for _ in 0..2 * scenario.window.behind + 2 {
         step(&mut nodes, at, SLOT_DURATION)?;
+    }
+    for node in nodes.iter().filter(|_| crate::judges_gaps()) {
+        (check_no_silent_hole(node, at).and_then(|()| check_outage_is_filled(node, &nodes, at)))
+            .with_context(|| format!("node {}", node.index))?;
     }
     for node in &mut nodes {
         check_all_ended(node).with_context(|| format!("node {}", node.index))?;
@@ -145,6 +160,12 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
         && let Some(&fault) = at.scenario.faults.choose(at.rng)
     {
         let one = at.rng.random_range(0..nodes.len());
+        if fault == Fault::MoveConsumer {
+            move_consumer(nodes, one, at);
+        }
+        if let Some(outage) = at.scenario.outage.as_ref().filter(|outage| outage.is_gentle) {
+            return if outage.hits(one) { nodes[one].suffer(fault, at) } else { Ok(()) };
+        }
         let hit =
             if at.rng.random_ratio(1, COMMON_FAULT_ONE_IN) { nodes } else { &mut nodes[one..=one] };
         hit.iter_mut().try_for_each(|node| node.suffer(fault, at))?;
@@ -153,6 +174,20 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Two honest nodes exchange their newest consumers.
+fn move_consumer(nodes: &mut [Node], from: usize, at: &mut Moment<'_>) {
+    if crate::judges_gaps()
+        && at.scenario.conduct.get(from + 1) == Some(&Conduct::Honest)
+        && let [one, next, ..] = &mut nodes[from..]
+        && let (Some(one), Some(next)) = (one.consumers.last_mut(), next.consumers.last_mut())
+    {
+        at.tally.note("consumer moved to another node");
+        std::mem::swap(one, next);
+        one.disconnect();
+        next.disconnect();
+    }
 }
 
 /// Repair of floods can fill memory in the calm too. If a leader's node then drops a set of its own
@@ -195,7 +230,7 @@ fn outlast_echoes(
         return Ok(());
     }
     let honest = &nodes[..conduct.partition_point(|&it| it == Conduct::Honest)];
-    for node in honest.iter().filter(|_| !at.scenario.is_cramped) {
+    for node in honest.iter().filter(|_| at.scenario.keeps_whole_run()) {
         check_calm(node, honest, &late, at).with_context(|| format!("node {}", node.index))?;
     }
     at.tally.note("late block in a cluster that echoes");
@@ -217,7 +252,7 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     };
     // Slow peers must not starve the repair of the calm's blocks.
     let honest = nodes.iter().filter(|node| conduct[node.index] == Conduct::Honest);
-    for node in honest.filter(|node| node.is_ready() && !at.scenario.is_cramped) {
+    for node in honest.filter(|node| node.is_ready() && at.scenario.keeps_whole_run()) {
         for slot in at.scenario.calm_slots().filter(|&slot| at.scenario.chain.is_honest(slot)) {
             check_delivered(node, slot).with_context(|| format!("node {}", node.index))?;
         }
@@ -236,41 +271,6 @@ fn outlast_dawdlers(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
     run_on(nodes, at)
 }
 
-fn check_delivered(node: &Node, slot: u64) -> Result<()> {
-    ensure!(
-        node.consumers.iter().all(|consumer| consumer.blocks.contains(&slot)),
-        "honest slot {slot} did not complete in the calm: {}",
-        node.describe(slot)
-    );
-    Ok(())
-}
-
-/// Every block of the calm is here, and so is every block and proof that another honest node has.
-fn check_calm(node: &Node, all: &[Node], not_due: &BTreeSet<u64>, at: &Moment<'_>) -> Result<()> {
-    for slot in at.scenario.chain.slots.clone().filter(|slot| !not_due.contains(slot)) {
-        let is_calm = at.scenario.calm_slots().contains(&slot);
-        match at.scenario.chain.lie(slot) {
-            None if is_calm => check_delivered(node, slot)?,
-            None => ensure!(
-                matches!(node.status(slot), Some(SlotStatus::Complete | SlotStatus::Closed))
-                    || all.iter().all(|peer| peer.status(slot) != Some(SlotStatus::Complete)),
-                "slot {slot} was not repaired from a peer: {}",
-                node.describe(slot)
-            ),
-            // This one shows only against a parent that is complete here.
-            Some(Lie::ParentRoot) => {}
-            Some(lie) if lie.is_flood() => {}
-            Some(lie) => ensure!(
-                node.history.has_conflict(slot)
-                    || !(is_calm || all.iter().any(|peer| peer.history.is_conflicted(slot))),
-                "{lie:?} in slot {slot} went unreported: {}",
-                node.describe(slot)
-            ),
-        }
-    }
-    Ok(())
-}
-
 /// Whatever was dropped can still complete. After a restart, nothing that was done is done again.
 fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
     for after_restart in [false, true] {
@@ -278,26 +278,8 @@ fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
             node.kill(at.now);
         }
         let slots = at.scenario.chain.slots.clone();
-        let mut before = node.open_honest_slots(at);
-        slots.clone().for_each(|slot| senders::replay(slot, node.index, at));
+        slots.for_each(|slot| senders::replay(slot, node.index, at));
         (0..3).try_for_each(|_| step(std::slice::from_mut(node), at, STEP))?;
-        // A lone node can't get back what a parked slot turned away, so that is sent again, for as
-        // many ticks as it takes to give every slot a turn.
-        for _ in slots {
-            let after = node.open_honest_slots(at);
-            let turned_away = |slot: &u64| {
-                after[slot].is_awaited
-                    || after[slot] != before.get(slot).copied().unwrap_or_default()
-            };
-            let again: Vec<_> = after.keys().copied().filter(turned_away).collect();
-            before = after;
-            if again.is_empty() {
-                break;
-            }
-            at.tally.note("replay for a parked slot");
-            again.into_iter().for_each(|slot| senders::replay(slot, node.index, at));
-            step(std::slice::from_mut(node), at, STEP)?;
-        }
         let first = node.run.as_ref().context("the node is down")?.window.first;
         for slot in
             (first..at.scenario.chain.slots.end).filter(|&slot| at.scenario.chain.is_honest(slot))
@@ -308,45 +290,6 @@ fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
                 node.describe(slot)
             );
         }
-    }
-    Ok(())
-}
-
-/// Each version of a split block is served by its id if the node has logged all of it, and else not.
-fn check_fetches(node: &Node, at: &mut Moment<'_>) -> Result<()> {
-    let Some(member) = node.run.as_ref().and_then(|run| run.member.as_ref()) else { return Ok(()) };
-    for block in at.truth.blocks.values().filter(|block| block.plan.lie == Some(Lie::Split)) {
-        for version in block.sets.chunks(block.sets.len() / 2) {
-            let (slot, id) = (block.plan.slot, version[version.len() - 1].root);
-            let is_held = version.iter().all(|set| node.history.has_logged(&set.root));
-            let fetched = member.fetch(slot, id, at);
-            ensure!(
-                fetched.is_some() == is_held,
-                "slot {slot}: held: {is_held}, and fetched: {}",
-                !is_held
-            );
-            for (set, signed) in fetched.iter().flatten().zip(version) {
-                let fragments = set.fragments();
-                let fragments = fragments.iter().map(|fragment| fragment.view().bytes());
-                ensure!(fragments.eq(&signed.fragments), "a fetch of slot {slot} has wrong bytes");
-            }
-            if is_held {
-                at.tally.note("version of a split block fetched");
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Once the window has passed, nothing is left open or in memory.
-fn check_all_ended(node: &Node) -> Result<()> {
-    let run = node.run.as_ref().context("the node is down")?;
-    let kept = (run.pipeline.held_bytes(), run.pipeline.books.sequencer().tracked_sets());
-    ensure!(kept == (0, 0), "bytes and sets still in memory: {kept:?}");
-    let unended = node.history.unended_slots();
-    ensure!(unended.is_empty(), "slots that never ended: {unended:?}");
-    for open in node.consumers.iter().map(Consumer::open_slots) {
-        ensure!(open.is_empty(), "a consumer still waits for {open:?}");
     }
     Ok(())
 }

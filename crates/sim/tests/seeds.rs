@@ -25,8 +25,6 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "partition of 30 s",
         "peer list reloaded",
         "power lost at a restart",
-        "slot parked",
-        "slot resumed",
         "stop after a failed sync",
         "version of a split block fetched",
         "whole cluster down at once",

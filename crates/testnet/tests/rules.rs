@@ -1,7 +1,7 @@
 //! The checker accepts a right stream, and catches each way of being wrong.
 
 use bytes::Bytes;
-use keelway_client::proto::{Abandoned, Block, Conflict, DroppedSet, Range};
+use keelway_client::proto::{Abandoned, Block, Conflict, DroppedSet, Gap, Range};
 use keelway_client::{Event, Kind};
 use keelway_testnet::CHAIN_VERSION;
 use keelway_testnet::check::StreamRules;
@@ -172,4 +172,40 @@ fn false_accusations_are_caught() {
     assert_caught(&chain, vec![conflict(99, "bad_set")], "signed nothing");
     let bogus = DroppedSet { slot: HONEST, set: 7, ..DroppedSet::default() };
     assert_caught(&chain, vec![Kind::Drop(bogus)], "no leader signed");
+}
+
+fn gap(first_slot: u64, last_slot: u64) -> Vec<Kind> {
+    vec![Kind::Gap(Gap { first_slot, last_slot })]
+}
+
+#[test]
+fn false_gaps_are_caught() {
+    let chain = chain(Lie::Chain);
+    let whole = deliver(&chain, HONEST, &[0, 1, 2]);
+    assert_caught(&chain, [whole.clone(), gap(10, 11)].concat(), "has ended otherwise");
+    assert_caught(&chain, [whole[..1].to_vec(), gap(11, 12)].concat(), "is being delivered");
+    assert_caught(&chain, [gap(10, 11), whole].concat(), "an earlier gap named this slot");
+    assert_caught(&chain, [gap(10, 11), gap(11, 12)].concat(), "in an earlier gap");
+
+    let mut rules = StreamRules::default();
+    rules.note_tip(12);
+    assert_eq!(check(&chain, &mut rules.clone(), &numbered(gap(10, 11))), Ok(()));
+    assert!(check(&chain, &mut rules, &numbered(gap(10, 12))).unwrap_err().contains("to come"));
+}
+
+#[test]
+fn a_missed_ancestor_on_a_fork_is_a_hole_and_a_skipped_slot_is_not() {
+    // 10 <- 11 <- 13 <- 16 and 10 <- 12, with 14 skipped. 15 falsely names 14.
+    let parents = [(12, Some(10)), (13, Some(11)), (14, None), (15, Some(14)), (16, Some(13))];
+    let chain =
+        Chain { parents: parents.into(), ..Chain::honest(Seed(3), CHAIN_VERSION, 10..17, 1) };
+    let blocks = [12, 15, 16].map(|slot| deliver(&chain, slot, &[0])).concat();
+    let holes = |mut rules: StreamRules, gaps: Vec<Kind>| {
+        check(&chain, &mut rules, &numbered([blocks.clone(), gaps].concat())).unwrap();
+        rules.holes(&chain)
+    };
+    assert_eq!(holes(StreamRules::from_slot(10), vec![]), [10, 11, 13]);
+    assert_eq!(holes(StreamRules::from_slot(11), gap(13, 13)), [11]);
+    assert_eq!(holes(StreamRules::default(), vec![]), [13]);
+    assert_eq!(holes(StreamRules::joining_before(14), vec![]), [0; 0]);
 }

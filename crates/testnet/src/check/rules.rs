@@ -2,22 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelway_client::proto::{Block, Range};
+use keelway_client::proto::{Block, Gap, Range};
 use keelway_client::{Event, Kind};
+use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use crate::traffic::{BlockPlan, Chain, Lie, Link, SetSpec};
 
-/// Follows a stream that began at the oldest event. It checks every byte, but not that roots are the
-/// leader's own or that proofs hold: those need the block signed.
+/// Follows one consumer's stream, by default from the oldest event. It checks every byte, but not that
+/// roots are the leader's own or that proofs hold: those need the block signed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StreamRules {
     last_seq: Option<u64>,
     /// Events may be left out: those of slots that were trimmed, or that the consumer had from another log.
     may_skip: bool,
     open: BTreeMap<u64, OpenSlot>,
-    /// One bit for each slot, by words.
-    ended: BTreeMap<u64, u64>,
+    /// Slots with a `block` or an `abandoned`.
+    ended: RangeInclusiveSet<u64>,
+    blocks: RangeInclusiveSet<u64>,
+    gaps: RangeInclusiveSet<u64>,
+    /// The gaps since the last change of log. Another log may state a gap again.
+    gaps_of_this_log: RangeInclusiveSet<u64>,
+    /// The slot that it asked to start from, or else the first that it was told of.
+    start: Option<u64>,
+    /// No slot below this one is owed.
+    floor: u64,
+    /// The chain's true current slot, where the caller knows it.
+    tip: Option<u64>,
     /// Slots with a conflict that have not ended yet.
     doomed: BTreeSet<u64>,
 }
@@ -35,10 +46,61 @@ fn require(holds: bool, otherwise: &str) -> Result<(), String> {
 }
 
 impl StreamRules {
+    /// For a consumer that subscribes from `slot`.
+    pub fn from_slot(slot: u64) -> Self {
+        Self { start: Some(slot), may_skip: true, ..Self::default() }
+    }
+
+    /// For a consumer that joins a stream in its middle, so that slots below `slot` may have passed.
+    pub fn joining_before(slot: u64) -> Self {
+        Self { floor: slot, may_skip: true, ..Self::default() }
+    }
+
+    /// The chain is now in this slot, whatever the node's clock says. No gap may reach it.
+    pub fn note_tip(&mut self, slot: u64) {
+        self.tip = Some(slot);
+    }
+
+    /// Whether the consumer has had this slot's `block`.
+    pub fn has_block(&self, slot: u64) -> bool {
+        self.blocks.contains(&slot)
+    }
+
+    /// Whether `slot` is at or after the consumer's start.
+    pub fn is_owed(&self, slot: u64) -> bool {
+        self.start.is_some_and(|start| slot >= start.max(self.floor))
+    }
+
+    /// Whether the consumer has had a `block`, an `abandoned` or a `gap` for this slot.
+    pub fn is_settled(&self, slot: u64) -> bool {
+        self.ended.contains(&slot) || self.gaps.contains(&slot)
+    }
+
+    /// Slots of which it has ranges and no ending.
+    pub fn open_slots(&self) -> Vec<u64> {
+        self.open.keys().copied().collect()
+    }
+
+    /// The silent holes: slots that a delivered block descends from, and that have not ended for the
+    /// consumer. Ask once the node has had time to give up on them.
+    pub fn holes(&self, chain: &Chain) -> Vec<u64> {
+        let mut ancestors = BTreeSet::new();
+        for mut slot in self.blocks.iter().cloned().flatten() {
+            while chain.lie(slot) != Some(Lie::ParentRoot)
+                && let Some(parent) = chain.parent(slot)
+                && ancestors.insert(parent)
+            {
+                slot = parent;
+            }
+        }
+        ancestors.into_iter().filter(|&slot| self.is_owed(slot) && !self.is_settled(slot)).collect()
+    }
+
     /// The node has another log, whose events are numbered afresh.
     pub fn log_changed(&mut self) {
         (self.last_seq, self.may_skip) = (None, true);
         self.doomed.clear();
+        self.gaps_of_this_log.clear();
     }
 
     /// Takes the next event, with the plan of its slot if it has one. For a `range` it gives the
@@ -50,6 +112,12 @@ impl StreamRules {
         plan: Option<&BlockPlan>,
     ) -> Result<Option<usize>, String> {
         let numbered = self.check_seq(event);
+        if let Some(Kind::Gap(gap)) = &event.kind {
+            let (first, last) = (gap.first_slot, gap.last_slot);
+            let fair =
+                self.check_gap(gap).map_err(|why| format!("false gap {first}..={last}: {why}"));
+            return numbered.and(fair).map(|()| None);
+        }
         let Some((kind, slot)) = event.kind.as_ref().and_then(|kind| Some((kind, kind.slot()?)))
         else {
             return numbered.map(|()| None);
@@ -62,7 +130,8 @@ impl StreamRules {
     }
 
     fn check_seq(&mut self, event: &Event) -> Result<(), String> {
-        if event.seq == 0 && self.may_skip && matches!(event.kind, Some(Kind::Abandoned(_))) {
+        let may_be_its_own = matches!(event.kind, Some(Kind::Abandoned(_) | Kind::Gap(_)));
+        if event.seq == 0 && self.may_skip && may_be_its_own {
             return Ok(());
         }
         match self.last_seq.replace(event.seq) {
@@ -73,6 +142,19 @@ impl StreamRules {
         Ok(())
     }
 
+    fn check_gap(&mut self, gap: &Gap) -> Result<(), String> {
+        let slots = gap.first_slot..=gap.last_slot;
+        require(!slots.is_empty(), "it is empty")?;
+        let is_repeat = self.gaps_of_this_log.overlaps(&slots);
+        self.start.get_or_insert(gap.first_slot);
+        self.gaps.insert(slots.clone());
+        self.gaps_of_this_log.insert(slots.clone());
+        require(self.tip.is_none_or(|tip| gap.last_slot < tip), "a slot of it is still to come")?;
+        require(!self.ended.overlaps(&slots), "a slot of it has ended otherwise")?;
+        require(self.open.range(slots).next().is_none(), "a slot of it is being delivered")?;
+        require(!is_repeat, "a slot of it was in an earlier gap")
+    }
+
     fn check_slot(
         &mut self,
         chain: &Chain,
@@ -80,10 +162,11 @@ impl StreamRules {
         plan: &BlockPlan,
     ) -> Result<Option<usize>, String> {
         let slot = plan.slot;
-        let has_ended =
-            self.ended.get(&(slot / 64)).is_some_and(|word| word >> (slot % 64) & 1 == 1);
+        let has_ended = self.ended.contains(&slot);
         if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Abandoned(_)) {
             require(!has_ended, "the slot has already ended")?;
+            require(!self.gaps.contains(&slot), "false gap: an earlier gap named this slot")?;
+            self.start.get_or_insert(slot);
         }
         if matches!(kind, Kind::Range(_) | Kind::Block(_)) {
             require(!self.doomed.contains(&slot), "delivery goes on after a conflict")?;
@@ -92,6 +175,7 @@ impl StreamRules {
             Kind::Range(range) => self.check_range(range, plan).map(Some),
             Kind::Block(block) => {
                 let open = self.end(slot).ok_or("a block without ranges")?;
+                self.blocks.insert(slot..=slot);
                 check_block(block, &open, plan).map(|()| Some(open.last_set))
             }
             Kind::Abandoned(abandoned) => {
@@ -101,7 +185,7 @@ impl StreamRules {
                     "conflict" => was_doomed || (self.may_skip && plan.lie.is_some()),
                     "too_many_sets" => plan.lie == Some(Lie::TooManySets),
                     "diverged" => plan.lie.is_some(),
-                    _ => true,
+                    reason => ["expired", "lost"].contains(&reason),
                 };
                 require(is_due, &format!("abandoned as {:?} without cause", abandoned.reason))
                     .map(|()| None)
@@ -134,7 +218,7 @@ impl StreamRules {
     }
 
     fn end(&mut self, slot: u64) -> Option<OpenSlot> {
-        *self.ended.entry(slot / 64).or_default() |= 1 << (slot % 64);
+        self.ended.insert(slot..=slot);
         self.doomed.remove(&slot);
         self.open.remove(&slot)
     }

@@ -1,0 +1,155 @@
+//! Runs in which some nodes, or their hosts, are away for several windows.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use keelway_reassembly::{SLOT_DURATION, VariantArray};
+use keelway_testnet::traffic::Chain;
+use rand::Rng;
+
+use crate::Scenario;
+use crate::conduct::Conduct;
+use crate::faults::Fault;
+use crate::host::Host;
+use crate::node::Node;
+use crate::scenario::{FIRST_SLOT, pick};
+use crate::world::Moment;
+
+/// These cost no block that a peer holds.
+const GENTLE_FAULTS: [Fault; 9] = [
+    Fault::Stop,
+    Fault::Kill,
+    Fault::PowerLoss,
+    Fault::CrashAtAStep,
+    Fault::KillThenPowerLoss,
+    Fault::SlowDisk,
+    Fault::ClockJump,
+    Fault::StartWithWrongClock,
+    Fault::Pause,
+];
+const CONSUMER_FAULTS: [Fault; 2] = [Fault::StallConsumer, Fault::NewConsumer];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
+pub(crate) enum OutageKind {
+    Stop,
+    Kill,
+    Pause,
+    /// In a cluster both sides go on leading. A lone node hears nothing.
+    CutOff,
+    /// The node comes back on an empty disk.
+    Wipe,
+    /// The host stops setting the tip, and the chain runs on.
+    SilentHost,
+    /// The chain halts for as long as the slots would take. Then it passes them, with the host still silent.
+    Halt,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Outage {
+    pub kind: OutageKind,
+    pub slots: Range<u64>,
+    /// The first so many nodes are hit.
+    nodes: usize,
+    /// Only those nodes have other faults, and none that loses data. So no block may be missed.
+    pub is_gentle: bool,
+}
+
+impl Outage {
+    /// Makes the window short and the storm long, and picks the hosts.
+    pub fn add_to(scenario: &mut Scenario, rng: &mut impl Rng) {
+        let behind = pick(rng, &[16, 24]);
+        (scenario.window.behind, scenario.log_bytes) = (behind, 64 << 20);
+        scenario.chain.block_bytes /= 8;
+        scenario.chain.lie_every += 3;
+        scenario.faults_per_slot /= 4.0;
+
+        let start = rng.random_range(FIRST_SLOT..scenario.storm_ends);
+        let length = u64::from(rng.random_range(behind + 2..4 * behind));
+        scenario.lengthen_storm(length);
+        let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
+        let kind = pick(rng, OutageKind::VARIANTS);
+        let is_about_host = matches!(kind, OutageKind::SilentHost | OutageKind::Halt);
+        // A host that is silent from the start has never set the tip.
+        let start = start.max(FIRST_SLOT + 2 * u64::from(is_about_host));
+        let nodes = rng.random_range(1..=honest.div_ceil(2));
+        let outage = Self { kind, slots: start..start + length, nodes, is_gentle: rng.random() };
+
+        let sets_tip = is_about_host || rng.random_ratio(1, 3);
+        scenario.host = Host {
+            sets_tip,
+            root_lag: rng.random_ratio(1, 3).then(|| pick(rng, &[2, 32])),
+            clock_lead: SLOT_DURATION * pick(rng, &[0, 0, 700]) * u32::from(sets_tip),
+        };
+        if outage.is_gentle {
+            let has_steady_peer = honest > 1 && kind != OutageKind::CutOff;
+            scenario.faults.retain(|fault| {
+                CONSUMER_FAULTS.contains(fault) || has_steady_peer && GENTLE_FAULTS.contains(fault)
+            });
+            scenario.starved_sets = 0.0;
+            scenario.weather.longest_delay_us = scenario.weather.longest_delay_us.min(100_000);
+            scenario.memory.incomplete_bytes = 64 << 20;
+        }
+        scenario.outage = Some(outage);
+    }
+
+    pub fn hits(&self, node: usize) -> bool {
+        node < self.nodes
+    }
+
+    /// In a partition, whether the leader of `slot` is on the side that is hit.
+    pub fn side_of_leader(&self, chain: &Chain, slot: u64) -> Option<bool> {
+        let is_split = self.kind == OutageKind::CutOff && self.slots.contains(&slot);
+        chain.leader_node(slot).filter(|_| is_split).map(|node| self.hits(node))
+    }
+
+    pub fn keeps_down(&self, node: usize, at: &Moment<'_>) -> bool {
+        matches!(self.kind, OutageKind::Stop | OutageKind::Kill | OutageKind::Wipe)
+            && self.hits(node)
+            && self.slots.contains(&at.scenario.tip(at.now))
+    }
+
+    /// Does what is due at the start of `slot`.
+    pub fn apply(&self, slot: u64, nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
+        if !self.slots.contains(&slot) {
+            return Ok(());
+        }
+        let (is_first, is_lone) = (slot == self.slots.start, nodes.len() == 1);
+        let until = at.scenario.start_of(self.slots.end);
+        if is_first {
+            at.tally.note(format_args!("outage: {:?}", self.kind));
+        }
+        if is_first && self.kind == OutageKind::CutOff {
+            at.network.partition((1 << self.nodes) - 1, until, at.rng);
+        }
+        for node in &mut nodes[..self.nodes] {
+            match self.kind {
+                OutageKind::Stop if is_first => node.stop(until, at)?,
+                OutageKind::Kill if is_first => node.kill(until),
+                OutageKind::Wipe if is_first => node.wipe(until),
+                OutageKind::Pause => node.ailments.paused_until = until,
+                OutageKind::CutOff if is_lone => node.ailments.deaf_until = until,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the consumers of `node` must get this honest block.
+    pub fn owes_block(&self, node: usize, slot: u64, all: &[Node], scenario: &Scenario) -> bool {
+        let is_clear_of_it = slot + 1 < self.slots.start || slot > self.slots.end;
+        let is_steady = |peer: &&Node| self.kind == OutageKind::CutOff || !self.hits(peer.index);
+        let is_held =
+            all.iter().filter(is_steady).any(|peer| peer.history.block_id(slot).is_some());
+        self.is_gentle
+            && match self.kind {
+                OutageKind::SilentHost | OutageKind::Halt if all.len() == 1 => true,
+                _ if all.len() == 1 => is_clear_of_it,
+                // An empty disk is filled back to the host's root, or else for the window.
+                OutageKind::Wipe if self.hits(node) && scenario.host.root_lag.is_some() => {
+                    is_held && slot >= self.slots.start
+                }
+                OutageKind::Wipe if self.hits(node) => is_held && slot >= self.slots.end,
+                _ => is_held,
+            }
+    }
+}

@@ -104,6 +104,65 @@ fn bogus_fragments_are_well_formed_and_all_different() {
 }
 
 #[test]
+fn siblings_have_one_root_and_one_signature_and_are_not_authentic() {
+    let chain = Chain::honest(SEED, CHAIN_VERSION, 10..11, 100);
+    let (mut forger, mut group) = (Forger::new(SEED, CHAIN_VERSION, 0, 1), Vec::new());
+    for count in 1..=64 {
+        let key = forger.fresh_key(10..=10, SetIndices::Unused);
+        forger.siblings(key, count, &mut group);
+        let fragments: Vec<_> =
+            group.iter().map(|bytes| Fragment::parse(bytes, CHAIN_VERSION).unwrap()).collect();
+        let (mut hashed, mut rooted) = (Vec::new(), Vec::new());
+        hash_leaves(&fragments, &mut hashed);
+        climb(&hashed, &mut rooted);
+        assert!(fragments.iter().map(|fragment| fragment.position()).eq(0..count));
+        assert!(rooted.iter().all(|other| other.root() == rooted[0].root()));
+        assert!(fragments.iter().all(|other| other.signature() == fragments[0].signature()));
+        assert!(!is_authentic(&chain, &group[0]));
+    }
+}
+
+#[test]
+fn paced_floods_are_well_formed_in_the_window_and_keep_the_total_at_full_load() {
+    use Lie::{Holes, Overlaps, ParityOverlaps, UnfinishedSets, WideSets};
+    for lie in [ParityOverlaps, UnfinishedSets, WideSets, Holes, Overlaps] {
+        for (lie_every, together) in [(3, 1), (3, 4), (24, 1)] {
+            let floods = Floods { scale: 1.0, together, displace: true };
+            let honest = Chain::honest(SEED, CHAIN_VERSION, 100..148, FULL_BLOCK_BYTES);
+            let chain = Chain { lies: vec![lie], lie_every, floods, ..honest };
+            let mut rates = vec![0.0; 100];
+            for slot in chain.slots.clone() {
+                let Some(plan) = chain.plan(slot) else { continue };
+                let packets = plan.sets.iter().map(|set| set.sent.len()).sum::<usize>() as f64;
+                let own_time = (SLOT * (slot - 100) as u32, SLOT);
+                let (begins, span) = chain.flood_time(slot).unwrap_or(own_time);
+                assert!(begins + SLOT * 16 > own_time.0);
+                let copies =
+                    if plan.lie.is_none() { Weather::FULL.packets_per_fragment } else { 1.0 };
+                let [first, end] = [begins, begins + span].map(|time| time.div_duration_f64(SLOT));
+                let slots = first.round() as usize..(end - 1e-6).ceil() as usize;
+                rates[slots]
+                    .iter_mut()
+                    .for_each(|rate| *rate += packets * copies / span.as_secs_f64());
+            }
+            let most = rates.iter().copied().fold(0.0, f64::max);
+            assert!(
+                (249_000.0..252_000.0).contains(&most),
+                "{lie:?} {lie_every} {together}: {most}"
+            );
+        }
+        let mut plan = lie.plan(SEED, 9, 1);
+        let last = SetSpec { link: Link::Broken, ..plan.sets.last().unwrap().clone() };
+        plan.sets = vec![plan.sets[0].clone(), last];
+        let block = plan.sign(&SEED.leader(9), CHAIN_VERSION, [0; 32]);
+        let chain = Chain::honest(SEED, CHAIN_VERSION, 9..10, 100);
+        for (set, spec) in (0..).zip(&block.plan.sets) {
+            assert!(spec.sent.clone().all(|at| is_authentic(&chain, block.fragment(set, at))));
+        }
+    }
+}
+
+#[test]
 fn nothing_that_a_forger_makes_is_authentic() {
     let chain = Chain::honest(SEED, CHAIN_VERSION, 10..11, 100);
     let block = chain.signer().sign(10).unwrap();

@@ -78,7 +78,7 @@ impl<'a> Group<'a> {
     fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
         let (run, plan) = (self.run, &self.run.plan);
         let listen = listen_address(run, node);
-        let mut command = Launch::command(&self.program, &plan.pin);
+        let mut command = Launch::command(&self.program, plan.cores_of(node));
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
         command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));

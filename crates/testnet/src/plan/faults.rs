@@ -53,6 +53,7 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
         }
         let nodes = match kind {
             FaultKind::KillAll | FaultKind::Partition => (0..honest).collect(),
+            _ if options.fault_largest => (0..hit).collect(),
             _ => rand::seq::index::sample(&mut rng, honest, hit).into_vec(),
         };
         faults.push(Fault { kind, from, to: from + length, nodes });

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attack, FIRST_SLOT, Load, Options};
 use crate::CHAIN_VERSION;
-use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Lie, SLOT, Seed, Shapes, Weather};
+use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Floods, Lie, SLOT, Seed, Weather};
 
 /// 2,048 sets of 32:32 use up a slot's indices.
 const LARGEST_BLOCK_BYTES: usize = 63_000_000;
@@ -27,6 +27,10 @@ pub struct Noise {
     pub replays: f64,
     /// Malformed packets.
     pub garbage: f64,
+    /// Bogus fragments that come in groups under one root.
+    pub siblings: f64,
+    /// The size of such a group.
+    pub siblings_per_root: u8,
 }
 
 pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weather)> {
@@ -36,17 +40,14 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         Load::Full => FULL_BLOCK_BYTES,
         Load::Burst => BURST_BYTES,
     };
-    let largest = if options.shapes == Shapes::Mixed {
-        LARGEST_MIXED_BLOCK_BYTES
-    } else {
-        LARGEST_BLOCK_BYTES
-    };
+    let largest =
+        if options.shapes.is_mixed() { LARGEST_MIXED_BLOCK_BYTES } else { LARGEST_BLOCK_BYTES };
     let unscaled = options.block_bytes.map_or(usual_bytes, |size| size.0 as usize);
     ensure!(unscaled <= largest, "--block-bytes can be at most {largest}");
     let wanted = unscaled as f64 * options.scale;
     let mut weather = Weather::FULL;
     weather.packets_per_fragment *= (wanted / largest as f64).max(1.0);
-    if is_cluster || options.load == Load::Burst || options.shapes == Shapes::DataOnly {
+    if is_cluster || options.load == Load::Burst || options.shapes.is_data_only() {
         weather = Weather::CALM;
     }
 
@@ -58,14 +59,17 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     }
     let lies = options.lies.clone().unwrap_or(usual_lies);
     let slots = FIRST_SLOT..FIRST_SLOT + (options.seconds.as_micros() / SLOT.as_micros()) as u64;
+    let usual_period = |lie: &Lie| if lie.is_flood() { lie.slots_needed().max(8) } else { 3 };
+    let usual_together = if lies.contains(&Lie::UnfinishedSets) { 4 } else { 1 };
     let chain = Chain {
+        floods: Floods {
+            scale: options.flood_scale,
+            together: options.floods_together.unwrap_or(usual_together),
+            displace: options.load == Load::Full,
+        },
         shapes: options.shapes,
         block_every: if options.load == Load::Burst { 13 } else { 1 },
-        lie_every: options.lie_every.unwrap_or(if lies.iter().any(|lie| lie.is_flood()) {
-            8
-        } else {
-            3
-        }),
+        lie_every: options.lie_every.or(lies.iter().map(usual_period).max()).unwrap_or(3),
         lies,
         ..Chain::honest(Seed(options.seed), CHAIN_VERSION, slots, largest.min(wanted as usize))
     };
@@ -81,6 +85,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
         Load::Burst => [0.0; 5],
     };
     let [bogus, one_set, tampered, replays, _] = &mut rates;
+    let mut siblings = 0.0;
     for attack in &options.attack {
         match attack {
             Attack::BogusWide => *bogus = bogus.max(500_000.0),
@@ -91,9 +96,18 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
                 *tampered += 200_000.0;
                 *replays += 100_000.0;
             }
-            Attack::StalledConsumer | Attack::BacklogReader => {}
+            Attack::Siblings => siblings = 500_000.0 * options.noise,
+            Attack::StalledConsumer | Attack::BacklogReader | Attack::LateSet => {}
         }
     }
     let [bogus, one_set, tampered, replays, garbage] = rates.map(|rate| rate * options.noise);
-    Noise { bogus, one_set, tampered, replays, garbage }
+    Noise {
+        bogus,
+        one_set,
+        tampered,
+        replays,
+        garbage,
+        siblings,
+        siblings_per_root: options.siblings,
+    }
 }

@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub use faults::{Fault, FaultKind};
 pub use load::Noise;
-pub use options::{Attack, Feed, Load, Options, seconds};
+pub use options::{Attack, Feed, Load, Options, Stakes, seconds};
 
-use crate::traffic::{Chain, Lie, SLOT, Weather};
+use crate::traffic::{Chain, Floods, Lie, MEAN_STAKE, SLOT, Weather, stakes};
 
 /// Far enough from slot 0 for a whole window of bogus keys.
 const FIRST_SLOT: u64 = 1000;
@@ -50,6 +50,8 @@ pub struct Plan {
     pub honest: usize,
     /// Nodes that misbehave.
     pub hostile: usize,
+    /// How they share the stake.
+    pub stakes: Stakes,
     /// Where they run.
     pub machines: Machines,
     /// The first node's port.
@@ -60,6 +62,8 @@ pub struct Plan {
     pub weather: Weather,
     /// The time over which a block is sent.
     pub block_span: Duration,
+    /// Whether the first set of each block is sent half a slot late.
+    pub late_set: bool,
     /// Hostile packets.
     pub noise: Noise,
     /// In order of time.
@@ -74,6 +78,8 @@ pub struct Plan {
     pub node_args: Vec<String>,
     /// The cores for nodes, or none for all.
     pub pin: Vec<usize>,
+    /// How many of those each node has to itself, unless all nodes share them.
+    pub node_cores: Option<usize>,
     /// The first node's metrics port.
     pub metrics_port: Option<u16>,
 }
@@ -102,6 +108,7 @@ impl Plan {
             Machines::Loopback(_) => 1,
             Machines::Hosts(hosts) => hosts.len().max(1),
         };
+        let node_cores = options.node_cores.map(usize::from);
         let mut plan = Self {
             chain,
             start_unix_ms,
@@ -114,18 +121,26 @@ impl Plan {
             nodes,
             honest,
             hostile: options.hostile,
+            stakes: options.stakes,
             machines,
             port,
             feed,
             weather,
             block_span: if options.load == Load::Burst { Duration::from_millis(40) } else { SLOT },
+            late_set: options.attack.contains(&Attack::LateSet),
             noise: load::noise(options, nodes.div_ceil(hosts)),
             faults: faults::draw(options, honest)?,
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
             backlog_reader: options.attack.contains(&Attack::BacklogReader),
             node_args: options.node_arg.clone(),
-            pin: options.pin.clone(),
+            pin: match node_cores {
+                Some(each) if options.pin.is_empty() => {
+                    (0..each * honest.div_ceil(hosts)).collect()
+                }
+                _ => options.pin.clone(),
+            },
+            node_cores,
             metrics_port: options.metrics_port,
         };
         if is_cluster {
@@ -157,6 +172,10 @@ impl Plan {
             "a period is too short"
         );
         ensure!(self.hosts() > 0, "there are no hosts");
+        let Floods { scale, together, .. } = self.chain.floods;
+        ensure!(together >= 1 && scale > 0.0 && scale <= 1.0, "the floods' size is out of range");
+        let cores = self.node_cores.unwrap_or(0) * self.honest.div_ceil(self.hosts());
+        ensure!(cores <= self.pin.len(), "--node-cores needs {cores} cores in --pin");
         ensure!(
             self.honest > 0 && self.honest + self.hostile <= self.nodes,
             "the node counts don't add up"
@@ -225,6 +244,11 @@ impl Plan {
         (host..self.honest).step_by(self.hosts())
     }
 
+    /// The cores on which `node` runs, or none for all.
+    pub fn cores_of(&self, node: usize) -> &[usize] {
+        self.node_cores.map_or(&self.pin, |each| &self.pin[node / self.hosts() * each..][..each])
+    }
+
     /// Every node's address. This looks up host names.
     pub fn addresses(&self) -> anyhow::Result<Vec<SocketAddrV4>> {
         let resolve = |host: &String| {
@@ -253,16 +277,25 @@ impl Plan {
         })
     }
 
-    /// The peer list, in which stakes differ by up to four times.
+    /// Every node's stake. Those of honest nodes fall from node 0 on. Hostile and dead nodes take
+    /// evenly spaced ranks, so that they hold about as much stake as any others.
+    pub fn stakes(&self) -> Vec<u64> {
+        if self.stakes == Stakes::Equal {
+            return vec![MEAN_STAKE; self.nodes];
+        }
+        let others_above =
+            |rank: usize| (rank * (self.nodes - self.honest) + self.nodes / 2) / self.nodes;
+        let mut ranked: Vec<_> = stakes(self.nodes).into_iter().enumerate().collect();
+        ranked.sort_by_key(|&(rank, _)| others_above(rank + 1) > others_above(rank));
+        ranked.into_iter().map(|(_, stake)| stake).collect()
+    }
+
+    /// The peer list.
     pub fn peers(&self, addresses: &[SocketAddrV4]) -> anyhow::Result<PeerList> {
-        let peer = |(node, &address): (usize, &SocketAddrV4)| {
-            Peer::new(
-                self.chain.seed.identity(node).public(),
-                address.into(),
-                1000 * (1 + node as u64 / 2 % 4),
-            )
+        let peer = |(node, stake): (usize, u64)| {
+            Peer::new(self.chain.seed.identity(node).public(), addresses[node].into(), stake)
         };
-        Ok(PeerList::new(addresses.iter().enumerate().map(peer).collect())?)
+        Ok(PeerList::new(self.stakes().into_iter().enumerate().map(peer).collect())?)
     }
 
     /// The leaders of every slot that is ever in a node's window.
@@ -291,14 +324,8 @@ impl Plan {
         self.slot_start(self.chain.slots.end)
     }
 
-    /// When the packets of `slot` start, and the time over which they are spread. A flood comes ahead
-    /// of its slot, beside the honest blocks before it.
+    /// When the packets of `slot` start, and the time over which they are spread.
     pub fn sending(&self, slot: u64) -> (Duration, Duration) {
-        if self.chain.is_flood(slot) {
-            let ahead = (self.chain.lie_every - 1).min(14);
-            (self.slot_start(slot - ahead), SLOT * (ahead as u32 + 1))
-        } else {
-            (self.slot_start(slot), self.block_span)
-        }
+        self.chain.flood_time(slot).unwrap_or((self.slot_start(slot), self.block_span))
     }
 }

@@ -32,6 +32,16 @@ pub enum Feed {
     Tree,
 }
 
+/// How stake is shared among the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stakes {
+    /// As on a real chain, where the top tenth hold two thirds
+    Real,
+    /// The same for all
+    Equal,
+}
+
 /// Something to add to the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Attack {
@@ -39,6 +49,8 @@ pub enum Attack {
     BogusWide,
     /// 500,000 bogus fragments a second, all for the last set of the current slot
     BogusOneSet,
+    /// 500,000 forgeries a second, in groups of --siblings under one bogus root
+    Siblings,
     /// 100,000 old fragments a second
     Replays,
     /// 700,000 more packets a second: 400,000 bogus keys, 200,000 forgeries of real sets, 100,000 replays
@@ -47,6 +59,8 @@ pub enum Attack {
     StalledConsumer,
     /// A second consumer of node 0 reads the whole log, starting halfway through the run
     BacklogReader,
+    /// The first set of each block comes 200 ms late, and releases half a block of waiting sets
+    LateSet,
 }
 
 /// What to test.
@@ -80,12 +94,21 @@ pub struct Options {
     /// Lies that leaders tell in turn; with no value, none [default: at light load, every conflict]
     #[arg(long, value_delimiter = ',', num_args = 0..=1, help_heading = "Traffic")]
     pub lies: Option<Vec<Lie>>,
-    /// One slot in this many has a lie [default: 3, or 8 with floods]
+    /// One slot in this many has a lie [default: 3; with floods 8, or as many as the longest takes]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(2..), help_heading = "Traffic")]
     pub lie_every: Option<u64>,
+    /// The floods of this many slots are sent at once [default: 4 with unfinished-sets, else 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=64), help_heading = "Traffic")]
+    pub floods_together: Option<u64>,
+    /// Shrinks floods to this share of their sets and their rate, for slow links
+    #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = share, help_heading = "Traffic")]
+    pub flood_scale: f64,
     /// Attacks to add
     #[arg(long, value_delimiter = ',', help_heading = "Traffic")]
     pub attack: Vec<Attack>,
+    /// Forgeries under each bogus root of the siblings attack
+    #[arg(long, default_value_t = 2, value_name = "N", value_parser = value_parser!(u8).range(1..=64), help_heading = "Traffic")]
+    pub siblings: u8,
     /// Multiplies all hostile packet rates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub noise: f64,
@@ -102,6 +125,9 @@ pub struct Options {
     /// Nodes that each fault hits [default: a tenth]
     #[arg(long, value_name = "N", help_heading = "Faults")]
     pub fault_nodes: Option<usize>,
+    /// Faults hit the largest stakes, and not nodes drawn at random
+    #[arg(long, help_heading = "Faults")]
+    pub fault_largest: bool,
     /// Listed nodes that never start
     #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Faults")]
     pub dead: usize,
@@ -118,6 +144,12 @@ pub struct Options {
     /// Run nodes only on these cores, and the testnet only on the others
     #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Nodes")]
     pub pin: Vec<usize>,
+    /// Give each node this many cores of its own, from --pin or else from core 0 up
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), help_heading = "Nodes")]
+    pub node_cores: Option<u16>,
+    /// The stakes in the peer list; node 0 has the largest
+    #[arg(long, default_value = "real", help_heading = "Nodes")]
+    pub stakes: Stakes,
     /// Each machine's nodes serve /metrics on 127.0.0.1, from this port up
     #[arg(long, value_name = "PORT", help_heading = "Nodes")]
     pub metrics_port: Option<u16>,
@@ -136,6 +168,11 @@ pub struct Options {
 pub fn seconds(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().filter(|seconds| (0.0..=86_400.0).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or_else(|| "must be seconds, from 0 to 86400".into())
+}
+
+fn share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.0001..=1.0).contains(share));
+    share.ok_or_else(|| "must be a number from 0.0001 to 1".into())
 }
 
 fn factor(text: &str) -> Result<f64, String> {

@@ -249,7 +249,7 @@ impl Tally {
                         && !self.forgot_parent(node, slot)
                 }
                 Lie::Split => self.is_proven_sent(slot) || !self.half_was_down(slot),
-                _ => !lie.is_flood() || lie == Lie::TooManySets,
+                _ => lie.conflict_kind().is_some() || lie == Lie::TooManySets,
             };
             (is_reportable && self.owes(node, slot))
                 .then(|| (slot, lie, node.exposed.contains(&slot)))

@@ -28,6 +28,7 @@ enum Kind {
     Tampered,
     Replay,
     Garbage,
+    Siblings,
 }
 
 /// A machine with nodes aims at the next machine's, so that the packets cross the network. One
@@ -40,23 +41,30 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
         }
         None => run.addresses[..plan.honest].to_vec(),
     };
-    let Noise { bogus, one_set, tampered, replays, garbage } = plan.noise;
+    let Noise { bogus, one_set, tampered, replays, garbage, siblings, siblings_per_root } =
+        plan.noise;
     let rates = [
         (Kind::Bogus, bogus),
         (Kind::OneSet, one_set),
         (Kind::Tampered, tampered),
         (Kind::Replay, replays),
         (Kind::Garbage, garbage),
+        (Kind::Siblings, siblings / f64::from(siblings_per_root.max(1))),
     ];
-    let total = rates.iter().map(|(_, rate)| rate).sum::<f64>() * targets.len() as f64;
+    let total = (bogus + one_set + tampered + replays + garbage + siblings) * targets.len() as f64;
     let lanes = threads_for(total) as u32;
     let start_lane = |lane| {
         let (sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
         run.spawn("hostile", move |run| {
             let chain = &run.plan.chain;
             let forger = Forger::new(chain.seed, chain.chain_version, lane, lanes);
-            let mut source =
-                Source { run, forger, rng: chain.seed.rng("hostile", lane.into()), rates };
+            let mut source = Source {
+                run,
+                forger,
+                rng: chain.seed.rng("hostile", lane.into()),
+                rates,
+                group: Vec::new(),
+            };
             source.send(sender, &targets, total / f64::from(lanes));
         })
     };
@@ -67,12 +75,14 @@ struct Source<'a> {
     run: &'a Run,
     forger: Forger,
     rng: ChaCha8Rng,
-    rates: [(Kind, f64); 5],
+    rates: [(Kind, f64); 6],
+    group: Vec<Vec<u8>>,
 }
 
 impl Source<'_> {
     fn send(&mut self, mut sender: Sender, targets: &[SocketAddrV4], packets_per_s: f64) {
         let (run, mut lag, mut bytes) = (self.run, Lag::default(), Vec::new());
+        let mut turns = targets.iter().cycle();
         let due = |number: u64| Duration::from_secs_f64(number as f64 / packets_per_s);
         let count_by = |time: Duration| (time.as_secs_f64() * packets_per_s) as u64;
         let (mut next, count) = (count_by(run.clock.now()), count_by(run.plan.end()));
@@ -84,28 +94,49 @@ impl Source<'_> {
             }
             lag.note(now.saturating_sub(due(next)));
             let last = count_by(now).clamp(next, next + BATCH as u64 - 1).min(count - 1);
-            for number in next..=last {
-                self.forge(now, &mut bytes);
-                sender.push(
-                    run.source(self.forger.source()),
-                    targets[number as usize % targets.len()],
-                    &bytes,
-                );
+            while next <= last {
+                let to = turns.next().expect("there are targets");
+                let packets = match self.draw_kind() {
+                    Kind::Siblings => {
+                        let key = self.fresh_key(now);
+                        self.forger.siblings(
+                            key,
+                            run.plan.noise.siblings_per_root,
+                            &mut self.group,
+                        );
+                        &self.group[..]
+                    }
+                    kind => {
+                        self.forge(kind, now, &mut bytes);
+                        std::slice::from_ref(&bytes)
+                    }
+                };
+                for packet in packets {
+                    sender.push(run.source(self.forger.source()), *to, packet);
+                }
+                next += packets.len() as u64;
             }
             sender.flush();
-            next = last + 1;
         }
         lag.record(run, sender.sent as f64 / run.plan.honest as f64);
     }
 
+    fn draw_kind(&mut self) -> Kind {
+        let drawn = self.rates.choose_weighted(&mut self.rng, |(_, rate)| *rate);
+        drawn.map_or(Kind::Bogus, |(kind, _)| *kind)
+    }
+
+    fn fresh_key(&mut self, now: Duration) -> SetKey {
+        let tip = self.run.plan.slot_at(now);
+        self.forger.fresh_key(tip - SLOTS_BEHIND..=tip + SLOTS_AHEAD, SetIndices::Unused)
+    }
+
     /// Makes a bogus key whenever there is no real fragment to start from.
-    fn forge(&mut self, now: Duration, out: &mut Vec<u8>) {
-        let Self { run, forger, rng, rates } = self;
+    fn forge(&mut self, kind: Kind, now: Duration, out: &mut Vec<u8>) {
+        let Self { run, forger, rng, .. } = self;
         let tip = run.plan.slot_at(now);
-        let kind =
-            rates.choose_weighted(rng, |(_, rate)| *rate).map_or(Kind::Bogus, |(kind, _)| *kind);
         let mut from_real = || match kind {
-            Kind::Bogus => None,
+            Kind::Bogus | Kind::Siblings => None,
             Kind::Garbage => {
                 forger.garbage(tip, out);
                 Some(())
@@ -132,8 +163,8 @@ impl Source<'_> {
             }
         };
         if from_real().is_none() {
-            let key = forger.fresh_key(tip - SLOTS_BEHIND..=tip + SLOTS_AHEAD, SetIndices::Unused);
-            forger.bogus(key, out);
+            let key = self.fresh_key(now);
+            self.forger.bogus(key, out);
         }
     }
 }

@@ -18,7 +18,9 @@ use crate::traffic::{Chain, SLOT, SignedBlock, Weather};
 
 /// What one thread can sign in a slot on the slowest CPU path, with time to spare.
 const BYTES_PER_SIGNER: usize = 10_000_000;
-const FLOOD_SIGNING_TIME: Duration = Duration::from_millis(2500);
+const FLOOD_SIGNERS: u64 = 4;
+const FLOOD_PACKETS_PER_S: f64 = 200_000.0;
+const FLOOD_SIGNING_TIME: Duration = Duration::from_secs(4);
 /// A 32:32 set carries 30,816 bytes in 64 fragments.
 const BYTES_PER_FRAGMENT: f64 = 481.5;
 
@@ -38,17 +40,20 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
     }
     let leader = leads.map(|runtime| Arc::new(Leader { lanes, runtime }));
 
-    // Signers take branches in turn. One more signs the floods, which are due out of turn.
-    let signers = run.plan.chain.block_bytes.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
-    for signer in 0..=signers {
+    // Signers take branches in turn. Others take the floods, which are due out of turn.
+    let chain = &run.plan.chain;
+    let signers = chain.block_bytes.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
+    let flood_signers = if has_floods(&run.plan) { FLOOD_SIGNERS } else { 0 };
+    for signer in 0..signers + flood_signers {
         let leader = leader.clone();
         threads.push(run.spawn("signer", move |run| {
             let chain = &run.plan.chain;
-            let signer_of = |slot| {
-                if chain.is_flood(slot) { signers } else { slot / Chain::BRANCH_SLOTS % signers }
+            let signer_of = |slot| match chain.is_flood(slot) {
+                true => signers + slot / chain.lie_every % FLOOD_SIGNERS,
+                false => slot / Chain::BRANCH_SLOTS % signers,
             };
             let ahead =
-                if signer == signers { FLOOD_SIGNING_TIME } else { SLOT * (2 + signers as u32) };
+                if signer >= signers { FLOOD_SIGNING_TIME } else { SLOT * (2 + signers as u32) };
             let slots = chain.slots.clone().filter(|&slot| signer_of(slot) == signer);
             sign(run, slots, ahead, leader.as_deref());
         })?);
@@ -63,8 +68,16 @@ fn lanes_needed(plan: &Plan) -> usize {
         Feed::Submit => 0.0,
     };
     let packets = plan.chain.block_bytes as f64 / BYTES_PER_FRAGMENT * copies;
-    let has_floods = plan.chain.lies.iter().any(|lie| lie.is_flood());
-    threads_for(packets / plan.block_span.as_secs_f64()).max(1) + usize::from(has_floods)
+    let flood_lanes = if has_floods(plan) {
+        threads_for(FLOOD_PACKETS_PER_S * plan.chain.floods.scale)
+    } else {
+        0
+    };
+    threads_for(packets / plan.block_span.as_secs_f64()).max(1) + flood_lanes
+}
+
+fn has_floods(plan: &Plan) -> bool {
+    plan.chain.lies.iter().any(|lie| lie.is_flood())
 }
 
 fn sign(
@@ -112,8 +125,11 @@ impl Leader {
         // A lie is sent without loss, so that every node has the evidence.
         let weather = if block.plan.lie.is_some() { Weather::CALM } else { plan.weather };
         let (start, span) = plan.sending(slot);
-        let timeline =
+        let mut timeline =
             weather.timeline(&block.plan, span, &mut plan.chain.seed.rng("weather", slot));
+        if plan.late_set {
+            timeline.delay_first_set(span / 2);
+        }
         // All packets of a set share a lane, so they leave in the timeline's order.
         let is_small_lie = block.plan.lie.is_some_and(|lie| !lie.is_flood());
         let lanes = if is_small_lie { &self.lanes[..1] } else { &self.lanes[..] };

@@ -21,6 +21,20 @@ pub enum Shapes {
     Mixed,
     /// Every set is 32:32, and no parity is sent
     DataOnly,
+    /// Each set draws k and m from 1 to 67, and no parity is sent
+    MixedDataOnly,
+}
+
+impl Shapes {
+    /// Whether sets differ in shape.
+    pub fn is_mixed(self) -> bool {
+        matches!(self, Self::Mixed | Self::MixedDataOnly)
+    }
+
+    /// Whether parity is withheld.
+    pub fn is_data_only(self) -> bool {
+        matches!(self, Self::DataOnly | Self::MixedDataOnly)
+    }
 }
 
 /// Where a set's chained root comes from.
@@ -103,14 +117,15 @@ impl BlockPlan {
         let mut plan = Self { slot, lie: None, sets: Vec::new() };
         let mut left = bytes;
         loop {
-            let shape = match shapes {
-                Shapes::Even | Shapes::DataOnly => Shape::STANDARD,
-                Shapes::Mixed => Shape { k: rng.random_range(1..=67), m: rng.random_range(1..=67) },
+            let shape = if shapes.is_mixed() {
+                Shape { k: rng.random_range(1..=67), m: rng.random_range(1..=67) }
+            } else {
+                Shape::STANDARD
             };
             let set = plan.append(shape, parent_offset, &mut rng);
             set.bytes = set.bytes.min(left);
             left -= set.bytes;
-            if shapes == Shapes::DataOnly {
+            if shapes.is_data_only() {
                 set.sent = 0..shape.k;
             }
             if left == 0 {
@@ -121,12 +136,7 @@ impl BlockPlan {
     }
 
     /// Adds a full set that follows on from the last one.
-    pub(super) fn append(
-        &mut self,
-        shape: Shape,
-        parent_offset: u16,
-        rng: &mut impl Rng,
-    ) -> &mut SetSpec {
+    pub fn append(&mut self, shape: Shape, parent_offset: u16, rng: &mut impl Rng) -> &mut SetSpec {
         let last = self.sets.last();
         let first_parity =
             last.map_or(0, |last| last.coding.first_parity + u32::from(last.coding.shape.m));
@@ -155,7 +165,8 @@ impl BlockPlan {
         path
     }
 
-    /// Encodes and signs every set with the key of the slot's leader.
+    /// Encodes and signs every set with the key of the slot's leader. Fragments of [`Lie::WideSets`]
+    /// that are never sent are left empty, as they would take 1.3 GB.
     pub fn sign(self, leader: &Keypair, chain_version: u16, parent_id: Root) -> SignedBlock {
         let mut sets: Vec<EncodedSet> = Vec::with_capacity(self.sets.len());
         let mut chained_roots = Vec::with_capacity(self.sets.len());
@@ -177,21 +188,29 @@ impl BlockPlan {
             };
             payload.resize(spec.bytes, 0);
             spec.content.fill(&mut payload);
-            sets.push(encode_set_with(leader, &plan, &payload, |stage, position, bytes| {
-                let is_parity = position >= spec.coding.shape.k;
-                match (spec.damage, stage) {
-                    (Some(Damage::WrongParity), _) if position == spec.coding.shape.k => {
-                        bytes[500] ^= 1
+            let set = sets.push_mut(encode_set_with(
+                leader,
+                &plan,
+                &payload,
+                |stage, position, bytes| {
+                    let is_parity = position >= spec.coding.shape.k;
+                    match (spec.damage, stage) {
+                        (Some(Damage::WrongParity), _) if position == spec.coding.shape.k => {
+                            bytes[500] ^= 1
+                        }
+                        (Some(Damage::TwoShapes), _) if is_parity && position % 2 == 0 => {
+                            bytes[offset::M] -= 1
+                        }
+                        (Some(Damage::EarlyEnd), Stage::BeforeCoding) if position == 0 => {
+                            bytes[offset::FLAGS] = END_OF_BLOCK
+                        }
+                        _ => {}
                     }
-                    (Some(Damage::TwoShapes), _) if is_parity && position % 2 == 0 => {
-                        bytes[offset::M] -= 1
-                    }
-                    (Some(Damage::EarlyEnd), Stage::BeforeCoding) if position == 0 => {
-                        bytes[offset::FLAGS] = END_OF_BLOCK
-                    }
-                    _ => {}
-                }
-            }));
+                },
+            ));
+            if self.lie == Some(Lie::WideSets) {
+                set.fragments[spec.sent.end.into()..].fill_with(Vec::new);
+            }
             chained_roots.push(chained_root);
         }
         SignedBlock { plan: self, sets, chained_roots }

@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use keelway_fragment::{Keypair, Root, Schedule};
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, Lie, Seed, Shapes, SignedBlock};
+use super::{BlockPlan, Floods, Lie, Seed, Shapes, SignedBlock};
 
 /// A run of slots, each with an honest block, a lie or nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct Chain {
     pub chain_version: u16,
     /// The slots of the run. The first is at least 2.
     pub slots: Range<u64>,
-    /// The size of each honest block.
+    /// The size of each honest block, unless it makes room for a flood.
     pub block_bytes: usize,
     /// The sets of honest blocks.
     pub shapes: Shapes,
@@ -27,6 +27,8 @@ pub struct Chain {
     pub lies: Vec<Lie>,
     /// One slot in this many has a lie, if there are any. At least 2.
     pub lie_every: u64,
+    /// The size and timing of the lies that are floods.
+    pub floods: Floods,
     /// The node that leads each slot of the run. Any other slot has a key of its own.
     pub leaders: Vec<usize>,
     /// The parent that a slot's block names, or `None` if its leader skips it. A named slot that has no
@@ -51,6 +53,7 @@ impl Chain {
             block_every: 1,
             lies: Vec::new(),
             lie_every: 3,
+            floods: Floods::default(),
             leaders: Vec::new(),
             parents: BTreeMap::new(),
         }
@@ -121,8 +124,10 @@ impl Chain {
             (slot - self.slots.start + 1).min(u64::from(u16::MAX - 1)) as u16
         };
         Some(match lie {
-            Some(lie) => lie.plan(self.seed, slot, offset),
-            None => BlockPlan::honest(self.seed, slot, offset, self.block_bytes, self.shapes),
+            Some(lie) => self.plan_lie(lie, slot, offset),
+            None => {
+                BlockPlan::honest(self.seed, slot, offset, self.honest_bytes(slot), self.shapes)
+            }
         })
     }
 

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey, offset};
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use sha2::{Digest, Sha256};
 
 use super::{Content, HONEST_SOURCES, Seed};
 
@@ -13,6 +14,9 @@ use super::{Content, HONEST_SOURCES, Seed};
 const HEIGHT: u8 = 6;
 /// Where the chained root of such a set's data fragment starts.
 const DATA_END: u16 = 1051;
+const NODE_BYTES: usize = 20;
+const PROOF_BYTES: usize = HEIGHT as usize * NODE_BYTES;
+const ROOT_BYTES: usize = 32;
 const HEADER_END: usize = 89;
 const NONCE_POINTS: u64 = 1024;
 
@@ -23,6 +27,11 @@ pub enum SetIndices {
     Unused,
     /// Multiples of 32 below 32,768, which stricter receivers accept too. They repeat after 1,024.
     Aligned,
+}
+
+fn merkle_node(prefix: &[u8], bytes: &[u8]) -> [u8; NODE_BYTES] {
+    let digest = Sha256::new().chain_update(prefix).chain_update(bytes).finalize();
+    std::array::from_fn(|index| digest[index])
 }
 
 /// A seeded source of hostile packets.
@@ -80,7 +89,42 @@ impl Forger {
     /// A well-formed fragment of a 32:32 set, with a root and a signature of its own. It passes every
     /// step of the signature check but the last comparison.
     pub fn bogus(&mut self, key: SetKey, out: &mut Vec<u8>) {
-        let (is_data, position): (bool, u8) = (self.rng.random(), self.rng.random_range(0..32));
+        let position = self.rng.random_range(0..64);
+        self.bogus_at(key, position, out);
+    }
+
+    /// The first `count` fragments, from 1 to 64, of one bogus 32:32 set. They have one signature, and
+    /// their proofs lead to one root.
+    pub fn siblings(&mut self, key: SetKey, count: u8, out: &mut Vec<Vec<u8>>) {
+        assert!((1..=64).contains(&count), "a 32:32 set has no group of {count}");
+        out.resize_with(count.into(), Vec::new);
+        (0..).zip(&mut *out).for_each(|(position, bytes)| self.bogus_at(key, position, bytes));
+        let (first, others) = out.split_first_mut().expect("not empty");
+        for bytes in others {
+            let shared = ROOT_BYTES + PROOF_BYTES;
+            bytes[..64].copy_from_slice(&first[..64]);
+            let at = bytes.len() - shared;
+            bytes[at..].copy_from_slice(&first[first.len() - shared..]);
+        }
+        // Above the group's own subtree, any proof will do as long as all have the same.
+        let leaf = |bytes: &Vec<u8>| {
+            merkle_node(b"\x00SOLANA_MERKLE_SHREDS_LEAF", &bytes[64..bytes.len() - PROOF_BYTES])
+        };
+        let mut nodes: Vec<_> = out.iter().map(leaf).collect();
+        nodes.resize_with(nodes.len().next_power_of_two(), || self.rng.random());
+        for level in 0..nodes.len().ilog2() as usize {
+            for (position, bytes) in out.iter_mut().enumerate() {
+                let at = bytes.len() - PROOF_BYTES + level * NODE_BYTES;
+                bytes[at..][..NODE_BYTES].copy_from_slice(&nodes[position >> level ^ 1]);
+            }
+            let parent =
+                |pair: &[_]| merkle_node(b"\x01SOLANA_MERKLE_SHREDS_NODE", pair.as_flattened());
+            nodes = nodes.chunks(2).map(parent).collect();
+        }
+    }
+
+    fn bogus_at(&mut self, key: SetKey, position: u8, out: &mut Vec<u8>) {
+        let (is_data, position) = (position < 32, position % 32);
         self.noise(if is_data { DATA_BYTES } else { PARITY_BYTES }, out);
         self.sign_falsely(out);
         out[offset::VARIANT] = if is_data { 0x90 } else { 0x60 } + HEIGHT;

@@ -7,10 +7,13 @@ use keelway_fragment::{END_OF_BLOCK, Shape};
 use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 
+use super::floods::Pace;
 use super::{BlockPlan, Content, Damage, Link, Seed, SetSpec, Shapes};
 
 const SMALL: Shape = Shape { k: 8, m: 8 };
+const TINY: Shape = Shape { k: 1, m: 1 };
 const MOST_SETS: usize = 16_384;
+const SETS_WITH_HOLES: usize = 2_060;
 /// As many 32:32 sets as a slot has indices for.
 const SLOT_OF_EVEN_SETS: usize = 2_048;
 
@@ -46,6 +49,16 @@ pub enum Lie {
     TinySets,
     /// 2,048 sets, and only the first data fragments of each
     DataPrefixes,
+    /// 16,384 sets of 1:1 whose parity indices all meet; one packet of each, at 50,000 a second
+    ParityOverlaps,
+    /// 16,384 sets of 4:4; one packet of each, in four slots at once, at 200,000 a second
+    UnfinishedSets,
+    /// 16,384 sets of 1:67 in a slot that the second one abandons; one packet of each, at 50,000 a second
+    WideSets,
+    /// 2,060 sets of 1:1 with a hole after each
+    Holes,
+    /// 16,384 sets of 67:1 that overlap; enough of each to recover it, at 125,000 packets a second
+    Overlaps,
 }
 
 impl Lie {
@@ -61,13 +74,13 @@ impl Lie {
         Self::ParentRoot,
     ];
 
-    /// The kind of conflict that a node must report. Floods break no rule and have none.
+    /// The kind of conflict that a node must report. Most floods break no rule and have none.
     pub fn conflict_kind(self) -> Option<&'static str> {
         Some(match self {
             Self::Equivocation | Self::Split => "equivocation",
             Self::BadSet => "bad_set",
-            Self::Overlap => "overlap",
-            Self::ParityOverlap => "parity_overlap",
+            Self::Overlap | Self::Overlaps => "overlap",
+            Self::ParityOverlap | Self::ParityOverlaps | Self::WideSets => "parity_overlap",
             Self::Chain => "chain",
             Self::PastEnd => "past_end",
             Self::Parent => "parent",
@@ -78,7 +91,19 @@ impl Lie {
 
     /// Whether this is an attack on memory or CPU, which its leader sends ahead of its slot.
     pub fn is_flood(self) -> bool {
-        self.conflict_kind().is_none()
+        self.conflict_kind().is_none() || self.pace().is_some()
+    }
+
+    /// Floods without a pace are spread over the slots since the last lie.
+    pub(super) fn pace(self) -> Option<Pace> {
+        let (sets, packets_per_set, packets_per_s) = match self {
+            Self::ParityOverlaps | Self::WideSets => (MOST_SETS, 1, 50_000.0),
+            Self::UnfinishedSets => (MOST_SETS, 1, 200_000.0),
+            Self::Holes => (SETS_WITH_HOLES, 1, 50_000.0),
+            Self::Overlaps => (MOST_SETS, 67, 125_000.0),
+            _ => return None,
+        };
+        Some(Pace { sets, packets_per_set, packets_per_s })
     }
 
     /// The sets that tell this lie. [`Lie::Split`] gives two blocks of equal length, one after the other.
@@ -92,7 +117,12 @@ impl Lie {
             plan
         };
         let mut plan = match self {
-            Self::TooManySets => sets_of(17_000, Shape { k: 1, m: 1 }),
+            Self::TooManySets => sets_of(17_000, TINY),
+            Self::ParityOverlaps => sets_of(MOST_SETS, TINY),
+            Self::UnfinishedSets => sets_of(MOST_SETS, Shape { k: 4, m: 4 }),
+            Self::WideSets => sets_of(MOST_SETS, Shape { k: 1, m: 67 }),
+            Self::Holes => sets_of(SETS_WITH_HOLES, TINY),
+            Self::Overlaps => sets_of(MOST_SETS, Shape { k: 67, m: 1 }),
             // In even slots each fragment finishes its set, and in odd slots none does.
             Self::TinySets => sets_of(MOST_SETS, Shape { k: 1 + 3 * (slot % 2) as u8, m: 1 }),
             Self::NeverFinish | Self::DataPrefixes => sets_of(SLOT_OF_EVEN_SETS, Shape::STANDARD),
@@ -137,14 +167,34 @@ impl Lie {
                     sets.push(SetSpec { link, ..rival(&sets[twin]) });
                 }
             }
-            Self::TooManySets | Self::TinySets => {
-                send_only(sets, |set| set.coding.shape.k..set.coding.shape.k + 1);
+            Self::TooManySets | Self::TinySets | Self::UnfinishedSets => {
+                send_only(sets, one_parity)
+            }
+            Self::ParityOverlaps | Self::WideSets => {
+                sets.iter_mut().for_each(|set| set.coding.first_parity = 0);
+                send_only(sets, one_parity);
+            }
+            Self::Holes => {
+                sets.iter_mut().for_each(|set| set.index *= 2);
+                sets[1..].iter_mut().for_each(|set| set.link = Link::Broken);
+                send_only(sets, one_parity);
+            }
+            Self::Overlaps => {
+                for (number, set) in sets.iter_mut().enumerate().skip(1) {
+                    set.index = number as u32;
+                    set.link = number.checked_sub(67).map_or(Link::Broken, Link::Set);
+                }
+                send_only(sets, |_| 1..68);
             }
             Self::NeverFinish => send_only(sets, |_| 16..47),
             Self::WithholdFirst => send_only(sets, |set| if set.index == 0 { 0..0 } else { 1..33 }),
             Self::DataPrefixes => send_only(sets, |_| 0..rng.random_range(1..32)),
         }
     }
+}
+
+fn one_parity(set: &SetSpec) -> Range<u8> {
+    set.coding.shape.k..set.coding.shape.k + 1
 }
 
 fn send_only(sets: &mut [SetSpec], mut positions: impl FnMut(&SetSpec) -> Range<u8>) {

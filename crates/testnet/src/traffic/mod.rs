@@ -8,18 +8,22 @@
 mod block;
 mod chain;
 mod content;
+mod floods;
 mod forger;
 mod lies;
 mod seed;
+mod stakes;
 mod weather;
 
 pub use block::{BlockPlan, Damage, Link, SetSpec, Shapes, SignedBlock};
 pub use chain::{Chain, ChainSigner};
 pub use content::Content;
+pub use floods::Floods;
 pub use forger::{Forger, SetIndices};
 pub use keelway_reassembly::SLOT_DURATION as SLOT;
 pub use lies::Lie;
 pub use seed::Seed;
+pub use stakes::{MEAN_STAKE, stakes};
 pub use weather::{Packet, Timeline, Weather};
 
 /// The size of a block at full load.

@@ -50,6 +50,15 @@ pub struct Timeline {
     pub sets_topped_up: usize,
 }
 
+impl Timeline {
+    /// Sends every packet of the first set `delay` later.
+    pub fn delay_first_set(&mut self, delay: Duration) {
+        let first = self.packets.iter_mut().filter(|packet| packet.set == 0);
+        first.for_each(|packet| packet.at_us += delay.as_micros() as u32);
+        self.packets.sort_by_key(|packet| packet.at_us);
+    }
+}
+
 impl Weather {
     /// Every fragment once, in order.
     pub const CALM: Self =

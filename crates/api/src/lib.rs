@@ -3,16 +3,22 @@
 //! The node tells a [`Feed`] when its log has grown, implements [`Backend`] for all other calls, and runs a
 //! [`Server`] over the two. A current-thread runtime is enough: the disk is read on the shared pool.
 
+mod admission;
 mod feed;
+mod quota;
 mod server;
 mod service;
 mod subscriber;
 
+pub use admission::MOST_CALLS;
 use bytes::Bytes;
 pub use feed::{Feed, MOST_SUBSCRIBERS};
 pub use keelway_proto::{self as proto, FetchedBlock, NodeStatus, Refusal, Start};
-pub use server::Server;
+pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
+
+/// The most file descriptors that the server takes.
+pub const MOST_FILES: usize = MOST_CONNECTIONS + server::MOST_REFUSED_CONNECTIONS + 3;
 
 /// A block that has been checked whole, and whose bytes are yet to be read.
 pub struct WaitingBlock {

@@ -12,19 +12,34 @@ use std::{
     time::Duration,
 };
 
+use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::graceful::GracefulShutdown,
+};
 use keelway_proto::{Refusal, keelway_server};
 use socket2::{Domain, SockAddr, SockRef, Socket, Type};
+use tokio::{sync::Semaphore, time::timeout};
+use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{Backend, Feed, service::Service};
+use crate::{Backend, Feed, admission::Admission, quota::Quota, service::Service};
 
+/// How many connections are served at once.
+pub const MOST_CONNECTIONS: usize = 128;
+/// So many more stay open for a moment, to be told why they are refused. Others are closed at once.
+pub(crate) const MOST_REFUSED_CONNECTIONS: usize = 16;
+const REFUSAL_TIME: Duration = Duration::from_millis(500);
 /// How long a stop waits for consumers to read the last events. They can also get them after the restart.
 const GRACE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const WAITING_CONNECTIONS: i32 = 128;
-const CALLS_PER_CONNECTION: u32 = 128;
+/// Above the limit on all calls, so that a client is refused and does not wait in its own queue.
+const CALLS_PER_CONNECTION: u32 = crate::MOST_CALLS as u32;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// What is kept for a stream whose reader has stalled, besides one batch.
+const STREAM_BUFFER_BYTES: usize = 128 << 10;
 
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
@@ -47,35 +62,62 @@ impl Server {
     /// Serves until shortly after [`Feed::close`].
     pub async fn serve<B: Backend>(self, backend: Arc<B>, feed: Feed) -> io::Result<()> {
         let listener = tokio::net::UnixListener::from_std(self.listener.try_clone()?)?;
-        let connections = futures_util::stream::unfold(listener, |listener| async {
-            Some((io::Result::Ok(accept(&listener).await), listener))
-        });
         let (health, health_service) = tonic_health::server::health_reporter();
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(keelway_proto::DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
-        let stopped = async {
-            feed.watch_serving().wait_for(|serving| *serving == Err(Refusal::Stopping)).await.ok();
-        };
-        let serving = tonic::transport::Server::builder()
-            .max_concurrent_streams(CALLS_PER_CONNECTION)
-            .add_service(keelway_server::KeelwayServer::new(Service::new(backend, feed.clone())))
-            .add_service(health_service)
-            .add_service(reflection().build_v1().map_err(io::Error::other)?)
-            // The only version that some stock clients speak.
-            .add_service(reflection().build_v1alpha().map_err(io::Error::other)?)
-            .serve_with_incoming_shutdown(connections, stopped);
-        let grace_over = async {
-            report_health_until_stop(&feed, health).await;
-            tokio::time::sleep(GRACE).await;
-        };
+        let routes =
+            Routes::new(keelway_server::KeelwayServer::new(Service::new(backend, feed.clone())))
+                .add_service(health_service)
+                .add_service(reflection().build_v1().map_err(io::Error::other)?)
+                // The only version that some stock clients speak.
+                .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
+        let open = GracefulShutdown::new();
         tokio::select! {
             // Health is set before the first call is taken.
             biased;
-            () = grace_over => Ok(()),
-            served = serving => served.map_err(io::Error::other),
+            () = report_health_until_stop(&feed, health) => {}
+            () = serve_connections(listener, Arc::new(Admission::new(routes)), &open) => {}
+        }
+        _ = timeout(GRACE, open.shutdown()).await;
+        Ok(())
+    }
+}
+
+async fn serve_connections(
+    listener: tokio::net::UnixListener,
+    admission: Arc<Admission>,
+    open: &GracefulShutdown,
+) {
+    let connections = Quota::new("connections", MOST_CONNECTIONS);
+    let refusals = Arc::new(Semaphore::new(MOST_REFUSED_CONNECTIONS));
+    loop {
+        let stream = accept(&listener).await;
+        let process = stream.peer_cred().ok().and_then(|client| client.pid());
+        let permit = connections.take(process, 1);
+        let (admission, verdict) =
+            (admission.clone(), permit.as_ref().map(drop).map_err(Clone::clone));
+        let answer = service_fn(move |request: Request<Incoming>| {
+            let (admission, verdict) = (admission.clone(), verdict.clone());
+            let answer = async move {
+                verdict?;
+                admission.call(process, request).await
+            };
+            async {
+                io::Result::Ok(answer.await.unwrap_or_else(|why| Status::from(why).into_http()))
+            }
+        });
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .max_concurrent_streams(CALLS_PER_CONNECTION)
+            .max_send_buf_size(STREAM_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), answer);
+        let connection = open.watch(connection);
+        if permit.is_ok() {
+            tokio::spawn(async { drop((connection.await, permit)) });
+        } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
+            tokio::spawn(async { drop((timeout(REFUSAL_TIME, connection).await, permit)) });
         }
     }
 }

@@ -12,8 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use keelway_api::{
-    Backend, Feed, FetchedBlock, MOST_SUBSCRIBERS, NodeStatus, Refusal, Server, Start,
-    WaitingBlock, proto,
+    Backend, Feed, FetchedBlock, MOST_CALLS, MOST_CONNECTIONS, MOST_SUBSCRIBERS, NodeStatus,
+    Refusal, Server, Start, WaitingBlock, proto,
 };
 use keelway_client::{Client, Error, Events};
 use keelway_log::{Options, SimDisk};
@@ -335,4 +335,85 @@ async fn a_frozen_node_never_blocks_the_clients_thread() {
         }
     }
     panic!("the queue of connections has no bound");
+}
+
+type Stub = proto::keelway_client::KeelwayClient<tonic::transport::Channel>;
+
+fn fragments_of(bytes: usize) -> proto::SubmitFragmentsRequest {
+    proto::SubmitFragmentsRequest { fragments: vec![Bytes::from(vec![1; 1200]); bytes / 1200] }
+}
+
+#[tokio::test]
+async fn a_request_that_is_too_large_or_no_message_is_invalid_and_takes_no_effect() {
+    let (_folder, socket, client) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let channel = client.channel().await.unwrap();
+    let mut stub = Stub::new(channel.clone());
+    for bytes in [4 << 20, 100 << 20] {
+        let refused = refusal(stub.submit_fragments(fragments_of(bytes)).await.map_err(Into::into));
+        assert!(matches!(&refused, Refusal::Invalid(why) if why.contains("4 MiB")), "{refused}");
+    }
+    for body in [&b"\0\0\0\0\x02\xff\xff"[..], b"\0\0\0\0\x09short", b"\x07\0\0\0\0", b""] {
+        let request = hyper::Request::post("/keelway.v1.Keelway/SubmitFragments");
+        let body = tonic::body::Body::new(http_body_util::Full::new(Bytes::from(body)));
+        let reply = tower::ServiceExt::oneshot(channel.clone(), request.body(body).unwrap());
+        assert_eq!(reply.await.unwrap().headers()["keelway-error"], "invalid");
+    }
+    assert!(running.host.submitted.lock().unwrap().is_empty());
+    stub.submit_fragments(fragments_of(4_100_000)).await.unwrap();
+}
+
+#[tokio::test]
+async fn leaked_connections_are_refused_with_the_reason_and_old_ones_go_on() {
+    let (_folder, socket, client) = socket();
+    let _running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let mut leaked = Vec::new();
+    let refused = loop {
+        let mut stub = Stub::new(client.channel().await.unwrap());
+        match stub.status(proto::StatusRequest {}).await {
+            Ok(_) if leaked.len() < MOST_CONNECTIONS => leaked.push(stub),
+            answer => break refusal(answer.map_err(Into::into)),
+        }
+    };
+    assert_eq!(refused, Refusal::Busy("one process may hold at most 96 connections".into()));
+    leaked[0].status(proto::StatusRequest {}).await.unwrap();
+    leaked.pop();
+    while client.status().await.is_err() {}
+}
+
+#[tokio::test]
+async fn leaked_streams_are_refused_until_one_ends() {
+    let (_folder, socket, client) = socket();
+    let _running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let mut health = HealthClient::new(client.channel().await.unwrap());
+    let mut leaked = Vec::new();
+    while let Ok(stream) = health.watch(HealthCheckRequest::default()).await {
+        leaked.push(stream);
+        assert!(leaked.len() < MOST_CALLS);
+    }
+    assert!(matches!(refusal(client.status().await), Refusal::Busy(_)));
+    leaked.pop();
+    while client.status().await.is_err() {}
+}
+
+#[tokio::test]
+async fn unfinished_requests_hold_bounded_memory_and_leave_room_for_small_ones() {
+    use futures_util::{StreamExt, stream};
+    let (_folder, socket, client) = socket();
+    let _running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    let mut unfinished = tokio::task::JoinSet::new();
+    for _ in 0..3 {
+        let start = hyper::body::Frame::data(Bytes::from_static(b"\0\0\x40\0\0"));
+        let frames = stream::iter([Ok::<_, tonic::Status>(start)]).chain(stream::pending());
+        let body = tonic::body::Body::new(http_body_util::StreamBody::new(frames));
+        let request = hyper::Request::post("/keelway.v1.Keelway/SubmitFragments").body(body);
+        let channel = client.channel().await.unwrap();
+        unfinished.spawn(tower::ServiceExt::oneshot(channel, request.unwrap()));
+    }
+    let submit = async || client.submit_fragments(&fragments_of(1 << 20).fragments).await;
+    while submit().await.is_ok() {
+        assert!(unfinished.try_join_next().is_none());
+    }
+    assert!(matches!(refusal(submit().await), Refusal::Busy(_)));
+    client.set_tip(Some(3)).await.unwrap();
 }

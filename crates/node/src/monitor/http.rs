@@ -1,8 +1,9 @@
 //! Serves `/metrics`, `/health` and `/ready`. Connections are few and short, so that clients of
-//! this port can't take the node's memory or descriptors.
+//! this port can't take the node's memory or descriptors. A real one is answered at once, so the
+//! oldest makes way for a new one, and leaked ones can't fail a health check.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -11,7 +12,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use super::metrics;
 use crate::NodeHandle;
@@ -24,8 +25,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 
 pub async fn serve(listener: TcpListener, node: NodeHandle) {
-    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = room.clone().acquire_owned().await {
+    let mut open = VecDeque::<JoinHandle<_>>::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY).await;
             continue;
@@ -38,10 +39,13 @@ pub async fn serve(listener: TcpListener, node: NodeHandle) {
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        tokio::spawn(async move {
-            let _ = tokio::time::timeout(CONNECTION_TIME, connection).await;
-            drop(permit);
-        });
+        open.retain(|task| !task.is_finished());
+        open.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_TIME, connection)));
+        if open.len() > MAX_CONNECTIONS {
+            open.pop_front().inspect(JoinHandle::abort);
+        }
+        // Lets each connection be read before later ones can push it out.
+        tokio::task::yield_now().await;
     }
 }
 

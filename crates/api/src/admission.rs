@@ -1,0 +1,105 @@
+//! What every call passes before it reaches a service, so that no client can take the node's memory.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::{Request, Response};
+use keelway_proto::{Refusal, keelway_server};
+use tonic::body::Body;
+use tonic::service::Routes;
+use tonic::{Code, Status};
+use tower::ServiceExt;
+
+use crate::quota::{Permit, Process, Quota};
+
+/// How many calls may be open at once, streams included.
+pub const MOST_CALLS: usize = 256;
+/// The default of stock clients, and gRPC's prefix.
+const LARGEST_REQUEST_BYTES: usize = (4 << 20) + PREFIX_BYTES;
+const PREFIX_BYTES: usize = 5;
+/// For the requests that are being read or worked on.
+const MOST_REQUEST_BYTES: usize = 16 << 20;
+/// Not charged, so that large requests can't crowd out `SetTip`. It is all that the stock services get.
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
+/// A request that never ends would hold its bytes for ever.
+const REQUEST_TIME: Duration = Duration::from_secs(10);
+
+pub(crate) struct Admission {
+    routes: Routes,
+    calls: Arc<Quota>,
+    request_bytes: Arc<Quota>,
+}
+
+impl Admission {
+    pub fn new(routes: Routes) -> Self {
+        Self {
+            routes: routes.prepare(),
+            calls: Quota::new("open calls", MOST_CALLS),
+            request_bytes: Quota::new("bytes of unanswered requests", MOST_REQUEST_BYTES),
+        }
+    }
+
+    pub async fn call(
+        &self,
+        process: Process,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, Refusal> {
+        let call = self.calls.take(process, 1)?;
+        let mut bytes = self.request_bytes.take(process, 0)?;
+        let (head, body) = request.into_parts();
+        let body = match head.uri.path().split('/').nth(1) {
+            Some(keelway_server::SERVICE_NAME) => {
+                let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
+                let late =
+                    |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
+                Body::new(Full::new(read.map_err(late)??))
+            }
+            _ => Body::new(Limited::new(body, SMALL_REQUEST_BYTES)),
+        };
+        let Ok(response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
+        // The library's own refusals, such as of a message that it can't decode. No retry cures them.
+        if let Some(status) = response.extensions().get::<Status>()
+            && status.code() == Code::Internal
+        {
+            return Err(Refusal::Invalid(status.message().into()));
+        }
+        Ok(response.map(|body| {
+            Body::new(body.map_err(move |error| {
+                let _held_until_the_stream_ends = &call;
+                error
+            }))
+        }))
+    }
+}
+
+/// Reads on after a refusal, since a client that is cut off while it sends may never see the answer.
+async fn read_whole(body: Incoming, permit: &mut Permit) -> Result<Bytes, Refusal> {
+    let (mut body, mut whole) = (pin!(body), Ok(BytesMut::new()));
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if let (Ok(so_far), Some(data)) = (&mut whole, frame.data_ref()) {
+            whole = append(so_far, data, permit).map(|()| std::mem::take(so_far));
+        }
+    }
+    whole.map(BytesMut::freeze)
+}
+
+/// Takes room for the whole message as soon as its prefix has come, so that of several that
+/// compete, some are sure to finish.
+fn append(so_far: &mut BytesMut, data: &[u8], permit: &mut Permit) -> Result<(), Refusal> {
+    so_far.extend_from_slice(data);
+    let stated = so_far.get(1..PREFIX_BYTES).map_or(0, |mut length| length.get_u32() as usize);
+    let bytes = so_far.len().max(PREFIX_BYTES + stated);
+    if bytes > LARGEST_REQUEST_BYTES {
+        return Err(Refusal::Invalid(format!(
+            "a request holds at most 4 MiB, and this has {bytes} bytes; send fewer fragments in each"
+        )));
+    }
+    permit.grow_to(bytes.saturating_sub(SMALL_REQUEST_BYTES))?;
+    so_far.reserve(bytes - so_far.len());
+    Ok(())
+}

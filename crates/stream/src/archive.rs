@@ -23,6 +23,7 @@ use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_reassembly::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
+use rangemap::RangeInclusiveSet;
 
 pub use self::audit::{Audit, audit_checksums, audit_segment};
 use self::search::{Need, end_of_hole, index_slots};
@@ -135,17 +136,17 @@ impl Archive {
     /// What the log holds of the lowest of these slots, however old they are and wherever in the log
     /// they lie. Stretches that it lacks are passed over in a call or two.
     pub fn held_in(&self, range: Range<u64>) -> Result<Held, LedgerError> {
-        if range.is_empty() || self.reader.segments().is_empty() {
-            return Ok(Held { next: range.end, ..Held::default() });
-        }
+        let held = self.held_among(std::slice::from_ref(&range))?;
+        Ok(Held { next: held.next.min(range.end), ..held })
+    }
+
+    /// As [`Self::held_in`], for any number of ranges. `next` is `u64::MAX` once all is told.
+    pub fn held_among(&self, ranges: &[Range<u64>]) -> Result<Held, LedgerError> {
         unless_overtaken(|| {
-            self.refresh()?;
-            let oldest = self.oldest();
-            let trimmed = Checkpoint::read(&self.reader, oldest.segment())?.sequencer.closed;
-            let (mut held, mut on_disk) = (Held::default(), BTreeSet::new());
+            let (begun, oldest) = (self.begun_among(ranges)?, self.oldest());
+            let next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(u64::MAX, |last| last + 1);
+            let (mut held, mut on_disk) = (Held { next, ..Held::default() }, BTreeSet::new());
             self.with_slots(|slots| {
-                let begun = slots.begun_in(&range, &trimmed, MOST_SLOTS_PER_LOOK_UP);
-                held.next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(range.end, |at| at + 1);
                 for slot in begun {
                     match slots.get(slot).filter(|index| index.first >= oldest) {
                         Some(index) => _ = held.slots.insert(slot, index.holdings()),
@@ -157,13 +158,31 @@ impl Archive {
                 held.slots.insert(slot, index.holdings());
                 self.with_slots(|slots| slots.cache(slot, index));
             }
-            if held.slots.is_empty() && held.next < range.end {
+            if held.slots.is_empty() && next < u64::MAX {
                 let closed: Option<SlotSet> = self.with_slots(|slots| slots.closed.clone());
-                let end = end_of_hole(&self.reader, held.next - 1, &closed.unwrap_or_default())?;
-                held.next = end.min(range.end);
+                held.next = end_of_hole(&self.reader, next - 1, &closed.unwrap_or_default())?;
             }
             Ok(held)
         })
+    }
+
+    /// The log holds nothing of any lower slot. `None` if it holds no slot at all.
+    pub fn oldest_slot(&self) -> Result<Option<u64>, LedgerError> {
+        let everything = std::slice::from_ref(&(0..u64::MAX));
+        Ok(unless_overtaken(|| self.begun_among(everything))?.first().copied())
+    }
+
+    /// The lowest of these slots that have begun, and were not closed before the oldest segment.
+    fn begun_among(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>, LedgerError> {
+        self.refresh()?;
+        let Some(oldest) = self.reader.segments().next() else { return Ok(Vec::new()) };
+        let ranges = ranges.iter().filter(|range| !range.is_empty());
+        let mut wanted: RangeInclusiveSet<u64> =
+            ranges.map(|range| range.start..=range.end - 1).collect();
+        let trimmed = Checkpoint::read(&self.reader, oldest)?.sequencer.closed;
+        trimmed.runs().for_each(|run| wanted.remove(run));
+        let begun = self.with_slots(|slots| slots.begun_among(&wanted, MOST_SLOTS_PER_LOOK_UP));
+        Ok(begun.unwrap_or_default())
     }
 
     /// A slot's logged sets, in index order, whether or not they were delivered.

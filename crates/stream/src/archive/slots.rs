@@ -1,10 +1,10 @@
 //! The archive's memory: every slot that is not closed, and a cache of closed ones.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
 use keelway_log::Position;
 use keelway_reassembly::{Record, SlotSet};
+use rangemap::RangeInclusiveSet;
 
 use super::slot_index::{SlotIndex, SlotIndexes};
 
@@ -45,17 +45,18 @@ impl Slots {
         self.unclosed.bytes() + self.cached_bytes
     }
 
-    /// The lowest `most` of `slots` that are unclosed, or closed since the `trimmed` ones were.
-    pub fn begun_in(&self, slots: &Range<u64>, trimmed: &SlotSet, most: usize) -> Vec<u64> {
-        let mut kept: rangemap::RangeInclusiveSet<u64> = self.closed.runs().collect();
-        trimmed.runs().for_each(|run| kept.remove(run));
-        let within = |run: &std::ops::RangeInclusive<u64>| {
-            slots.start.max(*run.start())..slots.end.min(run.end().saturating_add(1))
-        };
-        let unclosed = self.unclosed.by_slot().range(slots.clone()).map(|(&slot, _)| slot);
-        let mut begun: Vec<u64> =
-            kept.iter().flat_map(within).take(most).chain(unclosed.take(most)).collect();
+    /// The lowest `most` of the `wanted` slots that have begun.
+    pub fn begun_among(&self, wanted: &RangeInclusiveSet<u64>, most: usize) -> Vec<u64> {
+        let closed = self.closed.runs().flat_map(|run| {
+            let (first, last) = (*run.start(), *run.end());
+            wanted
+                .overlapping(run)
+                .flat_map(move |part| first.max(*part.start())..=last.min(*part.end()))
+        });
+        let unclosed = self.unclosed.by_slot().keys().copied().filter(|slot| wanted.contains(slot));
+        let mut begun: Vec<u64> = closed.take(most).chain(unclosed.take(most)).collect();
         begun.sort_unstable();
+        begun.dedup();
         begun.truncate(most);
         begun
     }

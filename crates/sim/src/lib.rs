@@ -15,6 +15,7 @@ mod network;
 mod node;
 mod outage;
 mod scenario;
+pub mod search;
 mod senders;
 mod tally;
 mod truth;
@@ -22,35 +23,34 @@ mod verdict;
 mod wiretap;
 mod world;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::{LazyLock, Once};
 
 pub use scenario::Scenario;
 pub use tally::Tally;
 
-thread_local! {
-    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
-}
-
 /// Runs one seed, and says what happened in it or which promise broke.
 pub fn run(seed: u64) -> anyhow::Result<Tally> {
-    // A release build aborts at a panic, so only the hook can still name the seed.
+    let replay = format!("cargo run --release -p keelway-sim -- --first {seed} --seeds 1");
+    naming_panics(replay.clone(), || world::run(&Scenario::new(seed)))
+        .map_err(|error| error.context(format!("to replay: {replay}")))
+}
+
+/// A release build aborts at a panic, so only a hook can still say how to replay it.
+fn naming_panics<T>(replay: String, run: impl FnOnce() -> T) -> T {
+    thread_local!(static REPLAY: RefCell<Option<String>> = const { RefCell::new(None) });
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             usual(panic);
-            SEED.get().inspect(|&seed| eprintln!("seed {seed} panicked: {}", how_to_replay(seed)));
+            REPLAY.take().inspect(|replay| eprintln!("to replay this panic: {replay}"));
         }));
     });
-    SEED.set(Some(seed));
-    let outcome = world::run(&Scenario::new(seed));
-    SEED.set(None);
-    outcome.map_err(|error| error.context(how_to_replay(seed)))
-}
-
-fn how_to_replay(seed: u64) -> String {
-    format!("to replay: cargo run --release -p keelway-sim -- --first {seed} --seeds 1")
+    REPLAY.set(Some(replay));
+    let outcome = run();
+    REPLAY.set(None);
+    outcome
 }
 
 /// Whether gaps, holes, outages and hosts are judged. The node does not pass those checks yet.

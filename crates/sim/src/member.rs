@@ -87,7 +87,7 @@ impl Member {
             let (key, position) = (fragment.key, fragment.position);
             ensure!(self.relayed.insert((key, position)), "{key:?} {position} was relayed twice");
             ensure!(
-                at.truth.was_signed(key.slot, position, &fragment.bytes),
+                at.scenario.is_measured || at.truth.was_signed(key.slot, position, &fragment.bytes),
                 "a forgery was relayed"
             );
             let conduct = at.scenario.conduct[self.index];
@@ -169,7 +169,7 @@ impl Member {
                 Action::Call { peer, call } => self.call(peer, call, at)?,
                 Action::HangUp(peer) => self.hang_up(peer, at),
                 Action::Ingest(fragments) => {
-                    at.tally.note("repair answer");
+                    at.tally.note_many("fragment repaired", fragments.len());
                     self.ingest(fragments, at);
                 }
                 Action::RelayProofs { slot, kinds, peers } => {
@@ -192,6 +192,7 @@ impl Member {
 
     fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) -> Result<()> {
         self.wiretap.note_call(peer, &call)?;
+        at.tally.note("call to a peer");
         let address = self.list.find(&peer).map(|peer| peer.address);
         let Some(server) = address.and_then(|address| at.network.node_at(address)) else {
             return Ok(());

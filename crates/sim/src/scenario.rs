@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use keelway_log::Options;
 use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray, WindowSettings};
 use keelway_testnet::traffic::{Chain, Lie, Seed, Shapes, Weather};
 use rand::Rng;
@@ -50,6 +51,8 @@ pub struct Scenario {
     pub(crate) outage: Option<Outage>,
     /// The validator beside each node, if it sets the tip or a root.
     pub(crate) host: Host,
+    /// A trial of the [search](crate::search), without the checks that would take most of its time.
+    pub(crate) is_measured: bool,
     pub(crate) weather: Weather,
     /// The share of sets of which too little arrives at first.
     pub(crate) starved_sets: f64,
@@ -87,6 +90,7 @@ impl Scenario {
             long_partition: None,
             is_cramped: false,
             outage: None,
+            is_measured: false,
             host: Host::default(),
             weather: Weather {
                 loss: pick(rng, &[0.0, 0.2, 0.5]),
@@ -117,6 +121,36 @@ impl Scenario {
         scenario.choose_leaders(rng);
         scenario.choose_parents(rng);
         scenario
+    }
+
+    /// A default node or a small cluster of them, with tiny honest blocks and no fault.
+    pub(crate) fn measured(slots: Range<u64>, nodes: usize) -> Self {
+        let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, slots.clone(), 1);
+        chain.leaders.extend(slots.clone().filter(|_| nodes > 1).map(|slot| slot as usize % 2));
+        Self {
+            seed: Seed(0),
+            chain,
+            conduct: vec![Conduct::Honest; nodes],
+            one_way: Duration::from_millis(20),
+            storm_ends: slots.start,
+            long_partition: None,
+            is_cramped: false,
+            outage: None,
+            host: Host::default(),
+            is_measured: true,
+            weather: Weather::CALM,
+            starved_sets: 0.0,
+            owners: 1,
+            window: WindowSettings::default(),
+            memory: MemoryLimits::default(),
+            log_bytes: 16 << 30,
+            faults: Vec::new(),
+            faults_per_slot: 0.0,
+        }
+    }
+
+    pub(crate) fn log_options(&self) -> Options {
+        Options::new(CHAIN_VERSION, self.log_bytes)
     }
 
     fn choose_leaders(&mut self, rng: &mut impl Rng) {

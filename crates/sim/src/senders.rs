@@ -12,7 +12,7 @@ use crate::network::{Delivery, address};
 use crate::world::Moment;
 
 /// A leader sends its block over this long.
-const SENDING: Duration = Duration::from_millis(200);
+pub(crate) const SENDING: Duration = Duration::from_millis(200);
 const EARLY_FRAGMENT_ONE_IN: u32 = 20;
 const FORGERIES_PER_SLOT: usize = 12;
 

@@ -10,7 +10,11 @@ pub struct Tally(BTreeMap<String, u64>);
 
 impl Tally {
     pub(crate) fn note(&mut self, what: impl fmt::Display) {
-        *self.0.entry(what.to_string()).or_default() += 1;
+        self.note_many(what, 1);
+    }
+
+    pub(crate) fn note_many(&mut self, what: impl fmt::Display, count: usize) {
+        *self.0.entry(what.to_string()).or_default() += count as u64;
     }
 
     /// How often this happened.

@@ -9,6 +9,7 @@ use keelway_reassembly::{ConflictKind, verify_proof};
 use keelway_stream::proto::Conflict;
 use keelway_testnet::traffic::{Chain, SignedBlock};
 
+use crate::Scenario;
 use crate::scenario::CHAIN_VERSION;
 
 /// Slots beyond the run that have a leader, for forgers to name.
@@ -29,14 +30,17 @@ pub(crate) struct Truth {
 }
 
 impl Truth {
-    pub fn new(chain: &Chain) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
+        let chain = &scenario.chain;
         let mut signer = chain.signer();
         let blocks = chain.slots.clone().filter_map(|slot| {
             let block =
                 if chain.is_flood(slot) { small_flood(chain, slot) } else { signer.sign(slot) };
             Some((slot, block?))
         });
-        let scheduled = chain.slots.start - SCHEDULE_MARGIN..=chain.slots.end + SCHEDULE_MARGIN;
+        let margin =
+            if scenario.is_measured { scenario.window.behind.into() } else { SCHEDULE_MARGIN };
+        let scheduled = chain.slots.start - margin..=chain.slots.end + margin;
         Self {
             chain: chain.clone(),
             schedule: Arc::new(chain.schedule(scheduled)),

@@ -49,29 +49,33 @@ pub(crate) struct Moment<'a> {
     pub tally: &'a mut Tally,
 }
 
-pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
-    let (mut rng, mut tally) = (scenario.seed.rng("world", 0), Tally::default());
+pub(crate) fn build_nodes(scenario: &Scenario, rng: &mut impl Rng) -> Result<(Vec<Node>, Network)> {
     let count = scenario.conduct.len();
     let peer = |node| {
         Peer::new(scenario.seed.identity(node).public(), address(node), rng.random_range(1..100))
     };
     let list = Arc::new(PeerList::new((0..count).map(peer).collect())?);
     let list = (count > 1).then_some(list);
-    let mut nodes: Vec<_> =
-        (0..count).map(|index| Node::new(index, list.clone(), rng.random())).collect();
+    let nodes = (0..count).map(|index| Node::new(index, list.clone(), rng.random())).collect();
+    Ok((nodes, Network::new(list, scenario.one_way, scenario.weather.loss)))
+}
+
+pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
+    let (mut rng, mut tally) = (scenario.seed.rng("world", 0), Tally::default());
+    let (mut nodes, mut network) = build_nodes(scenario, &mut rng)?;
     let mut forger = Forger::new(scenario.seed, CHAIN_VERSION, 0, 1);
     let at = &mut Moment {
         now: Duration::ZERO,
         is_winding_down: false,
         scenario,
-        truth: &Truth::new(&scenario.chain),
-        network: &mut Network::new(list, scenario.one_way, scenario.weather.loss),
+        truth: &Truth::new(scenario),
+        network: &mut network,
         rng: &mut rng,
         tally: &mut tally,
     };
 
     let slots = scenario.chain.slots.clone();
-    let judged = slots.end + if count > 1 { REPAIR_SLOTS } else { 0 };
+    let judged = slots.end + if nodes.len() > 1 { REPAIR_SLOTS } else { 0 };
     let mut known_halfway = BTreeSet::new();
     for slot in slots.start..=judged {
         at.now = scenario.start_of(slot);

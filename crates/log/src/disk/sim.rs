@@ -130,6 +130,7 @@ struct State {
     /// Files opened before a crash don't work after it.
     boot: u64,
     steps: u64,
+    read_bytes: u64,
     crash_at_step: Option<u64>,
     crashed: bool,
     syncs_until_failure: Option<u64>,
@@ -197,6 +198,7 @@ impl SimDisk {
             next_file: 0,
             boot: 0,
             steps: 0,
+            read_bytes: 0,
             crash_at_step: None,
             crashed: false,
             syncs_until_failure: None,
@@ -215,6 +217,11 @@ impl SimDisk {
     /// How many steps have been taken.
     pub fn steps(&self) -> u64 {
         self.0.lock().steps
+    }
+
+    /// How many bytes have been read.
+    pub fn read_bytes(&self) -> u64 {
+        self.0.lock().read_bytes
     }
 
     /// Lets `steps` more steps succeed, and crashes at the next.
@@ -429,7 +436,9 @@ impl DiskFile for SimFile {
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut state = self.disk.0.lock();
         let rest = self.contents(&mut state)?.bytes.get(offset as usize..).unwrap_or_default();
-        Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+        let bytes = Bytes::copy_from_slice(&rest[..len.min(rest.len())]);
+        state.read_bytes += bytes.len() as u64;
+        Ok(bytes)
     }
 
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {

@@ -171,6 +171,8 @@ impl StreamRules {
         if matches!(kind, Kind::Range(_) | Kind::Block(_)) {
             require(!self.doomed.contains(&slot), "delivery goes on after a conflict")?;
         }
+        // The caller made this plan, and its lie has no name. Only a proof can show what it broke.
+        let is_any_lie = plan.lie.is_none() && !chain.is_honest(slot);
         match kind {
             Kind::Range(range) => self.check_range(range, plan).map(Some),
             Kind::Block(block) => {
@@ -183,7 +185,7 @@ impl StreamRules {
                 self.end(slot);
                 let is_due = match abandoned.reason.as_str() {
                     "conflict" => was_doomed || (self.may_skip && plan.lie.is_some()),
-                    "too_many_sets" => plan.lie == Some(Lie::TooManySets),
+                    "too_many_sets" => is_any_lie || plan.lie == Some(Lie::TooManySets),
                     "diverged" => plan.lie.is_some(),
                     reason => ["expired", "lost"].contains(&reason),
                 };
@@ -201,7 +203,7 @@ impl StreamRules {
                 }
                 let told = plan.lie.and_then(Lie::conflict_kind);
                 // Between two versions, a set can also fail to chain to its rival's neighbour.
-                let fits = told == Some(&conflict.kind)
+                let fits = is_any_lie || told == Some(&conflict.kind)
                     || (plan.lie == Some(Lie::Split) && conflict.kind == "chain");
                 require(
                     fits,

@@ -1,0 +1,63 @@
+//! Runs the search for costly attacks, and prints the worst found for each cost.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use keelway_sim::search::{Cost, Finding, Recipe, ordinary_costs, search, worst};
+use strum::VariantArray;
+
+/// Searches what one leader can sign, and forgeries, for what costs a node most.
+///
+/// Each thread takes up to 2 GB. RAYON_NUM_THREADS sets their number.
+#[derive(Parser)]
+struct Args {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many attacks in each round
+    #[arg(long, default_value_t = 26)]
+    attacks: u64,
+    /// How many rounds. Each after the first varies the worst attacks so far
+    #[arg(long, default_value_t = 2)]
+    rounds: u64,
+    /// Run only this attack
+    #[arg(long)]
+    only: Option<Recipe>,
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let Args { first, attacks, rounds, only } = Args::parse();
+    let ordinary = ordinary_costs()?;
+    let findings = match only {
+        Some(recipe) => vec![Finding::new(recipe)],
+        None => search(first..first + attacks, rounds),
+    };
+    println!("{:<38}{:>12}{:>12}{:>12}  attack", "", "ordinary", "worst", "bound");
+    let mut shown: Vec<&Finding> = Vec::new();
+    for &cost in Cost::VARIANTS {
+        let Some(worst) = worst(&findings, cost) else { continue };
+        let bound = cost.bound().map_or("none".into(), |bound| bound.to_string());
+        let (ordinary, most) = (ordinary[cost], worst.cost(cost));
+        println!("{cost:<38}{ordinary:>12}{most:>12}{bound:>12}  {}", worst.recipe);
+        if shown.iter().all(|one| one.recipe != worst.recipe) {
+            shown.push(worst);
+        }
+    }
+    shown.iter().for_each(|one| println!("{}: {}", one.recipe, one.describe()));
+
+    let mut failed = 0;
+    for finding in &findings {
+        let why = match &finding.costs {
+            Err(error) => format!("{error:#}"),
+            Ok(costs) => {
+                costs.excesses().map(|cost| format!("{cost}: {}; ", costs[cost])).collect()
+            }
+        };
+        if !why.is_empty() {
+            eprintln!("attack {} failed: {why} {}", finding.recipe, finding.describe());
+            failed += 1;
+        }
+    }
+    println!("{} passed, {failed} failed", findings.len() - failed);
+    Ok(ExitCode::from(u8::from(failed > 0)))
+}

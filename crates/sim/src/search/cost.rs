@@ -1,0 +1,101 @@
+//! What an attack costs a node, and the most that it may.
+
+use std::ops::{Index, IndexMut};
+
+use keelway_reassembly::MAX_SETS_PER_SLOT;
+use strum::{EnumCount, VariantArray};
+
+/// One measure of an attack. Those of one node are the worst node's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, VariantArray, strum::Display)]
+pub enum Cost {
+    /// A node's CPU time while the slot is sent, its consumer's reads included.
+    #[strum(to_string = "CPU, ms")]
+    CpuMs,
+    /// The same for each packet, of attacks with at least 10,000.
+    #[strum(to_string = "CPU for each signed packet, ns")]
+    CpuNsPerPacket,
+    /// The same for each forgery.
+    #[strum(to_string = "CPU for each forgery, ns")]
+    CpuNsPerForgery,
+    /// The growth of a log, padding and checkpoints included.
+    #[strum(to_string = "log, bytes")]
+    LogBytes,
+    /// Read from a lone node's disk, with one prompt consumer.
+    #[strum(to_string = "disk reads, bytes")]
+    ReadBytes,
+    /// By a node that has to pass on every fragment.
+    #[strum(to_string = "fragments relayed")]
+    Relayed,
+    /// About the slot, at one consumer.
+    #[strum(to_string = "events")]
+    Events,
+    /// The heap that the core and the log hold after the last packet.
+    #[strum(to_string = "memory, bytes")]
+    MemoryBytes,
+    /// The same, less what is counted against the limit for incomplete sets.
+    #[strum(to_string = "memory beside incomplete sets, bytes")]
+    OtherMemoryBytes,
+    /// Taken from peers by one node, which may have been down during the attack.
+    #[strum(to_string = "fragments repaired")]
+    Repaired,
+    /// Calls to peers by one node, polls included.
+    #[strum(to_string = "calls to peers")]
+    Calls,
+    /// Virtual time from an honest leader's last send until a node that was up has its block.
+    #[strum(to_string = "honest block's delay, ms")]
+    HonestDelayMs,
+    /// Virtual time until a node that was down is ready and has every honest block.
+    #[strum(to_string = "catching up, ms")]
+    CatchUpMs,
+}
+
+impl Cost {
+    /// The spec's figures are stated again, so that a change to the product's shows. CPU time has
+    /// no bound, because it depends on the machine.
+    pub fn bound(self) -> Option<u64> {
+        Some(match self {
+            Self::CpuMs | Self::CpuNsPerPacket | Self::CpuNsPerForgery => return None,
+            // No more is read than may be logged.
+            Self::LogBytes | Self::ReadBytes => 200_000_000,
+            Self::Relayed | Self::Repaired => 196_608,
+            // A range, a conflict and two drops for each set.
+            Self::Events => 4 * MAX_SETS_PER_SLOT as u64,
+            Self::MemoryBytes => 192 << 20,
+            Self::OtherMemoryBytes => 64 << 20,
+            Self::Calls => MAX_SETS_PER_SLOT as u64,
+            // A third of the cluster is down, so some blocks need repair.
+            Self::HonestDelayMs => 2_000,
+            Self::CatchUpMs => 5_000,
+        })
+    }
+}
+
+/// A value for each [`Cost`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs([u64; Cost::COUNT]);
+
+impl Costs {
+    pub(super) fn raise(&mut self, cost: Cost, to: u64) {
+        self[cost] = self[cost].max(to);
+    }
+
+    /// The costs that are past their bounds.
+    pub fn excesses(&self) -> impl Iterator<Item = Cost> {
+        let is_past = |&cost: &Cost| cost.bound().is_some_and(|bound| self[cost] > bound);
+        Cost::VARIANTS.iter().copied().filter(is_past)
+    }
+}
+
+impl Index<Cost> for Costs {
+    type Output = u64;
+
+    fn index(&self, cost: Cost) -> &u64 {
+        &self.0[cost as usize]
+    }
+}
+
+impl IndexMut<Cost> for Costs {
+    fn index_mut(&mut self, cost: Cost) -> &mut u64 {
+        &mut self.0[cost as usize]
+    }
+}

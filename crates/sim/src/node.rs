@@ -27,6 +27,7 @@ use crate::network::Delivery;
 use crate::scenario::CHAIN_VERSION;
 use crate::world::{Moment, STEP};
 
+const KEY_TABLE_BYTES: usize = 32 << 20;
 const LARGEST_BATCH: usize = 96;
 /// A restart takes about this many writes and syncs, its first commit included.
 const RESTART_STEPS: u64 = 8;
@@ -271,7 +272,7 @@ impl Node {
             owners: scenario.owners,
             seed: at.rng.random(),
             memory: scenario.memory,
-            verifier: Verifier::new(0),
+            verifier: Verifier::new(if scenario.is_measured { KEY_TABLE_BYTES } else { 0 }),
             relay: match &member {
                 Some(member) => Some(member.relay_filter(at)),
                 None => scenario.is_measured.then(|| Arc::new(|_, _| true) as _),

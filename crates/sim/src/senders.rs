@@ -12,7 +12,7 @@ use crate::network::{Delivery, address};
 use crate::world::Moment;
 
 /// A leader sends its block over this long.
-pub(crate) const SENDING: Duration = Duration::from_millis(200);
+const SENDING: Duration = Duration::from_millis(200);
 const EARLY_FRAGMENT_ONE_IN: u32 = 20;
 const FORGERIES_PER_SLOT: usize = 12;
 
@@ -54,7 +54,7 @@ pub(crate) fn send(slot: u64, at: &mut Moment<'_>) {
     let (own_node, nodes) = (scenario.chain.leader_node(slot), scenario.conduct.len());
     // Each half then completes its version before it hears of the other.
     let is_burst = block.plan.lie == Some(Lie::Split) && rng.random();
-    let sending = if is_burst { Duration::from_millis(1) } else { SENDING };
+    let sending = if is_burst || scenario.is_measured { Duration::from_millis(1) } else { SENDING };
     for packet in weather.timeline(&block.plan, sending, rng).packets {
         if starved[usize::from(packet.set)] && packet.position % 3 != 0 {
             continue;

@@ -150,10 +150,7 @@ fn run(scenario: &Scenario, traffic: Traffic) -> Result<Costs> {
             if node.index == LATE_NODE && (oldest_lacked.is_some() || !node.is_ready()) {
                 costs.raise(Cost::CatchUpMs, ms_since(late_start));
             } else if let Some(slot) = oldest_lacked {
-                costs.raise(
-                    Cost::HonestDelayMs,
-                    ms_since(scenario.start_of(slot) + senders::SENDING),
-                );
+                costs.raise(Cost::HonestDelayMs, ms_since(scenario.start_of(slot)));
             }
             if at.now <= scenario.start_of(ATTACK_BEGINS) {
                 watch.cpu = Duration::ZERO;

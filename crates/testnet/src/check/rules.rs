@@ -203,7 +203,8 @@ impl StreamRules {
                 }
                 let told = plan.lie.and_then(Lie::conflict_kind);
                 // Between two versions, a set can also fail to chain to its rival's neighbour.
-                let fits = is_any_lie || told == Some(&conflict.kind)
+                let fits = is_any_lie
+                    || told == Some(&conflict.kind)
                     || (plan.lie == Some(Lie::Split) && conflict.kind == "chain");
                 require(
                     fits,

@@ -1,5 +1,5 @@
-//! The file that `solana leader-schedule --output json` writes. It is read as a stream, because an
-//! epoch's file is twenty times the size of the schedule in it.
+//! The file that `solana leader-schedule --output json` writes, or a `getLeaderSchedule` reply. It
+//! is read as a stream, because an epoch's file is twenty times the size of the schedule in it.
 
 use std::error::Error;
 use std::fmt;
@@ -9,7 +9,7 @@ use std::path::Path;
 
 use foldhash::HashMap;
 use serde::Deserialize;
-use serde::de::{self, Deserializer, SeqAccess, Visitor};
+use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 use super::{Builder, Schedule, ScheduleError};
 use crate::PublicKey;
@@ -17,14 +17,66 @@ use crate::PublicKey;
 const SLOTS_PER_EPOCH: u64 = 432_000;
 const UTF8_MARK: &[u8] = b"\xEF\xBB\xBF";
 
-#[derive(Deserialize)]
-#[serde(
-    expecting = "an object with \"leaderScheduleEntries\", as `solana leader-schedule --output json` writes"
-)]
+const NO_FIRST_SLOT: &str = "a getLeaderSchedule reply does not name its epoch, so end the file's \
+    name with the epoch's first slot, as in leaders@864000.json";
+const EXPECTED: &str = "an object with \"leaderScheduleEntries\", as `solana leader-schedule \
+    --output json` writes, or a getLeaderSchedule reply";
+
+/// Reads either kind of document. A reply counts its slots from the start of an epoch that it does
+/// not name, which is `first_slot`.
+#[derive(Clone, Copy)]
 struct Document {
-    #[serde(rename = "leaderScheduleEntries", deserialize_with = "read_entries")]
-    entries: Builder,
+    first_slot: Option<u64>,
 }
+
+impl<'de> DeserializeSeed<'de> for Document {
+    type Value = Builder;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Builder, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Document {
+    type Value = Builder;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(EXPECTED)
+    }
+
+    fn visit_unit<E: de::Error>(self) -> Result<Builder, E> {
+        Err(E::custom("the reply is null, so the RPC node does not know that epoch"))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Builder, A::Error> {
+        let mut builder: Option<Builder> = None;
+        while let Some(name) = map.next_key::<String>()? {
+            match (name.as_str(), name.parse()) {
+                ("leaderScheduleEntries", _) => builder = Some(map.next_value::<Entries>()?.0),
+                ("result", _) => builder = Some(map.next_value_seed(self)?),
+                ("error", _) => {
+                    let error = map.next_value::<serde_json::Value>()?;
+                    return Err(de::Error::custom(format!("the RPC call failed: {error}")));
+                }
+                (_, Ok(leader)) => {
+                    let first = self.first_slot.ok_or_else(|| de::Error::custom(NO_FIRST_SLOT))?;
+                    let offsets = map.next_value::<Vec<u32>>()?.into_iter();
+                    let slots = offsets.map(|offset| (first.saturating_add(offset.into()), leader));
+                    builder.get_or_insert_default().extend(slots);
+                }
+                // In a reply's result, a mistyped key would silently leave its slots out.
+                (_, Err(error)) if name.len() >= 32 => {
+                    return Err(de::Error::custom(format!("leader {name:?}: {error}")));
+                }
+                _ => drop(map.next_value::<IgnoredAny>()?),
+            }
+        }
+        builder.ok_or_else(|| de::Error::custom(format!("expected {EXPECTED}")))
+    }
+}
+
+#[derive(Deserialize)]
+struct Entries(#[serde(deserialize_with = "read_entries")] Builder);
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object with \"slot\" and \"leader\"")]
@@ -34,9 +86,9 @@ struct Entry {
 }
 
 fn read_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Builder, D::Error> {
-    struct Entries;
+    struct EachEntry;
 
-    impl<'de> Visitor<'de> for Entries {
+    impl<'de> Visitor<'de> for EachEntry {
         type Value = Builder;
 
         fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -64,7 +116,7 @@ fn read_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Builder, D
         }
     }
 
-    deserializer.deserialize_seq(Entries)
+    deserializer.deserialize_seq(EachEntry)
 }
 
 fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
@@ -78,13 +130,17 @@ fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
         start if start.starts_with(UTF8_MARK) => reader.consume(UTF8_MARK.len()),
         _ => {}
     }
-    let document: Document =
-        serde_json::from_reader(reader).map_err(|error| match error.classify() {
-            serde_json::error::Category::Syntax => format!("not valid JSON: {error}"),
-            serde_json::error::Category::Eof => format!("the file is cut short: {error}"),
-            _ => error.to_string(),
-        })?;
-    let schedule = document.entries.finish_strictly()?;
+    let name = path.file_stem().and_then(|name| name.to_str());
+    let first_slot = name.and_then(|name| name.rsplit_once('@')?.1.parse().ok());
+    let mut json = serde_json::Deserializer::from_reader(reader);
+    let builder = Document { first_slot }.deserialize(&mut json);
+    let builder = builder.and_then(|builder| json.end().map(|()| builder));
+    let builder = builder.map_err(|error| match error.classify() {
+        serde_json::error::Category::Syntax => format!("not valid JSON: {error}"),
+        serde_json::error::Category::Eof => format!("the file is cut short: {error}"),
+        _ => error.to_string(),
+    })?;
+    let schedule = builder.finish_strictly()?;
     if schedule.is_empty() { Err("it schedules no slot".into()) } else { Ok(schedule) }
 }
 
@@ -108,6 +164,8 @@ fn write(schedule: &Schedule, path: &Path) -> std::io::Result<()> {
 
 impl Schedule {
     /// Reads a schedule file. Slots may be in any order. A file with none, or with two leaders for one, is an error.
+    ///
+    /// The name of a `getLeaderSchedule` reply must end in `@` and its epoch's first slot, before the extension.
     pub fn from_file(path: impl AsRef<Path>) -> Result<Self, ScheduleError> {
         let path = path.as_ref();
         read(path)

@@ -87,3 +87,28 @@ fn a_bad_file_is_named_with_its_cause() {
     }
     assert!(Schedule::from_file("absent.json").unwrap_err().to_string().contains("absent.json"));
 }
+
+#[test]
+fn an_rpc_reply_counts_from_the_slot_in_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let load = |name: &str, text: &str| {
+        std::fs::write(folder.path().join(name), text).unwrap();
+        Schedule::from_file(folder.path().join(name)).map_err(|error| error.to_string())
+    };
+    let result = format!(r#"{{"{}": [0, 3], "{}": [1, 2]}}"#, key(1), key(2));
+    let reply = format!(r#"{{"jsonrpc": "2.0", "result": {result}, "id": 1}}"#);
+    for text in [&reply, &result] {
+        let expected = schedule(&[(500, 1), (501, 2), (502, 2), (503, 1)]);
+        assert_eq!(load("leaders@500.json", text), Ok(expected));
+    }
+    for (name, text, cause) in [
+        ("500.json", reply.as_str(), "first slot"),
+        ("a@0.json", &reply.replace("[1, 2]", "[1, 3]"), "slot 3 has two leaders"),
+        ("a@0.json", &reply.replace(&key(2).to_string(), &"0".repeat(44)), "base58"),
+        ("a@0.json", r#"{"jsonrpc": "2.0", "result": null, "id": 1}"#, "does not know that epoch"),
+        ("a@0.json", r#"{"error": {"code": -32005, "message": "Node is behind"}}"#, "is behind"),
+    ] {
+        let message = load(name, text).unwrap_err();
+        assert!(message.contains(cause), "{message}");
+    }
+}

@@ -14,8 +14,15 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut builder =
         tonic_prost_build::configure().build_transport(false).bytes(".").btree_map(".");
-    for message in ["NodeStatus", "Window", "ScheduleStatus", "LogStatus", "PeerStatus", "Latency"]
-    {
+    for message in [
+        "NodeStatus",
+        "Window",
+        "ScheduleStatus",
+        "LogStatus",
+        "PeerStatus",
+        "MemberStatus",
+        "Latency",
+    ] {
         builder = builder
             .message_attribute(format!(".keelway.v1.{message}"), "#[derive(serde::Serialize)]");
     }

@@ -44,6 +44,10 @@ impl Backend for NoHost {
     fn set_root(&self, _: Option<u64>) -> Result<proto::Window, Refusal> {
         Err(Refusal::Stopping)
     }
+    fn set_identity(&self, _: [u8; 32]) -> Result<proto::MemberStatus, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
         Err(Refusal::Stopping)
     }

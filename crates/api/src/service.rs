@@ -9,9 +9,10 @@ use futures_util::{
 };
 use keelway_pool::Queue;
 use keelway_proto::{
-    BlockPart, EventBatch, FetchBlockRequest, NodeStatus, Refusal, ReloadReply, ReloadRequest,
-    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
-    SubscribeRequest, Window, keelway_server::Keelway,
+    BlockPart, EventBatch, FetchBlockRequest, MemberStatus, NodeStatus, Refusal, ReloadReply,
+    ReloadRequest, SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest,
+    SubmitFragmentsReply, SubmitFragmentsRequest, SubscribeRequest, Window,
+    keelway_server::Keelway,
 };
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
@@ -93,6 +94,12 @@ impl<B: Backend> Keelway for Service<B> {
 
     async fn reload(&self, _: Request<ReloadRequest>) -> Reply<ReloadReply> {
         Ok(Response::new(self.backend.reload().await?))
+    }
+
+    async fn set_identity(&self, request: Request<SetIdentityRequest>) -> Reply<MemberStatus> {
+        let seed = request.into_inner().seed[..].try_into();
+        let seed = seed.map_err(|_| Refusal::Invalid("a seed is 32 bytes".into()))?;
+        Ok(Response::new(self.backend.set_identity(seed)?))
     }
 }
 

@@ -73,6 +73,10 @@ impl Backend for FakeHost {
         Ok(proto::Window { root, ..proto::Window::default() })
     }
 
+    fn set_identity(&self, _: [u8; 32]) -> Result<proto::MemberStatus, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {
         Err(Refusal::Invalid("épocha.json: not a schedule".into()))
     }

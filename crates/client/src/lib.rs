@@ -147,9 +147,15 @@ impl Client {
         Ok(self.connect().await?.set_root(proto::SetRootRequest { slot }).await?.into_inner())
     }
 
-    /// Makes the node read its schedule and peer files again.
+    /// Makes the node read its config, schedule and peer files again.
     pub async fn reload(&self) -> Result<proto::ReloadReply, Error> {
         Ok(self.connect().await?.reload(proto::ReloadRequest {}).await?.into_inner())
+    }
+
+    /// Switches the node to the key with this secret seed. With a listed key it becomes that member.
+    pub async fn set_identity(&self, seed: [u8; 32]) -> Result<proto::MemberStatus, Error> {
+        let request = proto::SetIdentityRequest { seed: Bytes::copy_from_slice(&seed) };
+        Ok(self.connect().await?.set_identity(request).await?.into_inner())
     }
 
     async fn connect(&self) -> Result<KeelwayClient<Channel>, Error> {

@@ -29,6 +29,9 @@ pub enum NodeError {
     /// There is a peer list, but no key to prove to the peers.
     #[error("`peers` is set, so `identity` must name this node's keypair file")]
     NoIdentity,
+    /// A node that stands alone has no identity to switch, and can't gain or lose its list.
+    #[error("the node must be started with `peers`, and keep it, for that")]
+    NoPeers,
     /// The data folder can't be used, or a write to it failed.
     #[error(transparent)]
     Ledger(#[from] LedgerError),

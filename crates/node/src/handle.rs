@@ -7,14 +7,15 @@ use bytes::Bytes;
 use keelway_api::{
     Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, WaitingBlock, proto,
 };
-use keelway_fragment::{Fragment, Root, Schedule, ScheduleError};
+use keelway_fragment::{Fragment, Keypair, Root, Schedule, ScheduleError, Signer};
 use keelway_pool::Queue;
 use keelway_reassembly::{TipSource, Window};
 
 use crate::cluster::Cluster;
 use crate::core::Core;
 use crate::monitor::status;
-use crate::{NodeError, fetch, schedules};
+use crate::reload::Reloads;
+use crate::{NodeError, fetch};
 
 /// A running node's controls. Clones are cheap, and work from any thread.
 ///
@@ -24,6 +25,7 @@ use crate::{NodeError, fetch, schedules};
 pub struct NodeHandle {
     pub(crate) core: Arc<Core>,
     pub(crate) cluster: Arc<Cluster>,
+    pub(crate) reloads: Arc<Reloads>,
 }
 
 impl NodeHandle {
@@ -81,22 +83,16 @@ impl NodeHandle {
         Ok(())
     }
 
-    /// Reads the schedule files and the peer list again, blocking meanwhile. If any of them is bad,
-    /// nothing changes.
-    pub fn reload(&self) -> Result<proto::ReloadReply, NodeError> {
-        let _changing = self.core.schedule_change.lock();
-        let schedule =
-            schedules::merge_files(self.schedule_still_needed(), &self.core.settings.schedule)?;
-        let peers = self.cluster.reload()?;
-        *self.core.schedule.lock() = Arc::new(schedule);
-        let schedule = status::schedule(&self.core);
-        tracing::info!(schedule.last_slot, "reloaded");
-        Ok(proto::ReloadReply { schedule: Some(schedule), peers })
+    /// Switches the node's key. With a listed key it takes that member's place, from any node that
+    /// has it. With another it follows its `primary` as a spare.
+    pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<proto::MemberStatus, NodeError> {
+        self.cluster.set_identity(signer)
     }
 
     /// Counts, latencies and state. It never waits for the disk.
     pub fn status(&self) -> NodeStatus {
-        NodeStatus { peers: self.cluster.status(), ..status::of(&self.core) }
+        let reload_refusal = self.reloads.refusal.lock().clone();
+        self.cluster.status(NodeStatus { reload_refusal, ..status::of(&self.core) })
     }
 
     /// Whether the node can log, or else why not.
@@ -138,7 +134,7 @@ impl NodeHandle {
     }
 
     /// Past epochs are let go, or a year of them would outgrow the memory limit.
-    fn schedule_still_needed(&self) -> Schedule {
+    pub(crate) fn schedule_still_needed(&self) -> Schedule {
         let (schedule, first) = (self.core.schedule(), self.core.window().expire_below);
         let needed = schedule.iter().filter(|&(slot, _)| slot >= first);
         Schedule::from_leaders(needed.map(|(slot, leader)| (slot, *leader)))
@@ -167,6 +163,11 @@ impl Backend for ApiBackend {
 
     fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
         Ok(self.0.set_root(slot))
+    }
+
+    fn set_identity(&self, seed: [u8; 32]) -> Result<proto::MemberStatus, Refusal> {
+        let switched = self.0.set_identity(Arc::new(Keypair::from_seed(seed)));
+        switched.map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {

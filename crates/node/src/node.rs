@@ -26,6 +26,7 @@ use crate::ledger_queue::LedgerQueue;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
 use crate::owner_thread::OwnerThread;
+use crate::reload::{Reloads, SettingsSource};
 use crate::settings::MemoryPlan;
 use crate::udp::Port;
 use crate::{NodeError, NodeHandle, Settings, schedules};
@@ -39,6 +40,8 @@ pub struct Host {
     pub schedule: Option<Schedule>,
     /// Holds the log, in place of the data folder, which still holds the node's other files.
     pub disk: Option<Arc<dyn Disk>>,
+    /// Gives the settings again at each [reload](NodeHandle::reload).
+    pub settings: Option<SettingsSource>,
 }
 
 /// A running node. It derefs to its [`NodeHandle`], and dropping it is a clean stop.
@@ -66,13 +69,15 @@ impl Node {
         };
         let metrics = settings.metrics.map(bind_metrics).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
+        let reloads =
+            Arc::new(Reloads { source: host.settings.clone(), refusal: Mutex::default() });
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
         let server = Server::bind(&core.settings.api_socket_path())?;
 
         // From here on, an early return drops the node, which stops what has started.
         let mut node = Self {
-            handle: NodeHandle { core, cluster: Arc::new(cluster) },
+            handle: NodeHandle { core, cluster, reloads },
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
             threads: Vec::new(),
         };

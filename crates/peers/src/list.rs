@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write as _};
 use std::io::Read;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -53,6 +53,9 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// The address `unknown`. Nothing is sent there, and the peer is found once it greets.
+    pub const UNKNOWN: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+
     /// A peer with one stake for all slots.
     pub fn new(identity: PublicKey, address: SocketAddr, stake: u64) -> Self {
         let stakes = Box::new([StakeChange { from_slot: 0, stake: Some(stake) }]);
@@ -77,7 +80,8 @@ impl Peer {
         };
         let identity =
             identity.parse().map_err(|_| format!("{identity:?} is not a base58 public key"))?;
-        let address = address.parse().map_err(|_| {
+        let parsed = if address == "unknown" { Ok(Self::UNKNOWN) } else { address.parse() };
+        let address = parsed.map_err(|_| {
             format!("{address:?} is not an IP address with a port, such as 192.0.2.1:8001")
         })?;
         let mut words: Vec<_> = words.collect();
@@ -90,7 +94,8 @@ impl Peer {
 
     fn check(&self) -> Result<(), String> {
         let ip = self.address.ip();
-        if self.address.port() == 0 || ip.is_unspecified() || ip.is_multicast() {
+        let is_unusable = self.address.port() == 0 || ip.is_unspecified() || ip.is_multicast();
+        if is_unusable && self.address != Self::UNKNOWN {
             Err(format!("{} can't be reached at {}", self.identity, self.address))
         } else if self.stakes.is_empty() {
             Err(format!("{} has no stake", self.identity))
@@ -126,6 +131,13 @@ impl From<String> for PeerListError {
     }
 }
 
+impl PeerListError {
+    /// Names the file that the list came from.
+    pub fn of_file(self, path: Option<&Path>) -> Self {
+        Self { path: path.map(Into::into), ..self }
+    }
+}
+
 /// A checked list, sorted by identity, with its relay trees.
 #[derive(Debug)]
 pub struct PeerList {
@@ -156,7 +168,8 @@ impl PeerList {
         // A member that changes its key keeps its address.
         for &slot in &first_slots {
             let mut taken = BTreeSet::new();
-            let mut members = peers.iter().filter(|peer| peer.stake_at(slot).is_some());
+            let known = peers.iter().filter(|peer| peer.address != Peer::UNKNOWN);
+            let mut members = known.filter(|peer| peer.stake_at(slot).is_some());
             if let Some(peer) = members.find(|peer| !taken.insert(peer.address)) {
                 return Err(format!("address {} is listed twice", peer.address).into());
             }
@@ -190,14 +203,6 @@ impl PeerList {
         }
         let text = str::from_utf8(&bytes).map_err(|_| named("is not UTF-8 text".into()))?;
         Self::parse(text).map_err(|error| named(error.cause))
-    }
-
-    /// Reads the list of a node, which must itself be on it.
-    pub fn for_member(path: &Path, identity: &PublicKey) -> Result<Self, PeerListError> {
-        let list = Self::from_file(path)?;
-        let cause = format!("has no line for this node, whose identity is {identity}");
-        list.index_of(identity).ok_or(PeerListError { path: Some(path.to_owned()), cause })?;
-        Ok(list)
     }
 
     /// Writes the list in the form that [`Self::from_file`] reads.
@@ -273,7 +278,10 @@ impl PeerList {
 impl fmt::Display for PeerList {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for peer in &self.peers {
-            write!(out, "{} {}", peer.identity, peer.address)?;
+            match peer.address {
+                Peer::UNKNOWN => write!(out, "{} unknown", peer.identity)?,
+                address => write!(out, "{} {address}", peer.identity)?,
+            }
             for change in &peer.stakes {
                 match change.stake {
                     Some(stake) => write!(out, " {stake}")?,

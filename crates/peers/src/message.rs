@@ -13,7 +13,7 @@ use keelway_fragment::{Positions, Root};
 use sha2::{Digest, Sha256};
 
 /// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 /// The largest encoded [`Call`]: a proof of 134 fragments fits.
 pub const MAX_CALL_BYTES: usize = 192 << 10;
 /// The largest encoded [`Reply`]: eight proofs fit, and so do the sets of one request.

@@ -11,7 +11,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use keelway_fragment::Schedule;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_peers::local::{Chain, LocalLog};
-use keelway_peers::net::{Endpoint, Host, Parts, Service};
+use keelway_peers::net::{Directory, Endpoint, Host, Membership, Parts, Service};
 use keelway_peers::repair::{Readiness, View};
 use keelway_peers::{Call, Counter, Counters, Peer, PeerList, Proof, Request};
 use keelway_signature::Keypair;
@@ -77,17 +77,23 @@ impl Served {
         let peer = |(node, ip)| Peer::new(key(node).public(), (ip, node + 1).into(), 1);
         let list = PeerList::new((0..).zip(addresses).map(peer).collect()).unwrap();
         let log = Log::open(Arc::new(SimDisk::new(1)), Options::new(7, 1 << 20)).unwrap();
-        let service = Service::new(Parts {
-            host: BusyHost {
-                log: LocalLog::new(Archive::new(log.reader())),
-                fed: served.fed.clone(),
+        let service = Service::new(
+            Parts {
+                host: BusyHost {
+                    log: LocalLog::new(Archive::new(log.reader())),
+                    fed: served.fed.clone(),
+                },
+                directory: Directory::new(
+                    Membership::new(endpoint(0), list.into()),
+                    served.address,
+                )
+                .unwrap(),
+                readiness: watch::Sender::new(Readiness::Ready),
+                serve_bytes_per_s: 1 << 20,
+                counters: served.counters.clone(),
             },
-            endpoint: endpoint(0),
-            list: watch::channel(Arc::new(list)).1,
-            readiness: watch::Sender::new(Readiness::Ready),
-            serve_bytes_per_s: 1 << 20,
-            counters: served.counters.clone(),
-        });
+            || 0,
+        );
         tokio::spawn(service.run(listener));
         served
     }

@@ -61,6 +61,11 @@ impl Keypair {
         self.write_file(path).map_err(|cause| KeypairError { path: path.into(), cause })
     }
 
+    /// The secret half, for [`Self::from_seed`].
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
     /// The public half.
     pub fn public(&self) -> PublicKey {
         PublicKey(self.0.verifying_key().to_bytes())

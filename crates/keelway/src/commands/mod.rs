@@ -6,12 +6,14 @@ use std::process::ExitCode;
 mod bench;
 mod chain;
 mod completions;
+mod control;
 mod doctor;
 mod fetch;
 mod findings;
 mod init;
 mod log;
 mod node;
+mod peers;
 mod playback;
 mod proof;
 mod replay;
@@ -32,6 +34,12 @@ pub enum Command {
     Doctor(doctor::Args),
     /// Show what a running node is doing
     Status(status::Args),
+    /// Have a running node read its config, schedules and peer list again
+    Reload(control::ReloadArgs),
+    /// Switch a running node's key; a listed key makes it that member
+    SetIdentity(control::SetIdentityArgs),
+    /// Make a peer list
+    Peers(peers::Args),
     /// Print a running node's events as they come
     Tail(tail::Args),
     /// Get a block by slot and id, from the log or from peers
@@ -59,6 +67,9 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Status(args) => status::run(args),
+            Self::Reload(args) => control::reload(args),
+            Self::SetIdentity(args) => control::set_identity(args),
+            Self::Peers(args) => peers::run(args),
             Self::Tail(args) => tail::run(args),
             Self::Fetch(args) => fetch::run(args),
             Self::Slot(args) => slot::run(args),

@@ -2,8 +2,9 @@
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
+use std::sync::Arc;
 
-use keelway_node::{Node, NodeHandle, SettingsArgs};
+use keelway_node::{Host, Node, NodeHandle, SettingsArgs};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -32,7 +33,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     start_logging(args.log_format, args.log_level);
     let settings = args.settings.load()?;
     keelway_node::trim_heaps_near(settings.memory_limit)?;
-    let node = Node::start(settings)?;
+    let host = Host { settings: Some(Arc::new(move || args.settings.load())), ..Host::default() };
+    let node = Node::start_with(settings, host)?;
     let handle = node.handle();
     std::thread::Builder::new().name("kw-signals".into()).spawn(move || obey(signals, &handle))?;
     notify(NotifyState::Ready);

@@ -2,35 +2,27 @@
 //! never delays a consumer.
 
 use std::net::TcpListener;
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use keelway_api::proto::PeerStatus;
-use keelway_fragment::{PublicKey, Signer};
+use keelway_api::proto::{MemberStatus, PeerStatus};
+use keelway_fragment::Signer;
 use keelway_peers::draft::Draft;
 use keelway_peers::local::LocalLog;
-use keelway_peers::net::{Endpoint, Parts, Service};
+use keelway_peers::net::{Directory, Endpoint, Membership, Parts, Service};
 use keelway_peers::repair::Readiness;
-use keelway_peers::{Counter, Counters, PeerList};
+use keelway_peers::{Counter, Counters, PeerList, PeerListError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, watch};
 
 use super::host::PeerHost;
-use crate::NodeError;
 use crate::core::Core;
-
-/// Threads that rebuild fragments for peers, and check fetched blocks.
-const MOST_SERVING_THREADS: usize = 4;
-/// Added to their niceness: when cores are short, live traffic goes first.
-const SERVING_NICENESS: i32 = 5;
+use crate::{NodeError, Settings};
 
 pub struct Member {
-    pub identity: PublicKey,
-    pub list_path: PathBuf,
-    pub list: watch::Sender<Arc<PeerList>>,
+    pub directory: Arc<Directory>,
     service: Arc<Service<PeerHost>>,
     counters: Arc<Counters>,
-    runtime: Handle,
+    pub runtime: Handle,
     stop: Arc<Notify>,
 }
 
@@ -41,13 +33,16 @@ impl Member {
     /// Reads the list and binds the port. From here on the node is catching up.
     pub fn new(
         core: &Arc<Core>,
-        list_path: PathBuf,
         signer: Arc<dyn Signer>,
         counters: Arc<Counters>,
     ) -> Result<(Self, Run), NodeError> {
-        let (settings, identity) = (&core.settings, signer.public());
-        let list = watch::Sender::new(Arc::new(PeerList::for_member(&list_path, &identity)?));
+        let settings = &core.settings;
         let address = settings.peer_listen.unwrap_or(core.port.address);
+        let membership = Membership::new(endpoint(core, signer), read_list(settings)?);
+        let membership =
+            Membership { primary: settings.primary, spares: settings.spares.clone(), ..membership };
+        let directory = Directory::new(membership, settings.advertise.unwrap_or(core.port.address))
+            .map_err(in_list(settings))?;
         let listener = TcpListener::bind(address)
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .map_err(|cause| NodeError::Bind { setting: "peer-listen", address, cause })?;
@@ -61,23 +56,18 @@ impl Member {
                 readiness.peers = Err("the host has not set the tip yet".into());
             }),
         }
-        let service = Service::new(Parts {
+        let parts = Parts {
             host: PeerHost { core: core.clone(), log: LocalLog::new(core.archive.clone()) },
-            endpoint: Endpoint::new(signer, settings.chain_version).with_source(address.ip()),
-            list: list.subscribe(),
+            directory: directory.clone(),
             readiness,
             serve_bytes_per_s: settings.serve_rate.0,
             counters: counters.clone(),
-        });
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .max_blocking_threads(MOST_SERVING_THREADS)
-            .thread_name("kw-serve")
-            .on_thread_start(yield_to_live_traffic)
-            .build()?;
+        };
+        let tip_core = core.clone();
+        let service = Service::new(parts, move || tip_core.window().tip);
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, handle) = (Arc::new(Notify::new()), runtime.handle().clone());
-        let member = Self { identity, list_path, list, service, counters, runtime: handle, stop };
-        member.check_address(core);
+        let member = Self { directory, service, counters, runtime: handle, stop };
 
         let (core, service, stop) = (core.clone(), member.service.clone(), member.stop.clone());
         let run = async move {
@@ -99,13 +89,29 @@ impl Member {
         self.stop.notify_one();
     }
 
-    /// Warns if the list sends others somewhere else than where this node thinks it is.
-    pub fn check_address(&self, core: &Core) {
-        let expected = core.settings.advertise.unwrap_or(core.port.address);
-        if let Some(me) = self.list.borrow().find(&self.identity)
-            && !me.is_at(expected)
-        {
-            tracing::warn!(listed = %me.address, %expected, "the peer list gives another address for this node; mend the list, or set `advertise`");
+    /// A bad list changes nothing.
+    pub fn reload(&self, settings: &Settings) -> Result<(), NodeError> {
+        let list = read_list(settings)?;
+        self.directory
+            .reload(list, settings.primary, settings.spares.clone())
+            .map_err(in_list(settings))
+    }
+
+    pub fn set_identity(&self, core: &Core, signer: Arc<dyn Signer>) -> Result<(), NodeError> {
+        self.directory.take_over(endpoint(core, signer)).map_err(in_list(&core.settings))
+    }
+
+    pub fn place(&self, tip: u64) -> MemberStatus {
+        let it = self.directory.summary();
+        let placement = self.directory.placement().borrow().clone();
+        MemberStatus {
+            role: placement.role.to_string(),
+            member_address: it.member_address.to_string(),
+            listed_address: it.listed_address.to_string(),
+            spares: placement.spares.iter().map(ToString::to_string).collect(),
+            moved_members: it.moved_members as u32,
+            stakes_fingerprint: format!("{:016x}", placement.list.fingerprint(tip)),
+            differing_peers: it.differing_peers.iter().map(ToString::to_string).collect(),
         }
     }
 
@@ -119,7 +125,7 @@ impl Member {
     pub fn status(&self) -> PeerStatus {
         let count = |counter| self.counters.get(counter);
         PeerStatus {
-            listed: self.list.borrow().peers().len() as u32 - 1,
+            listed: self.directory.summary().other_members as u32,
             connected: self.service.partner_count() as u32,
             relay_packets: count(Counter::RelayPackets),
             relay_bytes: count(Counter::RelayBytes),
@@ -152,7 +158,15 @@ fn publish(core: &Core, state: &Readiness) {
     core.change_readiness(|readiness| readiness.peers = verdict);
 }
 
-fn yield_to_live_traffic() {
-    // On Linux this affects the calling thread alone.
-    let _ = rustix::process::nice(SERVING_NICENESS);
+fn read_list(settings: &Settings) -> Result<Arc<PeerList>, NodeError> {
+    Ok(Arc::new(PeerList::from_file(settings.peers.as_ref().ok_or(NodeError::NoPeers)?)?))
+}
+
+fn in_list(settings: &Settings) -> impl Fn(PeerListError) -> NodeError {
+    |error| error.of_file(settings.peers.as_deref()).into()
+}
+
+fn endpoint(core: &Core, signer: Arc<dyn Signer>) -> Endpoint {
+    let source = core.settings.peer_listen.unwrap_or(core.port.address);
+    Endpoint::new(signer, core.settings.chain_version).with_source(source.ip())
 }

@@ -3,20 +3,23 @@
 mod host;
 mod member;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_api::proto;
+use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{Signer, peek_key};
+use keelway_peers::Counters;
 use keelway_peers::draft::Draft;
+use keelway_peers::net::Role;
 use keelway_peers::relay::{Relay, Routes};
-use keelway_peers::{Counters, PeerList};
 use keelway_reassembly::Origin;
+use parking_lot::Mutex;
 
 use self::member::{Member, Run};
-use crate::NodeError;
 use crate::core::Core;
+use crate::{NodeError, Settings};
 
 /// The host's fragments are fed in runs of this many, so that the relay's queue can't overflow.
 const SUBMIT_RUN: usize = 2048;
@@ -27,6 +30,7 @@ pub struct Cluster {
     /// `None` if there is nobody to pass fragments to.
     pub relay: Option<Relay>,
     member: Option<Member>,
+    forward_to: Mutex<Vec<SocketAddr>>,
 }
 
 impl Cluster {
@@ -34,20 +38,25 @@ impl Cluster {
     pub fn new(
         core: Arc<Core>,
         signer: Option<Arc<dyn Signer>>,
-    ) -> Result<(Self, Option<Run>), NodeError> {
+    ) -> Result<(Arc<Self>, Option<Run>), NodeError> {
         let counters = Arc::<Counters>::default();
-        let join = |path| {
-            let signer = signer.ok_or(NodeError::NoIdentity)?;
-            Member::new(&core, path, signer, counters.clone())
-        };
-        let (member, run) = core.settings.peers.clone().map(join).transpose()?.unzip();
-        let mut cluster = Self { core, relay: None, member };
-        if cluster.member.is_some() || !cluster.core.settings.forward_to.is_empty() {
-            // Weak, so that the relay's thread does not keep the node's port taken.
-            let core = Arc::downgrade(&cluster.core);
-            let tip = move || core.upgrade().map_or(0, |core| core.window().tip);
-            let (owners, listen) = (cluster.core.inboxes.len(), cluster.core.port.address.ip());
-            cluster.relay = Some(Relay::start(cluster.routes(), owners, listen, tip, counters)?);
+        let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, counters.clone());
+        let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
+        // Weak, so that the relay's thread does not keep the node's port taken.
+        let weak = Arc::downgrade(&core);
+        let tip = move || weak.upgrade().map_or(0, |core| core.window().tip);
+        let (owners, listen) = (core.inboxes.len(), core.port.address.ip());
+        let relay = Relay::start(Routes::new(None, Vec::new()), owners, listen, tip, counters)?;
+        let forward_to = Mutex::new(core.settings.forward_to.clone());
+        let cluster = Arc::new(Self { core, relay: Some(relay), member, forward_to });
+        cluster.set_routes();
+        if let Some(member) = &cluster.member {
+            let (cluster, mut placement) = (cluster.clone(), member.directory.placement());
+            member.runtime.spawn(async move {
+                while placement.changed().await.is_ok() {
+                    cluster.set_routes();
+                }
+            });
         }
         Ok((cluster, run))
     }
@@ -56,18 +65,33 @@ impl Cluster {
         self.member.iter().for_each(Member::stop);
     }
 
-    /// Reads the peer list again, and returns how many other peers it has. A bad file changes nothing.
-    pub fn reload(&self) -> Result<u32, NodeError> {
-        let Some(member) = &self.member else { return Ok(0) };
-        let list = PeerList::for_member(&member.list_path, &member.identity)?;
-        member.list.send_replace(Arc::new(list));
-        member.check_address(&self.core);
-        self.relay.iter().for_each(|relay| relay.set_routes(self.routes()));
-        Ok(member.status().listed)
+    /// Takes reloaded settings, and returns how many other peers are listed. A bad list changes nothing.
+    pub fn reload(&self, settings: &Settings) -> Result<u32, NodeError> {
+        match &self.member {
+            Some(member) => member.reload(settings)?,
+            None if settings.peers.is_some() => return Err(NodeError::NoPeers),
+            None => {}
+        }
+        self.forward_to.lock().clone_from(&settings.forward_to);
+        self.set_routes();
+        Ok(self.member.as_ref().map_or(0, |member| member.status().listed))
     }
 
-    pub fn status(&self) -> Option<proto::PeerStatus> {
-        self.member.as_ref().map(Member::status)
+    pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<MemberStatus, NodeError> {
+        let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
+        member.set_identity(&self.core, signer)?;
+        Ok(member.place(self.core.window().tip))
+    }
+
+    /// Adds the cluster's part to `status`.
+    pub fn status(&self, status: NodeStatus) -> NodeStatus {
+        let Some(member) = &self.member else { return status };
+        NodeStatus {
+            identity: member.directory.identity().to_string(),
+            member: Some(member.place(status.window.unwrap_or_default().tip)),
+            peers: Some(member.status()),
+            ..status
+        }
     }
 
     /// Feeds the host's own fragments to the owners, which verify them and start them down the tree.
@@ -89,8 +113,15 @@ impl Cluster {
         }
     }
 
-    fn routes(&self) -> Routes {
-        let member = self.member.as_ref().map(|me| (me.list.borrow().clone(), me.identity));
-        Routes::new(member, self.core.settings.forward_to.clone())
+    fn set_routes(&self) {
+        // Held throughout, so that an older view can't be set after a newer one.
+        let forward_to = self.forward_to.lock();
+        let placement = self.member.as_ref().map(|it| it.directory.placement().borrow().clone());
+        let spares = placement.iter().flat_map(|placement| &placement.spares);
+        let addresses = forward_to.iter().chain(spares).copied().collect();
+        let member =
+            placement.filter(|it| it.role != Role::Spare).map(|it| (it.list, it.signer.public()));
+        let routes = Routes::new(member, addresses);
+        self.relay.iter().for_each(|relay| relay.set_routes(routes.clone()));
     }
 }

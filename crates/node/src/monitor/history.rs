@@ -17,6 +17,7 @@ pub type Tally = BTreeMap<&'static str, u64>;
 #[derive(Clone)]
 pub struct History {
     pub blocks: u64,
+    pub repaired_sets: u64,
     pub last_block_slot: Option<u64>,
     pub last_block_unix_ms: Option<u64>,
     pub abandoned: Tally,
@@ -39,6 +40,7 @@ impl History {
     pub fn new(log_limit_bytes: u64) -> Self {
         Self {
             blocks: 0,
+            repaired_sets: 0,
             last_block_slot: None,
             last_block_unix_ms: None,
             abandoned: zeros(AbandonReason::VARIANTS),
@@ -70,7 +72,10 @@ impl History {
         for Logged { record, .. } in logged {
             match record {
                 Record::Started { .. } => commit.has_mark = true,
-                Record::Set(set) => self.log_latency.record(age(set.received_unix_us, now)),
+                Record::Set(set) => {
+                    self.repaired_sets += u64::from(set.repaired > 0);
+                    self.log_latency.record(age(set.received_unix_us, now));
+                }
                 Record::Event { event, .. } => {
                     commit.has_events = true;
                     self.note_event(event, now);

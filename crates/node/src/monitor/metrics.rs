@@ -53,6 +53,7 @@ impl Snapshot {
         let status = &self.status;
         page.counters("packets", "Packets, each under one outcome.", "outcome", &status.outcomes)?;
         page.counter("recoveries", "Sets recovered.", status.recoveries)?;
+        page.counter("repaired_sets", "Sets that needed a fragment from repair.", status.repaired_sets)?;
         page.counter("blocks", "Blocks completed.", status.blocks)?;
         page.counters("abandoned_slots", "Slots that will never complete.", "reason", &status.abandoned)?;
         page.counters("conflicts", "Conflicts reported.", "kind", &status.conflicts)?;
@@ -68,7 +69,8 @@ impl Snapshot {
         page.gauge("ready", "1 if consumers and peers are served.", u64::from(status.ready))?;
         page.gauge("tip_slot", "The window's tip.", tip)?;
         page.gauge("last_block_slot", "The highest slot completed.", status.last_block_slot)?;
-        page.gauge("lag_slots", "The tip minus the highest slot completed.", status.last_block_slot.map(|slot| tip.saturating_sub(slot)))?;
+        page.signed_gauge("lag_slots", "The tip minus the highest slot completed. Negative if blocks are ahead of the tip.", status.last_block_slot.map(|slot| tip.wrapping_sub(slot) as i64))?;
+        page.gauge("reload_refused", "1 if the last reload was refused.", u64::from(!status.reload_refusal.is_empty()))?;
         page.gauge("schedule_slots_left", "Slots from the tip on whose leader is known.", status.schedule.unwrap_or_default().slots_left)?;
         page.gauge("last_packet_age_seconds", "Time since a datagram last came.", self.seconds_since(status.last_packet_unix_ms))
     }
@@ -91,6 +93,12 @@ impl Snapshot {
 
     fn peers(&self, page: &mut Page) -> fmt::Result {
         let Some(peers) = &self.status.peers else { return Ok(()) };
+        if let Some(member) = &self.status.member {
+            page.gauge("spare", "1 while the node follows a member.", u64::from(member.role == "spare"))?;
+            page.gauge("spares_following", "Spares that follow this node.", member.spares.len() as u64)?;
+            page.gauge("peers_moved", "Members that are not at their listed address.", u64::from(member.moved_members))?;
+            page.gauge("peers_with_other_stakes", "Peers whose list had other stakes when last met.", member.differing_peers.len() as u64)?;
+        }
         page.gauge("peers_listed", "Peers in the list.", u64::from(peers.listed))?;
         page.gauge("peers_connected", "Peers with an open connection.", u64::from(peers.connected))?;
         page.counter("relay_packets", "Fragments passed on.", peers.relay_packets)?;
@@ -121,8 +129,11 @@ struct Page<'a>(DescriptorEncoder<'a>);
 impl Page<'_> {
     /// A gauge with no value yet is left out.
     fn gauge(&mut self, name: &str, help: &str, value: impl Into<Option<u64>>) -> fmt::Result {
-        let (name, Some(value)) = (full_name(name), value.into()) else { return Ok(()) };
-        let value = i64::try_from(value).unwrap_or(i64::MAX);
+        self.signed_gauge(name, help, value.into().map(|value| value.min(i64::MAX as u64) as i64))
+    }
+
+    fn signed_gauge(&mut self, name: &str, help: &str, value: Option<i64>) -> fmt::Result {
+        let (name, Some(value)) = (full_name(name), value) else { return Ok(()) };
         self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 

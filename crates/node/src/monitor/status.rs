@@ -30,6 +30,7 @@ pub fn of(core: &Core) -> NodeStatus {
         schedule: Some(schedule(core)),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         recoveries: counters.recoveries,
+        repaired_sets: history.repaired_sets,
         blocks: history.blocks,
         abandoned: owned(history.abandoned),
         conflicts: owned(history.conflicts),

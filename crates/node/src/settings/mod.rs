@@ -10,6 +10,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use keelway_fragment::PublicKey;
 use keelway_reassembly::{self as reassembly, SLOT_DURATION, WindowSettings};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,13 @@ pub struct Settings {
     /// Peer list; without one the node stands alone; read again on reload
     #[arg(long, value_name = "FILE")]
     pub peers: Option<PathBuf>,
+    /// The member that this node follows as a spare, while its own key is not listed
+    #[arg(long, value_name = "IDENTITY")]
+    pub primary: Option<PublicKey>,
+    /// Keys of the spares that may follow this node
+    #[arg(long, value_name = "IDENTITY")]
+    #[serde(deserialize_with = "sources::one_or_many")]
+    pub spares: Vec<PublicKey>,
     /// TCP address to bind for repair and catching up; the same as `listen` if unset
     #[arg(long, value_name = "ADDR")]
     pub peer_listen: Option<SocketAddr>,
@@ -78,7 +86,7 @@ pub struct Settings {
     /// The address at which others reach `listen`, if it differs
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
-    /// Extra addresses that get every authentic or recovered fragment once
+    /// Extra addresses that get every authentic or recovered fragment once; read again on reload
     #[arg(long, value_name = "ADDR")]
     #[serde(deserialize_with = "sources::one_or_many")]
     pub forward_to: Vec<SocketAddr>,
@@ -138,6 +146,8 @@ impl Default for Settings {
             tip: TipSource::Clock,
             identity: None,
             peers: None,
+            primary: None,
+            spares: Vec::new(),
             peer_listen: None,
             serve_rate: Size::mib(100),
             advertise: None,

@@ -112,6 +112,13 @@ impl Settings {
         text
     }
 
+    /// The names of the settings that `other` has differently.
+    pub(crate) fn differences(&self, other: &Self) -> Vec<String> {
+        let (mine, theirs, flags) = (as_table(self), as_table(other), flags());
+        let names = flags.get_arguments().map(name_of);
+        names.filter(|name| mine.get(*name) != theirs.get(*name)).map(Into::into).collect()
+    }
+
     /// Every path that is set.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let optional = [&mut self.api_socket, &mut self.identity, &mut self.peers];

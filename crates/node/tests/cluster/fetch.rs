@@ -212,7 +212,7 @@ async fn a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now() {
     };
     let schedule = Some(Schedule::from_leaders([(SLOT, key(0).public())]));
     let node =
-        Node::start_with(settings, Host { schedule, disk: Some(disk), signer: None }).unwrap();
+        Node::start_with(settings, Host { schedule, disk: Some(disk), ..Host::default() }).unwrap();
     crate::until("it is ready", || node.readiness().is_ok()).await;
 
     lead_to("nowhere");

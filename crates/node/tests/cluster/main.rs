@@ -2,6 +2,7 @@
 
 mod fetch;
 mod hostile;
+mod moves;
 mod promises;
 mod rig;
 #[path = "../support/mod.rs"]

@@ -1,7 +1,7 @@
 //! Nodes in this process, each on a loopback address of its own.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -80,15 +80,33 @@ impl Rig {
     }
 
     pub fn try_start(&self, node: usize, settings: Settings) -> Result<Node, NodeError> {
+        self.try_start_as(node, node, settings)
+    }
+
+    /// The address of a node that is not listed.
+    pub fn address(&self, node: usize) -> SocketAddr {
+        let IpAddr::V4(first) = self.peers[0].address.ip() else { unreachable!() };
+        (Ipv4Addr::from_bits(first.to_bits() + node as u32), self.peers[0].address.port()).into()
+    }
+
+    /// Starts `node` with the key of `identity`.
+    pub fn try_start_as(
+        &self,
+        node: usize,
+        identity: usize,
+        settings: Settings,
+    ) -> Result<Node, NodeError> {
         let leader = key(0).public();
         let host = Host {
-            signer: Some(Arc::new(key(node))),
+            signer: Some(Arc::new(key(identity))),
             schedule: Some(Schedule::from_leaders((0..TIP * 2).map(|slot| (slot, leader)))),
             disk: self.disks.get(node).map(|disk| Arc::new(disk.clone()) as _),
+            ..Host::default()
         };
         let data_dir = self.folder.path().join(node.to_string());
         std::fs::create_dir_all(&data_dir).unwrap();
-        Node::start_with(Settings { listen: self.peers[node].address, data_dir, ..settings }, host)
+        let listen = self.peers.get(node).map_or(self.address(node), |peer| peer.address);
+        Node::start_with(Settings { listen, data_dir, ..settings }, host)
     }
 
     pub fn start(&mut self, node: usize) {

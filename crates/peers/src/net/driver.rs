@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::sleep_until;
 
-use super::{Host, Service};
+use super::{Host, Parts, Service};
 use crate::counters::Counter;
 use crate::message::{Call, MAX_REPLY_BYTES, Reply, Request};
 use crate::repair::{Action, MAX_OPEN_REQUESTS, Readiness, Repairer};
@@ -51,12 +51,12 @@ struct Driver<H> {
 
 pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
     let (events, mut inbox) = mpsc::channel(EVENTS_QUEUED);
-    let (host, me) = (&service.parts.host, service.parts.endpoint.identity());
-    let (mut commits, mut lists) = (host.commits(), service.parts.list.clone());
+    let Parts { host, directory, .. } = &service.parts;
+    let (mut commits, mut lists) = (host.commits(), directory.sources());
     let list = lists.borrow_and_update().clone();
     let mut driver = Driver {
         service: service.clone(),
-        repairer: Repairer::new(me, list, rand::random(), service.now()),
+        repairer: Repairer::new(directory.identity(), list, rand::random(), service.now()),
         actions: Vec::new(),
         links: HashMap::new(),
         link_tasks: JoinSet::new(),
@@ -88,7 +88,9 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                 }
                 Ok(()) = commits.changed(), if soon < due => due = soon,
                 Ok(()) = lists.changed() => {
-                    driver.repairer.set_list(lists.borrow().clone(), &mut driver.actions);
+                    let list = lists.borrow().clone();
+                    driver.repairer.set_identity(directory.identity(), &mut driver.actions);
+                    driver.repairer.set_list(list, &mut driver.actions);
                     driver.act(None);
                     break;
                 }

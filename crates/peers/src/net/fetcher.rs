@@ -107,7 +107,7 @@ impl<H: Host> Search<'_, H> {
     fn candidates(&self) -> VecDeque<Candidate> {
         let service = self.service;
         let mut peers: Vec<_> = service.list().peers().iter().map(|peer| peer.identity).collect();
-        peers.retain(|peer| *peer != service.parts.endpoint.identity());
+        peers.retain(|peer| *peer != service.parts.directory.identity());
         peers.shuffle(&mut rand::rng());
         let (partners, leader) = (service.partners.lock(), self.leader());
         peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != leader));

@@ -1,9 +1,11 @@
 //! The peer protocol on real sockets, as tokio tasks around the core.
 
-mod door;
+mod admission;
+mod directory;
 mod driver;
 mod fetcher;
-mod seats;
+mod greeter;
+mod permits;
 mod server;
 mod tls;
 
@@ -17,7 +19,10 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-pub use self::tls::{Endpoint, Receiver, Sender};
+pub use self::directory::{Directory, Membership, Placement, Role, Summary};
+use self::greeter::Greeter;
+pub use self::greeter::Greeting;
+pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};
 use crate::counters::{Counter, Counters};
 use crate::draft::Draft;
 use crate::list::PeerList;
@@ -46,10 +51,8 @@ pub trait Host: Send + Sync + 'static {
 pub struct Parts<H> {
     /// The node.
     pub host: H,
-    /// Holds the node's identity.
-    pub endpoint: Endpoint,
-    /// The peer list, and its reloads.
-    pub list: watch::Receiver<Arc<PeerList>>,
+    /// The node's identity, and where its peers are.
+    pub directory: Arc<Directory>,
     /// Where readiness is published.
     pub readiness: watch::Sender<Readiness>,
     /// The most that one peer is served.
@@ -61,6 +64,7 @@ pub struct Parts<H> {
 /// One node's part in the peer protocol.
 pub struct Service<H> {
     parts: Parts<H>,
+    greeter: Arc<Greeter>,
     started: Instant,
     /// Peers known to answer, which a fetch tries first.
     partners: Mutex<Vec<PublicKey>>,
@@ -68,17 +72,25 @@ pub struct Service<H> {
 }
 
 impl<H: Host> Service<H> {
-    /// Does nothing until [`Self::run`].
-    pub fn new(parts: Parts<H>) -> Arc<Self> {
+    /// Does nothing until [`Self::run`]. Peers compare their stakes from the `tip` on.
+    pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
+        let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
         let fetches = Semaphore::new(CONCURRENT_FETCHES);
-        Arc::new(Self { parts, started: Instant::now(), partners: Mutex::default(), fetches })
+        Arc::new(Self {
+            parts,
+            greeter,
+            started: Instant::now(),
+            partners: Mutex::default(),
+            fetches,
+        })
     }
 
     /// Serves peers, catches up and repairs, until the host stops or the future is dropped.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         tokio::select! {
             () = server::accept_peers(self.clone(), listener) => {}
-            () = driver::repair(self) => {}
+            () = self.greeter.run() => {}
+            () = driver::repair(self.clone()) => {}
         }
     }
 
@@ -98,7 +110,7 @@ impl<H: Host> Service<H> {
     }
 
     fn list(&self) -> Arc<PeerList> {
-        self.parts.list.borrow().clone()
+        self.parts.directory.sources().borrow().clone()
     }
 
     fn count(&self, counter: Counter, amount: usize) {
@@ -106,8 +118,8 @@ impl<H: Host> Service<H> {
     }
 
     async fn connect(&self, peer: PublicKey) -> std::io::Result<(Sender<Call>, Receiver<Reply>)> {
-        let address = self.list().find(&peer).map(|peer| peer.address);
+        let address = self.parts.directory.state().location(&peer).map(|at| at.address);
         let address = address.ok_or_else(|| std::io::Error::other("it has left the list"))?;
-        self.parts.endpoint.connect(peer, address).await
+        self.parts.directory.endpoint().connect(peer, address).await
     }
 }

@@ -5,21 +5,23 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{OptionFuture, try_join_all};
+use futures_util::future::{OptionFuture, join_all};
+use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::{JoinSet, spawn_blocking, yield_now};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::door::Door;
-use super::seats::Seats;
-use super::{Host, Receiver, Sender, Service};
+use super::admission::Admission;
+use super::permits::Permits;
+use super::{Connection, Host, Protocol, Receiver, Sender, Service};
 use crate::counters::Counter;
 use crate::message::{Answer, Call, Reply, Request};
 use crate::repair::Readiness;
@@ -35,7 +37,7 @@ const WAITING_BYTES: usize = 5 << 20;
 const TLS_BUFFER_BYTES: usize = 64 << 10;
 /// Every connection may hold a call of this size, which is a poll of 1,000 slots or a usual proof.
 const SMALL_CALL_BYTES: usize = 4 << 10;
-/// Polls that are being answered. An answer has no seat until it is made, and can take 512 kB.
+/// Polls that are being answered. An answer has no permit until it is made, and can take 512 kB.
 const POLLS_TAKEN: usize = 2;
 /// Proofs that wait for the owners.
 const PROOFS_TAKEN: usize = 4;
@@ -50,17 +52,22 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(10);
 
 struct Server<H> {
     service: Arc<Service<H>>,
-    connections: Mutex<Seats<PublicKey>>,
-    waiting: Mutex<Seats<PublicKey>>,
+    connections: Mutex<Permits<PublicKey>>,
+    waiting: Mutex<Permits<PublicKey>>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
     workers: Arc<Semaphore>,
     polls: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
 }
 
+enum Admitted {
+    Repair(Box<Connection>),
+    Greeted,
+}
+
 /// Kept by identity, so that more connections, or new ones, give a peer no more.
 struct Account {
-    connections: Seats<()>,
+    connections: Permits<()>,
     limit: RateLimit,
     /// For requests that are not charged yet. Each connection and each such request holds a reference.
     turns: Arc<Semaphore>,
@@ -70,14 +77,15 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
     prefer_bbr(&listener);
     let server = Arc::new(Server {
         service,
-        connections: Mutex::new(Seats::new(CONNECTIONS)),
-        waiting: Mutex::new(Seats::new(WAITING_BYTES)),
+        connections: Mutex::new(Permits::new(CONNECTIONS)),
+        waiting: Mutex::new(Permits::new(WAITING_BYTES)),
         accounts: Mutex::default(),
         workers: Arc::new(Semaphore::new(WORKERS)),
         polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
         proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
     });
-    let mut door = Door::new();
+    let mut admission = Admission::new();
+    let placement = server.service.parts.directory.placement();
     let mut tasks = JoinSet::new();
     loop {
         // An error here means no descriptors, or a peer that has gone. Both pass.
@@ -86,25 +94,27 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
             continue;
         };
         while tasks.try_join_next().is_some() {}
-        let Some(seat) = door.seat_for(from.ip(), server.service.list()).await else {
+        let list = placement.borrow().list.clone();
+        let Some(permit) = admission.permit_for(from.ip(), list).await else {
             server.service.count(Counter::RefusedConnections, 1);
             continue;
         };
         let server = server.clone();
         tasks.spawn(async move {
             let admitted = tokio::select! {
-                admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
-                _ = seat => None,
+                admitted = timeout(HANDSHAKE_TIME, server.admit(stream, from.ip())) => admitted.ok().flatten(),
+                _ = permit => None,
             };
             match admitted {
-                Some((peer, sender, receiver)) => server.attend(peer, sender, receiver).await,
+                Some(Admitted::Repair(connection)) => server.attend(*connection).await,
+                Some(Admitted::Greeted) => {}
                 None => server.service.count(Counter::RefusedConnections, 1),
             }
         });
     }
 }
 
-async fn permit(of: &Arc<Semaphore>) -> io::Result<OwnedSemaphorePermit> {
+async fn acquire(of: &Arc<Semaphore>) -> io::Result<OwnedSemaphorePermit> {
     of.clone().acquire_owned().await.map_err(io::Error::other)
 }
 
@@ -118,35 +128,37 @@ fn prefer_bbr(listener: &TcpListener) {
 }
 
 impl<H: Host> Server<H> {
-    async fn admit(&self, stream: TcpStream) -> Option<(PublicKey, Sender<Reply>, Receiver<Call>)> {
-        let admitted = self.service.parts.endpoint.accept(stream).await.ok()?;
-        self.service.list().index_of(&admitted.0).map(|_| admitted)
+    /// A greeting is answered under the handshake's permit, and never takes repair's place.
+    async fn admit(&self, stream: TcpStream, from: IpAddr) -> Option<Admitted> {
+        let directory = &self.service.parts.directory;
+        let connection = directory.endpoint().answer(stream).await.ok()?;
+        directory.admits(&connection.key).then_some(())?;
+        if connection.protocol == Protocol::Repair {
+            return Some(Admitted::Repair(Box::new(connection)));
+        }
+        self.service.greeter.welcome(connection, from).await.ok().map(|()| Admitted::Greeted)
     }
 
-    async fn attend(
-        self: &Arc<Self>,
-        peer: PublicKey,
-        sender: Sender<Reply>,
-        receiver: Receiver<Call>,
-    ) {
+    async fn attend(self: &Arc<Self>, connection: Connection) {
+        let (peer, (sender, receiver)) = (connection.key, connection.split());
         let now = self.service.now();
-        let (own_seat, turns) = {
+        let (own_permit, turns) = {
             let mut accounts = self.accounts.lock();
             accounts
                 .retain(|_, kept| Arc::strong_count(&kept.turns) > 1 || !kept.limit.is_paid(now));
             let new = || Account {
-                connections: Seats::new(CONNECTIONS_PER_PEER),
+                connections: Permits::new(CONNECTIONS_PER_PEER),
                 limit: RateLimit::default(),
                 turns: Arc::new(Semaphore::new(CONNECTIONS_PER_PEER)),
             };
             let account = accounts.entry(peer).or_insert_with(new);
             (account.connections.take((), 1), account.turns.clone())
         };
-        let seat = self.connections.lock().take(peer, 1);
+        let permit = self.connections.lock().take(peer, 1);
         tokio::select! {
             _ = self.serve(peer, turns, sender, receiver) => {}
-            _ = own_seat => {}
-            _ = seat => {}
+            _ = own_permit => {}
+            _ = permit => {}
         }
     }
 
@@ -160,33 +172,33 @@ impl<H: Host> Server<H> {
         let service = &self.service;
         loop {
             let bytes = timeout(IDLE_TIME, receiver.next_size()).await??;
-            if service.list().index_of(&peer).is_none() {
+            if !service.parts.directory.admits(&peer) {
                 return Ok(());
             }
-            let turn = permit(&turns).await?;
+            let turn = acquire(&turns).await?;
             let opens_at = self.with_limit(&peer, |limit| limit.opens_at());
             if opens_at > service.now() {
                 service.count(Counter::ThrottledRequests, 1);
                 sleep_until(service.started + opens_at).await;
             }
-            let seat = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(peer, bytes));
-            if seat.is_some() {
-                // Those who lost their seats to it free their calls first.
+            let permit = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(peer, bytes));
+            if permit.is_some() {
+                // Those who lost their permits to it free their calls first.
                 yield_now().await;
             }
             let (call, room) = tokio::select! {
                 biased;
-                Some(_) = OptionFuture::from(seat) => return Ok(()),
+                Some(_) = OptionFuture::from(permit) => return Ok(()),
                 next = self.next_call(&mut receiver) => next?,
             };
             // A task of its own, so that turning this connection out can't make the work free.
             let reply = self.clone().reply_and_charge(peer, call, (turn, room));
-            let frame = tokio::spawn(reply).await??;
+            let frame = tokio::spawn(reply).await?;
             let bytes = frame.len();
-            let seat = self.waiting.lock().take(peer, bytes + TLS_BUFFER_BYTES);
+            let permit = self.waiting.lock().take(peer, bytes + TLS_BUFFER_BYTES);
             tokio::select! {
                 sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
-                _ = seat => return Ok(()),
+                _ = permit => return Ok(()),
             }
             service.count(Counter::SentBytes, bytes);
             service.count(Counter::ServedRequests, 1);
@@ -205,7 +217,7 @@ impl<H: Host> Server<H> {
             Request::TakeProof(_) => &self.proofs,
             _ => &self.workers,
         };
-        Ok((call, permit(room).await?))
+        Ok((call, acquire(room).await?))
     }
 
     /// A reply is charged before it is sent, or hanging up would make requests free.
@@ -214,13 +226,13 @@ impl<H: Host> Server<H> {
         peer: PublicKey,
         Call { id, request }: Call,
         _permits: (OwnedSemaphorePermit, OwnedSemaphorePermit),
-    ) -> io::Result<Bytes> {
+    ) -> Bytes {
         let request = Arc::new(request);
-        let (answer, work) = self.answer(&request).await?;
+        let (answer, work) = self.answer(&request).await;
         let frame = crate::Message::encode(&Reply { id, answer });
         let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
         self.with_limit(&peer, |limit| limit.charge(&request, frame.len(), work, rate, now));
-        Ok(frame)
+        frame
     }
 
     fn with_limit<T: Default>(
@@ -232,30 +244,33 @@ impl<H: Host> Server<H> {
     }
 
     /// Also returns the time that a worker spent on it.
-    async fn answer(&self, request: &Arc<Request>) -> io::Result<(Answer, Duration)> {
+    async fn answer(&self, request: &Arc<Request>) -> (Answer, Duration) {
         let parts = &self.service.parts;
         if let Request::TakeProof(proof) = &**request {
             parts.host.ingest(proof.fragments.clone()).await;
         }
         if *parts.readiness.borrow() != Readiness::Ready {
-            return Ok((Answer::CatchingUp, Duration::ZERO));
+            return (Answer::CatchingUp, Duration::ZERO);
         }
         if matches!(**request, Request::Holdings { .. } | Request::TakeProof(_)) {
-            return Ok((answer(request, parts.host.log()), Duration::ZERO));
+            return (answer(request, parts.host.log()), Duration::ZERO);
         }
         let began = self.service.now();
         let answer = if let Request::Sets { slot, indices, held } = &**request {
             let rebuild = |start| {
                 let (service, slot, held) = (self.service.clone(), *slot, held.clone());
                 let part = start..indices.end.min(start + INDICES_PER_THREAD);
-                spawn_blocking(move || rebuild_sets(service.parts.host.log(), slot, part, &held))
+                keelway_pool::run(Queue::Peers, move || {
+                    rebuild_sets(service.parts.host.log(), slot, part, &held)
+                })
             };
             let parts = indices.clone().step_by(INDICES_PER_THREAD as usize).map(rebuild);
-            join_sets(try_join_all(parts).await?.into_iter().flatten().collect())
+            join_sets(join_all(parts).await.into_iter().flatten().collect())
         } else {
             let (service, request) = (self.service.clone(), request.clone());
-            spawn_blocking(move || answer(&request, service.parts.host.log())).await?
+            keelway_pool::run(Queue::Peers, move || answer(&request, service.parts.host.log()))
+                .await
         };
-        Ok((answer, self.service.now() - began))
+        (answer, self.service.now() - began)
     }
 }

@@ -26,20 +26,59 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::list::Peer;
 use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
 
 /// The DER that comes before an Ed25519 key in a `SubjectPublicKeyInfo` (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
+const GREETING_SUFFIX: &str = "/greeting";
 const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// What a connection is for. The handshake names it, with the chain and the protocol's version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// [`Call`]s and their [`Reply`]s.
+    Repair,
+    /// One [`Greeting`](super::Greeting) each way.
+    Greeting,
+}
+
+/// A connection whose other end has proved `key`.
+pub struct Connection {
+    /// The other end's identity.
+    pub key: PublicKey,
+    /// What it is for.
+    pub protocol: Protocol,
+    stream: Stream,
+}
+
+impl Connection {
+    fn new(stream: Stream) -> io::Result<Self> {
+        let (_, state) = stream.get_ref();
+        let name = state.alpn_protocol();
+        let name = name.ok_or_else(|| io::Error::other("it names no protocol version"))?;
+        let is_greeting = name.ends_with(GREETING_SUFFIX.as_bytes());
+        let protocol = if is_greeting { Protocol::Greeting } else { Protocol::Repair };
+        let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
+        Ok(Self { key: key.ok_or_else(|| io::Error::other("it proved no key"))?, protocol, stream })
+    }
+
+    /// Its two halves.
+    pub fn split<Out: Message, In: Message>(self) -> (Sender<Out>, Receiver<In>) {
+        let (read, write) = tokio::io::split(self.stream);
+        (Sender(write, PhantomData), Receiver { read, frame: Vec::new(), message: PhantomData })
+    }
+}
 
 /// One node's end of all its connections.
 #[derive(Clone)]
 pub struct Endpoint {
-    identity: PublicKey,
+    pub(super) signer: Arc<dyn Signer>,
     source: Option<IpAddr>,
-    connector: TlsConnector,
+    /// One for each [`Protocol`].
+    connectors: [TlsConnector; 2],
     acceptor: TlsAcceptor,
 }
 
@@ -49,8 +88,10 @@ impl Endpoint {
         const SUPPORTED: &str = "ring has cipher suites for TLS 1.3";
         let identity = signer.public();
         let key = CertificateDer::from([&KEY_PREFIX[..], &identity.0].concat());
-        let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer))));
-        let protocol = format!("keelway/{PROTOCOL_VERSION}/chain/{chain_version}").into_bytes();
+        let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer.clone()))));
+        let protocols = ["", GREETING_SUFFIX].map(|suffix| {
+            format!("keelway/{PROTOCOL_VERSION}/chain/{chain_version}{suffix}").into_bytes()
+        });
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
 
@@ -62,20 +103,22 @@ impl Endpoint {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = vec![protocol.clone()];
         client.resumption = Resumption::disabled();
+        let connectors = protocols.clone().map(|protocol| {
+            client.alpn_protocols = vec![protocol];
+            Arc::new(client.clone()).into()
+        });
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![protocol];
+        server.alpn_protocols = protocols.into();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Self { identity, source: None, connector, acceptor }
+        Self { signer, source: None, connectors, acceptor: Arc::new(server).into() }
     }
 
     /// Makes outgoing connections come from `ip`, if it is a specific address.
@@ -85,7 +128,7 @@ impl Endpoint {
 
     /// The key that it proves.
     pub fn identity(&self) -> PublicKey {
-        self.identity
+        self.signer.public()
     }
 
     /// Connects to `address`, and fails unless the other end proves `identity`. Has no timeout.
@@ -94,32 +137,57 @@ impl Endpoint {
         identity: PublicKey,
         address: SocketAddr,
     ) -> io::Result<(Sender<Call>, Receiver<Reply>)> {
+        Ok(self.open(self.dial(address).await?, identity, Protocol::Repair).await?.split())
+    }
+
+    /// Opens a TCP connection, on which nothing is proved yet.
+    pub async fn dial(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        if address == Peer::UNKNOWN {
+            return Err(io::Error::other("its address is unknown"));
+        }
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // Without this, the port that the kernel picks could keep another node from listening.
         socket.set_reuseaddr(true)?;
         if let Some(ip) = self.source.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
             socket.bind((ip, 0).into())?;
         }
-        let stream = socket.connect(address).await?;
+        socket.connect(address).await
+    }
+
+    /// Runs the caller's handshake, and fails unless the other end proves `identity`.
+    pub async fn open(
+        &self,
+        stream: TcpStream,
+        identity: PublicKey,
+        protocol: Protocol,
+    ) -> io::Result<Connection> {
         stream.set_nodelay(true)?;
-        let handshake = self.connector.connect(ServerName::from(address.ip()), stream);
-        let stream = handshake.await.map_err(in_plain_words)?.into();
-        match proven_key(&stream)? {
-            key if key == identity => Ok(split(stream)),
-            key => Err(io::Error::other(format!("it has the identity {key}, not {identity}"))),
+        let name = ServerName::from(stream.peer_addr()?.ip());
+        let handshake = self.connectors[protocol as usize].connect(name, stream);
+        match Connection::new(handshake.await.map_err(in_plain_words)?.into())? {
+            connection if connection.key == identity => Ok(connection),
+            Connection { key, .. } => {
+                Err(io::Error::other(format!("it has the identity {key}, not {identity}")))
+            }
         }
     }
 
     /// Runs the handshake on an incoming connection. The caller decides whether to serve the key
     /// that it returns. Has no timeout.
+    pub async fn answer(&self, stream: TcpStream) -> io::Result<Connection> {
+        stream.set_nodelay(true)?;
+        Connection::new(self.acceptor.accept(stream).await?.into())
+    }
+
+    /// Like [`Self::answer`], for a server that takes only [`Protocol::Repair`].
     pub async fn accept(
         &self,
         stream: TcpStream,
     ) -> io::Result<(PublicKey, Sender<Reply>, Receiver<Call>)> {
-        stream.set_nodelay(true)?;
-        let stream = self.acceptor.accept(stream).await?.into();
-        let key = proven_key(&stream)?;
-        let (sender, receiver) = split(stream);
+        let connection = Some(self.answer(stream).await?);
+        let connection = connection.filter(|it| it.protocol == Protocol::Repair);
+        let connection = connection.ok_or_else(|| io::Error::other("it came to greet"))?;
+        let (key, (sender, receiver)) = (connection.key, connection.split());
         Ok((key, sender, receiver))
     }
 }
@@ -134,18 +202,6 @@ fn in_plain_words(error: io::Error) -> io::Error {
         }
         _ => error,
     }
-}
-
-fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
-    let (_, state) = stream.get_ref();
-    state.alpn_protocol().ok_or_else(|| io::Error::other("it names no protocol version"))?;
-    let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
-    key.ok_or_else(|| io::Error::other("it proved no key"))
-}
-
-fn split<Out: Message, In: Message>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
-    let (read, write) = tokio::io::split(stream);
-    (Sender(write, PhantomData), Receiver { read, frame: Vec::new(), message: PhantomData })
 }
 
 /// The writing half of a connection.

@@ -178,6 +178,13 @@ impl Repairer {
             || self.partners.iter().any(|partner| !partner.offers.is_empty())
     }
 
+    /// Takes the node's new key, and hangs up on all partners, who knew it by the old one.
+    pub fn set_identity(&mut self, me: PublicKey, out: &mut Vec<Action>) {
+        if std::mem::replace(&mut self.roster.me, me) != me {
+            out.extend(self.partners.drain(..).map(|partner| Action::HangUp(partner.identity)));
+        }
+    }
+
     /// Takes a reloaded list, and hangs up on partners that left it or moved.
     pub fn set_list(&mut self, list: Arc<PeerList>, out: &mut Vec<Action>) {
         let address = |list: &PeerList, peer| list.find(&peer).map(|peer| peer.address);

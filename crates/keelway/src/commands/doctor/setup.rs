@@ -93,16 +93,26 @@ fn peers(path: &Path, identity: Option<PublicKey>, settings: &Settings) -> Findi
     };
     let address = settings.advertise.unwrap_or(settings.listen);
     let Some(me) = list.find(&identity) else {
+        if let Some(primary) = settings.primary.and_then(|primary| list.find(&primary)) {
+            let detail =
+                format!("a spare of {}, whose `spares` must name {identity}", primary.identity);
+            return Finding::ok("peers", detail);
+        }
         let host =
             if address.ip().is_unspecified() { "IP".into() } else { address.ip().to_string() };
         let line = format!("{identity} {host}:{} STAKE", address.port());
-        let fix = format!("add `{line}` to {} on every node", path.display());
+        let fix = format!(
+            "add `{line}` to {} on every node, or set primary to make this node a spare",
+            path.display()
+        );
         return Finding::fail("peers", "this node is not in the list, so no peer serves it", fix);
     };
     let listed = me.address;
     if !me.is_at(address) {
         let detail = format!("the list has this node at {listed}, but it is at {address}");
-        let fix = format!("correct the list or, behind a NAT, set advertise = \"{listed}\"");
+        let fix = format!(
+            "nothing, if it has moved: peers follow it; behind a NAT, set advertise = \"{listed}\""
+        );
         return Finding::warn("peers", detail, fix);
     }
     Finding::ok("peers", format!("{} listed, this node at {listed}", list.peers().len()))

@@ -1,6 +1,6 @@
 //! Who may start a handshake, which costs about 0.3 ms before any key is proved.
 //!
-//! Listed addresses have seats and a rate of their own, so a flood from elsewhere takes nothing
+//! Listed addresses have permits and a rate of their own, so a flood from elsewhere takes nothing
 //! from them. Others get their share too: a peer may connect from another address than it listens on.
 //!
 //! Within a lane, an address may use whatever the others leave, and is the first to lose it.
@@ -12,17 +12,17 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::seats::{Seat, Seats};
+use super::permits::{Permit, Permits};
 use crate::list::PeerList;
 
-const SEATS: usize = 128;
+const PERMITS: usize = 128;
 /// One handshake in this time keeps each lane under a third of a core.
 const PACE: Duration = Duration::from_millis(1);
 /// The handshakes that a quiet lane saves up.
 const BURST: u32 = 100;
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
-pub(super) struct Door {
+pub(super) struct Admission {
     /// The list that `peers_at` came from.
     list: Weak<PeerList>,
     peers_at: HashMap<IpAddr, u32>,
@@ -31,7 +31,7 @@ pub(super) struct Door {
 }
 
 struct Lane {
-    seats: Seats<IpAddr>,
+    permits: Permits<IpAddr>,
     /// When the whole burst will have been saved up again.
     rested_at: Instant,
     /// Each address's handshakes, halved in each [`HALF_LIFE`]. The pace bounds its size.
@@ -40,7 +40,7 @@ struct Lane {
 }
 
 enum Verdict {
-    Seated(Seat),
+    Admitted(Permit),
     /// The lane is used up, and not by this address.
     Wait,
     Refused,
@@ -48,7 +48,12 @@ enum Verdict {
 
 impl Lane {
     fn new(now: Instant) -> Self {
-        Self { seats: Seats::new(SEATS), rested_at: now, begun: HashMap::new(), halved_at: now }
+        Self {
+            permits: Permits::new(PERMITS),
+            rested_at: now,
+            begun: HashMap::new(),
+            halved_at: now,
+        }
     }
 
     /// The more an address has had for each of its `peers`, the more of the burst it must leave.
@@ -62,7 +67,9 @@ impl Lane {
         }
         self.rested_at = rested_at;
         *self.begun.entry(from).or_default() += 1;
-        Verdict::Seated(self.seats.take_or_blame(from, 1, |of| *self.begun.get(&of).unwrap_or(&0)))
+        Verdict::Admitted(
+            self.permits.take_or_blame(from, 1, |of| *self.begun.get(&of).unwrap_or(&0)),
+        )
     }
 
     fn forget(&mut self, now: Instant) {
@@ -77,7 +84,7 @@ impl Lane {
     }
 }
 
-impl Door {
+impl Admission {
     pub fn new() -> Self {
         let ((list, peers_at), now) = (Default::default(), Instant::now());
         Self { list, peers_at, listed: Lane::new(now), others: Lane::new(now) }
@@ -85,7 +92,7 @@ impl Door {
 
     /// Waiting holds up the kernel's queue, so only a listed address waits, and only until it has
     /// had one handshake for each of its peers.
-    pub async fn seat_for(&mut self, from: IpAddr, list: Arc<PeerList>) -> Option<Seat> {
+    pub async fn permit_for(&mut self, from: IpAddr, list: Arc<PeerList>) -> Option<Permit> {
         if self.list.as_ptr() != Arc::as_ptr(&list) {
             self.peers_at.clear();
             for peer in list.peers() {
@@ -98,7 +105,7 @@ impl Door {
         let lane = if peers.is_some() { &mut self.listed } else { &mut self.others };
         loop {
             match lane.take(from, peers.unwrap_or(1), Instant::now()) {
-                Verdict::Seated(seat) => return Some(seat),
+                Verdict::Admitted(permit) => return Some(permit),
                 Verdict::Wait if peers.is_some() => sleep(PACE).await,
                 Verdict::Wait | Verdict::Refused => return None,
             }
@@ -119,37 +126,37 @@ mod tests {
     /// still. From the fifth second on, a peer connects every other second and takes half of one.
     fn a_distant_peer_gets_through(flooders: u32, peers_at_each: u32) {
         let (start, honest) = (Instant::now(), IpAddr::from([192, 0, 2, 1]));
-        let (mut lane, mut flood_seats) = (Lane::new(start), VecDeque::new());
-        let (mut honest_seat, mut seated, mut turn) = (None, 0, 0);
+        let (mut lane, mut flood_permits) = (Lane::new(start), VecDeque::new());
+        let (mut honest_permit, mut admitted, mut turn) = (None, 0, 0);
         for millisecond in 0..60_000 {
             let now = start + Duration::from_millis(millisecond);
             for _ in 0..10 {
                 turn += 1;
                 let from = Ipv4Addr::from_bits(turn % flooders).into();
                 match lane.take(from, peers_at_each, now) {
-                    Verdict::Seated(seat) => {
-                        seated += 1;
-                        flood_seats.retain_mut(|seat: &mut Seat| is_kept(seat));
-                        flood_seats.push_back(seat);
+                    Verdict::Admitted(permit) => {
+                        admitted += 1;
+                        flood_permits.retain_mut(|permit: &mut Permit| is_kept(permit));
+                        flood_permits.push_back(permit);
                     }
                     Verdict::Wait => assert!(millisecond < 5000, "a flood holds up the queue"),
                     Verdict::Refused => {}
                 }
             }
             if millisecond % 2000 == 1000 && millisecond >= 5000 {
-                let Verdict::Seated(seat) = lane.take(honest, 1, now) else {
-                    panic!("no seat after {millisecond} ms");
+                let Verdict::Admitted(permit) = lane.take(honest, 1, now) else {
+                    panic!("no permit after {millisecond} ms");
                 };
-                honest_seat = Some(seat);
+                honest_permit = Some(permit);
             } else if millisecond % 2000 == 1500 {
-                assert!(honest_seat.take().is_none_or(|mut seat| is_kept(&mut seat)));
+                assert!(honest_permit.take().is_none_or(|mut permit| is_kept(&mut permit)));
             }
         }
-        assert!(seated <= 60_000 + BURST);
+        assert!(admitted <= 60_000 + BURST);
     }
 
-    fn is_kept(seat: &mut Seat) -> bool {
-        seat.try_recv() == Err(TryRecvError::Empty)
+    fn is_kept(permit: &mut Permit) -> bool {
+        permit.try_recv() == Err(TryRecvError::Empty)
     }
 
     #[test]

@@ -1,14 +1,14 @@
-//! A bound that makes room at the cost of the party with the most seats, by taking its oldest.
+//! A bound that makes room at the cost of the party with the most permits, by taking its oldest.
 //!
-//! Refusing newcomers instead would let anyone who fills the seats and sits still shut out the rest.
+//! Refusing newcomers instead would let anyone who fills the permits and sits still shut out the rest.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 
 use tokio::sync::oneshot;
 
-pub(super) struct Seats<Party> {
-    /// For the sum of the seats' sizes.
+pub(super) struct Permits<Party> {
+    /// For the sum of the permits' sizes.
     capacity: usize,
     taken: VecDeque<Taken<Party>>,
 }
@@ -19,28 +19,28 @@ struct Taken<Party> {
     holder: oneshot::Sender<()>,
 }
 
-/// Resolves when its holder must leave. Dropping it frees the seat.
-pub(super) type Seat = oneshot::Receiver<()>;
+/// Resolves when its holder must leave. Dropping it frees the permit.
+pub(super) type Permit = oneshot::Receiver<()>;
 
-impl<Party: Copy + Eq + Hash> Seats<Party> {
+impl<Party: Copy + Eq + Hash> Permits<Party> {
     pub fn new(capacity: usize) -> Self {
         Self { capacity, taken: VecDeque::new() }
     }
 
-    /// Its size is not held against a party, or small seats that sit still would shut out large ones.
-    pub fn take(&mut self, party: Party, size: usize) -> Seat {
+    /// Its size is not held against a party, or small permits that sit still would shut out large ones.
+    pub fn take(&mut self, party: Party, size: usize) -> Permit {
         self.take_or_blame(party, size, |_| 0)
     }
 
-    /// Of parties with equally many seats, the one with the most `blame` makes room.
+    /// Of parties with equally many permits, the one with the most `blame` makes room.
     pub fn take_or_blame(
         &mut self,
         party: Party,
         size: usize,
         blame: impl Fn(Party) -> u32,
-    ) -> Seat {
+    ) -> Permit {
         self.taken.retain(|taken| !taken.holder.is_closed());
-        let (holder, seat) = oneshot::channel();
+        let (holder, permit) = oneshot::channel();
         self.taken.push_back(Taken { party, size, holder });
         while self.taken.iter().map(|taken| taken.size).sum::<usize>() > self.capacity {
             let mut held = HashMap::<Party, usize>::new();
@@ -50,6 +50,6 @@ impl<Party: Copy + Eq + Hash> Seats<Party> {
             let worst = newest_first.max_by_key(|(_, it)| (held[&it.party], blame(it.party)));
             self.taken.remove(worst.map_or(0, |(at, _)| at));
         }
-        seat
+        permit
     }
 }

@@ -1,0 +1,66 @@
+//! `keelway reload` and `keelway set-identity`: changes to a running node. Each exits 0 only if the
+//! node took the change, and 1 if it refused and so changed nothing.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use keelway_client::{Error, Refusal};
+use keelway_fragment::Keypair;
+
+use super::node::NodeArgs;
+
+#[derive(clap::Args)]
+pub struct ReloadArgs {
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+#[derive(clap::Args)]
+pub struct SetIdentityArgs {
+    /// A Solana keypair file
+    #[arg(value_name = "FILE")]
+    keypair: PathBuf,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn reload(args: ReloadArgs) -> anyhow::Result<ExitCode> {
+    let client = args.node.client()?;
+    report(async {
+        let reply = client.reload().await?;
+        let last_slot = reply.schedule.unwrap_or_default().last_slot;
+        let mut text = format!("reloaded: leaders up to slot {last_slot}, {} peers", reply.peers);
+        if !reply.need_restart.is_empty() {
+            text += &format!(
+                "\nchanged since the start, and not reloaded: {}",
+                reply.need_restart.join(", ")
+            );
+        }
+        Ok(text)
+    })
+}
+
+pub fn set_identity(args: SetIdentityArgs) -> anyhow::Result<ExitCode> {
+    let (keypair, client) = (Keypair::read(&args.keypair)?, args.node.client()?);
+    report(async {
+        let role = client.set_identity(keypair.seed()).await?.role;
+        Ok(format!(
+            "the node is now {}, as a {role}\nto keep that after a restart, set `identity` to this file",
+            keypair.public()
+        ))
+    })
+}
+
+fn report(call: impl Future<Output = Result<String, Error>>) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    match runtime.block_on(call) {
+        Err(Error::Refused(Refusal::Invalid(why))) => {
+            eprintln!("keelway: the node changed nothing: {why}");
+            Ok(ExitCode::FAILURE)
+        }
+        taken => {
+            println!("{}", taken?);
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}

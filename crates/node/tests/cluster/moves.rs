@@ -1,0 +1,189 @@
+//! Members that move, spares that take over, and those who may do neither.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_node::proto::MemberStatus;
+use keelway_node::{Settings, Start};
+use keelway_peers::net::{Greeting, Protocol, Role};
+use tokio::net::{TcpListener, UdpSocket};
+use tokio::time::{sleep, timeout};
+
+use crate::rig::{Block, Rig, TIP, delivered, endpoint, is_block, key, read_until, until};
+
+impl Rig {
+    fn start_as(&mut self, node: usize, identity: usize, settings: Settings) {
+        let started = self.try_start_as(node, identity, settings).unwrap();
+        started.set_tip(Some(TIP));
+        self.nodes.insert(node, started);
+    }
+
+    fn member(&self, node: usize) -> MemberStatus {
+        self.nodes[&node].status().member.unwrap()
+    }
+
+    async fn until_moved(&self, nodes: &[usize], count: u32) {
+        let have_followed = || nodes.iter().all(|&node| self.member(node).moved_members == count);
+        until("peers have followed", have_followed).await;
+    }
+
+    /// Leads `slot` from `leader`. Every node must get the block, and datagrams that suffice for it.
+    async fn relays_to_all(&self, leader: usize, slot: u64) {
+        self.until_ready().await;
+        let not_repaired = |node: &usize| {
+            let packets: u64 = self.nodes[node].status().outcomes.values().sum();
+            packets as i64 - self.counts(*node).repair_fragments_received as i64
+        };
+        let before: Vec<_> = self.nodes.keys().map(|node| (node, not_repaired(node))).collect();
+        let block = Block::new(slot, 2, 0);
+        self.nodes[&leader].submit_fragments(block.fragments()).await.unwrap();
+        self.all_deliver(&block).await;
+        let has_come = || before.iter().all(|(node, before)| not_repaired(node) >= before + 64);
+        until("the tree has reached every node", has_come).await;
+    }
+
+    /// Three members, and node 3 as the spare of node 2.
+    async fn with_spare() -> Self {
+        let mut rig = Self::new(3);
+        rig.settings.spares = vec![key(3).public()];
+        rig.settings.primary = Some(key(2).public());
+        (0..4).for_each(|node| rig.start(node));
+        until("the spare follows", || rig.member(2).spares.len() == 1).await;
+        rig
+    }
+}
+
+#[tokio::test]
+async fn peers_follow_a_member_that_moves_and_moves_back() {
+    let mut rig = Rig::running(3).await;
+    rig.stop(2);
+    rig.start_as(5, 2, rig.settings.clone());
+    rig.until_moved(&[0, 1, 5], 1).await;
+    rig.relays_to_all(0, TIP).await;
+
+    rig.stop(5);
+    rig.start(2);
+    rig.until_moved(&[0, 1, 2], 0).await;
+    rig.relays_to_all(0, TIP + 1).await;
+}
+
+#[tokio::test]
+async fn members_that_move_together_or_restart_later_find_each_other() {
+    let mut rig = Rig::running(4).await;
+    for (node, new) in [(2, 6), (3, 7)] {
+        rig.stop(node);
+        rig.start_as(new, node, rig.settings.clone());
+    }
+    rig.until_moved(&[0, 1, 6, 7], 2).await;
+    rig.stop(1);
+    rig.start(1);
+    rig.until_moved(&[1], 2).await;
+    rig.relays_to_all(1, TIP).await;
+}
+
+#[tokio::test]
+async fn a_second_node_with_the_same_key_takes_nothing() {
+    let mut rig = Rig::running(3).await;
+    rig.start_as(5, 2, rig.settings.clone());
+    until("it follows the first", || rig.member(2).spares.len() == 1).await;
+    assert_eq!([2, 5].map(|node| rig.member(node).role), ["member", "spare"]);
+    rig.relays_to_all(0, TIP).await;
+    rig.until_moved(&[0, 1, 2], 0).await;
+    assert_eq!(rig.counts(5).relay_packets, 0);
+}
+
+#[tokio::test]
+async fn a_spare_takes_over_from_a_dead_primary_and_its_consumer_misses_nothing() {
+    let mut rig = Rig::with_spare().await;
+    rig.relays_to_all(0, TIP).await;
+    let mut consumer = rig.nodes[&3].subscribe(Start::Oldest).await.unwrap();
+    rig.stop(2);
+    let unfollowed = Block::new(TIP + 1, 2, 0);
+    rig.nodes[&0].submit_fragments(unfollowed.fragments()).await.unwrap();
+
+    assert_eq!(rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap().role, "member");
+    rig.until_moved(&[0, 1], 1).await;
+    let events = read_until(&mut consumer, is_block(TIP + 1)).await.unwrap();
+    assert!(delivered(&events, TIP + 1) == unfollowed.bytes);
+    rig.all_deliver(&unfollowed).await;
+    rig.relays_to_all(3, TIP + 2).await;
+
+    // The old primary comes back as it was, and must not take the identity back.
+    rig.start(2);
+    until("it follows", || rig.member(3).spares.len() == 1).await;
+    rig.until_ready().await;
+    rig.all_deliver(&unfollowed).await;
+    assert_eq!([2, 3].map(|node| rig.member(node).role), ["spare", "member"]);
+    rig.until_moved(&[0, 1], 1).await;
+}
+
+#[tokio::test]
+async fn a_live_primary_becomes_the_spare_and_can_take_over_again() {
+    let rig = Rig::with_spare().await;
+    for (slot, new, old, moved) in [(TIP, 3, 2, 1), (TIP + 1, 2, 3, 0), (TIP + 2, 3, 2, 1)] {
+        rig.nodes[&new].set_identity(Arc::new(key(2))).unwrap();
+        rig.until_moved(&[0, 1], moved).await;
+        until("they have swapped", || rig.member(old).role == "spare").await;
+        let old_address = rig.address(old).to_string();
+        until("the old one follows", || rig.member(new).spares.contains(&old_address)).await;
+        rig.relays_to_all(0, slot).await;
+    }
+}
+
+#[tokio::test]
+async fn a_spare_that_is_not_named_gets_nothing_and_a_key_without_a_place_is_refused() {
+    let mut rig = Rig::running(2).await;
+    rig.start_as(3, 3, Settings { primary: Some(key(1).public()), ..rig.settings.clone() });
+    until("it has been refused", || rig.counts(1).refused_connections >= 3).await;
+    assert!(rig.member(1).spares.is_empty() && rig.nodes[&3].readiness().is_err());
+
+    let refusal = rig.nodes[&1].set_identity(Arc::new(key(9))).unwrap_err().to_string();
+    assert!(refusal.contains("no line for this node"), "{refusal}");
+    assert_eq!(rig.nodes[&1].status().identity, key(1).public().to_string());
+}
+
+/// Node 2 is hostile, and the third party takes connections but has no key.
+#[tokio::test]
+async fn a_member_can_not_aim_fragments_at_a_third_party() {
+    let mut rig = Rig::new(3);
+    (0..2).for_each(|node| rig.start(node));
+    let victim = rig.address(8);
+    let (calls, fragments) = (TcpListener::bind(victim).await, UdpSocket::bind(victim).await);
+    let greeting = Greeting {
+        instance: 1,
+        role: Role::Member { takeover: u64::MAX },
+        port: victim.port(),
+        slot: TIP,
+        stakes: 0,
+        sees_you_at: rig.address(0).ip(),
+        knows_you_at: None,
+        moves: Vec::new(),
+    };
+    // As through a proxy that the third party has left open.
+    let hostile = endpoint(2).with_source(victim.ip());
+    let stream = hostile.dial(rig.address(0)).await.unwrap();
+    let connection = hostile.open(stream, key(0).public(), Protocol::Greeting).await.unwrap();
+    let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
+    sender.send(&greeting).await.unwrap();
+    receiver.receive().await.unwrap();
+    drop(calls.unwrap().accept().await.unwrap());
+    sleep(Duration::from_millis(200)).await;
+
+    rig.relays_to_all(0, TIP).await;
+    assert_eq!(rig.member(0).moved_members, 0);
+    assert!(timeout(Duration::from_millis(100), fragments.unwrap().recv(&mut [0])).await.is_err());
+    assert_eq!(rig.member(0).differing_peers, [key(2).public().to_string()]);
+}
+
+#[tokio::test]
+async fn peers_whose_stakes_differ_are_named_until_they_reload() {
+    let mut rig = Rig::running(2).await;
+    assert_eq!(rig.member(0).stakes_fingerprint, rig.member(1).stakes_fingerprint);
+    rig.peers[0].stakes[0].stake = Some(2);
+    rig.write_list();
+    rig.nodes[&0].reload().unwrap();
+    assert_ne!(rig.member(0).stakes_fingerprint, rig.member(1).stakes_fingerprint);
+    until("it is named", || rig.member(1).differing_peers == [key(0).public().to_string()]).await;
+    rig.nodes[&1].reload().unwrap();
+    until("they agree", || (0..2).all(|node| rig.member(node).differing_peers.is_empty())).await;
+}

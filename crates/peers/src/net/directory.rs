@@ -1,0 +1,319 @@
+//! Who this node is, and where each member is now.
+//!
+//! The peer list says where a member is looked for first. [`super::greeter`] corrects that from
+//! what members prove, and the directory holds the result for the relay, repair and the server.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_signature::{PublicKey, Signer};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use super::Endpoint;
+use crate::list::{Peer, PeerList, PeerListError};
+
+/// A spare gets fragments for this long after it last asked.
+const SPARE_LEASE: Duration = Duration::from_secs(3);
+/// Each spare costs its primary a copy of the whole stream.
+const MOST_SPARES: usize = 4;
+
+/// What the operator says of this node's place in the cluster.
+#[derive(Clone)]
+pub struct Membership {
+    /// Holds the node's key.
+    pub endpoint: Endpoint,
+    /// The list as its file has it.
+    pub list: Arc<PeerList>,
+    /// The member that the node follows while its own key is not listed.
+    pub primary: Option<PublicKey>,
+    /// Unlisted keys that may follow this node.
+    pub spares: Vec<PublicKey>,
+}
+
+impl Membership {
+    /// A member with no spares.
+    pub fn new(endpoint: Endpoint, list: Arc<PeerList>) -> Self {
+        Self { endpoint, list, primary: None, spares: Vec::new() }
+    }
+
+    /// The listed identity that the node has or follows.
+    fn member(&self) -> Result<PublicKey, PeerListError> {
+        let me = self.endpoint.identity();
+        let listed = [Some(me), self.primary].into_iter().flatten();
+        let cause = || match self.primary {
+            None => format!(
+                "has no line for this node, whose identity is {me}; add one, or set `primary`"
+            ),
+            Some(primary) => format!("has no line for this node, {me}, or its primary, {primary}"),
+        };
+        listed.clone().find(|key| self.list.find(key).is_some()).ok_or_else(|| cause().into())
+    }
+}
+
+/// What a node is to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Role {
+    /// It has a listed key, and has not yet heard where its peers know that key.
+    Joining,
+    /// It is the member with its key.
+    Member {
+        /// Rises with each `set-identity`, and is 0 without one. The highest wins the identity.
+        takeover: u64,
+    },
+    /// It follows a member: its primary, or another node that has its own key.
+    Spare,
+}
+
+/// Where a member has proved its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Location {
+    pub address: SocketAddr,
+    pub takeover: u64,
+}
+
+/// What operators see of a [`Directory`].
+pub struct Summary {
+    /// Where the member with this node's key, or else its primary, is known to be.
+    pub member_address: SocketAddr,
+    /// Where the list has that member.
+    pub listed_address: SocketAddr,
+    /// Listed peers besides this node.
+    pub other_members: usize,
+    /// Members that are not at their listed address.
+    pub moved_members: usize,
+    /// Peers that have other stakes than this node, by their last greeting.
+    pub differing_peers: Vec<PublicKey>,
+}
+
+/// What the relay needs of a [`Directory`].
+#[derive(Clone)]
+pub struct Placement {
+    /// The list, with each member's present address.
+    pub list: Arc<PeerList>,
+    /// The node's key.
+    pub signer: Arc<dyn Signer>,
+    /// A spare has no relay duty.
+    pub role: Role,
+    /// The spares that follow this node.
+    pub spares: Vec<SocketAddr>,
+}
+
+pub(super) struct State {
+    pub membership: Membership,
+    /// See [`Membership::member`].
+    pub member: PublicKey,
+    pub role: Role,
+    /// Only listed members, and only those that differ from the list.
+    pub moves: BTreeMap<PublicKey, Location>,
+    /// Peers whose last greeting had another fingerprint of the stakes.
+    pub differing: BTreeSet<PublicKey>,
+    /// When each spare's lease ends.
+    leases: BTreeMap<SocketAddr, Instant>,
+    is_changed: bool,
+}
+
+impl State {
+    pub fn identity(&self) -> PublicKey {
+        self.membership.endpoint.identity()
+    }
+
+    pub fn location(&self, member: &PublicKey) -> Option<Location> {
+        let listed =
+            || Some(Location { address: self.membership.list.find(member)?.address, takeover: 0 });
+        self.moves.get(member).copied().or_else(listed)
+    }
+
+    pub fn set_location(&mut self, member: PublicKey, new: Location) {
+        let Some(old) = self.location(&member).filter(|old| *old != new) else { return };
+        if old.address != new.address {
+            tracing::info!(%member, from = %old.address, to = %new.address, "a member has moved");
+            self.is_changed = true;
+        }
+        self.moves.insert(member, new);
+    }
+
+    pub fn set_role(&mut self, role: Role) {
+        self.is_changed |= std::mem::replace(&mut self.role, role) != role;
+    }
+
+    /// Whether `key` may follow this node.
+    pub fn has_spare(&self, key: &PublicKey) -> bool {
+        *key == self.identity() || self.membership.spares.contains(key)
+    }
+
+    pub fn renew_lease(&mut self, spare: SocketAddr) {
+        if self.leases.len() < MOST_SPARES || self.leases.contains_key(&spare) {
+            self.is_changed |= self.leases.insert(spare, Instant::now() + SPARE_LEASE).is_none();
+        }
+    }
+
+    pub fn end_lapsed_leases(&mut self) {
+        let (before, now) = (self.leases.len(), Instant::now());
+        self.leases.retain(|_, end| *end > now);
+        self.is_changed |= self.leases.len() < before;
+    }
+
+    fn placement(&self) -> Placement {
+        let moved = self.moves.iter().map(|(member, at)| (*member, at.address)).collect();
+        let list = match self.moves.is_empty() {
+            true => self.membership.list.clone(),
+            false => Arc::new(self.membership.list.with_addresses(&moved)),
+        };
+        let spares = self.leases.keys().copied().collect();
+        Placement { list, signer: self.membership.endpoint.signer.clone(), role: self.role, spares }
+    }
+
+    /// Other members serve only listed keys.
+    fn sources(&self) -> Arc<PeerList> {
+        let list = &self.membership.list;
+        let primary = list.find(&self.member).filter(|_| self.member != self.identity());
+        let only_primary = primary.and_then(|primary| PeerList::new(vec![primary.clone()]).ok());
+        only_primary.map_or_else(|| list.clone(), Arc::new)
+    }
+}
+
+/// See the [module](self) docs.
+pub struct Directory {
+    state: Mutex<State>,
+    /// Where others reach this node. Its IP may be unspecified.
+    pub(super) address: SocketAddr,
+    /// Tells this run from another node with the same key.
+    pub(super) instance: u64,
+    /// The node's key or role was changed from outside the greeter's own rounds.
+    pub(super) role_changed: Notify,
+    /// The peers that repair may ask. A move does not change it.
+    sources: watch::Sender<Arc<PeerList>>,
+    placement: watch::Sender<Placement>,
+}
+
+impl Directory {
+    /// Fails if neither the node's key nor its primary is listed.
+    pub fn new(membership: Membership, address: SocketAddr) -> Result<Arc<Self>, PeerListError> {
+        let member = membership.member()?;
+        let is_listed = member == membership.endpoint.identity();
+        let role = if is_listed { Role::Joining } else { Role::Spare };
+        let (moves, differing, leases, is_changed) = Default::default();
+        let state = State { membership, member, role, moves, differing, leases, is_changed };
+        Ok(Arc::new(Self {
+            address,
+            instance: rand::random(),
+            role_changed: Notify::new(),
+            sources: watch::Sender::new(state.sources()),
+            placement: watch::Sender::new(state.placement()),
+            state: Mutex::new(state),
+        }))
+    }
+
+    /// Takes reloaded files. An address that the list now gives differently counts over a move.
+    pub fn reload(
+        &self,
+        list: Arc<PeerList>,
+        primary: Option<PublicKey>,
+        spares: Vec<PublicKey>,
+    ) -> Result<(), PeerListError> {
+        self.replace(|it| (it.list, it.primary, it.spares) = (list, primary, spares), false)
+    }
+
+    /// Takes a new key. If it is listed, this node takes the identity over from any other.
+    pub fn take_over(&self, endpoint: Endpoint) -> Result<(), PeerListError> {
+        self.replace(|membership| membership.endpoint = endpoint, true)
+    }
+
+    fn replace(
+        &self,
+        change: impl FnOnce(&mut Membership),
+        is_takeover: bool,
+    ) -> Result<(), PeerListError> {
+        self.update(|state| {
+            let mut new = state.membership.clone();
+            change(&mut new);
+            let (member, was_listed) = (new.member()?, state.member == state.identity());
+            let old = std::mem::replace(&mut state.membership, new).list;
+            let new = &state.membership.list;
+            let address_in = |list: &PeerList, key| list.find(&key).map(|peer| peer.address);
+            state.moves.retain(|key, _| address_in(&old, *key) == address_in(new, *key));
+            state.member = member;
+            if member != state.identity() {
+                state.role = Role::Spare;
+            } else if is_takeover {
+                // The clock orders takeovers by nodes that have not heard of each other.
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+                let known = state.location(&member).map_or(0, |at| at.takeover);
+                state.role = Role::Member { takeover: now.max(known.saturating_add(1)) };
+            } else if !was_listed {
+                state.role = Role::Joining;
+            }
+            state.differing.clear();
+            state.is_changed = true;
+            self.sources.send_replace(state.sources());
+            self.role_changed.notify_one();
+            Ok(())
+        })
+    }
+
+    /// The present addresses and role, and their changes.
+    pub fn placement(&self) -> watch::Receiver<Placement> {
+        self.placement.subscribe()
+    }
+
+    /// The peers that repair may ask, and their changes. A new key counts as a change.
+    pub(super) fn sources(&self) -> watch::Receiver<Arc<PeerList>> {
+        self.sources.subscribe()
+    }
+
+    /// The node's key.
+    pub fn identity(&self) -> PublicKey {
+        self.state().identity()
+    }
+
+    /// The member that this node follows, if it is a spare.
+    pub(super) fn following(&self) -> Option<(PublicKey, SocketAddr)> {
+        let state = self.state();
+        let address = state.location(&state.member).filter(|_| state.role == Role::Spare)?.address;
+        Some((state.member, address))
+    }
+
+    /// For `status`.
+    pub fn summary(&self) -> Summary {
+        let state = self.state();
+        let list = &state.membership.list;
+        let listed = |key| list.find(key).map_or(Peer::UNKNOWN, |peer| peer.address);
+        Summary {
+            member_address: state.location(&state.member).map_or(Peer::UNKNOWN, |at| at.address),
+            listed_address: listed(&state.member),
+            other_members: list.peers().len() - usize::from(state.member == state.identity()),
+            moved_members: state.moves.iter().filter(|(key, at)| listed(key) != at.address).count(),
+            differing_peers: state.differing.iter().copied().collect(),
+        }
+    }
+
+    pub(super) fn endpoint(&self) -> Endpoint {
+        self.state().membership.endpoint.clone()
+    }
+
+    /// Whether `key` is served.
+    pub(super) fn admits(&self, key: &PublicKey) -> bool {
+        let state = self.state();
+        state.membership.list.find(key).is_some() || state.has_spare(key)
+    }
+
+    /// For reading. Changes go through [`Self::update`].
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    pub(super) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state();
+        let result = change(&mut state);
+        if std::mem::take(&mut state.is_changed) {
+            self.placement.send_replace(state.placement());
+        }
+        result
+    }
+}

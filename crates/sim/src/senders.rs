@@ -54,7 +54,9 @@ pub(crate) fn send(slot: u64, at: &mut Moment<'_>) {
     let (own_node, nodes) = (scenario.chain.leader_node(slot), scenario.conduct.len());
     // Each half then completes its version before it hears of the other.
     let is_burst = block.plan.lie == Some(Lie::Split) && rng.random();
-    let sending = if is_burst || scenario.is_measured { Duration::from_millis(1) } else { SENDING };
+    // At full load a set takes less than this. The host may take its time, as its sets are never dropped.
+    let is_burst = is_burst || (scenario.is_measured && own_node.is_none());
+    let sending = if is_burst { Duration::from_millis(1) } else { SENDING };
     for packet in weather.timeline(&block.plan, sending, rng).packets {
         if starved[usize::from(packet.set)] && packet.position % 3 != 0 {
             continue;

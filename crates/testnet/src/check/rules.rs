@@ -194,8 +194,11 @@ impl StreamRules {
             }
             Kind::Conflict(conflict) if conflict.kind == "parent_root" => {
                 let parent_lied = chain.parent(slot).and_then(|parent| chain.lie(parent)).is_some();
-                require(parent_lied || plan.lie == Some(Lie::ParentRoot), "accused of parent_root")
-                    .map(|()| None)
+                require(
+                    is_any_lie || parent_lied || plan.lie == Some(Lie::ParentRoot),
+                    "accused of parent_root",
+                )
+                .map(|()| None)
             }
             Kind::Conflict(conflict) => {
                 if !has_ended {

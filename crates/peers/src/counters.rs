@@ -13,8 +13,12 @@ pub enum Counter {
     RelayBytes,
     /// Fragments not passed on because the queue was full or too slow.
     RelayDropped,
-    /// Datagrams that the kernel refused.
+    /// Datagrams that the kernel refused or that a full uplink dropped.
     RelayErrors,
+    /// Datagrams sent one at a time, because their route refuses GSO batches.
+    RelayUnsegmented,
+    /// Fragments of the node's own blocks that went to a substitute.
+    RelaySubstituted,
     /// Bytes of peer messages sent.
     SentBytes,
     /// Bytes of peer messages received.

@@ -5,6 +5,7 @@
 
 mod counters;
 pub mod draft;
+pub mod duty;
 pub mod fetch;
 mod list;
 pub mod local;
@@ -19,5 +20,5 @@ mod upload;
 pub use counters::{Counter, Counters};
 pub use list::{Peer, PeerIndex, PeerList, PeerListError, StakeChange};
 pub use message::*;
-pub use tree::{FAN_OUT, FragmentId, Tree};
+pub use tree::{FragmentId, SUBSTITUTES, Tree};
 pub use upload::Upload;

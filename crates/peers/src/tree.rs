@@ -1,26 +1,29 @@
-//! The relay tree: who passes each fragment to whom.
+//! The relay tree: the leader sends each fragment to one relay, which sends it to every member.
 //!
-//! Members are cut into as few groups as the fan-out allows. For each fragment every group gets
-//! one relay, drawn by stake from the whole cluster. The leader sends to the first relay, which
-//! sends to the other relays, and each relay sends to its group. So every member gets each
-//! fragment exactly once, through at most two other members, and uploads in proportion to stake.
+//! Members' [duties](crate::duty) lie end to end on a ring, in order of stake. A set's positions
+//! sit evenly around it, so any band of stakes gets its share of each set to within one position.
+//! The positions keep their relays for a **run** of sets, whose fragments can then leave in one
+//! batch. The next run turns the ring by the golden ratio, which spaces each member's runs evenly.
 //!
-//! Stakes lie end to end on a ring, and the relays sit at evenly spaced points from a start that
-//! a hash of the fragment picks. A member finds the points in its own stretch by division, so
-//! there is no state for a slot and no search for a fragment that it does not relay. Only integer
-//! arithmetic is used, so all machines agree. The leader's own node is a member like any other.
+//! There is no state for a slot, and only integer arithmetic, so all machines agree. Every
+//! constant here is part of the peer protocol.
 
-use std::ops::Range;
-
+use crate::duty::{self, WHOLE};
 use crate::list::{Peer, PeerIndex};
 
-/// The most members in one relay's group.
-pub const FAN_OUT: usize = 200;
+/// How many members the leader may choose from when a relay is dead.
+pub const SUBSTITUTES: u64 = 4;
 
-/// Stakes are scaled to a ring of about this length, so that sums can't overflow.
-const RING_LENGTH: u128 = 1 << 48;
+/// The data indices of a run: four 32:32 sets.
+const RUN_INDICES: u32 = 128;
+/// Below this index a run is one such set, so that a small block is shared among more relays.
+const SHORT_RUNS_END: u32 = 1024;
+const SHORT_RUN_INDICES: u32 = 32;
+/// 39.618 of the 64 gaps between a set's positions, as a fraction of 2^64.
+const TURN_PER_RUN: u64 = 39 << 58 | GOLDEN_RATIO >> 6;
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// What a fragment's tree depends on.
+/// What a fragment's relay depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FragmentId {
     /// The fragment's slot.
@@ -32,127 +35,95 @@ pub struct FragmentId {
 }
 
 impl FragmentId {
-    /// Part of the protocol: changing it splits a cluster's trees.
-    fn hash(self) -> u64 {
-        let within_slot = u64::from(self.set_index) << 8 | u64::from(self.position);
-        split_mix(split_mix(self.slot) ^ within_slot)
+    /// The number of the fragment's run within its slot.
+    pub fn run(self) -> u32 {
+        let short_runs = self.set_index.min(SHORT_RUNS_END) / SHORT_RUN_INDICES;
+        short_runs + self.set_index.saturating_sub(SHORT_RUNS_END) / RUN_INDICES
+    }
+
+    /// A fraction of 2^64. With its bits reversed, the position is even for sets of any size.
+    fn place(self) -> u64 {
+        let turn = TURN_PER_RUN.wrapping_mul(self.run().into());
+        split_mix(self.slot)
+            .wrapping_add(turn)
+            .wrapping_add(u64::from(self.position).reverse_bits())
     }
 }
 
 /// One step of the SplitMix64 generator.
 fn split_mix(state: u64) -> u64 {
-    let mut x = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let mut x = state.wrapping_add(GOLDEN_RATIO);
     x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     x ^ x >> 31
 }
 
-/// The trees of all fragments under one set of stakes.
+/// The relays of all fragments under one set of stakes.
 #[derive(Debug)]
 pub struct Tree {
+    /// In rising order of stake.
     members: Vec<PeerIndex>,
-    /// For each peer index, where its stretch of the ring ends. Peers outside have no length.
-    stretch_ends: Vec<u64>,
-    groups: u64,
-    /// The distance between two relays' points. The ring is `groups * spacing` long.
-    spacing: u64,
+    /// For each member, where its stretch of the ring ends.
+    relay_ends: Vec<u64>,
+    /// The same for the ring of substitutes, which is shared by what upload the duty leaves.
+    substitute_ends: Vec<u64>,
 }
 
 impl Tree {
     /// The tree of those `peers` that are members in `slot`.
     pub fn of(peers: &[Peer], slot: u64) -> Self {
-        let stakes = (0..).zip(peers).filter_map(|(i, peer)| Some((i, peer.stake_at(slot)?)));
-        Self::new(stakes.collect(), FAN_OUT)
+        let stakes = (0..).zip(peers).filter_map(|(i, peer)| Some((peer.stake_at(slot)?, i)));
+        let mut stakes: Vec<(u64, PeerIndex)> = stakes.collect();
+        stakes.sort_unstable();
+        let offers: Vec<_> =
+            stakes.iter().map(|&(stake, i)| (stake, peers[usize::from(i)].upload)).collect();
+        let [relay_ends, substitute_ends] = duty::shares(&offers).map(|shares| {
+            let add = |sum: &mut u64, share| Some((*sum += share, *sum).1);
+            shares.into_iter().scan(0, add).collect()
+        });
+        let members = stakes.into_iter().map(|(_, index)| index).collect();
+        Self { members, relay_ends, substitute_ends }
     }
 
-    /// Takes each member's index and stake, in rising order of index. If all stakes are zero, they
-    /// count as equal.
-    pub fn new(stakes: Vec<(PeerIndex, u64)>, fan_out: usize) -> Self {
-        let groups = stakes.len().div_ceil(fan_out).max(1) as u64;
-        let spacing = (RING_LENGTH / u128::from(groups)) as u64;
-        let floor = u64::from(stakes.iter().all(|&(_, stake)| stake == 0));
-        let weight = |stake: u64| u128::from(stake.max(floor));
-        let total: u128 = stakes.iter().map(|&(_, stake)| weight(stake)).sum();
-
-        let mut stretch_ends = Vec::with_capacity(stakes.len());
-        let mut sum = 0;
-        for &(index, stake) in &stakes {
-            stretch_ends.resize(usize::from(index), stretch_ends.last().copied().unwrap_or(0));
-            sum += weight(stake);
-            stretch_ends.push((sum * u128::from(groups * spacing) / total) as u64);
-        }
-        let members = stakes.into_iter().map(|(index, _)| index).collect();
-        Self { members, stretch_ends, groups, spacing }
+    /// Everyone who gets the fragments, in rising order of stake.
+    pub fn members(&self) -> &[PeerIndex] {
+        &self.members
     }
 
-    /// The member to which the leader sends `fragment`. `None` if there are no members.
+    /// Each member with the share of all fragments that it relays.
+    pub fn duties(&self) -> impl Iterator<Item = (PeerIndex, f64)> {
+        let starts = [0].iter().chain(&self.relay_ends);
+        let shares = starts.zip(&self.relay_ends).map(|(start, end)| (end - start) as f64);
+        self.members.iter().copied().zip(shares.map(|share| share / WHOLE as f64))
+    }
+
+    /// The relay of `fragment`. `None` if there are no members.
     pub fn first_hop(&self, fragment: FragmentId) -> Option<PeerIndex> {
-        let draw = self.draw(fragment);
-        (!self.members.is_empty()).then(|| self.relay(draw, draw.first_point))
+        self.member_at(&self.relay_ends, fragment.place())
     }
 
-    /// Whether `node` is one of the relays of `fragment`. Takes constant time.
-    pub fn relays(&self, node: PeerIndex, fragment: FragmentId) -> bool {
-        !self.points_of(node, self.draw(fragment)).is_empty()
+    /// The only members that the leader may name in place of the relay, in order of preference.
+    /// That bounds the work which a leader can put on any one member.
+    pub fn substitutes(&self, fragment: FragmentId) -> impl Iterator<Item = PeerIndex> {
+        let seed = split_mix(fragment.place());
+        let draw = move |rank| self.member_at(&self.substitute_ends, split_mix(seed ^ rank));
+        (0..SUBSTITUTES).filter_map(draw)
     }
 
-    /// Appends the members to which `node` passes `fragment`: other relays first, as they have
-    /// further to go.
+    /// Appends the members to which `node` passes `fragment`, unless it is named a substitute.
     pub fn children(&self, node: PeerIndex, fragment: FragmentId, out: &mut Vec<PeerIndex>) {
-        let draw = self.draw(fragment);
-        let points = self.points_of(node, draw);
-        if points.is_empty() {
-            return;
-        }
-        let mut relays: Vec<_> = (0..self.groups).map(|point| self.relay(draw, point)).collect();
-        relays.dedup();
-        if points.contains(&draw.first_point) {
-            out.extend(relays.iter().filter(|&&relay| relay != node));
-        }
-        for point in points {
-            let group = ((point + draw.rotation) % self.groups) as usize;
-            let group = self.members.iter().skip(group).step_by(self.groups as usize);
-            out.extend(group.filter(|member| relays.binary_search(member).is_err()));
+        if self.first_hop(fragment) == Some(node) {
+            out.extend(self.members.iter().filter(|&&member| member != node));
         }
     }
 
-    /// The member whose stake covers `random`, which is uniform over all `u64`.
+    /// A member drawn by its stake as capped for duty. `random` is uniform over all `u64`.
     pub fn draw_by_stake(&self, random: u64) -> Option<PeerIndex> {
-        let place = random % (self.groups * self.spacing);
-        (!self.members.is_empty()).then(|| self.member_at(place))
+        self.member_at(&self.relay_ends, random)
     }
 
-    fn draw(&self, fragment: FragmentId) -> Draw {
-        let hash = fragment.hash();
-        let place = hash % (self.groups * self.spacing);
-        Draw {
-            offset: place % self.spacing,
-            first_point: place / self.spacing,
-            rotation: split_mix(hash) % self.groups,
-        }
+    fn member_at(&self, ends: &[u64], place: u64) -> Option<PeerIndex> {
+        let place = place >> (u64::BITS - WHOLE.ilog2());
+        self.members.get(ends.partition_point(|&end| end <= place)).copied()
     }
-
-    fn relay(&self, draw: Draw, point: u64) -> PeerIndex {
-        self.member_at(draw.offset + point * self.spacing)
-    }
-
-    fn member_at(&self, place: u64) -> PeerIndex {
-        self.stretch_ends.partition_point(|&end| end <= place) as PeerIndex
-    }
-
-    fn points_of(&self, node: PeerIndex, draw: Draw) -> Range<u64> {
-        let node = usize::from(node);
-        let Some(&end) = self.stretch_ends.get(node) else { return 0..0 };
-        let start = node.checked_sub(1).map_or(0, |before| self.stretch_ends[before]);
-        let points_below = |place: u64| place.saturating_sub(draw.offset).div_ceil(self.spacing);
-        points_below(start)..points_below(end)
-    }
-}
-
-/// One fragment's relays: point `i` lies at `offset + i * spacing` and serves group `i + rotation`.
-#[derive(Clone, Copy)]
-struct Draw {
-    offset: u64,
-    first_point: u64,
-    rotation: u64,
 }

@@ -1,62 +1,102 @@
 //! The peer list and the relay tree, through their public interface.
 
-use keelway_peers::{FAN_OUT, FragmentId, PeerIndex, PeerList, Tree};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use keelway_peers::{FragmentId, Peer, PeerIndex, PeerList, Tree, Upload};
 use keelway_signature::PublicKey;
 
-fn fragments(count: u32) -> impl Iterator<Item = FragmentId> {
-    (0..count).map(|n| FragmentId {
-        slot: u64::from(n / 256),
-        set_index: n / 64 % 4 * 32,
-        position: (n % 64) as u8,
-    })
+/// The tree of members with these stakes and uploads in Gbit/s.
+fn tree(members: impl IntoIterator<Item = (u64, u32)>) -> Tree {
+    let peer = |(stake, gbit): (u64, u32)| Peer {
+        upload: Upload::from_mbit(gbit * 1000),
+        ..Peer::new(PublicKey([0; 32]), SocketAddr::new(Ipv4Addr::LOCALHOST.into(), 1), stake)
+    };
+    Tree::of(&members.into_iter().map(peer).collect::<Vec<_>>(), 0)
 }
 
-/// Follows one fragment, adds to each member's count of sends, and returns who got it.
-fn spread(tree: &Tree, fragment: FragmentId, sends: &mut [u64]) -> Vec<PeerIndex> {
-    let mut reached = vec![tree.first_hop(fragment).unwrap()];
-    let mut next = 0;
-    for _hop in 0..2 {
-        let level = next..reached.len();
-        next = level.end;
-        for at in level {
-            let (node, before) = (reached[at], reached.len());
-            tree.children(node, fragment, &mut reached);
-            sends[usize::from(node)] += (reached.len() - before) as u64;
-        }
+/// 2,500 members, of which the first has 32 times the mean stake.
+fn uneven(gbit: impl Fn(u64) -> u32) -> Tree {
+    tree((0..2500).map(|rank| (1_000_000 / (rank + 16), gbit(rank))))
+}
+
+fn relays_of(tree: &Tree, slot: u64, set_index: u32) -> Vec<PeerIndex> {
+    (0..64)
+        .map(|position| tree.first_hop(FragmentId { slot, set_index, position }).unwrap())
+        .collect()
+}
+
+/// How many copies of the stream each member sends, over 40 full blocks.
+fn copies(tree: &Tree) -> Vec<f64> {
+    let mut copies = vec![0.0; tree.members().len()];
+    let each = (copies.len() - 1) as f64 / (40.0 * 1300.0 * 64.0);
+    for (slot, set) in (0..40).flat_map(|slot| (0..1300).map(move |set| (slot, set))) {
+        relays_of(tree, slot, set * 32).into_iter().for_each(|it| copies[usize::from(it)] += each);
     }
-    assert!(reached[next..].iter().all(|&leaf| !tree.relays(leaf, fragment)));
-    reached.sort_unstable();
-    reached
+    copies
 }
 
 #[test]
-fn every_member_gets_each_fragment_once_within_two_relays() {
-    let stakes: [fn(u16) -> u64; 4] =
-        [|_| 1, |_| 0, |i| u64::MAX / (u64::from(i) + 1).pow(2), |i| u64::from(i % 3)];
-    for count in [1, 2, 3, 50, 200, 201, 2500] {
-        for stake in stakes {
-            // Odd indices stand for listed peers outside the tree.
-            let members: Vec<u16> = (0..count).map(|i| i * 2).collect();
-            let tree = Tree::new(members.iter().map(|&i| (i, stake(i))).collect(), FAN_OUT);
-            for fragment in fragments(200) {
-                assert_eq!(spread(&tree, fragment, &mut [0; 5000]), members);
-            }
+fn every_member_gets_each_fragment_once_through_one_relay() {
+    let stakes: [fn(u64) -> u64; 4] = [|_| 1, |_| 0, |i| u64::MAX / (i + 1).pow(2), |i| i % 3];
+    for (count, stake) in [1, 2, 3, 50, 2500].into_iter().flat_map(|n| stakes.map(|it| (n, it))) {
+        let tree = tree((0..count).map(|i| (stake(i), 10)));
+        assert!((tree.duties().map(|duty| duty.1).sum::<f64>() - 1.0).abs() < 1e-9);
+        for position in 0..134 {
+            let fragment = FragmentId { slot: count, set_index: 64, position };
+            let mut reached = vec![tree.first_hop(fragment).unwrap()];
+            (0..count as u16).for_each(|node| tree.children(node, fragment, &mut reached));
+            reached.sort_unstable();
+            assert!(reached.into_iter().eq(0..count as u16));
         }
     }
 }
 
 #[test]
-fn upload_follows_stake_and_not_cluster_size() {
+fn duty_follows_stake_and_not_cluster_size() {
     for count in [25, 250, 2500] {
-        let stake = |i: u16| [0, 1, 3, 1, 0][usize::from(i % 5)];
-        let tree = Tree::new((0..count).map(|i| (i, stake(i))).collect(), FAN_OUT);
-        let mut sends = vec![0; usize::from(count)];
-        fragments(20_000).for_each(|fragment| drop(spread(&tree, fragment, &mut sends)));
-        for (node, sent) in (0..).zip(sends) {
-            let (per_fragment, fair) = (sent as f64 / 20_000.0, stake(node) as f64);
-            assert!((fair * 0.5..=fair * 1.5).contains(&per_fragment), "{count}: {per_fragment}");
+        let stake = |i: usize| [0, 1, 3, 1, 0][i % 5];
+        for (node, sent) in copies(&tree((0..count).map(|i| (stake(i), 10)))).iter().enumerate() {
+            let fair = stake(node) as f64;
+            assert!((fair * 0.9..=fair * 1.1).contains(sent), "{count}: {sent} for {fair}");
         }
     }
+}
+
+#[test]
+fn nobody_gets_more_than_four_fifths_of_their_upload() {
+    let gbit = |rank| [10, 25, 1][rank as usize % 3];
+    for (rank, sent) in (0..).zip(copies(&uneven(gbit))) {
+        let used = sent * 208_000.0 * 1314.0 * 8.0 / (f64::from(gbit(rank)) * 1e9);
+        assert!(used < 0.9 && (rank > 20 || used > 0.7), "{rank} uses {used}");
+    }
+    assert!(copies(&uneven(|_| 100))[0] > 30.0);
+}
+
+#[test]
+fn a_set_outlasts_the_largest_stake_of_a_small_cluster() {
+    let tree = tree([1000, 20, 10, 5, 2, 1].map(|stake| (stake, 100)));
+    for slot in 0..1000 {
+        let taken = relays_of(&tree, slot, 0).into_iter().filter(|&relay| relay == 0).count();
+        assert!((21..=22).contains(&taken), "{taken}");
+    }
+}
+
+#[test]
+fn a_band_of_stakes_gets_its_share_of_every_set() {
+    let tree = uneven(|_| 10);
+    let share: f64 = tree.duties().filter(|duty| duty.0 >= 900).map(|duty| duty.1).sum();
+    for set in 0..1000 {
+        let taken = relays_of(&tree, 7, set * 32).into_iter().filter(|&it| it >= 900).count();
+        assert!((taken as f64 - share * 64.0).abs() < 1.1, "{taken} for {share}");
+    }
+}
+
+#[test]
+fn relays_stay_for_a_run_of_sets_except_in_a_small_block() {
+    let tree = uneven(|_| 10);
+    assert_ne!(relays_of(&tree, 7, 0), relays_of(&tree, 7, 32));
+    assert_eq!(relays_of(&tree, 7, 2048), relays_of(&tree, 7, 2048 + 96));
+    assert_ne!(relays_of(&tree, 7, 2048), relays_of(&tree, 7, 2048 + 128));
 }
 
 #[test]

@@ -1,45 +1,87 @@
 //! Passes fragments on, from threads of their own, so that owners never wait for the network.
 //!
-//! The queue is bounded in length and in age. What does not fit is counted and left to the erasure
-//! code and to repair.
+//! Slots share one queue fairly. It is bounded in length and in age, and what does not fit is
+//! counted and left to the erasure code and to repair.
 
+mod dispatch;
+mod liveness;
 mod outlet;
+mod permit;
+mod round;
 mod route;
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use keelway_reassembly::{RelayFilter, Relayed};
+use keelway_reassembly::{FairQueue, RelayFilter, Relayed};
+use keelway_signature::PublicKey;
+use parking_lot::{Condvar, Mutex};
 
-use self::outlet::{Datagram, Outlet};
-pub use self::route::Routes;
+use self::dispatch::Dispatcher;
+pub use self::dispatch::batching_wait;
+pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe, is_probe};
+use self::outlet::Outlet;
+use self::round::Round;
+pub use self::route::{Hop, Routes};
 use crate::counters::{Counter, Counters};
+use crate::duty::WIRE_BYTES;
 
 /// 20 MB, or 80 ms of a full load's fragments.
 const QUEUED_FRAGMENTS: usize = 16_384;
-/// By then the receivers have asked for repair.
-const MAX_WAIT: Duration = Duration::from_secs(2);
-const DATAGRAMS_PER_CALL: usize = 128;
-const FRAGMENTS_PER_TURN: usize = 512;
-/// One thread sends about 250,000 single datagrams a second, which is barely a full load.
-const MAX_THREADS: usize = 4;
 /// How many of the host's own slots are remembered.
 const OWN_SLOTS: usize = 32;
+/// A member sends no faster than its listed upload, except for a burst of this long.
+const BURST: Duration = Duration::from_millis(25);
+
+/// What the relay asks of its node.
+pub trait Slots: Send + 'static {
+    /// The current slot.
+    fn tip(&self) -> u64;
+    /// The slot's scheduled leader.
+    fn leader(&self, slot: u64) -> Option<PublicKey>;
+}
+
+impl<F: Fn() -> u64 + Send + 'static> Slots for F {
+    fn tip(&self) -> u64 {
+        self()
+    }
+
+    fn leader(&self, _: u64) -> Option<PublicKey> {
+        None
+    }
+}
+
+struct Queue {
+    /// Each with the time at which it came.
+    fragments: FairQueue<(Duration, Relayed)>,
+    /// When the next round starts, if anything waits.
+    due_at: Option<Duration>,
+    is_closed: bool,
+}
 
 struct Shared {
     routes: ArcSwap<Routes>,
     /// Slot `s` is at `s % OWN_SLOTS`.
     own_slots: [AtomicU64; OWN_SLOTS],
-    queued: AtomicUsize,
+    queue: Mutex<Queue>,
+    changed: Condvar,
+    liveness: Mutex<Liveness>,
+    /// When the listed upload will have carried all that was sent.
+    uplink_free_at: Mutex<Duration>,
+    started: Instant,
     counters: Arc<Counters>,
 }
 
 impl Shared {
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
     fn own_slot(&self, slot: u64) -> &AtomicU64 {
         &self.own_slots[slot as usize % OWN_SLOTS]
     }
@@ -47,121 +89,154 @@ impl Shared {
     fn is_own(&self, slot: u64) -> bool {
         self.own_slot(slot).load(Relaxed) == slot
     }
+
+    /// Waits for a change, a due round or `deadline`. Returns whether the relay is still open.
+    fn wait(&self, deadline: Option<Duration>) -> bool {
+        let mut queue = self.queue.lock();
+        match deadline.into_iter().chain(queue.due_at).min() {
+            _ if queue.is_closed => {}
+            Some(until) if until <= self.now() => {}
+            Some(until) => _ = self.changed.wait_until(&mut queue, self.started + until),
+            None => self.changed.wait(&mut queue),
+        }
+        !queue.is_closed
+    }
+
+    /// Sends shares of `round` until none is left.
+    fn send(&self, round: &Round, outlet: &mut Outlet) {
+        let bits_per_s = self.routes.load().upload().bits_per_s();
+        while let Some(share) = round.take_share() {
+            let paced = share.iter().filter(|(batch, _)| batch.is_paced);
+            let datagrams = paced.map(|(batch, _)| batch.datagrams() as u64).sum::<u64>();
+            let takes = Duration::from_nanos(datagrams * WIRE_BYTES * 8_000_000_000 / bits_per_s);
+            let (mut free_at, now) = (self.uplink_free_at.lock(), self.now());
+            let wait = free_at.saturating_sub(now + BURST);
+            *free_at = now.max(*free_at) + takes;
+            drop(free_at);
+            std::thread::sleep(wait);
+            outlet.send(&share);
+        }
+    }
 }
 
-type Batch = (Instant, Vec<Relayed>);
+/// Ends the threads when the last handle goes.
+struct Handle {
+    shared: Arc<Shared>,
+    answers: Mutex<Outlet>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.shared.queue.lock().is_closed = true;
+        self.shared.changed.notify_one();
+    }
+}
 
 /// A handle to the relay's threads, which end when the last clone is dropped.
 #[derive(Clone)]
-pub struct Relay {
-    shared: Arc<Shared>,
-    queues: Vec<mpsc::Sender<Batch>>,
-}
+pub struct Relay(Arc<Handle>);
 
 impl Relay {
-    /// Starts threads for this many `owners`. They send from the address `listen`, and ask `tip` for
-    /// the current slot.
+    /// Starts `threads`, at least one, which send from the address `listen`. All but the first
+    /// sleep unless a round is large.
     pub fn start(
         routes: Routes,
-        owners: usize,
+        threads: usize,
         listen: IpAddr,
-        tip: impl Fn() -> u64 + Clone + Send + 'static,
+        slots: impl Slots,
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
+        let new_outlet = || Outlet::new(listen, counters.clone());
+        let fragments = FairQueue::new(QUEUED_FRAGMENTS, slots.tip());
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
-            queued: AtomicUsize::new(0),
-            counters,
+            queue: Mutex::new(Queue { fragments, due_at: None, is_closed: false }),
+            changed: Condvar::new(),
+            liveness: Mutex::default(),
+            uplink_free_at: Mutex::default(),
+            started: Instant::now(),
+            counters: counters.clone(),
         });
-        let start_thread = |number| {
-            let ((queue, batches), shared, tip) = (mpsc::channel(), shared.clone(), tip.clone());
-            let thread = std::thread::Builder::new().name(format!("kw-relay-{number}"));
-            thread.spawn(move || run(&shared, &batches, listen, tip)).map(|_| queue)
-        };
-        let queues =
-            (0..owners.clamp(1, MAX_THREADS)).map(start_thread).collect::<Result<_, _>>()?;
-        Ok(Self { shared, queues })
+        let handle = Handle { shared: shared.clone(), answers: Mutex::new(new_outlet()?) };
+        let thread = |number| std::thread::Builder::new().name(format!("kw-relay-{number}"));
+        let mut helpers = Vec::new();
+        for number in 1..threads {
+            let (helper, rounds) = mpsc::sync_channel::<Arc<Round>>(1);
+            let (shared, mut outlet) = (shared.clone(), new_outlet()?);
+            thread(number)
+                .spawn(move || rounds.iter().for_each(|it| shared.send(&it, &mut outlet)))?;
+            helpers.push(helper);
+        }
+        let (outlet, permits) = (new_outlet()?, Default::default());
+        thread(0).spawn(|| Dispatcher { shared, slots, outlet, helpers, permits }.run())?;
+        Ok(Self(Arc::new(handle)))
     }
 
     /// Tells owners which fragments to hand over. It follows reloads.
     pub fn filter(&self) -> RelayFilter {
-        let shared = self.shared.clone();
+        let shared = self.0.shared.clone();
         Arc::new(move |key, position| {
-            shared.is_own(key.slot) || shared.routes.load().wants(key, position)
+            let routes = shared.routes.load();
+            routes.wants(key, position) || routes.list.is_some() && shared.is_own(key.slot)
         })
     }
 
-    /// Takes all of `fragments` from the owner with this index. Never waits.
-    pub fn pass_on(&self, owner: usize, fragments: &mut Vec<Relayed>) {
-        if fragments.is_empty() {
-            return;
+    /// Takes all of `fragments`. Never waits.
+    pub fn pass_on(&self, _owner: usize, fragments: &mut Vec<Relayed>) {
+        let Some(slot) = fragments.first().map(|first| first.key.slot) else { return };
+        let (shared, now) = (&self.0.shared, self.0.shared.now());
+        let members = if shared.is_own(slot) { 0 } else { shared.routes.load().members(slot) };
+        let due_at = now + batching_wait(members);
+        let mut queue = shared.queue.lock();
+        for fragment in fragments.drain(..) {
+            if queue.fragments.try_push(fragment.key.slot, 1, (now, fragment)).is_err() {
+                shared.counters.add(Counter::RelayDropped, 1);
+            }
         }
-        if self.shared.queued.load(Relaxed) >= QUEUED_FRAGMENTS {
-            self.shared.counters.add(Counter::RelayDropped, fragments.len());
-            return fragments.clear();
+        if queue.due_at.is_none_or(|known| due_at < known) {
+            queue.due_at = Some(due_at);
+            drop(queue);
+            shared.changed.notify_one();
         }
-        self.shared.queued.fetch_add(fragments.len(), Relaxed);
-        // The threads outlive every handle.
-        let _ = self.queues[owner % self.queues.len()]
-            .send((Instant::now(), std::mem::take(fragments)));
     }
 
-    /// Call before the host's fragments of `slot` are fed. Each goes to its first hop once it is
+    /// Takes a datagram that [`is_probe`]. Never waits.
+    pub fn on_probe(&self, datagram: &[u8]) {
+        let Some(probe) = Probe::parse(datagram) else { return };
+        let routes = self.0.shared.routes.load();
+        let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
+            return self.0.shared.liveness.lock().on_answer(&probe);
+        };
+        if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender())) {
+            self.0.answers.lock().send_probe(answer.to_bytes(), asker.address);
+        }
+    }
+
+    /// Call before the host's fragments of `slot` are fed. Each goes to its relay once it is
     /// verified or recovered.
     pub fn lead(&self, slot: u64) {
-        self.shared.own_slot(slot).store(slot, Relaxed);
+        self.0.shared.own_slot(slot).store(slot, Relaxed);
     }
 
     /// Whether the host should wait before it submits more.
     pub fn is_backed_up(&self) -> bool {
-        self.shared.queued.load(Relaxed) >= QUEUED_FRAGMENTS / 4
+        let fragments = &self.0.shared.queue.lock().fragments;
+        let mut own = fragments.slots().filter(|&slot| self.0.shared.is_own(slot));
+        own.any(|slot| fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16)
+    }
+
+    /// The routes in force.
+    pub fn routes(&self) -> Arc<Routes> {
+        self.0.shared.routes.load_full()
     }
 
     /// Takes effect at once, for queued fragments too.
     pub fn set_routes(&self, routes: Routes) {
-        self.shared.routes.store(Arc::new(routes));
+        let shared = &self.0.shared;
+        shared.routes.store(Arc::new(routes));
+        // An empty round, so that the first thread sees them.
+        shared.queue.lock().due_at = Some(Duration::ZERO);
+        shared.changed.notify_one();
     }
-}
-
-fn run(shared: &Shared, batches: &mpsc::Receiver<Batch>, listen: IpAddr, tip: impl Fn() -> u64) {
-    let mut outlets = Outlet::all(listen);
-    while let Ok((queued_at, mut batch)) = batches.recv() {
-        // Whatever has piled up goes along, so trains get longer as the load rises.
-        while batch.len() < FRAGMENTS_PER_TURN
-            && let Ok((_, more)) = batches.try_recv()
-        {
-            batch.extend(more);
-        }
-        if queued_at.elapsed() < MAX_WAIT {
-            send(shared, &mut batch, tip(), &mut outlets);
-        } else {
-            shared.counters.add(Counter::RelayDropped, batch.len());
-        }
-        shared.queued.fetch_sub(batch.len(), Relaxed);
-    }
-}
-
-fn send(shared: &Shared, batch: &mut [Relayed], tip: u64, outlets: &mut [Outlet]) {
-    let routes = shared.routes.load_full();
-    let (mut addresses, mut datagrams) = (Vec::new(), Vec::new());
-    let mut flush = |datagrams: &mut Vec<Datagram>| {
-        outlets.iter_mut().for_each(|outlet| outlet.send(datagrams, &shared.counters));
-        datagrams.clear();
-    };
-    batch.sort_by_key(|fragment| fragment.key);
-    for set in batch.chunk_by(|a, b| a.key == b.key) {
-        let first = datagrams.len();
-        for fragment @ Relayed { key, bytes, .. } in set {
-            routes.addresses(fragment, shared.is_own(key.slot), tip, &mut addresses);
-            datagrams.extend(addresses.drain(..).map(|to| Datagram { set: *key, to, bytes }));
-        }
-        if set.len() > 1 {
-            datagrams[first..].sort_by_key(|datagram| datagram.to);
-        }
-        if datagrams.len() >= DATAGRAMS_PER_CALL {
-            flush(&mut datagrams);
-        }
-    }
-    flush(&mut datagrams);
 }

@@ -5,58 +5,145 @@ use std::sync::Arc;
 
 use keelway_fragment::SetKey;
 use keelway_reassembly::{Origin, RelaySource, Relayed};
-use keelway_signature::PublicKey;
+use keelway_signature::{PublicKey, Signer};
 
-use crate::list::{PeerIndex, PeerList};
+use crate::list::{Peer, PeerIndex, PeerList};
 use crate::tree::FragmentId;
+use crate::upload::Upload;
 
 /// Repaired fragments go down the tree only this many slots behind the tip. Later, whoever lacks
 /// them has asked for them, and a node that is catching up would flood the rest.
 const FRESH_SLOTS: u64 = 8;
+/// Above this many members, sending to all of them takes long enough to hold up other sends.
+pub(super) const FEW_MEMBERS: usize = 64;
 
-/// One node's place in the tree, and its extra addresses.
-#[derive(Clone, Debug)]
-pub struct Routes {
-    member: Option<(Arc<PeerList>, PeerIndex)>,
-    forward_to: Vec<SocketAddr>,
+/// Where a fragment goes in the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// From the leader to the fragment's relay.
+    Relay(PeerIndex),
+    /// From the leader to a substitute, with a permit.
+    Substitute(PeerIndex),
+    /// To every other member.
+    Members,
 }
 
-fn fragment_id(key: SetKey, position: u8) -> FragmentId {
+/// One node's place in the tree, and its extra addresses. It is cheap to make.
+#[derive(Clone, Default)]
+pub struct Routes {
+    pub(super) list: Option<Arc<PeerList>>,
+    pub(super) me: Option<PeerIndex>,
+    pub(super) signer: Option<Arc<dyn Signer>>,
+    pub(super) forward_to: Vec<SocketAddr>,
+}
+
+pub(super) fn fragment_id(key: SetKey, position: u8) -> FragmentId {
     FragmentId { slot: key.slot, set_index: key.index, position }
 }
 
 impl Routes {
-    /// `member` is the list and the node's identity. `forward_to` gets every fragment.
+    /// `member` is the list and the node's identity. A node that is not listed has no duty, but
+    /// still sends its host's fragments to their relays. `forward_to` gets every fragment.
     pub fn new(member: Option<(Arc<PeerList>, PublicKey)>, forward_to: Vec<SocketAddr>) -> Self {
-        let member = member.and_then(|(list, me)| list.index_of(&me).map(|me| (list, me)));
-        Self { member, forward_to }
+        let me = member.as_ref().and_then(|(list, me)| list.index_of(me));
+        Self { list: member.map(|(list, _)| list), me, signer: None, forward_to }
     }
 
-    /// Whether a fragment of another leader may have anywhere to go. Takes constant time.
+    /// With the identity's key, the node can name substitutes in the slots that it leads.
+    pub fn with_signer(self, signer: Arc<dyn Signer>) -> Self {
+        Self { signer: Some(signer), ..self }
+    }
+
+    /// Whether a fragment of another leader has anywhere to go.
     pub fn wants(&self, key: SetKey, position: u8) -> bool {
-        let relays = |(list, me): &(Arc<PeerList>, _)| {
-            list.tree(key.slot).relays(*me, fragment_id(key, position))
-        };
-        !self.forward_to.is_empty() || self.member.as_ref().is_some_and(relays)
+        !self.forward_to.is_empty() || self.relays(fragment_id(key, position))
     }
 
-    /// Appends the addresses that `fragment` goes to. `is_own` says that the host submitted its
-    /// slot, so that this node must start it on its way.
+    /// Whether the leader may name this node as the fragment's substitute.
+    pub fn may_substitute(&self, id: FragmentId) -> bool {
+        self.member().is_some_and(|(list, me)| list.tree(id.slot).substitutes(id).any(|s| s == me))
+    }
+
+    /// Where the leader's node sends a fragment: to its relay, or else to the first substitute
+    /// that is not dead. Without `is_dead`, the node can't name one.
+    pub fn first_hop(
+        &self,
+        id: FragmentId,
+        is_dead: Option<&dyn Fn(&PublicKey) -> bool>,
+    ) -> Option<Hop> {
+        let list = self.list.as_ref()?;
+        let tree = list.tree(id.slot);
+        let relay = tree.first_hop(id)?;
+        let chosen = is_dead.and_then(|is_dead| {
+            [relay].into_iter().chain(tree.substitutes(id)).find(|&peer| match self.me {
+                // The rest of the block would wait behind the leader's own duty.
+                Some(me) if me == peer => tree.members().len() <= FEW_MEMBERS,
+                _ => !is_dead(&list.peer(peer).identity),
+            })
+        });
+        Some(match chosen.unwrap_or(relay) {
+            peer if Some(peer) == self.me => Hop::Members,
+            peer if peer == relay => Hop::Relay(peer),
+            peer => Hop::Substitute(peer),
+        })
+    }
+
+    /// Appends the addresses that `fragment` goes to when no substitute is named. `is_own` says
+    /// that the host submitted its slot, so that this node must start it on its way.
     pub fn addresses(&self, fragment: &Relayed, is_own: bool, tip: u64, out: &mut Vec<SocketAddr>) {
-        let is_repaired = matches!(
-            fragment.source,
-            RelaySource::Arrived(Origin::Repair) | RelaySource::Recovered { repaired: true }
-        );
-        if let Some((list, me)) = &self.member
-            && (!is_repaired || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS))
-        {
-            let id = fragment_id(fragment.key, fragment.position);
-            let tree = list.tree(id.slot);
-            let first_hop = is_own.then(|| tree.first_hop(id)).flatten();
-            let mut peers: Vec<_> = first_hop.filter(|first| first != me).into_iter().collect();
-            tree.children(*me, id, &mut peers);
-            out.extend(peers.into_iter().map(|peer| list.peer(peer).address));
+        let id = fragment_id(fragment.key, fragment.position);
+        let hop = match is_own {
+            true => self.first_hop(id, None),
+            false => self.relays(id).then_some(Hop::Members),
+        };
+        if let Some(hop) = hop.filter(|_| is_fresh(fragment, tip)) {
+            out.extend(self.addresses_of(hop, id.slot));
         }
         out.extend(&self.forward_to);
     }
+
+    /// The share of `slot`'s fragments that this node sends to every other member.
+    pub fn duty(&self, slot: u64) -> f64 {
+        let duty = |(list, me): (&PeerList, _)| list.tree(slot).duties().find(|duty| duty.0 == me);
+        self.member().and_then(duty).map_or(0.0, |(_, share)| share)
+    }
+
+    pub(super) fn addresses_of(&self, hop: Hop, slot: u64) -> Vec<SocketAddr> {
+        let Some(list) = &self.list else { return Vec::new() };
+        let peers = match &hop {
+            Hop::Relay(peer) | Hop::Substitute(peer) => std::slice::from_ref(peer),
+            Hop::Members => list.tree(slot).members(),
+        };
+        let others = peers.iter().filter(|&&peer| Some(peer) != self.me);
+        others.map(|&peer| list.peer(peer).address).collect()
+    }
+
+    pub(super) fn relays(&self, id: FragmentId) -> bool {
+        self.member().is_some_and(|(list, me)| list.tree(id.slot).first_hop(id) == Some(me))
+    }
+
+    pub(super) fn members(&self, slot: u64) -> usize {
+        self.list.as_ref().map_or(0, |list| list.tree(slot).members().len())
+    }
+
+    pub(super) fn own_entry(&self) -> Option<&Peer> {
+        self.member().map(|(list, me)| list.peer(me))
+    }
+
+    pub(super) fn upload(&self) -> Upload {
+        self.own_entry().map(|me| me.upload).unwrap_or_default()
+    }
+
+    fn member(&self) -> Option<(&PeerList, PeerIndex)> {
+        self.list.as_deref().zip(self.me)
+    }
+}
+
+/// Whether other members can still use the fragment.
+pub(super) fn is_fresh(fragment: &Relayed, tip: u64) -> bool {
+    let is_repaired = matches!(
+        fragment.source,
+        RelaySource::Arrived(Origin::Repair) | RelaySource::Recovered { repaired: true }
+    );
+    !is_repaired || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS)
 }

@@ -35,6 +35,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the names durable.
     fn sync_folder(&self) -> io::Result<()>;
+    /// How much the whole disk can hold, if that is known.
+    fn size(&self) -> Option<u64> {
+        None
+    }
     /// A number that no one else can guess.
     fn random(&self) -> u64;
     /// Monotonic time. It steers caching and preparing, never what is stored.

@@ -4,15 +4,18 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use rustix::io::Errno;
+
 use crate::Position;
 
 /// A failed log operation.
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant and fields")]
 pub enum LogError {
-    /// The only error that a writer can retry.
     #[error("the disk that holds {} is full", file.display())]
     Full { file: PathBuf },
+    #[error("no file descriptor is left to open {}", file.display())]
+    OutOfFiles { file: PathBuf },
     #[error("that part of the log has been trimmed; the oldest position kept is {oldest}")]
     Trimmed { oldest: Position },
     #[error("that part of the log is not in memory")]
@@ -43,7 +46,15 @@ impl LogError {
     pub fn io(action: &'static str, file: PathBuf, cause: io::Error) -> Self {
         match cause.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full { file },
+            _ if matches!(Errno::from_io_error(&cause), Some(Errno::MFILE | Errno::NFILE)) => {
+                Self::OutOfFiles { file }
+            }
             _ => Self::Io { action, file, cause: Arc::new(cause) },
         }
+    }
+
+    /// Whether other programs can end this error. A writer can retry no other.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::Full { .. } | Self::OutOfFiles { .. })
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::format::{SUM_BYTES, Secret, put};
+use crate::format::{RECORD_HEAD_BYTES, SUM_BYTES, Secret, put};
 use crate::{Blocks, Entry, Position};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,15 @@ impl Index {
             meta: metas.slice(self.meta_start(number) - base..self.meta_start(number + 1) - base),
         }));
         end == self.records.len()
+    }
+
+    /// The room between a record's meta and the next record, if there is one. Unless a commit ends
+    /// there, that is the length of its blob.
+    pub fn most_blob_bytes(&self, offset: u32) -> Option<usize> {
+        let number = self.first_from(offset);
+        let &[(found, meta), (next, next_meta)] = self.records.get(number..)?.first_chunk()?;
+        let head_bytes = RECORD_HEAD_BYTES + (next_meta - meta) as usize;
+        (found == offset).then(|| ((next - offset) as usize).saturating_sub(head_bytes))
     }
 
     pub fn stored_bytes(&self) -> usize {

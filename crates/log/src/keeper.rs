@@ -2,7 +2,7 @@
 //!
 //! Chores run in order on the shared pool, or at once if the disk allows no threads. The writer does
 //! those that are left when it needs them done, so a busy pool never holds up a commit. A chore that
-//! finds the disk full is skipped, since the log works without it.
+//! finds no room or descriptor is skipped, since the log works without it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -154,7 +154,8 @@ impl Worker {
         match outcome {
             Ok(pause) => return Some(pause),
             // Damage is named to whoever reads that part.
-            Err(LogError::Full { .. } | LogError::Damaged { .. }) => {}
+            Err(LogError::Damaged { .. }) => {}
+            Err(error) if error.is_temporary() => {}
             Err(error) => *self.work.failure.lock() = Some(error),
         }
         Some(Duration::ZERO)

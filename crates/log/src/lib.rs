@@ -35,6 +35,7 @@ mod read_ahead;
 mod reader;
 mod recovery;
 mod scan;
+mod stall;
 mod writer;
 
 pub use disk::{BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot};
@@ -43,4 +44,5 @@ pub use format::MAX_META_BYTES;
 pub use options::Options;
 pub use position::Position;
 pub use reader::{Entry, LogReader, Page};
+pub use stall::Stall;
 pub use writer::Log;

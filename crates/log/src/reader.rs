@@ -19,6 +19,7 @@ use crate::index::Index;
 use crate::read_ahead::{Hint, Plan, ReadAhead};
 use crate::recovery::{Access, recover};
 use crate::scan::{Scan, stored_index};
+use crate::stall::{Stall, StallWatch};
 use crate::{Disk, LogError, Position};
 
 /// For a reader that has no memory limit to keep.
@@ -63,6 +64,7 @@ struct Shared {
     durable: Mutex<Durable>,
     caches: Mutex<Caches>,
     read_ahead: ReadAhead,
+    writer: StallWatch,
 }
 
 #[derive(Default)]
@@ -113,6 +115,7 @@ impl LogReader {
                 told_of_trims,
                 durable: durable.into(),
                 caches: Mutex::default(),
+                writer: StallWatch::default(),
             }),
             memory_only: false,
             held: None,
@@ -156,6 +159,15 @@ impl LogReader {
     /// A position after every durable record, and before every later one.
     pub fn end(&self) -> Position {
         self.shared.durable.lock().end()
+    }
+
+    /// Why the writer is stuck, if it is. This never waits for the disk.
+    pub fn stall(&self) -> Option<Stall> {
+        self.shared.writer.stall(&*self.shared.folder.disk)
+    }
+
+    pub(crate) fn stall_watch(&self) -> &StallWatch {
+        &self.shared.writer
     }
 
     /// The error that names the file and offset of `position` as damaged.
@@ -216,17 +228,27 @@ impl LogReader {
         if let Some((_, blob)) = durable.blobs.find(position, |blob| blob.0) {
             return Ok(blob.clone());
         }
-        let durable_end = durable.end();
+        let (durable_end, offset) = (durable.end(), position.offset());
+        let most_bytes = match position.segment() == durable_end.segment() {
+            true => durable.index.most_blob_bytes(offset),
+            false => (self.shared.caches.lock().indexes.get(position.segment()))
+                .and_then(|index| index.most_blob_bytes(offset)),
+        };
         drop(durable);
         if position >= durable_end {
             return Err(LogError::NoRecord(position));
+        }
+        // A leader can cause thousands of events with no blob, and each must not cost a read.
+        if most_bytes == Some(0) {
+            return Ok(Bytes::new());
         }
         if let Some(plan) = &self.plan
             && let Some(blob) = self.shared.read_ahead.take(plan, position, !self.memory_only)
         {
             return Ok(blob);
         }
-        self.read_blob(position, durable_end).map_err(|error| self.unless_trimmed(position, error))
+        self.read_blob(position, most_bytes, durable_end)
+            .map_err(|error| self.unless_trimmed(position, error))
     }
 
     /// Adds to the blobs that will be asked for, in that order, each with its length or a little
@@ -256,7 +278,12 @@ impl LogReader {
         check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
     }
 
-    fn read_blob(&self, position: Position, durable_end: Position) -> Result<Bytes, LogError> {
+    fn read_blob(
+        &self,
+        position: Position,
+        most_bytes: Option<usize>,
+        durable_end: Position,
+    ) -> Result<Bytes, LogError> {
         let secret = self.shared.folder.secret;
         let read = |blob_bytes| match self.held_from(position) {
             Some(rest) => Ok(rest),
@@ -267,7 +294,8 @@ impl LogReader {
                 Ok(bytes.slice(bytes.len().min(position.offset() as usize - blocks.start)..))
             }
         };
-        let start: Bytes = read(USUAL_BLOB_BYTES.min(self.shared.cache_bytes / 4))?;
+        let start: Bytes =
+            read(most_bytes.unwrap_or(USUAL_BLOB_BYTES.min(self.shared.cache_bytes / 4)))?;
         let head =
             RecordHead::parse(secret, position, &start).ok_or_else(|| self.damaged(position))?;
         let range = head.blob_range();
@@ -337,11 +365,13 @@ impl LogReader {
             durable.segments.end += 1;
         }
         durable.end = end.offset();
-        for (position, meta, blob) in records {
+        let mut records = records.peekable();
+        while let Some((position, meta, blob)) = records.next() {
             if position.offset() as usize != COMMIT_HEAD_BYTES {
                 durable.index.push(position.offset(), meta);
             }
-            if !blob.is_empty() {
+            // The index shows that any but a commit's last is empty.
+            if !blob.is_empty() || records.peek().is_none() {
                 durable.blobs.push((position, blob.clone()), blob.len(), now);
             }
         }

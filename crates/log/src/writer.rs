@@ -24,6 +24,12 @@ const BUSY_PERIOD: Duration = Duration::from_secs(2);
 /// A larger buffer is given back after its commit.
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
+/// A log this large, or half as large as its disk, is trimmed when the disk is full. A smaller one waits.
+const TRIMMED_ON_FULL_DISK_FROM_BYTES: u64 = 256 << 20;
+
+/// Another program may take each byte that the log frees, so it gives up no more than this, or half.
+const MOST_BYTES_GIVEN_UP: u64 = 1 << 30;
+
 /// A log that is open for writing.
 pub struct Log {
     folder: Folder,
@@ -39,8 +45,10 @@ pub struct Log {
     spare: SparePlan,
     pending: Pending,
     buffer: Blocks,
-    /// The last commit met a full disk, and nothing has been trimmed since.
+    /// The last commit met a full disk, and a trim is to make room.
     out_of_room: bool,
+    /// The largest that the files have been when they met a full disk.
+    peak_bytes: u64,
     failure: Option<LogError>,
 }
 
@@ -138,6 +146,7 @@ impl Log {
             pending: Pending { start, ..Pending::default() },
             buffer: Blocks::default(),
             out_of_room: false,
+            peak_bytes: 0,
             failure: None,
         };
         if !log.sealed_sizes.is_empty() {
@@ -178,7 +187,7 @@ impl Log {
 
     /// Makes the pending records durable, and shows them to readers. A crash keeps all or none.
     ///
-    /// After [`LogError::Full`] they are still pending, and this can be called again. After any
+    /// After a [temporary](LogError::is_temporary) error they are still pending, and this can be called again. After any
     /// other error, every later call fails too.
     pub fn commit(&mut self) -> Result<(), LogError> {
         self.check()?;
@@ -193,18 +202,29 @@ impl Log {
     pub fn seal(&mut self) -> Result<(), LogError> {
         self.commit()?;
         match self.newest.is_some().then(|| self.write_or_fail()) {
-            None | Some(Err(LogError::Full { .. })) => Ok(()),
-            Some(outcome) => outcome,
+            Some(Err(error)) if !error.is_temporary() => Err(error),
+            _ => Ok(()),
         }
     }
 
     fn write_or_fail(&mut self) -> Result<(), LogError> {
-        let outcome = self.write_pending();
-        self.out_of_room = matches!(outcome, Err(LogError::Full { .. }));
-        if !self.out_of_room {
-            self.failure = outcome.clone().err();
-        }
+        let (reader, disk) = (self.reader.clone(), self.folder.disk.clone());
+        let outcome = reader.stall_watch().during(&*disk, || self.write_pending());
+        self.out_of_room = matches!(outcome, Err(LogError::Full { .. })) && self.may_shrink();
+        let error = outcome.clone().err();
+        *reader.stall_watch().refused.lock() =
+            error.clone().filter(|error| error.is_temporary() && !self.out_of_room);
+        self.failure = error.filter(|error| !error.is_temporary());
         outcome
+    }
+
+    fn may_shrink(&mut self) -> bool {
+        let bytes = self.sealed_bytes + self.newest.as_ref().map_or(0, Segment::used_bytes);
+        self.peak_bytes = self.peak_bytes.max(bytes);
+        let half_the_disk = self.folder.disk.size().unwrap_or(u64::MAX) / 2;
+        !self.sealed_sizes.is_empty()
+            && bytes >= TRIMMED_ON_FULL_DISK_FROM_BYTES.min(half_the_disk)
+            && self.peak_bytes - bytes < MOST_BYTES_GIVEN_UP.min(self.peak_bytes / 2)
     }
 
     fn check(&self) -> Result<(), LogError> {
@@ -324,8 +344,7 @@ impl Log {
 
     /// The oldest segment, if the byte limit or a full disk needs it gone. Never the newest.
     pub fn segment_to_trim(&self) -> Option<u64> {
-        let needed = self.is_over_limit() || (self.out_of_room && !self.sealed_sizes.is_empty());
-        needed.then(|| self.reader.segments().start)
+        (self.is_over_limit() || self.out_of_room).then(|| self.reader.segments().start)
     }
 
     /// Drops the segments up to and including `segment`, except the newest. Readers lose them at
@@ -347,7 +366,7 @@ impl Log {
         }
         self.keeper.assign(Chore::Retire { segments, reuse_as: reuse.then_some(kept.end) });
         if std::mem::take(&mut self.out_of_room) {
-            self.keeper.finish();
+            self.reader.stall_watch().during(&*self.folder.disk, || self.keeper.finish());
         }
         self.check()
     }

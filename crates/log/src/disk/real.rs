@@ -141,6 +141,12 @@ impl Disk for RealDisk {
         self.folder.sync_all().map_err(io::Error::other)
     }
 
+    fn size(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.folder).ok()?;
+        let kept_for_root = disk.f_bfree.saturating_sub(disk.f_bavail);
+        Some(disk.f_blocks.saturating_sub(kept_for_root) * disk.f_frsize).filter(|&size| size > 0)
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }

@@ -135,6 +135,7 @@ struct State {
     crashed: bool,
     syncs_until_failure: Option<u64>,
     capacity_bytes: Option<u64>,
+    size_bytes: Option<u64>,
     refuses_name_changes: bool,
     /// From [`SimDisk::with_threads`].
     clock: Option<Box<dyn FnMut() -> Duration + Send>>,
@@ -203,6 +204,7 @@ impl SimDisk {
             crashed: false,
             syncs_until_failure: None,
             capacity_bytes: None,
+            size_bytes: None,
             refuses_name_changes: false,
             clock: None,
         })))
@@ -267,6 +269,12 @@ impl SimDisk {
     /// Refuses to grow the files past this many bytes in all; `None` makes room again.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes this a disk of so many bytes. Under a lower capacity, other programs have the rest.
+    pub fn set_size(&self, size_bytes: u64) {
+        self.0.lock().size_bytes = Some(size_bytes);
+        self.set_capacity(Some(size_bytes));
     }
 
     /// Has renaming and removing find the disk full, as a copy-on-write file system can.
@@ -384,6 +392,10 @@ impl Disk for SimDisk {
         state.sync_outcome()?;
         state.settle_names();
         Ok(())
+    }
+
+    fn size(&self) -> Option<u64> {
+        self.0.lock().size_bytes
     }
 
     fn random(&self) -> u64 {

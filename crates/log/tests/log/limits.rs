@@ -79,7 +79,7 @@ fn trimming_makes_room_on_a_disk_smaller_than_the_limit() {
     let (disk, mut model) = (SimDisk::new(3), Model::new(3));
     let mut log =
         Log::open(Arc::new(disk.clone()), Options { limit_bytes: 1 << 30, ..TINY }).unwrap();
-    disk.set_capacity(Some(400 << 10));
+    disk.set_size(400 << 10);
     for _ in 0..200 {
         if model.write(&mut log, 1).is_err() {
             model.trim(&mut log).unwrap();
@@ -88,6 +88,32 @@ fn trimming_makes_room_on_a_disk_smaller_than_the_limit() {
     }
     assert!(model.kept_from > 10 && log.reader().segments().count() >= 3);
     model.check(&log.reader());
+}
+
+#[test]
+fn a_program_that_takes_all_free_room_gets_half_the_log_at_most() {
+    for (size, least_kept_bytes) in [(2 << 20, 800 << 10), (1 << 40, 1800 << 10)] {
+        let (disk, mut model) = (SimDisk::new(3), Model::new(3));
+        let options = Options { limit_bytes: 1 << 30, ..TINY };
+        let mut log = Log::open(Arc::new(disk.clone()), options).unwrap();
+        disk.set_size(size);
+        while disk.used_bytes() < 1800 << 10 {
+            model.write(&mut log, 1).unwrap();
+        }
+        model.append(&mut log);
+        disk.set_capacity(Some(0));
+        for _ in 0..100 {
+            _ = model.commit(&mut log);
+            model.trim(&mut log).unwrap();
+            model.append(&mut log);
+        }
+        assert!(disk.used_bytes() >= least_kept_bytes, "{}", disk.used_bytes());
+        assert!(log.reader().stall().unwrap().to_string().contains("is full"));
+        disk.set_capacity(None);
+        model.commit(&mut log).unwrap();
+        assert!(log.reader().stall().is_none());
+        model.check(&log.reader());
+    }
 }
 
 #[test]
@@ -104,6 +130,18 @@ fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
     let page = reader.entries(Position::default(), 10).unwrap();
     assert_eq!(page.entries.len(), 3);
     assert!(reader.entries(page.next, 10).unwrap().entries.is_empty());
+}
+
+#[test]
+fn an_empty_blob_costs_no_read() {
+    let mut log = open(&SimDisk::new(4)).unwrap();
+    let positions: Vec<_> = (0..1000).map(|_| log.append(b"meta", "".into())).collect();
+    log.commit().unwrap();
+    let reader = log.reader().memory_only();
+    assert!(positions.iter().all(|&at| reader.blob(at).unwrap().is_empty()));
+    log.start_segment("".into());
+    log.commit().unwrap();
+    assert!(positions.iter().all(|&at| reader.blob(at).unwrap().is_empty()));
 }
 
 #[test]

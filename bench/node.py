@@ -41,6 +41,11 @@ CASES = {
     "late-set": f"{LONE} --attack late-set",
     "1-core": f"{LONE} --node-cores 1",
     "light": "--nodes 1 --lies --noise 0",
+    "busy-disk": f"{LONE} --attack busy-disk",
+    "member": "--member 1",
+    "large-member": "--member 32 --upload 100Gbit",
+    "largest-dies": "--nodes 6 --load full --faults kill --fault-largest --fault-nodes 1"
+    " --fault-seconds 4 --fault-gap 4",
     "relay": "--nodes 4 --load full",
     "catch-up": "--nodes 4 --load full --faults kill --fault-nodes 1 --fault-seconds 30"
     " --fault-gap 4 --settle 15 --node-arg=--log-limit=8GiB",
@@ -84,8 +89,22 @@ def describe(report: dict[str, Any], tables: Path) -> str:
     ]
     if report["quietest_cores"] < 0.1:
         parts.append(f"idle {report['quietest_cores']}")
-    if report["catch_up_ms"]:
+    parts.append(f"{report['threads']} threads, log {report['log_mib']} MiB")
+    if report["bare_sync_ms"]:
+        parts.append(f"bare sync p99 {figure(report['bare_sync_ms']['p99'])}")
+    if member := report["member"]:
+        parts.append(
+            f"duty {member['duty_done']}, {member['datagrams_per_s']}/s,"
+            f" leaves in {figure(member['leave_ms']['p99'])}"
+        )
+    if cluster := report["cluster"]:
+        parts.append(
+            f"from leader p99 {figure(cluster['from_leader_ms']['p99'])},"
+            f" worst second {figure(cluster['worst_interval_p99_ms'])}"
+        )
+    if cluster and report["catch_up_ms"]:
         parts.append(f"peers' p99 {figure(undisturbed_p99(tables))}")
+        parts.append(f"live p99 while catching up {figure(cluster['catching_up_p99_ms'])}")
     extras = ("violations", "packets_uncounted", "catch_up_ms", "backlog_mb_per_s")
     return "|".join(parts + [f"{name} {report[name]}" for name in extras if report[name]])
 

@@ -1,7 +1,7 @@
 //! What one process knows of recent slots, shared by its leader, its forgers and its checker.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use keelway_fragment::Root;
@@ -9,14 +9,18 @@ use parking_lot::Mutex;
 
 use crate::traffic::{BlockPlan, Chain, SignedBlock};
 
-/// More than a window. Any other slot is worked out again from the seed.
-const SLOTS_KEPT: usize = 256;
+/// More than a long outage. Any other slot is worked out again from the seed.
+const SLOTS_KEPT: usize = 2048;
+/// Of the largest set, 67:67.
+const POSITIONS: usize = 134;
 const SAMPLES_PER_BLOCK: usize = 128;
 
 pub(crate) struct KnownSlot {
     pub plan: BlockPlan,
     /// For each set, when this process sent its k-th position.
     ready_us: Vec<AtomicU64>,
+    /// For each fragment, when it was first sent, if that is being noted. It reaches 71 minutes.
+    sent_us: OnceLock<Vec<AtomicU32>>,
     signed: OnceLock<Signed>,
 }
 
@@ -63,6 +67,22 @@ impl KnownSlot {
         self.ready_us[set].load(Ordering::Acquire)
     }
 
+    pub fn note_sent(&self, set: usize, position: u8, at_us: u64) {
+        let unsent = || (0..self.plan.sets.len() * POSITIONS).map(|_| u32::MAX.into()).collect();
+        self.sent_us.get_or_init(unsent)[set * POSITIONS + usize::from(position)]
+            .fetch_min(at_us.try_into().unwrap_or(u32::MAX), Ordering::Release);
+    }
+
+    /// When a node could first have had a fragment: by its own packet, or by recovering its set.
+    pub fn available_us(&self, set: usize, position: u8) -> u64 {
+        let sent =
+            self.sent_us.get().and_then(|all| all.get(set * POSITIONS + usize::from(position)));
+        let sent = sent.map(|at| at.load(Ordering::Acquire)).filter(|&at| at != u32::MAX);
+        let ready =
+            self.ready_us.get(set).map(|at| at.load(Ordering::Acquire)).filter(|&at| at > 0);
+        sent.map(u64::from).into_iter().chain(ready).min().unwrap_or(0)
+    }
+
     /// When the last set became ready.
     pub fn all_ready_us(&self) -> u64 {
         (0..self.ready_us.len()).map(|set| self.ready_us(set)).max().unwrap_or(0)
@@ -91,7 +111,12 @@ impl Blocks {
         self.peek(slot).or_else(|| {
             let plan = chain.plan(slot)?;
             let ready_us = plan.sets.iter().map(|_| AtomicU64::new(0)).collect();
-            let known = Arc::new(KnownSlot { plan, ready_us, signed: OnceLock::new() });
+            let known = Arc::new(KnownSlot {
+                plan,
+                ready_us,
+                sent_us: OnceLock::new(),
+                signed: OnceLock::new(),
+            });
             let Kept { by_slot, oldest_first } = &mut *self.kept.lock();
             if oldest_first.len() == SLOTS_KEPT {
                 by_slot.remove(&oldest_first.pop_front()?);

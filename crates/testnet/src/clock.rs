@@ -1,6 +1,10 @@
 //! Time since the first slot began.
 
+use std::io::Write;
+use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// Set once from the wall clock and monotonic from then on, so a clock that jumps moves no packet.
 #[derive(Clone, Copy, Debug)]
@@ -11,6 +15,24 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn starting_at(start_unix_ms: u64) -> Self {
         Self { start: Instant::now() + Duration::from_millis(start_unix_ms) - unix_now() }
+    }
+
+    /// The same clock for every process that uses `dir` until the machine boots again, so a test can
+    /// restart a machine's nodes under a wrong wall clock.
+    pub fn kept_in(dir: &Path, start_unix_ms: u64) -> anyhow::Result<Self> {
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let path = dir.join(format!("{start_unix_ms}-{}.clock", boot.trim()));
+        let since_boot = Duration::try_from(clock_gettime(ClockId::Monotonic))?;
+        let kept = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
+        let boot_unix = kept.map_or(unix_now().saturating_sub(since_boot), Duration::from_micros);
+        if kept.is_none() {
+            let mut file = std::fs::File::create(path)?;
+            file.write_all(micros(boot_unix).to_string().as_bytes())?;
+            file.sync_all()?;
+        }
+        Ok(Self {
+            start: Instant::now() + Duration::from_millis(start_unix_ms) - (boot_unix + since_boot),
+        })
     }
 
     /// Zero until the first slot begins.

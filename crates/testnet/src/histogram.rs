@@ -28,6 +28,11 @@ impl Histogram {
         self.0.values().sum()
     }
 
+    /// Whether there are no samples.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Each value, with the share of samples that are no larger.
     pub fn shares(&self) -> impl Iterator<Item = (u64, f64)> {
         let (count, mut seen) = (self.count() as f64, 0);

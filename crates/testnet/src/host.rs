@@ -24,6 +24,7 @@ use crate::report::Tally;
 use crate::run::Run;
 use crate::send::{hostile, leader};
 use crate::traffic::SLOT;
+use crate::{busy_disk, member};
 
 const STEP: Duration = Duration::from_millis(10);
 /// A machine that stands still for this long was frozen from outside.
@@ -96,7 +97,10 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
         dir: part.dir.clone(),
         peers: plan.peers(&addresses)?,
         addresses,
-        clock: Clock::starting_at(plan.start_unix_ms),
+        clock: match &part.records {
+            Some(dir) if !plan.is_local() => Clock::kept_in(dir, plan.start_unix_ms)?,
+            _ => Clock::starting_at(plan.start_unix_ms),
+        },
         blocks: Default::default(),
         notes,
         stop: CancellationToken::new(),
@@ -152,9 +156,17 @@ impl Host<'_> {
         let (run, plan, plays) = (self.run, &self.run.plan, |role| self.part.roles.contains(&role));
         let _in_runtime = self.runtime.enter();
         self.stop_on_signals()?;
+        let mut senders = Vec::new();
+        if let Some((member, network)) = plan.member.zip(network.as_ref()) {
+            let is_this_build =
+                self.part.program.canonicalize().ok() == std::env::current_exe().ok();
+            senders.push(member::start(run, member, network, is_this_build)?);
+        }
         let group = plays(Role::Nodes).then(|| Group::start(run, &self.part.program, network));
         let mut group = group.transpose()?;
-        let mut senders = Vec::new();
+        if plan.busy_disk && group.is_some() {
+            senders.extend(busy_disk::start(run)?);
+        }
         if self.part.roles != [Role::Nodes] {
             senders.extend(leader::start(
                 run,
@@ -166,6 +178,9 @@ impl Host<'_> {
         }
         if let Some(group) = group.as_mut().filter(|_| plan.is_local()) {
             self.await_ready(group)?;
+            if plan.member.is_some() {
+                self.runtime.block_on(group.list_all_members())?;
+            }
         }
         let watched = if plays(Role::Check) { run.own_nodes() } else { Vec::new() };
         let consumers: JoinSet<_> = watched

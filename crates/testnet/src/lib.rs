@@ -5,6 +5,7 @@
 //! all the records gives the verdict. [`local::run`] does all of that on one machine.
 
 mod blocks;
+mod busy_disk;
 pub mod capture;
 pub mod check;
 mod clock;
@@ -12,6 +13,7 @@ mod histogram;
 pub mod host;
 pub mod launcher;
 pub mod local;
+mod member;
 mod nodes;
 pub mod plan;
 mod record;

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
+use crate::member::Duty;
 use crate::plan::FaultKind;
 
 /// One fact.
@@ -54,6 +55,8 @@ pub(crate) enum Record {
         slot: u64,
         reason: String,
     },
+    /// A `gap` event: node, first slot and last slot.
+    Gap(usize, u64, u64),
     /// The consumer was told that the node's log is not the one that its cursor came from.
     LogChanged {
         node: usize,
@@ -68,6 +71,15 @@ pub(crate) enum Record {
         node: usize,
         usage: Usage,
     },
+    /// One machine's CPU time in one interval.
+    Machine {
+        host: usize,
+        usage: MachineUsage,
+    },
+    /// What a member sent to the sampled addresses.
+    Relayed(Duty),
+    /// The times of bare synced writes to the nodes' disk.
+    BareSyncs(Histogram),
     Status {
         node: usize,
         status: Box<Status>,
@@ -103,6 +115,10 @@ pub(crate) struct Seen {
     pub sets: Histogram,
     /// From the last set's k-th position to the `block` event.
     pub blocks: Histogram,
+    /// In a cluster on one machine: from the leader's send of each set, but not for the slots that
+    /// the node was away for.
+    #[serde(default, skip_serializing_if = "Histogram::is_empty")]
+    pub from_leader: Histogram,
     /// Counts of the events that are no part of a block, such as `drop_pressure`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub events: BTreeMap<String, u64>,
@@ -118,7 +134,42 @@ pub(crate) struct Usage {
     pub cpu_ms: u64,
     pub rss_kib: u64,
     pub peak_rss_kib: u64,
+    pub threads: u64,
     pub descriptors: u64,
+}
+
+/// Times are summed over all cores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MachineUsage {
+    pub cores: u64,
+    pub busy_ms: u64,
+    pub idle_ms: u64,
+    pub stolen_ms: u64,
+}
+
+impl MachineUsage {
+    pub fn add(&mut self, other: Self) {
+        self.cores = other.cores;
+        self.busy_ms += other.busy_ms;
+        self.idle_ms += other.idle_ms;
+        self.stolen_ms += other.stolen_ms;
+    }
+
+    fn percent(self, ms: u64) -> f64 {
+        100.0 * ms as f64 / (self.busy_ms + self.idle_ms + self.stolen_ms) as f64
+    }
+
+    pub fn busy_percent(self) -> f64 {
+        self.percent(self.busy_ms)
+    }
+
+    pub fn stolen_percent(self) -> f64 {
+        self.percent(self.stolen_ms)
+    }
+
+    pub fn busy_cores(self) -> f64 {
+        self.busy_percent() / 100.0 * self.cores as f64
+    }
 }
 
 /// A node's own figures, since its last start.
@@ -130,6 +181,8 @@ pub(crate) struct Status {
     /// The median, p99, p99.9 and longest.
     pub log_us: Option<[u64; 4]>,
     pub sync_us: Option<[u64; 4]>,
+    pub log_bytes: u64,
+    pub relay_packets: u64,
     pub relay_bytes: u64,
     pub repair_requests: u64,
     pub repair_bytes_sent: u64,

@@ -71,7 +71,9 @@ impl Run {
     /// The address from which a source sends. Only on loopback can a sender choose it.
     pub fn source(&self, source: u16) -> Option<Ipv4Addr> {
         self.plan.is_local().then(|| {
-            if self.plan.is_cluster() && source < HONEST_SOURCES {
+            if self.plan.member.is_some() && source < HONEST_SOURCES {
+                *self.addresses[1 + usize::from(source)].ip()
+            } else if self.plan.is_cluster() && source < HONEST_SOURCES {
                 *self.addresses[usize::from(source) % self.plan.honest].ip()
             } else {
                 crate::source_address(source)

@@ -42,7 +42,7 @@ struct Output {
     /// Print the summary as one JSON object
     #[arg(long)]
     json: bool,
-    /// Write intervals.csv, nodes.csv and spread.csv to this folder
+    /// Write intervals.csv, nodes.csv, blocks.csv and spread.csv to this folder
     #[arg(long, value_name = "DIR")]
     csv: Option<PathBuf>,
 }
@@ -96,6 +96,9 @@ struct HostArgs {
     /// Folder for the records, and for what the checker needs in order to resume
     #[arg(long, value_name = "DIR")]
     records: PathBuf,
+    /// The binary that nodes run [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -105,8 +108,8 @@ struct ReportArgs {
     /// Files of records, or folders to search for *.jsonl
     #[arg(required = true)]
     records: Vec<PathBuf>,
-    /// A fault from outside, in seconds from the first slot, on these hosts or on all; repeatable
-    #[arg(long, value_name = "FROM..TO[:HOST,...]", value_parser = disturbance)]
+    /// A fault from outside, in seconds from the first slot, on hosts such as 4,7-9 or on all; repeatable
+    #[arg(long, value_name = "FROM..TO[:HOSTS]", value_parser = disturbance)]
     disturbed: Vec<(Range<Duration>, Vec<usize>)>,
     #[command(flatten)]
     output: Output,
@@ -115,8 +118,17 @@ struct ReportArgs {
 fn disturbance(text: &str) -> Result<(Range<Duration>, Vec<usize>), String> {
     let (span, hosts) = text.split_once(':').unwrap_or((text, ""));
     let (from, to) = span.split_once("..").ok_or("must be like 300..330:4,5")?;
-    let hosts: Result<_, _> = hosts.split_terminator(',').map(str::parse).collect();
-    Ok((seconds(from)?..seconds(to)?, hosts.map_err(|_| "hosts are given by number")?))
+    let number = |host: &str| host.parse::<u16>().map_err(|_| "hosts are given by number");
+    let mut numbers = Vec::new();
+    for item in hosts.split_terminator(',') {
+        let (first, last) = item.split_once('-').unwrap_or((item, item));
+        let range = number(first)?..=number(last)?;
+        if range.is_empty() {
+            return Err(format!("{item} names no host"));
+        }
+        numbers.extend(range.map(usize::from));
+    }
+    Ok((seconds(from)?..seconds(to)?, numbers))
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -171,7 +183,7 @@ fn play_part(args: HostArgs) -> anyhow::Result<ExitCode> {
     );
     // Every test uses the same slots, so it must not find the logs of another.
     let dir = args.dir.unwrap_or_default().join(format!("test-{}", plan.start_unix_ms));
-    let program = std::env::current_exe()?;
+    let program = args.program.map_or_else(std::env::current_exe, Ok)?;
     let part = host::Part { program, host: args.host, roles, dir, records: Some(args.records) };
     let Some(tally) = host::play(plan, &part)? else { return Ok(ExitCode::from(INTERRUPTED)) };
     println!(

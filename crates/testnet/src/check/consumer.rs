@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Note, StreamRules};
 use crate::clock::{micros, unix_now};
-use crate::plan::Feed;
+use crate::plan::{Fault, Feed};
 use crate::record::{Record, Seen};
 use crate::run::Run;
 
@@ -33,6 +33,8 @@ struct Consumer<'a> {
     seen: Seen,
     /// For each open honest slot, when its delivered sets all had k positions.
     ready_us: HashMap<u64, u64>,
+    /// The first slot that began after the node's last return from a fault.
+    live_from_slot: u64,
 }
 
 /// The node's own consumer, which runs until the test stops.
@@ -56,6 +58,7 @@ pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>)
         interval: 0,
         seen: Seen::default(),
         ready_us: HashMap::new(),
+        live_from_slot: 0,
     };
     while let Some(batch) = run.stop.run_until_cancelled(events.next_batch()).await {
         match batch {
@@ -86,6 +89,15 @@ impl Consumer<'_> {
             run.record(Record::LogChanged { node });
         }
 
+        let tip = plan.slot_at(run.clock.now());
+        self.bookmark.rules.note_tip(tip + 1);
+        let is_back = |fault: &Fault| {
+            (self.bookmark.at_us..at_us).contains(&micros(fault.to)) && fault.nodes.contains(&node)
+        };
+        if plan.faults.iter().any(is_back) {
+            self.live_from_slot = tip + 1;
+        }
+
         let mut ranges = Vec::new();
         for event in batch.events {
             let known = event.kind.as_ref().and_then(Kind::slot).and_then(|slot| run.slot(slot));
@@ -96,6 +108,9 @@ impl Consumer<'_> {
             ) {
                 Ok(set) => set.zip(known),
                 Err(what) => {
+                    if matches!(event.kind, Some(Kind::Gap(_))) || what.contains("false gap") {
+                        self.count("false_gap", 1);
+                    }
                     run.violation(node, what);
                     continue;
                 }
@@ -108,6 +123,10 @@ impl Consumer<'_> {
                         let ready_us = self.ready_us.entry(range.slot).or_default();
                         *ready_us = own_us.max(*ready_us);
                         self.seen.sets.add(arrival_us.saturating_sub(*ready_us), 1);
+                        if plan.is_local() && plan.is_cluster() && range.slot >= self.live_from_slot
+                        {
+                            self.seen.from_leader.add(at_us.saturating_sub(known.ready_us(set)), 1);
+                        }
                     }
                     // Copied, because a slice of the message would keep all of it in memory.
                     ranges.push((known, set, [&range.root[..], &range.chained_root].concat()));
@@ -141,7 +160,10 @@ impl Consumer<'_> {
                     self.count("overload_turned_away", overload.turned_away);
                 }
                 (Some(Kind::Restart(_)), _) => self.count("restart", 1),
-                (Some(Kind::Gap(_)), _) => self.count("gap", 1),
+                (Some(Kind::Gap(gap)), _) => {
+                    self.count("gap", 1);
+                    run.record(Record::Gap(node, gap.first_slot, gap.last_slot));
+                }
                 _ => {}
             }
         }

@@ -1,6 +1,7 @@
 //! The node processes of one machine: starts them, samples them, and causes the plan's faults.
 
 mod impostor;
+mod machine;
 mod network;
 mod process;
 
@@ -14,6 +15,7 @@ use anyhow::Context;
 use keelway_client::{NodeStatus, proto::Latency};
 use rustix::process::Signal;
 
+use machine::Machine;
 pub(crate) use network::OwnNetwork;
 use process::Process;
 
@@ -22,6 +24,7 @@ use crate::launcher::Launch;
 use crate::plan::{Fault, FaultKind};
 use crate::record::{Record, Status};
 use crate::run::Run;
+use crate::traffic::SLOT;
 
 const SCHEDULE_FILE: &str = "schedule.json";
 const PEERS_FILE: &str = "peers.txt";
@@ -35,6 +38,7 @@ pub(crate) struct Group<'a> {
     /// Each fault has two steps: its beginning and its end.
     fault_steps_done: usize,
     next_sample: Duration,
+    machine: Machine,
 }
 
 impl<'a> Group<'a> {
@@ -53,6 +57,7 @@ impl<'a> Group<'a> {
             running: BTreeMap::new(),
             fault_steps_done: 2 * run.plan.faults.iter().filter(|fault| fault.from < now).count(),
             next_sample: now,
+            machine: Machine::default(),
         };
         let hostile = run.plan.honest..run.plan.honest + run.plan.hostile;
         for node in hostile.filter(|node| Some(node % run.plan.hosts()) == run.host) {
@@ -82,7 +87,7 @@ impl<'a> Group<'a> {
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
         command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));
-        if plan.is_cluster() {
+        if plan.is_cluster() || plan.member.is_some() {
             let identity = run.data_dir(node).with_extension("key");
             // A power cut may have left half of one.
             let _ = std::fs::remove_file(&identity);
@@ -96,6 +101,13 @@ impl<'a> Group<'a> {
         let output = run.data_dir(node).with_extension("log");
         let process = Process::start(command, output, run.clock.now());
         self.running.insert(node, process.with_context(|| format!("can't start node {node}"))?);
+        Ok(())
+    }
+
+    /// Gives a member its whole list. It starts with only its own line, so that it is ready without peers.
+    pub async fn list_all_members(&self) -> anyhow::Result<()> {
+        self.run.peers.write_file(&self.run.dir.join(PEERS_FILE))?;
+        self.run.client(0).reload().await.context("the member refused its peer list")?;
         Ok(())
     }
 
@@ -119,6 +131,11 @@ impl<'a> Group<'a> {
         }
         if !now.is_zero() && now >= self.next_sample {
             self.sample();
+            if let Some((host, usage)) = run.host.zip(self.machine.usage())
+                && now < run.plan.end() + SLOT
+            {
+                run.record(Record::Machine { host, usage });
+            }
             let intervals = (micros(now) / micros(run.plan.interval)) as u32 + 1;
             self.next_sample = run.plan.interval * intervals;
             if now < run.plan.end() {
@@ -231,7 +248,7 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
     let (plan, chain) = (&run.plan, &run.plan.chain);
     std::fs::create_dir_all(&run.dir)?;
     plan.schedule().write_file(run.dir.join(SCHEDULE_FILE))?;
-    run.peers.write_file(&run.dir.join(PEERS_FILE))?;
+    plan.peers(&run.addresses[..plan.nodes])?.write_file(&run.dir.join(PEERS_FILE))?;
     // In a file, so that flags from the user win.
     let mut config = format!(
         "chain-version = {}\ngenesis-unix-ms = {}\n",
@@ -239,8 +256,12 @@ fn write_shared_files(run: &Run) -> anyhow::Result<()> {
         plan.genesis_unix_ms()
     );
     if plan.nodes > 1 && !chain.lies.iter().any(|lie| lie.is_flood()) {
-        // Many nodes share a disk, so each gets room for the run or for two windows, and half as much again.
-        let slots = (chain.slots.end - chain.slots.start).min(340);
+        // Many nodes share a disk, so each gets room for the run or for two windows and two outages,
+        // and half as much again.
+        let outage =
+            plan.faults.iter().map(|fault| fault.to - fault.from).max().unwrap_or_default();
+        let slots = (chain.slots.end - chain.slots.start)
+            .min(340 + 2 * outage.div_duration_f64(SLOT) as u64);
         config += &format!(
             "log-limit = {}\n",
             slots * (chain.block_bytes as u64 + 20_000) * 3 / 2 + (4 << 20)
@@ -278,6 +299,8 @@ impl Status {
             outcomes: status.outcomes.into_iter().filter(|(_, count)| *count > 0).collect(),
             log_us: quantiles(status.log_latency),
             sync_us: quantiles(status.sync_latency),
+            log_bytes: status.log.map_or(0, |log| log.bytes),
+            relay_packets: peers.relay_packets,
             relay_bytes: peers.relay_bytes,
             repair_requests: peers.repair_requests_sent,
             repair_bytes_sent: peers.repair_bytes_sent,

@@ -16,7 +16,8 @@ pub(crate) struct OwnNetwork {
 impl OwnNetwork {
     /// Must be called before any thread starts. Without root it makes a user namespace too.
     pub fn enter(first_node: Ipv4Addr, loss_percent: u8) -> anyhow::Result<Self> {
-        unshare().context("loss and partitions need root or unprivileged user namespaces")?;
+        unshare()
+            .context("--loss, --member and partitions need root or unprivileged user namespaces")?;
         let network = Self { first_node };
         network.run("ip", "link set lo mtu 1500 up")?;
         // On input, so that the sender learns nothing.
@@ -43,6 +44,23 @@ impl OwnNetwork {
         self.run("nft", &format!("{} ; {}", rule(0, 1), rule(1, 0)))
     }
 
+    /// Drops UDP as early as it can be, as its sender pays for the rest of the way.
+    pub fn drop_udp_except_to(&self, open: impl Iterator<Item = Ipv4Addr>) -> anyhow::Result<()> {
+        let open = open.map(|ip| ip.to_string()).collect::<Vec<_>>().join(", ");
+        self.run(
+            "nft",
+            &format!(
+                "add chain ip keelway early {{ type filter hook prerouting priority -300 ; }} ; \
+                 add rule ip keelway early ip protocol udp ip daddr != {{ {open} }} drop"
+            ),
+        )
+    }
+
+    /// Makes the kernel cut each batch into datagrams before loopback gets it.
+    pub fn turn_off_segmentation_offload(&self) -> anyhow::Result<()> {
+        self.run("ip", "link set lo gso_max_segs 1")
+    }
+
     pub fn heal(&self) -> anyhow::Result<()> {
         self.run("nft", "flush chain ip keelway cut")
     }
@@ -52,7 +70,9 @@ impl OwnNetwork {
         let output =
             Command::new(program).args(arguments.split_whitespace()).env("PATH", path).output();
         let output = output.with_context(|| {
-            format!("can't run `{program}`; loss and partitions need iproute2 and nftables")
+            format!(
+                "can't run `{program}`; --loss, --member and partitions need iproute2 and nftables"
+            )
         })?;
         ensure!(
             output.status.success(),

@@ -55,6 +55,7 @@ impl Process {
             cpu_ms: cpu_ms.saturating_sub(std::mem::replace(&mut self.cpu_ms, cpu_ms)),
             rss_kib: status.vmrss?,
             peak_rss_kib: status.vmhwm?,
+            threads: status.threads,
             descriptors: proc.fd_count().ok()? as u64,
         })
     }

@@ -54,8 +54,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     let mut usual_lies = Vec::new();
     if options.load == Load::Light {
         usual_lies.extend(Lie::CONFLICTS);
-        // A split block is sent to every node from one place, which does not scale.
-        usual_lies.extend((is_cluster && (2..=250).contains(&options.nodes)).then_some(Lie::Split));
+        usual_lies.extend((is_cluster && options.nodes > 1).then_some(Lie::Split));
     }
     let lies = options.lies.clone().unwrap_or(usual_lies);
     let slots = FIRST_SLOT..FIRST_SLOT + (options.seconds.as_micros() / SLOT.as_micros()) as u64;
@@ -86,18 +85,22 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
     };
     let [bogus, one_set, tampered, replays, _] = &mut rates;
     let mut siblings = 0.0;
+    let scale = options.flood_scale;
     for attack in &options.attack {
         match attack {
-            Attack::BogusWide => *bogus = bogus.max(500_000.0),
-            Attack::BogusOneSet => *one_set += 500_000.0,
-            Attack::Replays => *replays += 100_000.0,
+            Attack::BogusWide => *bogus = bogus.max(500_000.0 * scale),
+            Attack::BogusOneSet => *one_set += 500_000.0 * scale,
+            Attack::Replays => *replays += 100_000.0 * scale,
             Attack::Flood => {
-                *bogus += 400_000.0;
-                *tampered += 200_000.0;
-                *replays += 100_000.0;
+                *bogus += 400_000.0 * scale;
+                *tampered += 200_000.0 * scale;
+                *replays += 100_000.0 * scale;
             }
-            Attack::Siblings => siblings = 500_000.0 * options.noise,
-            Attack::StalledConsumer | Attack::BacklogReader | Attack::LateSet => {}
+            Attack::Siblings => siblings = 500_000.0 * scale * options.noise,
+            Attack::StalledConsumer
+            | Attack::BacklogReader
+            | Attack::LateSet
+            | Attack::BusyDisk => {}
         }
     }
     let [bogus, one_set, tampered, replays, garbage] = rates.map(|rate| rate * options.noise);

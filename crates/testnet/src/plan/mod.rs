@@ -11,13 +11,16 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use keelway_fragment::Schedule;
-use keelway_peers::{Peer, PeerList};
+use keelway_peers::PeerList;
 use serde::{Deserialize, Serialize};
 
 pub use faults::{Fault, FaultKind};
 pub use load::Noise;
 pub use options::{Attack, Feed, Load, Options, Stakes, seconds};
 
+pub use crate::member::Member;
+
+use crate::member::MEMBERS;
 use crate::traffic::{Chain, Floods, Lie, MEAN_STAKE, SLOT, Weather, stakes};
 
 /// Far enough from slot 0 for a whole window of bogus keys.
@@ -52,6 +55,10 @@ pub struct Plan {
     pub hostile: usize,
     /// How they share the stake.
     pub stakes: Stakes,
+    /// The upload that the peer list gives for each honest node.
+    pub upload: Option<String>,
+    /// Set if the only node has a peer list, whose other members are mere addresses.
+    pub member: Option<Member>,
     /// Where they run.
     pub machines: Machines,
     /// The first node's port.
@@ -74,6 +81,8 @@ pub struct Plan {
     pub stalled_consumer: bool,
     /// Whether node 0 has a consumer that starts late.
     pub backlog_reader: bool,
+    /// Whether another writer keeps the disk busy.
+    pub busy_disk: bool,
     /// Flags for every node.
     pub node_args: Vec<String>,
     /// The cores for nodes, or none for all.
@@ -122,6 +131,10 @@ impl Plan {
             honest,
             hostile: options.hostile,
             stakes: options.stakes,
+            upload: options.upload.clone(),
+            member: options
+                .member
+                .map(|stake| Member { stake, kernel_segments: options.kernel_segments }),
             machines,
             port,
             feed,
@@ -133,6 +146,7 @@ impl Plan {
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
             backlog_reader: options.attack.contains(&Attack::BacklogReader),
+            busy_disk: options.attack.contains(&Attack::BusyDisk),
             node_args: options.node_arg.clone(),
             pin: match node_cores {
                 Some(each) if options.pin.is_empty() => {
@@ -193,6 +207,10 @@ impl Plan {
             "dead and hostile nodes, partitions and split blocks need a cluster"
         );
         ensure!(
+            self.member.is_none() || (self.nodes == 1 && self.is_local()),
+            "--member runs one node on one machine"
+        );
+        ensure!(
             self.is_local() || !self.needs_own_network(),
             "--loss and partitions work on one machine only; between hosts, cause them in the network"
         );
@@ -207,7 +225,9 @@ impl Plan {
                 |fault: &Fault| fault.kind != FaultKind::Partition && fault.nodes.contains(node);
             self.faults.iter().filter(|f| f.from < at + margin && at < f.to + margin).any(hits)
         };
-        let turn = (slot - self.chain.slots.start) as usize;
+        // Between machines a prime stride spreads the turns over all sites, in a run of any length.
+        let stride = if self.is_local() || self.honest.is_multiple_of(7919) { 1 } else { 7919 };
+        let turn = (slot - self.chain.slots.start) as usize * stride;
         let mut in_turn = (turn..turn + self.honest).map(|node| node % self.honest);
         in_turn.find(|node| !is_down(node)).unwrap_or(turn % self.honest)
     }
@@ -228,7 +248,7 @@ impl Plan {
 
     /// Whether packets are to be dropped by firewall rules.
     pub fn needs_own_network(&self) -> bool {
-        self.loss_percent > 0 || self.has_partition()
+        self.loss_percent > 0 || self.has_partition() || self.member.is_some()
     }
 
     /// How many machines run nodes.
@@ -258,7 +278,7 @@ impl Plan {
             });
             found.context("it has no IPv4 address")
         };
-        let nodes = 0..self.nodes;
+        let nodes = 0..if self.member.is_some() { MEMBERS } else { self.nodes };
         Ok(match &self.machines {
             Machines::Loopback(first) => nodes
                 .map(|node| SocketAddrV4::new((first.to_bits() + node as u32).into(), self.port))
@@ -280,6 +300,9 @@ impl Plan {
     /// Every node's stake. Those of honest nodes fall from node 0 on. Hostile and dead nodes take
     /// evenly spaced ranks, so that they hold about as much stake as any others.
     pub fn stakes(&self) -> Vec<u64> {
+        if let Some(member) = self.member {
+            return member.stakes();
+        }
         if self.stakes == Stakes::Equal {
             return vec![MEAN_STAKE; self.nodes];
         }
@@ -290,12 +313,15 @@ impl Plan {
         ranked.into_iter().map(|(_, stake)| stake).collect()
     }
 
-    /// The peer list.
+    /// The peer list of the nodes that have these addresses, from node 0 on.
     pub fn peers(&self, addresses: &[SocketAddrV4]) -> anyhow::Result<PeerList> {
-        let peer = |(node, stake): (usize, u64)| {
-            Peer::new(self.chain.seed.identity(node).public(), addresses[node].into(), stake)
+        let line = |(node, (address, stake)): (usize, (&SocketAddrV4, u64))| {
+            let upload = self.upload.as_ref().filter(|_| node < self.honest);
+            let upload = upload.map_or(String::new(), |rate| format!(" upload={rate}"));
+            format!("{} {address} {stake}{upload}\n", self.chain.seed.identity(node).public())
         };
-        Ok(PeerList::new(self.stakes().into_iter().enumerate().map(peer).collect())?)
+        let text: String = addresses.iter().zip(self.stakes()).enumerate().map(line).collect();
+        Ok(PeerList::parse(&text)?)
     }
 
     /// The leaders of every slot that is ever in a node's window.

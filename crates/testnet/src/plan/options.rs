@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use clap::builder::ArgPredicate;
 use clap::{ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 
@@ -61,19 +62,25 @@ pub enum Attack {
     BacklogReader,
     /// The first set of each block comes 200 ms late, and releases half a block of waiting sets
     LateSet,
+    /// Another writer syncs 32 MiB at a time to the same disk, and a bare synced write is timed beside it
+    BusyDisk,
 }
 
 /// What to test.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// Node processes; more than one form a cluster
-    #[arg(long, default_value_t = 4, value_name = "N", value_parser = value_parser!(u16).range(1..=10_000))]
+    #[arg(long, default_value_t = 4, default_value_if("member", ArgPredicate::IsPresent, "1"), value_name = "N", value_parser = value_parser!(u16).range(1..=10_000))]
     pub nodes: u16,
     /// How long leaders send
     #[arg(long, default_value = "14", value_name = "S", value_parser = seconds)]
     pub seconds: Duration,
     /// How much traffic
-    #[arg(long, default_value = "light")]
+    #[arg(
+        long,
+        default_value = "light",
+        default_value_if("member", ArgPredicate::IsPresent, "full")
+    )]
     pub load: Load,
     /// Gives the keys, the bytes, the losses and the faults
     #[arg(long, default_value_t = 1, value_name = "X")]
@@ -100,7 +107,7 @@ pub struct Options {
     /// The floods of this many slots are sent at once [default: 4 with unfinished-sets, else 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=64), help_heading = "Traffic")]
     pub floods_together: Option<u64>,
-    /// Shrinks floods to this share of their sets and their rate, for slow links
+    /// Shrinks floods and attacks to this share of their size and rate, for slow links
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = share, help_heading = "Traffic")]
     pub flood_scale: f64,
     /// Attacks to add
@@ -150,6 +157,15 @@ pub struct Options {
     /// The stakes in the peer list; node 0 has the largest
     #[arg(long, default_value = "real", help_heading = "Nodes")]
     pub stakes: Stakes,
+    /// The upload in each running node's line of the peer list, such as 100Gbit
+    #[arg(long, value_name = "RATE", help_heading = "Nodes")]
+    pub upload: Option<String>,
+    /// Run one node at full load as one of 2,500 members, with this many times the mean stake; needs nft
+    #[arg(long, value_name = "X", value_parser = member_stake, conflicts_with_all = ["feed", "faults"], help_heading = "Nodes")]
+    pub member: Option<f64>,
+    /// The kernel cuts the member's batches into datagrams, as for a device without segmentation offload
+    #[arg(long, requires = "member", help_heading = "Nodes")]
+    pub kernel_segments: bool,
     /// Each machine's nodes serve /metrics on 127.0.0.1, from this port up
     #[arg(long, value_name = "PORT", help_heading = "Nodes")]
     pub metrics_port: Option<u16>,
@@ -173,6 +189,11 @@ pub fn seconds(text: &str) -> Result<Duration, String> {
 fn share(text: &str) -> Result<f64, String> {
     let share = text.parse().ok().filter(|share| (0.0001..=1.0).contains(share));
     share.ok_or_else(|| "must be a number from 0.0001 to 1".into())
+}
+
+fn member_stake(text: &str) -> Result<f64, String> {
+    let stake = text.parse().ok().filter(|stake| (0.0..=1000.0).contains(stake));
+    stake.ok_or_else(|| "must be a number from 0 to 1000".into())
 }
 
 fn factor(text: &str) -> Result<f64, String> {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::Context;
 
+use super::node::NodeFigures;
 use super::{Tally, ms, node, packets_in, quantiles_us};
 use crate::histogram::Histogram;
 
@@ -16,20 +17,23 @@ fn latency_cells(quantiles_us: Option<[u64; 4]>) -> String {
 #[derive(Default)]
 struct Worst {
     latency_us: Option<[u64; 4]>,
+    from_leader_us: Option<u64>,
     cores: f64,
     rss_kib: u64,
     descriptors: u64,
 }
 
 impl Tally {
-    /// Writes intervals.csv, nodes.csv and spread.csv.
+    /// Writes intervals.csv, nodes.csv, blocks.csv and spread.csv.
     pub fn write_csv(&self, dir: &Path) -> anyhow::Result<()> {
         let figures = self.figures();
-        let mut nodes = "node,host,faults,blocks_missing,p50_ms,p99_ms,p999_ms,max_ms,catch_up_ms,cores,rss_mib,packets_in,relay_bytes_out,repair_bytes_in,repair_bytes_out\n".to_owned();
+        let mut nodes = "node,host,faults,blocks_missing,p50_ms,p99_ms,p999_ms,max_ms,catch_up_ms,cores,rss_mib,packets_in,relay_bytes_out,repair_bytes_in,repair_bytes_out,stake,sync_p99_ms,busy_percent,stolen_percent\n".to_owned();
+        let stakes = self.plan.stakes();
         for (number, node) in figures.iter().enumerate() {
             let status = node.tally.status.clone().unwrap_or_default();
+            let machine = self.machines[number % self.plan.hosts()];
             nodes += &format!(
-                "{number},{},{},{},{},{},{:.4},{:.1},{},{},{},{}\n",
+                "{number},{},{},{},{},{},{:.4},{:.1},{},{},{},{},{},{},{:.1},{:.1}\n",
                 number % self.plan.hosts(),
                 node.catch_up_us.len(),
                 node.missing.len(),
@@ -41,14 +45,26 @@ impl Tally {
                 status.relay_bytes,
                 status.repair_bytes_received,
                 status.repair_bytes_sent,
+                stakes[number],
+                node.sync_p99_ms(),
+                machine.busy_percent(),
+                machine.stolen_percent(),
             );
         }
         let mut times = Histogram::default();
-        self.spreads(&figures).iter().for_each(|block| times.merge(block));
+        let mut blocks = "second,to_half_ms,to_99_percent_ms,to_all_ms\n".to_owned();
+        for (slot, block) in self.spreads(&figures).iter().filter(|(_, it)| !it.is_empty()) {
+            times.merge(block);
+            let cells = [0.5, 0.99, 1.0]
+                .map(|share| block.quantile(share).map_or(f64::NAN, ms).to_string());
+            blocks +=
+                &format!("{},{}\n", self.plan.slot_start(*slot).as_secs_f64(), cells.join(","));
+        }
         let spread: String =
             times.shares().map(|(us, share)| format!("{},{share:.6}\n", ms(us))).collect();
         let files = [
-            ("intervals.csv", self.intervals()),
+            ("intervals.csv", self.intervals(&figures)),
+            ("blocks.csv", blocks),
             ("nodes.csv", nodes),
             ("spread.csv", format!("ms,share\n{spread}")),
         ];
@@ -59,7 +75,7 @@ impl Tally {
             .with_context(|| format!("can't write to {}", dir.display()))
     }
 
-    fn intervals(&self) -> String {
+    fn intervals(&self, figures: &[NodeFigures]) -> String {
         let (mut intervals, length_ms) =
             (BTreeMap::<u64, Worst>::new(), self.plan.interval.as_millis() as u64);
         for node in &self.nodes {
@@ -81,17 +97,24 @@ impl Tally {
                 worst.descriptors = worst.descriptors.max(usage.descriptors);
             }
         }
+        for (number, times) in figures.iter().flat_map(|node| node.leader_times(self, true)) {
+            let worst = &mut intervals.entry(number.into()).or_default().from_leader_us;
+            *worst = times.quantile(0.99).max(*worst);
+        }
         let row = |(number, worst): (u64, Worst)| {
             let (second, rss_mib) = (number * length_ms / 1000, worst.rss_kib as f64 / 1024.0);
             format!(
-                "{second},{},{:.3},{rss_mib:.1},{}\n",
+                "{second},{},{:.3},{rss_mib:.1},{},{}\n",
                 latency_cells(worst.latency_us),
                 worst.cores,
-                worst.descriptors
+                worst.descriptors,
+                worst.from_leader_us.map_or(String::new(), |us| ms(us).to_string())
             )
         };
         let rows: String =
             intervals.into_iter().filter(|(_, worst)| worst.rss_kib > 0).map(row).collect();
-        format!("second,p50_ms,p99_ms,p999_ms,max_ms,cores,rss_mib,descriptors\n{rows}")
+        format!(
+            "second,p50_ms,p99_ms,p999_ms,max_ms,cores,rss_mib,descriptors,from_leader_p99_ms\n{rows}"
+        )
     }
 }

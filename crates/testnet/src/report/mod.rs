@@ -4,6 +4,7 @@ mod csv;
 mod node;
 mod problems;
 mod tally;
+mod targets;
 mod text;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use serde::Serialize;
 use node::NodeFigures;
 use problems::describe_missing;
 pub use tally::Tally;
+pub use targets::{SlowNode, Targets};
 
 use crate::clock::micros;
 use crate::histogram::{Histogram, NEVER};
@@ -65,10 +67,17 @@ pub struct Summary {
     pub sets_topped_up: usize,
     pub quietest_cores: f64,
     pub descriptors: u64,
+    pub threads: u64,
+    pub log_mib: u64,
+    pub machine_cores: Spread,
+    pub stolen_percent: Spread,
+    pub bare_sync_ms: Option<Quantiles>,
     pub faults: usize,
     pub catch_up_ms: Option<Spread>,
     pub backlog_mb_per_s: Option<f64>,
     pub cluster: Option<ClusterSummary>,
+    pub member: Option<MemberSummary>,
+    pub targets: Targets,
     pub events: BTreeMap<String, u64>,
     pub outcomes: BTreeMap<String, u64>,
     pub problems: Vec<String>,
@@ -81,7 +90,11 @@ pub struct ClusterSummary {
     pub to_half_ms: Spread,
     pub to_99_percent_ms: Spread,
     pub to_all_ms: Spread,
+    pub from_leader_ms: Quantiles,
+    pub worst_interval_p99_ms: f64,
+    pub catching_up_p99_ms: f64,
     pub packets_in_per_s: Spread,
+    pub relay_out_per_s: Spread,
     pub relay_out_kb_per_s: Spread,
     pub repair_in_kb_per_s: Spread,
     pub repair_out_kb_per_s: Spread,
@@ -90,6 +103,16 @@ pub struct ClusterSummary {
     pub rss_mib: Spread,
     pub fetches_expected: usize,
     pub fetches_complete: usize,
+}
+
+/// What a member sent, as counted at a sample of its destinations.
+#[derive(Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct MemberSummary {
+    pub duty_done: f64,
+    pub datagrams_per_s: u64,
+    pub repeats: u64,
+    pub leave_ms: Quantiles,
 }
 
 fn ms(us: u64) -> f64 {
@@ -105,6 +128,10 @@ fn quantiles_us(histogram: &Histogram) -> Option<[u64; 4]> {
 }
 
 impl Quantiles {
+    fn of(times: &Histogram) -> Self {
+        Self::worst([quantiles_us(times)].into_iter())
+    }
+
     /// Each quantile of the node where it is worst.
     fn worst(nodes: impl Iterator<Item = Option<[u64; 4]>>) -> Self {
         let worst =
@@ -142,6 +169,8 @@ impl Tally {
     pub fn summary(&self) -> Summary {
         let (plan, figures) = (&self.plan, self.figures());
         let statuses = || self.nodes.iter().filter_map(|node| node.status.as_ref());
+        let usages = || self.nodes.iter().flat_map(|node| &node.usage);
+        let machines = || self.machines.iter().filter(|machine| machine.cores > 0);
         let violations = self.all_violations();
         let mut problems = violations.first;
         problems.extend(
@@ -202,13 +231,12 @@ impl Tally {
             sender_lag_ms: ms(self.worst_lag_us),
             sets_topped_up: self.sets_topped_up,
             quietest_cores: Spread::of(self.nodes.iter().filter_map(quietest)).max,
-            descriptors: self
-                .nodes
-                .iter()
-                .flat_map(|node| &node.usage)
-                .map(|usage| usage.descriptors)
-                .max()
-                .unwrap_or(0),
+            descriptors: usages().map(|usage| usage.descriptors).max().unwrap_or(0),
+            threads: usages().map(|usage| usage.threads).max().unwrap_or(0),
+            log_mib: statuses().map(|status| status.log_bytes >> 20).max().unwrap_or(0),
+            machine_cores: Spread::of(machines().map(|machine| machine.busy_cores())),
+            stolen_percent: Spread::of(machines().map(|machine| machine.stolen_percent())),
+            bare_sync_ms: plan.busy_disk.then(|| Quantiles::of(&self.bare_syncs)),
             faults: catch_ups().count(),
             catch_up_ms: catch_ups().next().map(|_| Spread::of(catch_ups())),
             backlog_mb_per_s: self
@@ -217,6 +245,17 @@ impl Tally {
                 .map(|&(bytes, us)| (bytes as f64 / us as f64).round())
                 .reduce(f64::min),
             cluster,
+            member: self.duty.as_ref().map(|duty| {
+                let sent = duty.leave.count() as f64;
+                MemberSummary {
+                    duty_done: rounded(sent / duty.owed),
+                    datagrams_per_s: (sent * duty.members_per_sample / plan.end().as_secs_f64())
+                        as u64,
+                    repeats: duty.repeats,
+                    leave_ms: Quantiles::of(&duty.leave),
+                }
+            }),
+            targets: self.targets(&figures),
             events: totals(
                 self.nodes.iter().flat_map(|node| &node.intervals).map(|(_, seen)| &seen.events),
             ),
@@ -227,14 +266,12 @@ impl Tally {
 
     /// The statuses of the nodes that no fault hit, or of all if there is none.
     fn calm_statuses(&self) -> impl Iterator<Item = &Status> {
-        let all_were_hit = self.nodes.iter().all(|node| !node.disturbances.is_empty());
-        let calm =
-            self.nodes.iter().filter(move |node| all_were_hit || node.disturbances.is_empty());
+        let calm = self.nodes.iter().filter(|node| self.is_undisturbed(node));
         calm.filter_map(|node| node.status.as_ref())
     }
 
     /// For each honest block, the times from its leader's last send until each undisturbed node had it.
-    fn spreads(&self, figures: &[NodeFigures]) -> Vec<Histogram> {
+    fn spreads(&self, figures: &[NodeFigures]) -> Vec<(u64, Histogram)> {
         let spread = |(&slot, &ready_us): (&u64, &u64)| {
             let mut times = Histogram::default();
             for node in figures.iter().filter(|node| self.owes(node.tally, slot)) {
@@ -246,22 +283,36 @@ impl Tally {
                     );
                 }
             }
-            times
+            (slot, times)
         };
         self.led.iter().filter(|(slot, _)| self.plan.chain.is_honest(**slot)).map(spread).collect()
     }
 
     fn cluster_summary(&self, figures: &[NodeFigures]) -> ClusterSummary {
         let spreads = self.spreads(figures);
-        let time_to =
-            |share| Spread::of(spreads.iter().filter_map(|times| times.quantile(share)).map(ms));
+        let time_to = |share| {
+            Spread::of(spreads.iter().filter_map(|(_, times)| times.quantile(share)).map(ms))
+        };
         let rate = |count: fn(&Status) -> u64, unit: f64| {
             Spread::of(self.calm_statuses().map(|status| {
                 count(status) as f64 / unit * 1000.0 / status.covered_ms.max(1) as f64
             }))
         };
         let fetches = || self.nodes.iter().flat_map(|node| &node.fetches);
+        let from_leader = |calm| {
+            Quantiles::worst(figures.iter().map(|node| {
+                let mut all = Histogram::default();
+                node.leader_times(self, calm).for_each(|(_, times)| all.merge(times));
+                quantiles_us(&all)
+            }))
+        };
+        let calm_intervals = figures.iter().flat_map(|node| node.leader_times(self, true));
         ClusterSummary {
+            from_leader_ms: from_leader(true),
+            worst_interval_p99_ms: Quantiles::worst(calm_intervals.map(|(_, it)| quantiles_us(it)))
+                .p99,
+            catching_up_p99_ms: from_leader(false).p99,
+            relay_out_per_s: rate(|status| status.relay_packets, 1.0),
             to_half_ms: time_to(0.5),
             to_99_percent_ms: time_to(0.99),
             to_all_ms: time_to(1.0),

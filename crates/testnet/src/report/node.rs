@@ -61,6 +61,26 @@ impl<'a> NodeFigures<'a> {
         figures
     }
 
+    /// The node's own figure, since its last start.
+    pub fn sync_p99_ms(&self) -> f64 {
+        let sync_us = self.tally.status.as_ref().and_then(|status| status.sync_us);
+        sync_us.map_or(f64::NAN, |[_, p99, ..]| super::ms(p99))
+    }
+
+    /// Times from the leader's send, in the intervals that are calm for the node, or in the others.
+    pub fn leader_times(
+        &self,
+        all: &Tally,
+        calm: bool,
+    ) -> impl Iterator<Item = (u32, &'a Histogram)> {
+        let interval = all.plan.interval;
+        let intervals =
+            self.tally.intervals.iter().map(|(number, seen)| (*number, &seen.from_leader));
+        intervals.filter(move |(number, _)| {
+            self.was_calm(micros(interval * *number)..micros(interval * (number + 1))) == calm
+        })
+    }
+
     pub fn was_calm(&self, span_us: Range<u64>) -> bool {
         self.disturbed_us
             .iter()

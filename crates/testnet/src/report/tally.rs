@@ -1,14 +1,15 @@
 //! Gathers records, and knows what each node owes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::time::Duration;
 
 use crate::clock::micros;
-use crate::histogram::NEVER;
+use crate::histogram::{Histogram, NEVER};
+use crate::member::Duty;
 use crate::plan::{FaultKind, Plan};
-use crate::record::{self, Record, Seen, Status, Usage};
+use crate::record::{self, MachineUsage, Record, Seen, Status, Usage};
 use crate::traffic::{Lie, SLOT};
 
 const VIOLATIONS_KEPT: usize = 20;
@@ -32,6 +33,10 @@ pub struct Tally {
     /// The bytes and time of each second consumer.
     pub(super) backlogs: Vec<(u64, u64)>,
     pub(super) violations: Violations,
+    /// For each host, over the whole run.
+    pub(super) machines: Vec<MachineUsage>,
+    pub(super) duty: Option<Duty>,
+    pub(super) bare_syncs: Histogram,
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +69,7 @@ pub(super) struct NodeTally {
     /// Slots whose lie was reported as what it is.
     exposed: BTreeSet<u64>,
     pub abandoned: BTreeMap<u64, String>,
+    gaps: Vec<RangeInclusive<u64>>,
     pub log_changed: bool,
     pub intervals: Vec<(u32, Seen)>,
     pub usage: Vec<Usage>,
@@ -73,6 +79,10 @@ pub(super) struct NodeTally {
 }
 
 impl NodeTally {
+    pub fn has_gap(&self, slot: u64) -> bool {
+        self.gaps.iter().any(|gap| gap.contains(&slot))
+    }
+
     pub fn lost_its_log(&self) -> bool {
         self.disturbances
             .iter()
@@ -85,6 +95,9 @@ impl Tally {
     pub fn new(plan: Plan) -> Self {
         Self {
             nodes: vec![NodeTally::default(); plan.honest],
+            machines: vec![MachineUsage::default(); plan.hosts()],
+            duty: None,
+            bare_syncs: Histogram::default(),
             plan,
             led: BTreeMap::new(),
             completed: BTreeSet::new(),
@@ -163,6 +176,10 @@ impl Tally {
                 node.exposed.extend((reason == "too_many_sets").then_some(slot));
                 node.abandoned.insert(slot, reason);
             }
+            Record::Gap(node, first, last) => nodes.get_mut(node)?.gaps.push(first..=last),
+            Record::Machine { host, usage } => self.machines.get_mut(host)?.add(usage),
+            Record::Relayed(duty) => self.duty = Some(duty),
+            Record::BareSyncs(times) => self.bare_syncs.merge(&times),
             Record::LogChanged { node } => nodes.get_mut(node)?.log_changed = true,
             Record::Interval { node, number, seen } => {
                 nodes.get_mut(node)?.intervals.push((number, seen))
@@ -200,10 +217,23 @@ impl Tally {
             nobody_heard && self.was_sent_during(slot, disturbance)
         };
         let was_sent = self.plan.is_local()
-            || self.led.contains_key(&slot)
+            || (self.led.contains_key(&slot) && !self.died_with_its_leader(slot))
             || (self.plan.chain.is_honest(slot) && self.completed.contains(&slot));
         node.blocks.contains_key(&slot) && self.plan.chain.is_honest(slot)
             || was_sent && slot >= node.from_slot && !node.disturbances.iter().any(missed)
+    }
+
+    /// Whether no node had the slot, and a fault hit its leader's node while it was sent.
+    fn died_with_its_leader(&self, slot: u64) -> bool {
+        let leader = self.plan.chain.leader_node(slot).and_then(|node| self.nodes.get(node));
+        leader.is_some_and(|it| it.disturbances.iter().any(|it| self.was_sent_during(slot, it)))
+            && self.plan.chain.lie(slot) != Some(Lie::Split)
+            && !self.is_proven_sent(slot)
+    }
+
+    /// Whether no fault hit `node`. If faults hit all nodes, all count, for the time between their faults.
+    pub(super) fn is_undisturbed(&self, node: &NodeTally) -> bool {
+        node.disturbances.is_empty() || self.nodes.iter().all(|node| !node.disturbances.is_empty())
     }
 
     fn was_sent_during(&self, slot: u64, disturbance: &Disturbance) -> bool {

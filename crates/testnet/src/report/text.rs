@@ -66,10 +66,16 @@ impl Display for Summary {
         row("Last set to block, ms", self.block_ms.to_string())?;
         row("Log, ms", self.log_ms.to_string())?;
         row("Disk sync, ms", self.sync_ms.to_string())?;
+        if let Some(bare) = self.bare_sync_ms {
+            row("Bare synced write, ms", bare.to_string())?;
+        }
         let (cores, rss) = (number(self.node_cores), number(self.node_rss_mib));
         row(
             "Worst node",
-            format!("{cores} cores, {rss} MiB, {} packets lost at the socket", self.socket_drops),
+            format!(
+                "{cores} cores, {rss} MiB, {} threads, {} MiB of log, {} packets lost at the socket",
+                self.threads, self.log_mib, self.socket_drops
+            ),
         )?;
         if let Some(catch_up) = self.catch_up_ms {
             row("Caught up, ms", format!("{catch_up} after {} faults on nodes", self.faults))?;
@@ -84,6 +90,20 @@ impl Display for Summary {
                 "Block spread, ms",
                 format!("to half of the nodes {half}, to 99% {most}, to all {all}"),
             )?;
+            if !cluster.from_leader_ms.p50.is_nan() {
+                let worst = number(cluster.worst_interval_p99_ms);
+                row(
+                    "From the leader, ms",
+                    format!("{}; p99 of the worst interval {worst}", cluster.from_leader_ms),
+                )?;
+            }
+            if !cluster.catching_up_p99_ms.is_nan() {
+                let p99 = number(cluster.catching_up_p99_ms);
+                row(
+                    "While catching up, ms",
+                    format!("p99 {p99} from the leader, for live blocks"),
+                )?;
+            }
             row("Relay out, kB/s", cluster.relay_out_kb_per_s.to_string())?;
             row(
                 "Repair, kB/s",
@@ -96,6 +116,22 @@ impl Display for Summary {
                 )?;
             }
         }
+        if let Some(member) = &self.member {
+            let (percent, rate) = (member.duty_done * 100.0, member.datagrams_per_s);
+            row(
+                "Relay duty",
+                format!(
+                    "{percent:.1}% done, {rate} datagrams a second, {} repeats",
+                    member.repeats
+                ),
+            )?;
+            row("Time to leave, ms", member.leave_ms.to_string())?;
+        }
+        row(
+            "Whole machine",
+            format!("{} cores busy, {} percent stolen", self.machine_cores, self.stolen_percent),
+        )?;
+        row("Targets", self.targets.to_string())?;
         row("Packets", counts(&self.outcomes))?;
         row("Other events", counts(&self.events))?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))?;

@@ -15,6 +15,9 @@ use crate::record::Record;
 use crate::run::Run;
 use crate::traffic::{Lie, Packet, SLOT, SignedBlock};
 
+/// One machine can't send a split block to thousands of nodes in time, so the largest stakes get it.
+const MOST_SPLIT_NODES: usize = 64;
+
 /// A block on its way out through several lanes.
 pub(super) struct Sending {
     pub block: Arc<SignedBlock>,
@@ -78,7 +81,7 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
     let (block, honest) = (&sending.block, &run.addresses[..run.plan.honest]);
     if block.plan.lie == Some(Lie::Split) {
         // Node by node and all at once, to get ahead of the relay.
-        for (node, &to) in honest.iter().enumerate() {
+        for (node, &to) in honest.iter().enumerate().take(MOST_SPLIT_NODES) {
             let version = block.sets.chunks(block.sets.len() / 2).nth(node % 2).unwrap_or_default();
             let from = run.plan.is_local().then_some(*to.ip());
             version
@@ -94,6 +97,9 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
         if packet.completes {
             // Stamped before the system call, so that time spent sending counts against the node.
             sending.known.note_ready(packet.set.into(), run.clock.now_us());
+        }
+        if run.plan.member.is_some() {
+            sending.known.note_sent(packet.set.into(), packet.position, run.clock.now_us());
         }
         let (slot, bytes) = (block.plan.slot, block.fragment(packet.set, packet.position));
         let Some(leader) = run.plan.chain.leader_node(slot).map(|node| run.addresses[node]) else {

@@ -67,6 +67,7 @@ impl Chain {
         if lie.is_flood() && lie != Lie::TooManySets {
             let unpaced = scaled(plan.sets.len(), self.floods.scale);
             plan.sets.truncate(self.pace(lie).map_or(unpaced, |pace| pace.sets));
+            plan.sets.shrink_to_fit();
         }
         plan
     }

@@ -1,0 +1,31 @@
+//! The whole machine's CPU time, which includes the kernel's network path and what a hypervisor took.
+
+use procfs::{CurrentSI, KernelStats};
+
+use crate::record::MachineUsage;
+
+#[derive(Default)]
+pub(super) struct Machine {
+    last: Option<MachineUsage>,
+}
+
+impl Machine {
+    /// The time since the last call, if there was one.
+    pub fn usage(&mut self) -> Option<MachineUsage> {
+        let stats = KernelStats::current().ok()?;
+        let cpu = stats.total;
+        let interrupts = cpu.irq_ms().unwrap_or(0) + cpu.softirq_ms().unwrap_or(0);
+        let now = MachineUsage {
+            cores: stats.cpu_time.len() as u64,
+            busy_ms: cpu.user_ms() + cpu.nice_ms() + cpu.system_ms() + interrupts,
+            idle_ms: cpu.idle_ms() + cpu.iowait_ms().unwrap_or(0),
+            stolen_ms: cpu.steal_ms().unwrap_or(0),
+        };
+        self.last.replace(now).map(|last| MachineUsage {
+            cores: now.cores,
+            busy_ms: now.busy_ms.saturating_sub(last.busy_ms),
+            idle_ms: now.idle_ms.saturating_sub(last.idle_ms),
+            stolen_ms: now.stolen_ms.saturating_sub(last.stolen_ms),
+        })
+    }
+}

@@ -21,6 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "LogStatus",
         "PeerStatus",
         "MemberStatus",
+        "RelayStatus",
         "Latency",
     ] {
         builder = builder

@@ -79,3 +79,16 @@ pub fn schedule(schedule: &ScheduleStatus, tip: u64) -> Finding {
     );
     Finding::fail("schedule", format!("{lacks} the tip, slot {tip}"), fix)
 }
+
+/// Duty passes a member's upload only when all uploads together are too small.
+pub fn duty_over_upload(duty_bits_per_s: u64, upload_bits_per_s: u64) -> Option<Finding> {
+    let (duty, upload) = (gbit(duty_bits_per_s), gbit(upload_bits_per_s));
+    let detail = format!("relaying a full load takes {duty}, but the listed upload is {upload}");
+    let fix =
+        "the members with stake can't carry a full load; list each one's true rate as upload=";
+    (duty_bits_per_s > upload_bits_per_s).then(|| Finding::warn("duty", detail, fix))
+}
+
+pub fn gbit(bits_per_s: u64) -> String {
+    format!("{:.1} Gbit/s", bits_per_s as f64 / 1e9)
+}

@@ -2,6 +2,7 @@
 
 mod host;
 mod member;
+mod relay;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -42,11 +43,7 @@ impl Cluster {
         let counters = Arc::<Counters>::default();
         let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, counters.clone());
         let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
-        // Weak, so that the relay's thread does not keep the node's port taken.
-        let weak = Arc::downgrade(&core);
-        let tip = move || weak.upgrade().map_or(0, |core| core.window().tip);
-        let (owners, listen) = (core.inboxes.len(), core.port.address.ip());
-        let relay = Relay::start(Routes::new(None, Vec::new()), owners, listen, tip, counters)?;
+        let relay = relay::start(&core, counters)?;
         let forward_to = Mutex::new(core.settings.forward_to.clone());
         let cluster = Arc::new(Self { core, relay: Some(relay), member, forward_to });
         cluster.set_routes();
@@ -85,10 +82,15 @@ impl Cluster {
 
     /// Adds the cluster's part to `status`.
     pub fn status(&self, status: NodeStatus) -> NodeStatus {
+        let tip = status.window.unwrap_or_default().tip;
+        let status = NodeStatus {
+            relay: self.relay.as_ref().and_then(|it| relay::status(it, tip)),
+            ..status
+        };
         let Some(member) = &self.member else { return status };
         NodeStatus {
             identity: member.directory.identity().to_string(),
-            member: Some(member.place(status.window.unwrap_or_default().tip)),
+            member: Some(member.place(tip)),
             peers: Some(member.status()),
             ..status
         }
@@ -119,9 +121,12 @@ impl Cluster {
         let placement = self.member.as_ref().map(|it| it.directory.placement().borrow().clone());
         let spares = placement.iter().flat_map(|placement| &placement.spares);
         let addresses = forward_to.iter().chain(spares).copied().collect();
-        let member =
-            placement.filter(|it| it.role != Role::Spare).map(|it| (it.list, it.signer.public()));
+        let member = placement.as_ref().map(|it| (it.list.clone(), it.signer.public()));
         let routes = Routes::new(member, addresses);
+        let routes = match placement.filter(|it| it.role != Role::Spare) {
+            Some(_) => routes,
+            None => routes.without_duty(),
+        };
         self.relay.iter().for_each(|relay| relay.set_routes(routes.clone()));
     }
 }

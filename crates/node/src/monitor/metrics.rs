@@ -43,6 +43,7 @@ impl Collector for Snapshot {
         self.traffic(&mut page)?;
         self.chain(&mut page)?;
         self.resources(&mut page)?;
+        self.relay(&mut page)?;
         self.peers(&mut page)
     }
 }
@@ -91,6 +92,18 @@ impl Snapshot {
         page.gauge("log_kept_seconds", "Age of the oldest part of the log.", self.seconds_since(log.oldest_unix_ms))
     }
 
+    fn relay(&self, page: &mut Page) -> fmt::Result {
+        let Some(relay) = &self.status.relay else { return Ok(()) };
+        page.counter("relay_packets", "Fragments passed on.", relay.packets)?;
+        page.counter("relay_bytes", "Their size.", relay.bytes)?;
+        page.counter("relay_dropped", "Fragments not passed on for lack of time.", relay.dropped)?;
+        page.counter("relay_errors", "Datagrams that the kernel refused or a full uplink dropped.", relay.errors)?;
+        page.counter("relay_unsegmented", "Datagrams whose route refuses batches.", relay.unsegmented)?;
+        page.counter("relay_substituted", "Own fragments that went to a substitute relay.", relay.substituted)?;
+        page.gauge("relay_duty_bits_per_second", "What relay duty takes at full load.", relay.duty_bits_per_s)?;
+        page.gauge("relay_upload_bits_per_second", "The upload in the peer list.", relay.upload_bits_per_s)
+    }
+
     fn peers(&self, page: &mut Page) -> fmt::Result {
         let Some(peers) = &self.status.peers else { return Ok(()) };
         if let Some(member) = &self.status.member {
@@ -101,10 +114,6 @@ impl Snapshot {
         }
         page.gauge("peers_listed", "Peers in the list.", u64::from(peers.listed))?;
         page.gauge("peers_connected", "Peers with an open connection.", u64::from(peers.connected))?;
-        page.counter("relay_packets", "Fragments passed on.", peers.relay_packets)?;
-        page.counter("relay_bytes", "Their size.", peers.relay_bytes)?;
-        page.counter("relay_dropped", "Fragments not passed on for lack of time.", peers.relay_dropped)?;
-        page.counter("relay_errors", "Datagrams that the kernel refused.", peers.relay_errors)?;
         page.counter("proofs_relayed", "Proofs passed on.", peers.proofs_relayed)?;
         page.counter("peer_polls", "Times that a peer was asked what it holds.", peers.polls)?;
         page.counter("peer_stall_polls", "The polls that a stalled slot caused.", peers.stall_polls)?;

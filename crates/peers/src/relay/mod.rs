@@ -46,16 +46,6 @@ pub trait Slots: Send + 'static {
     fn leader(&self, slot: u64) -> Option<PublicKey>;
 }
 
-impl<F: Fn() -> u64 + Send + 'static> Slots for F {
-    fn tip(&self) -> u64 {
-        self()
-    }
-
-    fn leader(&self, _: u64) -> Option<PublicKey> {
-        None
-    }
-}
-
 struct Queue {
     /// Each with the time at which it came.
     fragments: FairQueue<(Duration, Relayed)>,
@@ -224,6 +214,11 @@ impl Relay {
         let fragments = &self.0.shared.queue.lock().fragments;
         let mut own = fragments.slots().filter(|&slot| self.0.shared.is_own(slot));
         own.any(|slot| fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16)
+    }
+
+    /// What the relay has done.
+    pub fn counters(&self) -> &Counters {
+        &self.0.shared.counters
     }
 
     /// The routes in force.

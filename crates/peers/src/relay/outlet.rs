@@ -15,6 +15,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::round::Batch;
 use crate::counters::{Counter, Counters};
+use crate::list::Peer;
 
 /// Linux doubles it. It is below what a device queues, so a full uplink holds the sender back
 /// and loses nothing.
@@ -48,7 +49,7 @@ impl Outlet {
     /// Sends one datagram that is no fragment, or loses it. Never waits.
     pub fn send_probe(&mut self, bytes: Vec<u8>, to: SocketAddr) {
         let batch = Batch { datagram_bytes: bytes.len(), bytes, is_paced: false };
-        for _ in 0..TRIES {
+        for _ in (0..TRIES).filter(|_| to != Peer::UNKNOWN) {
             match self.try_send(&[(&batch, to)]) {
                 Ok(_) => return,
                 Err(Errno::EAGAIN) => self.replace_socket(to),

@@ -7,6 +7,7 @@ use keelway_fragment::SetKey;
 use keelway_reassembly::{Origin, RelaySource, Relayed};
 use keelway_signature::{PublicKey, Signer};
 
+use crate::duty::FULL_LOAD_BITS_PER_S;
 use crate::list::{Peer, PeerIndex, PeerList};
 use crate::tree::FragmentId;
 use crate::upload::Upload;
@@ -52,6 +53,16 @@ impl Routes {
     /// With the identity's key, the node can name substitutes in the slots that it leads.
     pub fn with_signer(self, signer: Arc<dyn Signer>) -> Self {
         Self { signer: Some(signer), ..self }
+    }
+
+    /// For a spare, which may hold a member's key while the duty is still its primary's.
+    pub fn without_duty(self) -> Self {
+        Self { me: None, ..self }
+    }
+
+    /// Whether the node has nobody to pass fragments to.
+    pub fn is_empty(&self) -> bool {
+        self.list.is_none() && self.forward_to.is_empty()
     }
 
     /// Whether a fragment of another leader has anywhere to go.
@@ -102,10 +113,16 @@ impl Routes {
         out.extend(&self.forward_to);
     }
 
-    /// The share of `slot`'s fragments that this node sends to every other member.
-    pub fn duty(&self, slot: u64) -> f64 {
+    /// What the node's duty in `slot` takes at full load.
+    pub fn duty_bits_per_s(&self, slot: u64) -> u64 {
         let duty = |(list, me): (&PeerList, _)| list.tree(slot).duties().find(|duty| duty.0 == me);
-        self.member().and_then(duty).map_or(0.0, |(_, share)| share)
+        let share = self.member().and_then(duty).map_or(0.0, |(_, share)| share);
+        (share * self.members(slot).saturating_sub(1) as f64 * FULL_LOAD_BITS_PER_S as f64) as u64
+    }
+
+    /// The node's upload, as the list gives it.
+    pub fn upload(&self) -> Upload {
+        self.own_entry().map(|me| me.upload).unwrap_or_default()
     }
 
     pub(super) fn addresses_of(&self, hop: Hop, slot: u64) -> Vec<SocketAddr> {
@@ -115,7 +132,7 @@ impl Routes {
             Hop::Members => list.tree(slot).members(),
         };
         let others = peers.iter().filter(|&&peer| Some(peer) != self.me);
-        others.map(|&peer| list.peer(peer).address).collect()
+        others.map(|&peer| list.peer(peer).address).filter(|&to| to != Peer::UNKNOWN).collect()
     }
 
     pub(super) fn relays(&self, id: FragmentId) -> bool {
@@ -128,10 +145,6 @@ impl Routes {
 
     pub(super) fn own_entry(&self) -> Option<&Peer> {
         self.member().map(|(list, me)| list.peer(me))
-    }
-
-    pub(super) fn upload(&self) -> Upload {
-        self.own_entry().map(|me| me.upload).unwrap_or_default()
     }
 
     fn member(&self) -> Option<(&PeerList, PeerIndex)> {

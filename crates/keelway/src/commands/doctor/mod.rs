@@ -4,6 +4,7 @@
 //! is left out. The exit code is 1 if any check fails; warnings don't count.
 
 mod disk;
+mod duty;
 mod machine;
 mod setup;
 
@@ -40,6 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         report(setup::schedule(&settings))?;
     }
     setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
+    duty::check(&settings).into_iter().try_for_each(&mut report)?;
     if given("data-dir") {
         report(setup::ports(&settings))?;
     }

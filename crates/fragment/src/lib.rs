@@ -9,6 +9,7 @@ mod encoder;
 mod format;
 mod merkle;
 mod partial;
+mod pool;
 mod positions;
 mod recovery;
 mod rules;
@@ -27,6 +28,7 @@ pub use format::{
 pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;
 pub use partial::{Offer, PartialSet};
+pub use pool::{Pool, RootedBuf};
 pub use positions::Positions;
 pub use recovery::Workspace;
 pub use rules::shows_bad_set;

@@ -5,17 +5,12 @@
 
 use keelway_kernels::sha256::Digest;
 
-use crate::format::Place;
 use crate::merkle::{self, Path};
 use crate::rules::contradict;
 use crate::{
-    Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES,
-    Positions, Root, SetKey, Signature,
+    Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, Pool, Positions, Root, Rooted,
+    RootedBuf, SetKey, Signature,
 };
-
-/// Room grows in these steps: few copies for a usual set, and at most four times what is held.
-/// All the data and one parity fragment, which is what comes without loss, just fill a step.
-const ROOM_STEPS: [usize; 5] = [1, 8, 33, MAX_SHARDS as usize + 1, MAX_POSITIONS];
 
 /// What became of a fragment that was put to a [`PartialSet`]. Only `Added` changes the set.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,22 +26,15 @@ pub enum Offer {
     Inconsistent(Vec<FragmentBuf>),
 }
 
-#[derive(Clone)]
-pub(crate) struct Held {
-    pub path: Path,
-    place: Place,
-}
-
 /// Authentic fragments of one [`SetKey`] under one root. Never empty.
 #[derive(Clone)]
 pub struct PartialSet {
     root: Root,
     positions: Positions,
-    /// For each held position, its index in `held` and `bytes`, which are in order of arrival.
+    /// For each held position, its index in `held`, which is in order of arrival.
     arrival_of: [u8; MAX_POSITIONS],
-    held: Vec<Held>,
-    /// [`PARITY_BYTES`] for each fragment.
-    bytes: Vec<u8>,
+    held: Vec<RootedBuf>,
+    pool: Pool,
     last_data: Option<u8>,
     any_parity: Option<u8>,
 }
@@ -54,12 +42,17 @@ pub struct PartialSet {
 impl PartialSet {
     /// A set that holds only `first`.
     pub fn new(first: Authentic) -> Self {
+        Self::in_pool(first, Pool::default())
+    }
+
+    /// Like [`Self::new`], with buffers from `pool`. They go back there when the set is dropped.
+    pub fn in_pool(first: Authentic, pool: Pool) -> Self {
         let mut set = Self {
             root: *first.root(),
             positions: Positions::default(),
             arrival_of: [0; MAX_POSITIONS],
             held: Vec::new(),
-            bytes: Vec::new(),
+            pool,
             last_data: None,
             any_parity: None,
         };
@@ -108,7 +101,7 @@ impl PartialSet {
 
     /// The fragment that came first.
     pub fn first(&self) -> Fragment<'_> {
-        self.held[0].place.view(&self.bytes)
+        self.held[0].fragment()
     }
 
     /// The fragment at `position`, as it came.
@@ -151,15 +144,14 @@ impl PartialSet {
 
     /// The memory that the set has allocated, beyond its own size.
     pub fn heap_bytes(&self) -> usize {
-        self.bytes.capacity() + self.held.capacity() * size_of::<Held>()
+        self.held.len() * RootedBuf::BYTES
     }
 
     /// The fragment at a held position, and its path.
     #[inline]
     pub(crate) fn at(&self, position: u8) -> (Fragment<'_>, &Path) {
-        let arrival = usize::from(self.arrival_of[usize::from(position)]);
-        let held = &self.held[arrival];
-        (held.place.view(&self.bytes[arrival * PARITY_BYTES..]), &held.path)
+        let held = &self.held[usize::from(self.arrival_of[usize::from(position)])];
+        (held.fragment(), held.path())
     }
 
     /// The fragment's path, if every node of its own proof is right for this root.
@@ -215,14 +207,7 @@ impl PartialSet {
 
     fn store(&mut self, fragment: Fragment, path: &Path) {
         let (count, position) = (self.held.len(), fragment.position());
-        if count == self.held.capacity() {
-            let room = ROOM_STEPS.into_iter().find(|room| *room > count).unwrap_or(MAX_POSITIONS);
-            self.held.reserve_exact(room - count);
-            self.bytes.reserve_exact((room - count) * PARITY_BYTES);
-        }
-        self.bytes.extend_from_slice(fragment.bytes());
-        self.bytes.resize((count + 1) * PARITY_BYTES, 0);
-        self.held.push(Held { path: *path, place: fragment.place });
+        self.held.push(self.pool.copy(&Rooted { fragment, path: *path, root: self.root }));
         self.positions.insert(position);
         self.arrival_of[usize::from(position)] = count as u8;
         if fragment.is_data() {
@@ -230,6 +215,12 @@ impl PartialSet {
         } else {
             self.any_parity.get_or_insert(position);
         }
+    }
+}
+
+impl Drop for PartialSet {
+    fn drop(&mut self) {
+        self.pool.recycle(self.held.drain(..));
     }
 }
 

@@ -42,9 +42,9 @@ impl<'a> Hashed<'a> {
 /// A fragment with the root that its own proof leads to.
 #[derive(Clone, Copy, Debug)]
 pub struct Rooted<'a> {
-    fragment: Fragment<'a>,
+    pub(crate) fragment: Fragment<'a>,
     pub(crate) path: Path,
-    root: Root,
+    pub(crate) root: Root,
 }
 
 impl<'a> Rooted<'a> {

@@ -1,0 +1,67 @@
+//! Buffers for fragments that outlive their packet.
+//!
+//! All have one size and none is freed, so a pool's memory is its peak use, whatever the order in
+//! which sets come and go. The buffer used last is used next, while it is still in the cache.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::format::Place;
+use crate::merkle::Path;
+use crate::{Fragment, PARITY_BYTES, Root, Rooted};
+
+#[derive(Clone)]
+struct Contents {
+    place: Place,
+    path: Path,
+    root: Root,
+    bytes: [u8; PARITY_BYTES],
+}
+
+/// An owned [`Rooted`]. Give it back to its [`Pool`] when it is no longer needed.
+#[derive(Clone)]
+pub struct RootedBuf(Box<Contents>);
+
+impl RootedBuf {
+    /// The memory that each takes.
+    pub const BYTES: usize = size_of::<Contents>() + size_of::<Self>();
+
+    /// The fragment and its root. Nothing is hashed again.
+    pub fn view(&self) -> Rooted<'_> {
+        Rooted { fragment: self.fragment(), path: self.0.path, root: self.0.root }
+    }
+
+    /// The fragment.
+    #[inline]
+    pub fn fragment(&self) -> Fragment<'_> {
+        self.0.place.view(&self.0.bytes)
+    }
+
+    #[inline]
+    pub(crate) fn path(&self) -> &Path {
+        &self.0.path
+    }
+}
+
+/// Spare buffers. Clones share them.
+#[derive(Clone, Default)]
+pub struct Pool(Arc<Mutex<Vec<RootedBuf>>>);
+
+impl Pool {
+    /// Copies a fragment into a spare buffer, or into a new one if there is none.
+    pub fn copy(&self, &Rooted { fragment, path, root }: &Rooted<'_>) -> RootedBuf {
+        let (spare, place) = (self.0.lock().pop(), fragment.place);
+        let mut buffer = spare
+            .unwrap_or_else(|| RootedBuf(Box::new(Contents { place, path, root, bytes: [0; _] })));
+        let contents = &mut *buffer.0;
+        (contents.place, contents.path, contents.root) = (place, path, root);
+        contents.bytes[..fragment.bytes().len()].copy_from_slice(fragment.bytes());
+        buffer
+    }
+
+    /// Takes buffers back.
+    pub fn recycle(&self, buffers: impl IntoIterator<Item = RootedBuf>) {
+        self.0.lock().extend(buffers);
+    }
+}

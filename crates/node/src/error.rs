@@ -45,7 +45,10 @@ pub enum NodeError {
         /// What the system said.
         cause: io::Error,
     },
-    /// The system refused a socket, a thread or a descriptor.
+    /// The node takes all its threads at the start, and the system refused one.
+    #[error("can't start a thread: {0}; check `ulimit -u`, TasksMax and kernel.pid_max")]
+    Thread(io::Error),
+    /// The system refused a socket or a descriptor.
     #[error(transparent)]
     System(#[from] io::Error),
     /// One of the node's threads panicked, which is a bug.

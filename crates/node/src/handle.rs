@@ -7,7 +7,10 @@ use bytes::Bytes;
 use keelway_api::{
     Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, WaitingBlock, proto,
 };
-use keelway_fragment::{Fragment, Keypair, Root, Schedule, ScheduleError, Signer};
+use keelway_fragment::{
+    Fragment, Keypair, PublicKey, Root, Schedule, ScheduleError, Signer, Verifier, authenticate,
+    climb, hash_leaves,
+};
 use keelway_pool::Queue;
 use keelway_reassembly::{TipSource, Window};
 
@@ -16,6 +19,9 @@ use crate::core::Core;
 use crate::monitor::status;
 use crate::reload::Reloads;
 use crate::{NodeError, fetch};
+
+/// The host's fragments are checked in runs of this many, between which consumers are served.
+const CHECKED_AT_ONCE: usize = 256;
 
 /// A running node's controls. Clones are cheap, and work from any thread.
 ///
@@ -26,6 +32,8 @@ pub struct NodeHandle {
     pub(crate) core: Arc<Core>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) reloads: Arc<Reloads>,
+    /// For the host's own fragments.
+    pub(crate) verifier: Verifier,
 }
 
 impl NodeHandle {
@@ -42,9 +50,10 @@ impl NodeHandle {
     /// Takes the host's own fragments. They are verified, logged and delivered like any others, and
     /// never turned away for load: the call waits instead, until the owners have worked on them all.
     ///
-    /// If any is malformed, outside the window or unscheduled, the call is refused and takes none.
+    /// If any is malformed, outside the window or not signed by its slot's leader, the call is refused
+    /// and takes none.
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
-        self.check_admissible(&fragments).map_err(Refusal::Invalid)?;
+        self.check_admissible(&fragments).await.map_err(Refusal::Invalid)?;
         self.cluster.submit(fragments).await;
         if self.core.is_stopping() { Err(Refusal::Stopping) } else { Ok(()) }
     }
@@ -97,13 +106,15 @@ impl NodeHandle {
 
     /// Whether the node can log, or else why not.
     pub fn health(&self) -> Result<(), String> {
-        if self.core.is_stopping() {
-            Err(Refusal::Stopping.to_string())
-        } else if self.core.history.lock().log.disk_stalled {
-            Err("the disk is full".into())
-        } else {
-            Ok(())
+        match self.is_stopping() {
+            true => Err(Refusal::Stopping.to_string()),
+            false => self.core.reader.stall().map_or(Ok(()), |stall| Err(stall.to_string())),
         }
+    }
+
+    /// Whether a stop has been asked for, or the node has failed.
+    pub fn is_stopping(&self) -> bool {
+        self.core.is_stopping()
     }
 
     /// Whether the node is healthy and serves consumers and peers, or else why not.
@@ -117,18 +128,33 @@ impl NodeHandle {
     }
 
     /// The owners would only count these, and the host would believe that its block had gone out.
-    fn check_admissible(&self, fragments: &[Bytes]) -> Result<(), String> {
+    async fn check_admissible(&self, fragments: &[Bytes]) -> Result<(), String> {
         let (Window { first, last, .. }, schedule) = (self.core.window(), self.core.schedule());
+        let mut parsed = Vec::with_capacity(fragments.len());
         for (number, bytes) in fragments.iter().enumerate() {
             let fragment = Fragment::parse(bytes, self.core.settings.chain_version);
-            let slot =
-                fragment.map_err(|why| format!("fragment {number} is refused: {why}"))?.slot();
+            let fragment =
+                fragment.map_err(|why| format!("fragment {number} is refused: {why}"))?;
+            let slot = fragment.slot();
             if !(first..=last).contains(&slot) {
                 return Err(format!(
                     "slot {slot} is outside the window, {first} to {last}; check the clock or set the tip"
                 ));
             }
-            schedule.leader(slot).ok_or_else(|| format!("slot {slot} is not in the schedule"))?;
+            let leader = schedule.leader(slot);
+            parsed.push((
+                fragment,
+                *leader.ok_or_else(|| format!("slot {slot} is not in the schedule"))?,
+            ));
+        }
+        for run in parsed.chunks(CHECKED_AT_ONCE) {
+            if let Some((fragment, leader)) = first_forgery(run, &mut self.verifier.clone()) {
+                let (slot, set) = (fragment.slot(), fragment.key().index);
+                return Err(format!(
+                    "a fragment of set {set} is not signed by {leader}, the leader of slot {slot}"
+                ));
+            }
+            tokio::task::yield_now().await;
         }
         Ok(())
     }
@@ -139,6 +165,19 @@ impl NodeHandle {
         let needed = schedule.iter().filter(|&(slot, _)| slot >= first);
         Schedule::from_leaders(needed.map(|(slot, leader)| (slot, *leader)))
     }
+}
+
+/// The first fragment that the key beside it has not signed.
+fn first_forgery<'a>(
+    candidates: &[(Fragment<'a>, PublicKey)],
+    verifier: &mut Verifier,
+) -> Option<(Fragment<'a>, PublicKey)> {
+    let (fragments, keys): (Vec<_>, Vec<_>) = candidates.iter().copied().unzip();
+    let (mut hashed, mut rooted, mut verdicts) = Default::default();
+    hash_leaves(&fragments, &mut hashed);
+    climb(&hashed, &mut rooted);
+    authenticate(&rooted.into_iter().zip(keys).collect::<Vec<_>>(), verifier, &mut verdicts);
+    verdicts.iter().position(Option::is_none).map(|forged| candidates[forged])
 }
 
 /// The handle as the gRPC server sees it.

@@ -72,8 +72,11 @@ mod udp;
 pub use error::NodeError;
 pub use handle::NodeHandle;
 pub use heap::trim_heaps_near;
-pub use keelway_api::{FetchedBlock, NodeStatus, Refusal, Start, Subscriber, proto};
+pub use keelway_api::{
+    FetchedBlock, MOST_FILES as MOST_API_FILES, NodeStatus, Refusal, Start, Subscriber, proto,
+};
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
+pub use monitor::LOST_LOG_LINES;
 pub use node::{Host, Node};
 pub use reload::SettingsSource;
 pub use schedules::load_schedule;

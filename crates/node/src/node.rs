@@ -31,6 +31,9 @@ use crate::settings::MemoryPlan;
 use crate::udp::Port;
 use crate::{NodeError, NodeHandle, Settings, schedules};
 
+/// Room for the signature tables of the host's own key and the base point.
+const HOST_TABLE_BYTES: usize = 512 << 10;
+
 /// What a host can give a node in place of files.
 #[derive(Clone, Default)]
 pub struct Host {
@@ -62,7 +65,8 @@ impl Node {
         settings.validate()?;
         let plan = MemoryPlan::new(&settings)?;
         let is_small = settings.owners == Some(1);
-        keelway_pool::reserve(if is_small { 1 } else { keelway_pool::USUAL_THREADS })?;
+        keelway_pool::reserve(if is_small { 1 } else { keelway_pool::USUAL_THREADS })
+            .map_err(NodeError::Thread)?;
         let signer = match (&host.signer, &settings.identity) {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
             (signer, _) => signer.clone(),
@@ -77,16 +81,30 @@ impl Node {
 
         // From here on, an early return drops the node, which stops what has started.
         let mut node = Self {
-            handle: NodeHandle { core, cluster, reloads },
+            handle: NodeHandle {
+                core,
+                cluster,
+                reloads,
+                verifier: Verifier::new(HOST_TABLE_BYTES),
+            },
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
             threads: Vec::new(),
         };
         let reporters = Arc::new(Reporters(node.core.clone()));
         node.start_ledger(ledger)?;
-        node.start_services(server, metrics)?;
         node.start_owners(plan, reporters)?;
-        if let Some(serve_peers) = serve_peers {
-            node.spawn("kw-peers".into(), serve_peers)?;
+        let services = serve(node.handle(), server, metrics);
+        match serve_peers {
+            Some((runtime, peers)) if is_small => node.spawn("kw-api".into(), move || {
+                runtime.block_on(async { tokio::try_join!(peers, services).map(drop) })
+            })?,
+            serve_peers => {
+                if let Some((runtime, peers)) = serve_peers {
+                    node.spawn("kw-peers".into(), move || runtime.block_on(peers))?;
+                }
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                node.spawn("kw-api".into(), move || runtime.block_on(services))?;
+            }
         }
         tracing::info!(
             listen = %node.local_addr(),
@@ -134,7 +152,7 @@ impl Node {
         let (core, settings) = (self.core.clone(), &self.core.settings);
         let summaries = SummaryWriter::start(
             &settings.data_dir,
-            summary_limit_bytes(settings.log_limit.0),
+            summary_limit_bytes(self.core.history.lock().log.limit_bytes),
             core.reader.clone(),
             move |slot| core.schedule().leader(slot).copied(),
         );
@@ -185,24 +203,6 @@ impl Node {
         Ok(())
     }
 
-    fn start_services(
-        &mut self,
-        server: Server,
-        metrics: Option<TcpListener>,
-    ) -> Result<(), NodeError> {
-        let node = self.handle();
-        let services = async move {
-            if let Some(listener) = metrics {
-                let listener = tokio::net::TcpListener::from_std(listener)?;
-                tokio::spawn(monitor::http::serve(listener, node.clone()));
-            }
-            tokio::spawn(monitor::summary::run(node.core.clone()));
-            let feed = node.core.feed.clone();
-            server.serve(Arc::new(ApiBackend(node)), feed).await
-        };
-        self.spawn("kw-api".into(), move || Ok(new_runtime()?.block_on(services)?))
-    }
-
     /// A thread whose error or panic stops the node.
     fn spawn(
         &mut self,
@@ -216,8 +216,8 @@ impl Node {
             if let Err(failure) = outcome {
                 core.request_stop(Some(failure));
             }
-        })?;
-        self.threads.push(thread);
+        });
+        self.threads.push(thread.map_err(NodeError::Thread)?);
         Ok(())
     }
 }
@@ -260,6 +260,8 @@ fn open(
             Arc::new(RealDisk::open(settings.data_dir.join(LOG_FOLDER)).map_err(LedgerError::from)?)
         }
     };
+    // The rest of a small disk is left for fetched blocks and other programs.
+    let limit = settings.log_limit.0.min(disk.size().unwrap_or(u64::MAX) / 8 * 7);
     let owners = settings.owner_count();
     let router = Router::new(rand::random(), owners);
     let port = Port::bind(settings.listen, &router).map_err(|cause| NodeError::Bind {
@@ -271,7 +273,7 @@ fn open(
     let clock = Clock::start();
     let now = clock.now();
     let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now);
-    let log_limit = settings.log_limit.0 - summary_limit_bytes(settings.log_limit.0);
+    let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
@@ -291,7 +293,7 @@ fn open(
         memory: Arc::new(MemoryBudget::new(plan.sets, owners)),
         traffic: (0..owners).map(|_| Mutex::default()).collect(),
         reports: LedgerQueue::new(plan.ledger_queue_bytes),
-        history: Mutex::new(History::new(settings.log_limit.0)),
+        history: Mutex::new(History::new(limit)),
         commits: watch::Sender::new(()),
         feed: Feed::new(reader.clone()),
         archive: Archive::new(reader.clone()),
@@ -310,6 +312,18 @@ fn bind_metrics(address: SocketAddr) -> Result<TcpListener, NodeError> {
         .map_err(|cause| NodeError::Bind { setting: "metrics", address, cause })
 }
 
-fn new_runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()
+async fn serve(
+    node: NodeHandle,
+    server: Server,
+    metrics: Option<TcpListener>,
+) -> Result<(), NodeError> {
+    if let Some(listener) = metrics {
+        tokio::spawn(monitor::http::serve(
+            tokio::net::TcpListener::from_std(listener)?,
+            node.clone(),
+        ));
+    }
+    tokio::spawn(monitor::summary::run(node.core.clone()));
+    let feed = node.core.feed.clone();
+    Ok(server.serve(Arc::new(ApiBackend(node)), feed).await?)
 }

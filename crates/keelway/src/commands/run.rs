@@ -1,13 +1,25 @@
 //! `keelway run`: a node, plus what belongs to a process: signals, logs and the service manager.
 
+mod limits;
+mod stderr;
+
 use std::io::IsTerminal;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelway_node::{Host, Node, NodeHandle, SettingsArgs};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
+use signal_hook::iterator::backend::SignalDelivery;
+use signal_hook::iterator::exfiltrator::SignalOnly;
+
+use self::stderr::Stderr;
+
+/// How soon a node's failure is noticed, and how long the last lines wait for a reader.
+const PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,16 +40,27 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let stderr = start_logging(args.log_format, args.log_level)?;
+    let outcome = run_node(args.settings, &stderr);
+    stderr.drain(PATIENCE);
+    outcome
+}
+
+fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
     // Before the start, so that a signal that comes during it is kept and not fatal.
-    let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-    start_logging(args.log_format, args.log_level);
-    let settings = args.settings.load()?;
+    let (read, write) = UnixStream::pair()?;
+    let mut signals =
+        SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
+    let settings = source.load()?;
+    limits::check(&settings)?;
     keelway_node::trim_heaps_near(settings.memory_limit)?;
-    let host = Host { settings: Some(Arc::new(move || args.settings.load())), ..Host::default() };
+    let host = Host { settings: Some(Arc::new(move || source.load())), ..Host::default() };
     let node = Node::start_with(settings, host)?;
-    let handle = node.handle();
-    std::thread::Builder::new().name("kw-signals".into()).spawn(move || obey(signals, &handle))?;
     notify(NotifyState::Ready);
+    while !node.is_stopping() {
+        stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);
+        signals.pending().for_each(|signal| obey(signal, &node));
+    }
     Ok(match node.wait() {
         Ok(()) => {
             tracing::info!("stopped");
@@ -50,14 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn obey(mut signals: Signals, node: &NodeHandle) {
-    for signal in &mut signals {
-        if signal != SIGHUP {
-            notify(NotifyState::Stopping);
-            node.request_stop();
-        } else if let Err(error) = node.reload() {
-            tracing::error!(error = error.to_string(), "the reload changed nothing");
-        }
+fn obey(signal: i32, node: &NodeHandle) {
+    if signal != SIGHUP {
+        notify(NotifyState::Stopping);
+        node.request_stop();
+    } else if let Err(error) = node.reload() {
+        tracing::error!(error = error.to_string(), "the reload changed nothing");
     }
 }
 
@@ -68,9 +89,10 @@ fn notify(state: NotifyState) {
     }
 }
 
-fn start_logging(format: LogFormat, level: tracing::Level) {
+fn start_logging(format: LogFormat, level: tracing::Level) -> std::io::Result<Arc<Stderr>> {
+    let stderr = Arc::new(Stderr::new()?);
     let lines = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(stderr.clone())
         .with_max_level(level)
         .with_target(false)
         // Its report of a closed standard error would go there too, and panic.
@@ -79,4 +101,11 @@ fn start_logging(format: LogFormat, level: tracing::Level) {
         LogFormat::Text => lines.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => lines.json().flatten_event(true).init(),
     }
+    // The usual hook would wait for a reader, and the process would neither work nor end.
+    let for_panics = stderr.clone();
+    std::panic::set_hook(Box::new(move |panic| {
+        tracing::error!(thread = std::thread::current().name(), "{panic}");
+        for_panics.drain(PATIENCE);
+    }));
+    Ok(stderr)
 }

@@ -1,7 +1,8 @@
-//! A listed node's part in the peer protocol. It has a thread of its own, so that serving peers
-//! never delays a consumer.
+//! A listed node's part in the peer protocol. Unless the node is small it has a thread of its own,
+//! so that serving peers never delays a consumer.
 
 use std::net::TcpListener;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use keelway_api::proto::{MemberStatus, PeerStatus};
@@ -11,7 +12,7 @@ use keelway_peers::local::LocalLog;
 use keelway_peers::net::{Directory, Endpoint, Membership, Parts, Service};
 use keelway_peers::repair::Readiness;
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
 use super::host::PeerHost;
@@ -26,8 +27,8 @@ pub struct Member {
     stop: Arc<Notify>,
 }
 
-/// The body of the member's thread.
-pub type Run = Box<dyn FnOnce() -> Result<(), NodeError> + Send>;
+/// The member's runtime, and what must run on it.
+pub type Run = (Runtime, Pin<Box<dyn Future<Output = Result<(), NodeError>> + Send>>);
 
 impl Member {
     /// Reads the list and binds the port. From here on the node is catching up.
@@ -82,7 +83,7 @@ impl Member {
                 () = stop.notified() => Ok(()),
             }
         };
-        Ok((member, Box::new(move || runtime.block_on(run))))
+        Ok((member, (runtime, Box::pin(run))))
     }
 
     pub fn stop(&self) {

@@ -9,3 +9,6 @@ pub mod summary;
 
 use histogram::Histogram;
 pub use history::History;
+
+/// Lines that the process could not write. Whoever writes them counts here, for the status.
+pub static LOST_LOG_LINES: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

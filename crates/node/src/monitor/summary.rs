@@ -1,6 +1,5 @@
 //! The slow round of a node: it logs what went wrong since the last round, and finds how far back
-//! the log reaches. Packets never write a log line themselves, so no flood can flood the log, and a
-//! blocked standard error can't hold up an owner or the ledger.
+//! the log reaches. Packets never write a log line themselves, so no flood can flood the log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,10 +28,10 @@ pub async fn run(core: Arc<Core>) {
         if troubles != told {
             troubles.log_since(&std::mem::replace(&mut told, troubles));
         }
-        let stalled = core.history.lock().log.disk_stalled;
-        match (std::mem::replace(&mut was_stalled, stalled), stalled) {
-            (false, true) => tracing::error!("the disk is full; logging waits until there is room"),
-            (true, false) => tracing::info!("the disk has room again"),
+        let stall = core.reader.stall();
+        match (std::mem::replace(&mut was_stalled, stall.is_some()), stall) {
+            (false, Some(stall)) => tracing::error!("logging waits: {stall}"),
+            (true, None) => tracing::info!("logging goes on"),
             _ => {}
         }
         tokio::time::sleep(ROUND).await;

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use keelway_node::{Keypair, Node, Refusal, Schedule, Settings};
 
-use crate::rig::{Rig, TIP, counted, events_until, is_block};
+use crate::rig::{Block, Rig, TIP, counted, events_until, is_block};
 
 #[test]
 fn a_second_node_on_the_same_folder_or_port_is_refused() {
@@ -67,10 +67,17 @@ async fn the_root_holds_the_tail_of_the_window() {
 async fn a_submission_that_the_owners_would_discard_is_refused_whole() {
     let rig = Rig::new(1);
     let (node, good) = (rig.start(), rig.block(TIP, 1).fragments());
+    let mut altered = good[3].to_vec();
+    altered[500] ^= 1;
     for (bad, cause) in [
         (rig.block(TIP + 17, 1).fragments(), "outside the window"),
         (rig.block(TIP + 11, 1).fragments(), "not in the schedule"),
         (vec!["short".into()], "fragment 64"),
+        (
+            Block::signed_by(&Keypair::from_seed([2; 32]), TIP + 1, 1, 0).fragments(),
+            "not signed by",
+        ),
+        ([&good[..]; 5].concat().into_iter().chain([altered.into()]).collect(), "not signed by"),
     ] {
         let refusal = node.submit_fragments([good.clone(), bad].concat()).await.unwrap_err();
         assert!(matches!(&refusal, Refusal::Invalid(why) if why.contains(cause)), "{refusal}");

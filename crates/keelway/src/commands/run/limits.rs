@@ -1,0 +1,69 @@
+//! Refuses a start if the process's limits would stop the node later.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::ensure;
+use keelway_node::Settings;
+use keelway_node::settings::Size;
+use keelway_peers::PeerList;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The log's files and its readers', sockets for fragments, the metrics port and the event loops.
+const OWN_FILES: u64 = 160;
+/// Connections both ways, handshakes and greetings.
+const FILES_PER_MEMBER: u64 = 6;
+const MOST_FILES_FOR_PEERS: u64 = 1300;
+
+pub fn check(settings: &Settings) -> anyhow::Result<()> {
+    let (needed, allowed) = (files_needed(settings), raise_file_limit());
+    ensure!(
+        allowed >= needed,
+        "this node may need {needed} open files, and its process is allowed {allowed}; \
+         raise the limit with `ulimit -n` or LimitNOFILE"
+    );
+    let limits = [
+        (getrlimit(Resource::As).current, "`ulimit -v`"),
+        (getrlimit(Resource::Data).current, "`ulimit -d`"),
+        (cgroup_memory_bytes(), "its container or service"),
+    ];
+    for (allowed, source) in limits {
+        let (allowed, needed) = (Size(allowed.unwrap_or(u64::MAX)), settings.memory_limit);
+        ensure!(
+            allowed.0 >= needed.0,
+            "`memory-limit` is {needed}, and {source} allows the process {allowed}; \
+             lower the first or raise the second"
+        );
+    }
+    Ok(())
+}
+
+fn files_needed(settings: &Settings) -> u64 {
+    let inherited = fs::read_dir("/proc/self/fd").map_or(0, Iterator::count);
+    // The start names what is wrong with a bad list.
+    let list = settings.peers.as_deref().and_then(|path| PeerList::from_file(path).ok());
+    let members = list.map_or(0, |list| list.peers().len() as u64);
+    let for_peers = (members * FILES_PER_MEMBER).min(MOST_FILES_FOR_PEERS);
+    OWN_FILES + (inherited + keelway_node::MOST_API_FILES) as u64 + for_peers
+}
+
+fn raise_file_limit() -> u64 {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// The lowest limit of the process's control group and those above it, in either version of cgroups.
+fn cgroup_memory_bytes() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let files =
+        groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
+            ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+            _ => None,
+        });
+    let files = files.flat_map(|(root, group, name)| {
+        Path::new(group).ancestors().map(move |group| Path::new(root).join(group).join(name))
+    });
+    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+}

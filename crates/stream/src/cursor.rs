@@ -4,8 +4,10 @@
 //! mark and sequence number say where to read on. The positions in slots say what to pass on, and are
 //! what is left to go by when the log turns out to be another one.
 //!
-//! Its size is about 40 bytes, plus 2 for each run of ended slots, 7 for each slot with a conflict and
+//! Its size is about 50 bytes, plus 2 for each run of ended slots or missing parent, 7 for each slot with a conflict and
 //! 30 for each open slot. The first two are capped here. The node's window caps the third.
+
+mod owed;
 
 use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
 
@@ -14,6 +16,8 @@ use keelway_ledger::Checkpoint;
 use keelway_proto::Refusal;
 use serde::{Deserialize, Serialize};
 
+use self::owed::Owed;
+pub(crate) use self::owed::{Loss, finished_runs};
 use crate::runs::{self, Runs};
 
 /// Names the format, and keeps a cursor from looking like a command-line flag.
@@ -46,6 +50,9 @@ pub struct Cursor {
     #[serde(with = "runs")]
     ended: Runs,
     conflicts: BTreeMap<u64, ConflictKinds>,
+    /// Written after the rest, where the cursors of version 0.2.0 end.
+    #[serde(skip)]
+    owed: Owed,
 }
 
 /// A stretch of the log that is read only for the sake of slots, because it is not news to the consumer.
@@ -142,7 +149,7 @@ impl Cursor {
                 None => false,
                 Some(Backlog::BeforeLive { until_seq }) => before.next_seq <= until_seq,
                 Some(Backlog::Shared { until_seq, .. }) => {
-                    before.next_seq <= until_seq && !self.lacks_slots_before(oldest)
+                    before.next_seq <= until_seq && !self.lacks_slots_before(before)
                 }
             };
             if !is_no_loss {
@@ -177,8 +184,11 @@ impl Cursor {
 
     /// Notes that the log ended these slots.
     pub(crate) fn note_ended(&mut self, slots: impl IntoIterator<Item = RangeInclusive<u64>>) {
-        self.ended.extend(slots);
-        runs::fill_lowest_holes(&mut self.ended);
+        for run in slots {
+            self.owed.missing_parents.remove(run.clone());
+            self.ended.insert(run);
+        }
+        runs::fill_lowest_holes(&mut self.ended, &self.owed.missing_parents);
     }
 
     pub(crate) fn end_slot(&mut self, slot: u64) {
@@ -186,28 +196,12 @@ impl Cursor {
         self.note_ended([slot..=slot]);
     }
 
-    /// Ends a slot for this consumer alone, whatever the log goes on to say of it.
-    pub(crate) fn close_slot(&mut self, slot: u64) {
-        self.open.remove(&slot);
-        self.closed.insert(slot..=slot);
-    }
-
-    /// Whether the consumer has yet to hear of a slot that ended before this checkpoint.
-    pub(crate) fn lacks_slots_before(&self, checkpoint: &Checkpoint) -> bool {
-        let before = &checkpoint.sequencer;
-        before.closed.runs().chain(before.ended.runs()).any(|slots| self.lacks_any(slots))
-    }
-
-    /// Slots from before the consumer's time don't count.
-    fn lacks_any(&self, slots: RangeInclusive<u64>) -> bool {
-        let lowest_known = self.closed.first().map_or(0, |run| *run.start());
-        let slots = (*slots.start()).max(lowest_known).max(self.from_slot)..=*slots.end();
-        !slots.is_empty()
-            && self
-                .closed
-                .gaps(&slots)
-                .flatten()
-                .any(|slot| !self.open.contains_key(&slot) && !self.ended.contains(&slot))
+    /// Ends slots for this consumer alone, whatever the log goes on to say of them.
+    pub(crate) fn close_slots(&mut self, slots: RangeInclusive<u64>) {
+        self.open.retain(|slot, _| !slots.contains(slot));
+        self.closed.insert(slots.clone());
+        // As ended slots they also stop splitting that set into more runs.
+        self.note_ended([slots]);
     }
 
     pub(crate) fn remembers_conflicts_of(&self, slot: u64) -> bool {
@@ -232,7 +226,8 @@ impl Cursor {
     /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.
     pub(crate) fn leave_log(&mut self) {
         self.closed.extend(std::mem::take(&mut self.ended));
-        runs::fill_lowest_holes(&mut self.closed);
+        self.suspect_holes_without_links();
+        runs::fill_lowest_holes(&mut self.closed, &self.owed.missing_parents);
         for position in self.open.values_mut() {
             position.orphaned = true;
         }
@@ -242,8 +237,8 @@ impl Cursor {
     }
 
     pub(crate) fn encode(&self) -> String {
-        let mut bytes =
-            postcard::to_extend(self, Vec::with_capacity(512)).expect("every length is known");
+        let mut bytes = postcard::to_extend(&(self, &self.owed), Vec::with_capacity(512))
+            .expect("every length is known");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         let mut text = String::with_capacity(PREFIX.len() + bytes.len().div_ceil(3) * 4);
         text.push_str(PREFIX);
@@ -254,8 +249,13 @@ impl Cursor {
     fn decode(text: &str) -> Option<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, checksum) = bytes.split_last_chunk()?;
-        (crc32fast::hash(body).to_le_bytes() == *checksum)
-            .then(|| postcard::from_bytes(body).ok())?
+        (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(())?;
+        let (mut cursor, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+        match rest {
+            [] => cursor.infer_owed(),
+            _ => cursor.owed = postcard::from_bytes(rest).ok()?,
+        }
+        Some(cursor)
     }
 }
 
@@ -328,7 +328,8 @@ mod tests {
     #[test]
     fn any_body_with_a_right_checksum_is_refused_or_reads_back() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
-        let body = postcard::to_extend(&worn_cursor(20), Vec::new()).unwrap();
+        let worn = worn_cursor(20);
+        let body = postcard::to_extend(&(&worn, &worn.owed), Vec::new()).unwrap();
         for _ in 0..20_000 {
             let mut bytes = body.clone();
             for _ in 0..rng.random_range(1..6) {

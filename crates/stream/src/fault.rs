@@ -21,6 +21,7 @@ impl From<LogError> for Fault {
         match error {
             LogError::NotInMemory => Self::NeedsDisk,
             LogError::Trimmed { .. } => Self::Overtaken,
+            error if error.is_temporary() => Self::Refused(Refusal::Busy(error.to_string())),
             error => Self::Refused(Refusal::DamagedLog(error.to_string())),
         }
     }

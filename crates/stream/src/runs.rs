@@ -1,5 +1,7 @@
 //! Sets of slots as cursors hold them: a bounded number of runs, about two bytes each.
 
+use std::ops::RangeInclusive;
+
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Deserializer, Serializer};
 
@@ -8,12 +10,16 @@ const MOST_RUNS: usize = 96;
 
 pub(crate) type Runs = RangeInclusiveSet<u64>;
 
-/// Joins the lowest runs until few enough are left.
-pub(crate) fn fill_lowest_holes(runs: &mut Runs) {
-    if let Some(surplus @ 1..) = runs.len().checked_sub(MOST_RUNS)
-        && let (Some(lowest), Some(last_joined)) = (runs.first(), runs.iter().nth(surplus))
-    {
-        runs.insert(*lowest.start()..=*last_joined.end());
+/// Fills the lowest holes until few enough are left, apart from those that meet `kept`.
+pub(crate) fn fill_lowest_holes(runs: &mut Runs, kept: &Runs) {
+    if runs.len() > MOST_RUNS {
+        let between = |(lower, upper): (&RangeInclusive<u64>, &RangeInclusive<u64>)| {
+            lower.end() + 1..=upper.start() - 1
+        };
+        let holes = runs.iter().zip(runs.iter().skip(1)).map(between);
+        let mut holes: Vec<_> = holes.filter(|hole| !kept.overlaps(hole)).collect();
+        holes.truncate((holes.len() + 1).saturating_sub(MOST_RUNS));
+        runs.extend(holes);
     }
 }
 

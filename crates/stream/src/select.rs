@@ -5,6 +5,8 @@
 //!
 //! A call that fails leaves the cursor as it was.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use keelway_fragment::{Root, WholeSet};
 use keelway_log::{LogError, LogReader, Position};
@@ -12,14 +14,14 @@ use keelway_proto::{self as proto, Kind};
 use keelway_reassembly::{Event, decode_fragments};
 
 use crate::{
-    cursor::{Backlog, Cursor, Fit, OpenSlot},
+    cursor::{Backlog, Cursor, Fit, Loss, OpenSlot},
     fault::Fault,
 };
 
 /// The new log has another version of the slot.
 const DIVERGED: &str = "diverged";
 /// The new log can't supply the rest of the slot.
-pub(crate) const LOST: &str = "lost";
+const LOST: &str = "lost";
 
 /// An event with what the log knows about it.
 pub(crate) struct Logged {
@@ -48,17 +50,50 @@ pub(crate) fn select(
     Ok(match choice {
         Choice::Skip => None,
         Choice::Give(kind) => {
+            if let Kind::Range(proto::Range { slot, .. })
+            | Kind::Abandoned(proto::Abandoned { slot, .. }) = kind
+            {
+                cursor.owe_from(slot);
+            }
             Some(proto::Event { seq, unix_us, cursor: String::new(), kind: Some(kind) })
         }
         Choice::Abandon { slot, reason } => Some(abandon(cursor, slot, reason)),
     })
 }
 
-/// Ends a slot for this consumer alone.
-pub(crate) fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
-    cursor.close_slot(slot);
-    let kind = Kind::Abandoned(proto::Abandoned { slot, reason: reason.into() });
+/// A logged gap can mean several things to a consumer that has some of its slots from another log.
+/// This tells it one of them, unless all that is left is one gap, which [`select`] gives.
+pub(crate) fn split_gap(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Event> {
+    let Event::Gap { start, end } = logged.event else { return None };
+    (start < end && is_wanted(cursor, logged)).then_some(())?;
+    match &cursor.losses_in_gap(start..=end - 1)[..] {
+        [] | [Loss::Gap(_)] => None,
+        [first, ..] => Some(tell_loss(cursor, first.clone())),
+    }
+}
+
+/// Ends slots for this consumer alone.
+pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
+    match loss {
+        Loss::OpenSlot(slot) => abandon(cursor, slot, LOST),
+        Loss::Gap(slots) => {
+            cursor.close_slots(slots.clone());
+            unnumbered(cursor, gap(&slots))
+        }
+    }
+}
+
+fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
+    cursor.close_slots(slot..=slot);
+    unnumbered(cursor, Kind::Abandoned(proto::Abandoned { slot, reason: reason.into() }))
+}
+
+fn unnumbered(cursor: &Cursor, kind: Kind) -> proto::Event {
     proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
+}
+
+fn gap(slots: &RangeInclusive<u64>) -> Kind {
+    Kind::Gap(proto::Gap { first_slot: *slots.start(), last_slot: *slots.end() })
 }
 
 /// Whether the consumer, as it stands, would get this range's bytes. It is only a forecast.
@@ -67,12 +102,11 @@ pub(crate) fn may_read_set(cursor: &Cursor, logged: &Logged) -> bool {
 }
 
 fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
-    let is_from_slot = match *event {
-        Event::Gap { end, .. } => end > cursor.from_slot,
-        _ => event.slot().is_none_or(|slot| slot >= cursor.from_slot),
-    };
+    let is_from_slot = event.slot().is_none_or(|slot| slot >= cursor.from_slot);
     let cursor_can_tell = match *event {
-        Event::Range { .. } | Event::Block { .. } | Event::Abandoned { .. } => true,
+        Event::Range { .. } | Event::Block { .. } | Event::Abandoned { .. } | Event::Gap { .. } => {
+            true
+        }
         Event::Conflict { slot, .. } => cursor.remembers_conflicts_of(slot),
         _ => false,
     };
@@ -147,6 +181,9 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                 Some(at) if at.is_before(end) => return Ok(Choice::Abandon { slot, reason: LOST }),
                 Some(_) => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
             }
+            if parent_id != Root::default() {
+                cursor.note_parent(parent_slot);
+            }
             Kind::Block(proto::Block {
                 slot,
                 id: bytes_of(id),
@@ -180,7 +217,12 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
         }
         Event::Restart => Kind::Restart(proto::Restart {}),
         Event::Gap { start, end } => {
-            Kind::Gap(proto::Gap { first_slot: start, last_slot: end.saturating_sub(1) })
+            let losses = (start < end).then(|| cursor.losses_in_gap(start..=end - 1));
+            let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {
+                return Ok(Choice::Skip);
+            };
+            cursor.owe_from(*slots.start());
+            gap(&slots)
         }
     }))
 }

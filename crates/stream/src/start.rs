@@ -11,7 +11,7 @@ use keelway_proto::{Refusal, Start};
 use keelway_reassembly::{Event, Record, SequencerSnapshot};
 
 use crate::{
-    cursor::{Backlog, Cursor},
+    cursor::{Backlog, Cursor, finished_runs},
     fault::{Fault, oldest_checkpoint},
     walk::{last_segment_where, walk},
 };
@@ -30,42 +30,83 @@ pub(crate) struct Place {
     pub log_changed: bool,
 }
 
-pub(crate) fn locate(log: &LogReader, start: &Start) -> Result<Place, Fault> {
+/// What to do when slots that the consumer is owed have been trimmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfTooOld {
+    /// End the subscription with `too_old`.
+    Refuse,
+    /// Name those slots in a `gap`, and go on with the rest.
+    Gap,
+}
+
+/// Also returns the slot below which the log, as it now stands, will give nothing.
+pub(crate) fn locate(
+    log: &LogReader,
+    start: &Start,
+    if_too_old: IfTooOld,
+) -> Result<(Place, u64), Fault> {
     if log.segments().is_empty() {
         return Err(Fault::Refused(Refusal::CatchingUp(
             "catching up: the log is not written yet".into(),
         )));
     }
     loop {
-        let found = match start {
-            Start::Oldest => at_oldest(log),
-            Start::Live => at_live(log),
-            Start::Slot(slot) => at_slot(log, *slot),
-            Start::Cursor(text) => at_cursor(log, text.parse().map_err(Fault::Refused)?),
-        };
+        let found = Head::read(log).and_then(|head| {
+            let place = match start {
+                Start::Oldest => at_oldest(log),
+                Start::Live => at_live(log, &head),
+                Start::Slot(slot) => at_slot(log, *slot, if_too_old),
+                Start::Cursor(text) => {
+                    at_cursor(log, &head, text.parse().map_err(Fault::Refused)?, if_too_old)
+                }
+            };
+            Ok((place?, head.final_below))
+        });
         if !matches!(found, Err(Fault::Overtaken)) {
             return found;
         }
     }
 }
 
-fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
+/// The oldest segment that is not about to go, and the state before it.
+fn oldest_lasting(log: &LogReader) -> Result<(u64, SequencerSnapshot), Fault> {
     let kept = log.segments();
     let count = kept.end - kept.start;
     let is_full = kept.start > 0 && count >= LEAST_SEGMENTS_FOR_HEAD_START;
     let segment = kept.start + if is_full { count.div_ceil(HEAD_START_ONE_IN) } else { 0 };
-    let before = Checkpoint::read(log, segment)?.sequencer;
+    Ok((segment, Checkpoint::read(log, segment)?.sequencer))
+}
+
+fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
+    let (segment, before) = oldest_lasting(log)?;
     let mut cursor = Cursor::new(log.chain_version());
     cursor.closed.extend(before.open.runs());
-    cursor.note_ended(before.closed.runs().chain(before.ended.runs()));
+    cursor.note_ended(finished_runs(&before));
     seek(log, segment, before.next_seq, cursor)
 }
 
-fn at_live(log: &LogReader) -> Result<Place, Fault> {
-    let head = Head::read(log)?;
+/// Goes on from `least_seq` or the oldest lasting event, and gives up the slots that began earlier.
+pub(crate) fn past_trim(
+    log: &LogReader,
+    mut cursor: Cursor,
+    least_seq: u64,
+    if_too_old: IfTooOld,
+) -> Result<Place, Fault> {
+    if if_too_old == IfTooOld::Refuse {
+        return Err(Fault::Trimmed { seq: 0 });
+    }
+    let (_, before) = oldest_lasting(log)?;
+    cursor.skip_slots_before(&before);
+    seek_seq(log, least_seq.max(before.next_seq), cursor)
+}
+
+fn at_live(log: &LogReader, head: &Head) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
-    cursor.note_ended(head.before.closed.runs().chain(head.before.ended.runs()));
+    cursor.note_ended(finished_runs(&head.before));
     cursor.note_ended(head.ended.iter().map(|&slot| slot..=slot));
+    let newest = head.ended.iter().copied().chain(head.before.highest_begun()).max();
+    let next = newest.map(|slot| slot.saturating_add(1));
+    head.open.iter().copied().chain(next).for_each(|slot| cursor.owe_from(slot));
     if head.open.is_empty() {
         return seek(log, head.segment, head.next_seq, cursor);
     }
@@ -75,16 +116,19 @@ fn at_live(log: &LogReader) -> Result<Place, Fault> {
     let segment = last_segment_where(log, log.segments(), none_begun)?.min(head.segment);
     // Trimming may have cut into an open slot since the head was read.
     let before = Checkpoint::read(log, segment)?.sequencer;
-    for slot in head.open {
+    for &slot in &head.open {
         cursor.open.entry(slot).or_default().orphaned = before.has_begun(slot);
     }
     seek(log, segment, 0, cursor)
 }
 
-fn at_slot(log: &LogReader, slot: u64) -> Result<Place, Fault> {
+fn at_slot(log: &LogReader, slot: u64, if_too_old: IfTooOld) -> Result<Place, Fault> {
+    let mut cursor = Cursor::new(log.chain_version());
+    cursor.from_slot = slot;
+    cursor.owe_from(slot);
     let (oldest, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
     if trimmed.highest_begun() >= Some(slot) {
-        return Err(Fault::Trimmed { seq: 0 });
+        return past_trim(log, cursor, 0, if_too_old);
     }
     let all_ahead = |before: &SequencerSnapshot| {
         before.highest_begun() < Some(slot) && before.gaps_reported_below <= slot
@@ -95,23 +139,25 @@ fn at_slot(log: &LogReader, slot: u64) -> Result<Place, Fault> {
     {
         return Err(Fault::Overtaken);
     }
-    let mut cursor = Cursor::new(log.chain_version());
-    cursor.from_slot = slot;
     seek(log, segment, 0, cursor)
 }
 
-fn at_cursor(log: &LogReader, mut cursor: Cursor) -> Result<Place, Fault> {
+fn at_cursor(
+    log: &LogReader,
+    head: &Head,
+    mut cursor: Cursor,
+    if_too_old: IfTooOld,
+) -> Result<Place, Fault> {
     if cursor.chain_version != log.chain_version() {
         let (theirs, ours) = (cursor.chain_version, log.chain_version());
         let why = format!("the cursor is from chain version {theirs}, and this node is on {ours}");
         return Err(Fault::Refused(Refusal::OtherChain(why)));
     }
-    let head = Head::read(log)?;
     let shared_until_seq = head.end_of_run(cursor.mark);
     let (_, trimmed) = oldest_checkpoint(log)?;
     if shared_until_seq.is_some_and(|end| cursor.next_seq <= end) {
         if cursor.next_seq < trimmed.sequencer.next_seq && !cursor.step_over_trim(&trimmed) {
-            return Err(Fault::Trimmed { seq: 0 });
+            return past_trim(log, cursor, 0, if_too_old);
         }
         return seek_seq(log, cursor.next_seq, cursor);
     }
@@ -123,11 +169,12 @@ fn at_cursor(log: &LogReader, mut cursor: Cursor) -> Result<Place, Fault> {
         until_seq: head.marks.last().map_or(0, |run| run.first_seq),
         until_unix_us: cursor.unix_us,
     });
-    if cursor.lacks_slots_before(&trimmed) {
-        return Err(Fault::Trimmed { seq: 0 });
-    }
     let from_seq = shared_until_seq.unwrap_or(0).max(trimmed.sequencer.next_seq);
-    Ok(Place { log_changed: true, ..seek_seq(log, from_seq, cursor)? })
+    let place = match cursor.lacks_slots_before(&trimmed.sequencer) {
+        true => past_trim(log, cursor, from_seq, if_too_old),
+        false => seek_seq(log, from_seq, cursor),
+    };
+    Ok(Place { log_changed: true, ..place? })
 }
 
 /// The log's state at its end.
@@ -141,6 +188,8 @@ struct Head {
     open: BTreeSet<u64>,
     /// Slots that ended since `before`.
     ended: Vec<u64>,
+    /// The log will give no slot below this.
+    final_below: u64,
 }
 
 impl Head {
@@ -148,8 +197,8 @@ impl Head {
         let segment = log.segments().end - 1;
         let Checkpoint { marks, sequencer: before } = Checkpoint::read(log, segment)?;
         let open = before.open.runs().flatten().collect();
-        let mut head =
-            Self { segment, marks, next_seq: before.next_seq, before, open, ended: Vec::new() };
+        let (next_seq, final_below, ended) = (before.next_seq, 0, Vec::new());
+        let mut head = Self { segment, marks, next_seq, before, open, ended, final_below };
         scan(log, segment, |record| {
             head.note(record);
             ControlFlow::Continue(())

@@ -6,11 +6,11 @@ use keelway_reassembly::Record;
 use prost::Message;
 
 use crate::{
-    cursor::Cursor,
+    cursor::{Cursor, Loss},
     fault::{Fault, oldest_checkpoint},
     lookahead::Lookahead,
-    select::{LOST, Logged, abandon, select},
-    start::{Place, locate},
+    select::{Logged, select, split_gap, tell_loss},
+    start::{IfTooOld, Place, locate, past_trim},
 };
 
 /// A batch ends with the event that takes it past this. Sending one holds up other consumers, and
@@ -40,6 +40,9 @@ pub struct Subscription {
     /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
+    /// The log will give no slot below this.
+    floor: u64,
+    if_too_old: IfTooOld,
     gives_cursors: bool,
 }
 
@@ -65,8 +68,13 @@ impl Filling {
 impl Subscription {
     /// Finds `start` in the log. It reads the disk.
     pub fn open(log: LogReader, start: &Start) -> Result<Self, Refusal> {
-        let Place { cursor, position, log_changed } =
-            locate(&log, start).map_err(|fault| fault.into_refusal(&log))?;
+        Self::open_with(log, start, IfTooOld::Refuse)
+    }
+
+    /// As [`open`](Self::open), with a choice of what happens when trimming overtakes the consumer.
+    pub fn open_with(log: LogReader, start: &Start, if_too_old: IfTooOld) -> Result<Self, Refusal> {
+        let (Place { cursor, position, log_changed }, floor) =
+            locate(&log, start, if_too_old).map_err(|fault| fault.into_refusal(&log))?;
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
@@ -74,6 +82,8 @@ impl Subscription {
             lookahead: Lookahead::starting_at(position),
             greeting,
             expired_below_slot: 0,
+            floor,
+            if_too_old,
             gives_cursors: true,
         })
     }
@@ -94,7 +104,25 @@ impl Subscription {
     ///
     /// A batch is empty if it is the first, or if the consumer wanted none of the events read.
     pub fn poll(&mut self) -> Result<Option<EventBatch>, Refusal> {
-        self.read_batch(&self.log.clone()).map_err(|fault| fault.into_refusal(&self.log))
+        let log = self.log.clone();
+        let mut read = self.read_batch(&log);
+        while self.if_too_old == IfTooOld::Gap
+            && matches!(read, Err(Fault::Trimmed { .. } | Fault::Overtaken))
+        {
+            read = self.skip_what_was_trimmed(&log).and_then(|()| self.read_batch(&log));
+        }
+        read.map_err(|fault| fault.into_refusal(&log))
+    }
+
+    fn skip_what_was_trimmed(&mut self, log: &LogReader) -> Result<(), Fault> {
+        let place = past_trim(log, self.cursor.clone(), self.cursor.next_seq, self.if_too_old)?;
+        (self.cursor, self.lookahead) = (place.cursor, Lookahead::starting_at(place.position));
+        Ok(())
+    }
+
+    /// The number of the first event that it has not read, and when the one before was logged, or 0.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.cursor.next_seq, self.cursor.unix_us)
     }
 
     /// As [`poll`](Self::poll), without ever waiting for the disk. It leaves errors to that too.
@@ -127,6 +155,13 @@ impl Subscription {
     /// Returns whether it reached the end of the log.
     fn fill(&mut self, log: &LogReader, batch: &mut Filling) -> Result<bool, Fault> {
         for _ in 0..LISTINGS_PER_POLL {
+            self.cursor.note_floor(self.floor);
+            while let Some(loss) = self.cursor.next_loss() {
+                batch.push(tell_loss(&mut self.cursor, loss), self.cursor_text());
+                if batch.is_full() {
+                    return Ok(false);
+                }
+            }
             match self.lookahead.refill(log, &self.cursor) {
                 Ok(true) => {}
                 Ok(false) => {
@@ -165,6 +200,9 @@ impl Subscription {
             }
             Record::Event { seq, unix_us, event } => {
                 let logged = Logged { position, seq, unix_us, event };
+                while let Some(event) = split_gap(&mut self.cursor, &logged) {
+                    batch.push(event, self.cursor_text());
+                }
                 if let Some(event) = select(log, &mut self.cursor, &logged)? {
                     batch.push(event, self.cursor_text());
                 }
@@ -189,7 +227,7 @@ impl Subscription {
             && let Some((&slot, _)) =
                 self.cursor.open.range(..self.expired_below_slot).find(|(_, at)| at.orphaned)
         {
-            batch.push(abandon(&mut self.cursor, slot, LOST), self.cursor_text());
+            batch.push(tell_loss(&mut self.cursor, Loss::OpenSlot(slot)), self.cursor_text());
         }
     }
 }

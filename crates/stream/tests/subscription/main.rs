@@ -5,3 +5,4 @@ mod no_skips;
 mod rereading;
 mod rig;
 mod same_log;
+mod too_old;

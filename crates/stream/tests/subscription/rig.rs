@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "the archive's and the server's tests share this file")]
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Keypair, Schedule, Shape, Verifier,
@@ -162,7 +162,7 @@ pub fn drain(subscription: &mut Subscription) -> Result<Vec<Event>, Refusal> {
     Ok(events)
 }
 
-/// Panics on a repeat, a hole, a splice or a second ending.
+/// Panics on a repeat, a hole, a splice, a second ending or a gap that is not final.
 #[derive(Default)]
 pub struct Consumer {
     pub start: Start,
@@ -170,6 +170,7 @@ pub struct Consumer {
     pub open: BTreeMap<u64, (u32, Vec<u8>, Vec<u8>)>,
     /// A block's bytes, or why the slot was abandoned.
     pub ended: BTreeMap<u64, Result<Vec<u8>, String>>,
+    pub gaps: Vec<RangeInclusive<u64>>,
     pub conflicts: Vec<(u64, String)>,
     pub restarts: usize,
 }
@@ -177,7 +178,20 @@ pub struct Consumer {
 impl Consumer {
     pub fn take(&mut self, event: &Event) {
         self.start = Start::Cursor(event.cursor.clone());
-        match event.kind.as_ref().unwrap() {
+        let kind = event.kind.as_ref().unwrap();
+        if let (Kind::Range(_) | Kind::Abandoned(_), Some(slot)) = (kind, kind.slot()) {
+            assert!(!self.gaps.iter().any(|gap| gap.contains(&slot)), "slot {slot} was in a gap");
+        }
+        match kind {
+            Kind::Gap(gap) => {
+                let gap = gap.first_slot..=gap.last_slot;
+                let mut had = self.open.keys().chain(self.ended.keys());
+                assert!(!had.any(|slot| gap.contains(slot)), "{gap:?} names a slot that came");
+                let is_apart =
+                    |old: &RangeInclusive<u64>| old.end() < gap.start() || gap.end() < old.start();
+                assert!(self.gaps.iter().all(is_apart), "{gap:?} repeats a gap");
+                self.gaps.push(gap);
+            }
             Kind::Range(range) => {
                 assert!(
                     !self.ended.contains_key(&range.slot),

@@ -1,0 +1,170 @@
+//! The slots that a consumer is owed, and that its log will never give.
+//!
+//! A log accounts for each slot from its floor on with a block, an `abandoned` or a `gap`. A consumer
+//! can be owed older ones: it started from an older slot, or its cursor is from another log. Those
+//! end in a `gap` of its own, and are closed for it, so the gap is final whatever the log does later.
+
+use std::ops::RangeInclusive;
+
+use keelway_reassembly::SequencerSnapshot;
+use serde::{Deserialize, Serialize};
+
+use super::Cursor;
+use crate::runs::{self, Runs};
+
+/// A third of a default window's leaders could name 56. The log answers each with a block or a gap.
+const MOST_MISSING_PARENTS: usize = 128;
+
+/// The part of a cursor that version 0.2.0 did not write.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Owed {
+    /// The consumer's start slot, or the lowest that it was given since.
+    from_slot: Option<u64>,
+    /// Slots that one of its blocks names as its parent, and that have not ended for it.
+    #[serde(with = "runs")]
+    pub(super) missing_parents: Runs,
+    /// Slots that the log will not give. It is yet to be told of those that have not ended for it.
+    #[serde(with = "runs")]
+    unavailable: Runs,
+    /// The cursor is from version 0.2.0, so any of its holes may hold a missing parent.
+    #[serde(skip)]
+    lacks_parent_links: bool,
+}
+
+/// What a consumer must be told of slots that it will not get.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Loss {
+    /// It has a part of this one.
+    OpenSlot(u64),
+    /// It has nothing of these.
+    Gap(RangeInclusive<u64>),
+}
+
+impl Cursor {
+    /// From here on the consumer is owed this slot and all higher ones.
+    pub(crate) fn owe_from(&mut self, slot: u64) {
+        self.owed.from_slot = Some(self.owed.from_slot.map_or(slot, |from| from.min(slot)));
+    }
+
+    /// Works out what a cursor of version 0.2.0 is owed.
+    pub(super) fn infer_owed(&mut self) {
+        let lowest = [self.closed.first(), self.ended.first()].map(|run| Some(*run?.start()));
+        let lowest = lowest.into_iter().flatten().chain(self.open.keys().copied()).min();
+        self.owed.from_slot = Some(self.from_slot).filter(|&slot| slot > 0).or(lowest);
+        self.owed.lacks_parent_links = true;
+    }
+
+    /// For a change of log, after which nobody else knows what such a cursor was waiting for.
+    pub(super) fn suspect_holes_without_links(&mut self) {
+        if std::mem::take(&mut self.owed.lacks_parent_links)
+            && let (Some(first), Some(newest)) = (self.owed.from_slot, self.closed.last())
+        {
+            let holes = self.holes_in(first..=*newest.end());
+            self.owed.missing_parents.extend(holes.last().map(|hole| *hole.end()..=*hole.end()));
+        }
+    }
+
+    /// Notes the parent of a block that the consumer was given.
+    pub(crate) fn note_parent(&mut self, slot: u64) {
+        if !self.has_ended(slot) {
+            self.owed.missing_parents.insert(slot..=slot);
+        }
+        let missing = &mut self.owed.missing_parents;
+        if let Some(highest) = missing.last().filter(|_| missing.len() > MOST_MISSING_PARENTS) {
+            missing.remove(highest.clone());
+        }
+    }
+
+    /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across
+    /// that line, its holes below it were skipped. If not, unseen blocks may descend from any of them.
+    pub(crate) fn note_floor(&mut self, floor: u64) {
+        let Some(first) = self.owed.from_slot.filter(|&first| first < floor) else { return };
+        let below = first..=floor - 1;
+        let missing = self.owed.missing_parents.overlapping(&below).next_back();
+        let last = match self.has_ended(floor - 1) {
+            true => missing.map(|run| (*run.end()).min(floor - 1)),
+            false => Some(floor - 1),
+        };
+        self.owed.unavailable.extend(last.map(|last| first..=last));
+    }
+
+    /// Gives up what the consumer lacks of the slots that had begun before this point.
+    pub(crate) fn skip_slots_before(&mut self, before: &SequencerSnapshot) {
+        let begun = before.open.runs().chain(finished_runs(before));
+        let open = self.open.keys().filter(|&&slot| before.has_begun(slot));
+        let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(self.lacked_of(begun)).collect();
+        self.owed.unavailable.extend(lost);
+        // Those from before the consumer's time are no loss, but can't be given from index 0 either.
+        let open = before.open.runs().flatten();
+        let too_early = open.filter(|slot| !self.owed.unavailable.contains(slot));
+        self.closed.extend(too_early.map(|slot| slot..=slot));
+    }
+
+    /// Whether the consumer has yet to hear of a slot that ended before this point.
+    pub(crate) fn lacks_slots_before(&self, before: &SequencerSnapshot) -> bool {
+        !self.lacked_of(finished_runs(before)).is_empty()
+    }
+
+    /// For each of the consumer's holes, the stretch from the first of these slots in it to the last.
+    fn lacked_of(&self, slots: impl Iterator<Item = RangeInclusive<u64>>) -> Runs {
+        let slots: Runs = slots.collect();
+        let first = self.owed.from_slot.or(self.closed.first().map(|run| *run.start()));
+        let holes = self.holes_in(first.unwrap_or(0)..=u64::MAX);
+        let stretch = |hole: &RangeInclusive<u64>| {
+            let mut met = slots.overlapping(hole);
+            let lowest = met.next()?;
+            let highest = met.next_back().unwrap_or(lowest);
+            Some(*lowest.start().max(hole.start())..=*highest.end().min(hole.end()))
+        };
+        holes.iter().filter_map(stretch).collect()
+    }
+
+    /// The next thing that the consumer must be told of the slots that the log will not give.
+    pub(crate) fn next_loss(&mut self) -> Option<Loss> {
+        loop {
+            let slots = self.owed.unavailable.first()?.clone();
+            match self.losses_in(slots.clone()).into_iter().next() {
+                None => {
+                    self.owed.missing_parents.remove(slots.clone());
+                    self.owed.unavailable.remove(slots);
+                }
+                loss => return loss,
+            }
+        }
+    }
+
+    /// What a logged gap means for the consumer, lowest slots first.
+    pub(crate) fn losses_in_gap(&mut self, slots: RangeInclusive<u64>) -> Vec<Loss> {
+        // The log never ended these, so they are at most a hole that the cursor has filled.
+        self.ended.remove(slots.clone());
+        self.losses_in(slots)
+    }
+
+    fn losses_in(&self, slots: RangeInclusive<u64>) -> Vec<Loss> {
+        let open = self.open.range(slots.clone()).map(|(&slot, _)| (slot, Loss::OpenSlot(slot)));
+        let holes = self.holes_in(slots).into_iter().map(|hole| (*hole.start(), Loss::Gap(hole)));
+        let mut losses: Vec<_> = open.chain(holes).collect();
+        losses.sort_by_key(|(first, _)| *first);
+        losses.into_iter().map(|(_, loss)| loss).collect()
+    }
+
+    /// The wanted ones of these slots that are neither open nor over.
+    fn holes_in(&self, slots: RangeInclusive<u64>) -> Runs {
+        let slots = (*slots.start()).max(self.from_slot)..=*slots.end();
+        let mut holes: Runs = (!slots.is_empty()).then_some(slots).into_iter().collect();
+        let over = self.closed.iter().chain(self.ended.iter()).cloned();
+        over.chain(self.open.keys().map(|&slot| slot..=slot)).for_each(|run| holes.remove(run));
+        holes
+    }
+
+    fn has_ended(&self, slot: u64) -> bool {
+        self.is_closed(slot) || self.ended.contains(&slot)
+    }
+}
+
+/// The slots that had a verdict, or were in a gap, before this point.
+pub(crate) fn finished_runs(
+    before: &SequencerSnapshot,
+) -> impl Iterator<Item = RangeInclusive<u64>> {
+    before.closed.runs().chain(before.ended.runs())
+}

@@ -1,0 +1,63 @@
+//! A consumer that would sooner have a gap than `too_old`.
+
+use keelway_log::SimDisk;
+use keelway_stream::{IfTooOld, Start, Subscription};
+
+use crate::rig::*;
+
+fn open(node: &TestNode, start: &Start) -> Subscription {
+    Subscription::open_with(node.log(), start, IfTooOld::Gap).unwrap()
+}
+
+/// Has slots 1 and 2, and the first two sets of slot 3.
+fn midway(node: &mut TestNode) -> Consumer {
+    let mut consumer = Consumer::default();
+    node.send_blocks(1..=2);
+    node.send(&block(3).sets[..2]);
+    consumer.catch_up(node);
+    consumer
+}
+
+#[track_caller]
+fn assert_one_gap_between_its_blocks(mut consumer: Consumer) {
+    assert_eq!(consumer.ended.remove(&3), Some(Err("lost".into())));
+    let [gap] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
+    assert!(*gap.start() == 4 && *gap.end() < 35, "{gap:?}");
+    consumer.assert_has_blocks((1..=2).chain(gap.end() + 1..=40));
+}
+
+#[test]
+fn an_old_cursor_gets_a_gap_for_what_was_trimmed_on_any_log() {
+    for harm in [|_: &SimDisk| {}, SimDisk::wipe] {
+        let mut node = TestNode::new(6 * SEGMENT_BYTES);
+        let mut consumer = midway(&mut node);
+        node.restart(harm);
+        node.send_blocks(3..=40);
+        assert!(node.read(&consumer.start).is_err());
+        // It resumes after every event.
+        while let Some(event) = drain(&mut open(&node, &consumer.start)).unwrap().first() {
+            consumer.take(event);
+        }
+        assert_one_gap_between_its_blocks(consumer);
+    }
+}
+
+#[test]
+fn an_open_subscription_that_trimming_overtakes_gets_a_gap() {
+    let mut node = TestNode::new(6 * SEGMENT_BYTES);
+    let mut consumer = midway(&mut node);
+    let mut subscription = open(&node, &consumer.start);
+    node.send_blocks(3..=40);
+    drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    assert_one_gap_between_its_blocks(consumer);
+}
+
+#[test]
+fn a_trimmed_start_slot_gets_a_gap_from_that_slot() {
+    let (mut node, mut consumer) = (TestNode::new(6 * SEGMENT_BYTES), Consumer::default());
+    node.send_blocks(1..=40);
+    drain(&mut open(&node, &Start::Slot(5))).unwrap().iter().for_each(|event| consumer.take(event));
+    let [gap] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
+    assert_eq!(*gap.start(), 5);
+    consumer.assert_has_blocks(gap.end() + 1..=40);
+}

@@ -46,6 +46,9 @@ CASES = {
     "large-member": "--member 32 --upload 100Gbit",
     "largest-dies": "--nodes 6 --load full --faults kill --fault-largest --fault-nodes 1"
     " --fault-seconds 4 --fault-gap 4",
+    "failover": "--nodes 4 --load full --stakes equal --faults failover --fault-gap 4",
+    "takeover": "--nodes 4 --load full --stakes equal --faults takeover --fault-gap 4",
+    "move": "--nodes 4 --load full --faults move --fault-gap 4",
     "relay": "--nodes 4 --load full",
     "catch-up": "--nodes 4 --load full --faults kill --fault-nodes 1 --fault-seconds 30"
     " --fault-gap 4 --settle 15 --node-arg=--log-limit=8GiB",
@@ -105,7 +108,7 @@ def describe(report: dict[str, Any], tables: Path) -> str:
     if cluster and report["catch_up_ms"]:
         parts.append(f"peers' p99 {figure(undisturbed_p99(tables))}")
         parts.append(f"live p99 while catching up {figure(cluster['catching_up_p99_ms'])}")
-    extras = ("violations", "packets_uncounted", "catch_up_ms", "backlog_mb_per_s")
+    extras = ("violations", "packets_uncounted", "catch_up_ms", "takeover_ms", "backlog_mb_per_s")
     return "|".join(parts + [f"{name} {report[name]}" for name in extras if report[name]])
 
 

@@ -91,6 +91,10 @@ pub(crate) enum Record {
         from_us: u64,
         to_us: u64,
     },
+    /// A spare relays, and its peers have followed, this long after it was given the identity.
+    TookOver {
+        elapsed_us: u64,
+    },
     /// The answer to a fetch by id of the version that ends with set number `last_set`.
     Fetched {
         node: usize,

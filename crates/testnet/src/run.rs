@@ -21,6 +21,9 @@ use crate::traffic::HONEST_SOURCES;
 /// How soon a waiting thread notices the end of the test.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 
+/// From a node's listed loopback address to its other one, past those of all nodes.
+const MOVED_BY: u32 = 1 << 14;
+
 pub(crate) struct Run {
     pub plan: Plan,
     /// Which machine of the plan this is, unless it only sends.
@@ -66,6 +69,13 @@ impl Run {
 
     pub fn client(&self, node: usize) -> Client {
         Client::for_data_dir(self.data_dir(node))
+    }
+
+    /// Where `node` listens now.
+    pub fn address(&self, node: usize) -> SocketAddrV4 {
+        let listed = self.addresses[node];
+        let shift = if self.plan.has_moved(node, self.clock.now()) { MOVED_BY } else { 0 };
+        SocketAddrV4::new((listed.ip().to_bits() + shift).into(), listed.port())
     }
 
     /// The address from which a source sends. Only on loopback can a sender choose it.

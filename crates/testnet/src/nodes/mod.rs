@@ -4,6 +4,7 @@ mod impostor;
 mod machine;
 mod network;
 mod process;
+mod takeover;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -94,6 +95,11 @@ impl<'a> Group<'a> {
             plan.chain.seed.identity(node).write_new(&identity)?;
             command.arg("--identity").arg(identity).arg("--peers").arg(run.dir.join(PEERS_FILE));
         }
+        if let Some(spare) = plan.spare() {
+            let key = |node| plan.chain.seed.identity(node).public();
+            command.args((node == 0).then(|| format!("--spares={}", key(spare))));
+            command.args((node == spare).then(|| format!("--primary={}", key(0))));
+        }
         if let Some(port) = plan.metrics_port {
             command.arg(format!("--metrics=127.0.0.1:{}", usize::from(port) + node / plan.hosts()));
         }
@@ -183,7 +189,16 @@ impl<'a> Group<'a> {
         self.fault_steps_done += 1;
         let nodes = self.hit_by(fault);
         match fault.kind {
-            FaultKind::Kill | FaultKind::KillAll | FaultKind::Wipe => self.kill(&nodes),
+            FaultKind::Kill | FaultKind::KillAll | FaultKind::Wipe | FaultKind::Move => {
+                self.kill(&nodes)
+            }
+            FaultKind::Failover | FaultKind::Takeover => {
+                if fault.kind == FaultKind::Failover {
+                    self.kill(&nodes);
+                }
+                let spare = self.run.plan.spare().filter(|spare| !nodes.contains(spare));
+                tokio::spawn(takeover::take_over(self.run.clone(), spare.unwrap_or(0)));
+            }
             FaultKind::Pause => self.signal(&nodes, Signal::STOP),
             FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::partition)?,
             FaultKind::Snapshot => {
@@ -205,7 +220,8 @@ impl<'a> Group<'a> {
             FaultKind::Pause => self.signal(&nodes, Signal::CONT),
             FaultKind::Partition => self.network.iter().try_for_each(OwnNetwork::heal)?,
             FaultKind::Snapshot => self.kill(&nodes),
-            FaultKind::Kill | FaultKind::KillAll | FaultKind::Wipe => {}
+            FaultKind::Takeover => return Ok(()),
+            _ => {}
         }
         for node in nodes {
             let dir = self.run.data_dir(node);
@@ -236,7 +252,7 @@ impl Drop for Group<'_> {
 
 /// Between machines a node listens on every interface.
 fn listen_address(run: &Run, node: usize) -> SocketAddrV4 {
-    let address = run.addresses[node];
+    let address = run.address(node);
     if address.ip().is_loopback() {
         address
     } else {

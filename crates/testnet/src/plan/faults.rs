@@ -24,6 +24,19 @@ pub enum FaultKind {
     KillAll,
     /// Cut the even nodes off from the odd ones; needs nft
     Partition,
+    /// SIGKILL, and a start at another address with no list edited; the next move goes back
+    Move,
+    /// SIGKILL the largest stake and make its spare the member; it comes back as the spare
+    Failover,
+    /// Make the spare of the largest stake the member, while the member is alive
+    Takeover,
+}
+
+impl FaultKind {
+    /// Whether the last honest node has to be the spare of node 0.
+    pub fn needs_spare(self) -> bool {
+        matches!(self, Self::Failover | Self::Takeover)
+    }
 }
 
 /// One fault. Times are from the start of the first slot.
@@ -47,12 +60,19 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
     let mut faults = Vec::new();
     let mut from = gap;
     ensure!(length + gap >= Duration::from_millis(100), "faults must be at least 0.1 s apart");
+    let with_spare = options.faults.iter().filter(|kind| kind.needs_spare()).count();
+    ensure!(
+        with_spare == 0 || (with_spare == options.faults.len() && honest >= 3),
+        "failover and takeover need 3 honest nodes, and don't mix with other faults"
+    );
     for &kind in options.faults.iter().cycle() {
         if from + length + gap > options.seconds {
             break;
         }
         let nodes = match kind {
             FaultKind::KillAll | FaultKind::Partition => (0..honest).collect(),
+            // Node 0 and its spare take turns as the member.
+            FaultKind::Failover | FaultKind::Takeover => vec![faults.len() % 2 * (honest - 1)],
             _ if options.fault_largest => (0..hit).collect(),
             _ => rand::seq::index::sample(&mut rng, honest, hit).into_vec(),
         };

@@ -203,16 +203,17 @@ impl Plan {
             self.is_cluster()
                 || !(self.nodes > self.honest
                     || self.has_partition()
+                    || self.changes_addresses()
                     || lies.contains(&Lie::Split)),
-            "dead and hostile nodes, partitions and split blocks need a cluster"
+            "dead and hostile nodes, partitions, moves, spares and split blocks need a cluster"
         );
         ensure!(
             self.member.is_none() || (self.nodes == 1 && self.is_local()),
             "--member runs one node on one machine"
         );
         ensure!(
-            self.is_local() || !self.needs_own_network(),
-            "--loss and partitions work on one machine only; between hosts, cause them in the network"
+            self.is_local() || !(self.needs_own_network() || self.changes_addresses()),
+            "--loss, partitions, moves and spares work on one machine only; between hosts, cause them from outside"
         );
         Ok(())
     }
@@ -229,7 +230,8 @@ impl Plan {
         let stride = if self.is_local() || self.honest.is_multiple_of(7919) { 1 } else { 7919 };
         let turn = (slot - self.chain.slots.start) as usize * stride;
         let mut in_turn = (turn..turn + self.honest).map(|node| node % self.honest);
-        in_turn.find(|node| !is_down(node)).unwrap_or(turn % self.honest)
+        let swaps_keys = |node| self.spare().is_some_and(|spare| [0, spare].contains(&node));
+        in_turn.find(|node| !is_down(node) && !swaps_keys(*node)).unwrap_or(turn % self.honest)
     }
 
     /// Whether the nodes have peers.
@@ -244,6 +246,22 @@ impl Plan {
 
     fn has_partition(&self) -> bool {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Partition)
+    }
+
+    fn changes_addresses(&self) -> bool {
+        self.spare().is_some() || self.faults.iter().any(|fault| fault.kind == FaultKind::Move)
+    }
+
+    /// The honest node that is not listed, and starts as the spare of node 0.
+    pub fn spare(&self) -> Option<usize> {
+        self.faults.iter().any(|fault| fault.kind.needs_spare()).then(|| self.honest - 1)
+    }
+
+    /// Whether `node` is away from its listed address at `time`.
+    pub fn has_moved(&self, node: usize, time: Duration) -> bool {
+        let moves =
+            self.faults.iter().filter(|fault| fault.kind == FaultKind::Move && fault.to <= time);
+        moves.filter(|fault| fault.nodes.contains(&node)).count() % 2 == 1
     }
 
     /// Whether packets are to be dropped by firewall rules.
@@ -320,7 +338,9 @@ impl Plan {
             let upload = upload.map_or(String::new(), |rate| format!(" upload={rate}"));
             format!("{} {address} {stake}{upload}\n", self.chain.seed.identity(node).public())
         };
-        let text: String = addresses.iter().zip(self.stakes()).enumerate().map(line).collect();
+        let nodes = addresses.iter().zip(self.stakes()).enumerate();
+        let text: String =
+            nodes.filter(|(node, _)| Some(*node) != self.spare()).map(line).collect();
         Ok(PeerList::parse(&text)?)
     }
 

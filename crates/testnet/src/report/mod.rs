@@ -74,6 +74,7 @@ pub struct Summary {
     pub bare_sync_ms: Option<Quantiles>,
     pub faults: usize,
     pub catch_up_ms: Option<Spread>,
+    pub takeover_ms: Option<Spread>,
     pub backlog_mb_per_s: Option<f64>,
     pub cluster: Option<ClusterSummary>,
     pub member: Option<MemberSummary>,
@@ -239,6 +240,9 @@ impl Tally {
             bare_sync_ms: plan.busy_disk.then(|| Quantiles::of(&self.bare_syncs)),
             faults: catch_ups().count(),
             catch_up_ms: catch_ups().next().map(|_| Spread::of(catch_ups())),
+            takeover_ms: plan
+                .spare()
+                .map(|_| Spread::of(self.takeovers_us.iter().copied().map(ms))),
             backlog_mb_per_s: self
                 .backlogs
                 .iter()

@@ -35,6 +35,7 @@ pub struct Tally {
     pub(super) violations: Violations,
     /// For each host, over the whole run.
     pub(super) machines: Vec<MachineUsage>,
+    pub(super) takeovers_us: Vec<u64>,
     pub(super) duty: Option<Duty>,
     pub(super) bare_syncs: Histogram,
 }
@@ -96,6 +97,7 @@ impl Tally {
         Self {
             nodes: vec![NodeTally::default(); plan.honest],
             machines: vec![MachineUsage::default(); plan.hosts()],
+            takeovers_us: Vec::new(),
             duty: None,
             bare_syncs: Histogram::default(),
             plan,
@@ -178,6 +180,7 @@ impl Tally {
             }
             Record::Gap(node, first, last) => nodes.get_mut(node)?.gaps.push(first..=last),
             Record::Machine { host, usage } => self.machines.get_mut(host)?.add(usage),
+            Record::TookOver { elapsed_us } => self.takeovers_us.push(elapsed_us),
             Record::Relayed(duty) => self.duty = Some(duty),
             Record::BareSyncs(times) => self.bare_syncs.merge(&times),
             Record::LogChanged { node } => nodes.get_mut(node)?.log_changed = true,

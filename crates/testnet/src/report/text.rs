@@ -80,6 +80,9 @@ impl Display for Summary {
         if let Some(catch_up) = self.catch_up_ms {
             row("Caught up, ms", format!("{catch_up} after {} faults on nodes", self.faults))?;
         }
+        if let Some(takeover) = self.takeover_ms {
+            row("Takeover, ms", takeover.to_string())?;
+        }
         if let Some(rate) = self.backlog_mb_per_s {
             row("Backlog read", format!("{rate} MB/s"))?;
         }

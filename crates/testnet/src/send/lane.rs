@@ -81,7 +81,8 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
     let (block, honest) = (&sending.block, &run.addresses[..run.plan.honest]);
     if block.plan.lie == Some(Lie::Split) {
         // Node by node and all at once, to get ahead of the relay.
-        for (node, &to) in honest.iter().enumerate().take(MOST_SPLIT_NODES) {
+        for node in 0..honest.len().min(MOST_SPLIT_NODES) {
+            let to = run.address(node);
             let version = block.sets.chunks(block.sets.len() / 2).nth(node % 2).unwrap_or_default();
             let from = run.plan.is_local().then_some(*to.ip());
             version
@@ -102,7 +103,7 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
             sending.known.note_sent(packet.set.into(), packet.position, run.clock.now_us());
         }
         let (slot, bytes) = (block.plan.slot, block.fragment(packet.set, packet.position));
-        let Some(leader) = run.plan.chain.leader_node(slot).map(|node| run.addresses[node]) else {
+        let Some(leader) = run.plan.chain.leader_node(slot).map(|node| run.address(node)) else {
             honest.iter().for_each(|&to| sender.push(run.source(packet.source), to, bytes));
             continue;
         };

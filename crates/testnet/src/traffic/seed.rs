@@ -29,6 +29,11 @@ impl Seed {
 
     /// The identity of a node.
     pub fn identity(self, node: usize) -> Keypair {
-        Keypair::from_seed(self.derive("identity", node as u64))
+        Keypair::from_seed(self.identity_seed(node))
+    }
+
+    /// The secret of [`Self::identity`].
+    pub fn identity_seed(self, node: usize) -> [u8; 32] {
+        self.derive("identity", node as u64)
     }
 }

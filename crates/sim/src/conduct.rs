@@ -12,7 +12,8 @@ const SLOW_ANSWER: Duration = Duration::from_millis(1800);
 
 /// A hostile node passes nothing down the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
-pub(crate) enum Conduct {
+pub enum Conduct {
+    /// Does as the protocol says.
     Honest,
     /// Offers what it holds, and sends none of it.
     Withholds,
@@ -24,12 +25,13 @@ pub(crate) enum Conduct {
     Echoes,
     /// Answers as late as it can, with one set at a time.
     Dawdles,
+    /// Answers nothing.
     Silent,
 }
 
 impl Conduct {
     /// What it sends to a random peer of a fragment that it got.
-    pub fn unasked(self, fragment: &Bytes) -> Option<Bytes> {
+    pub(crate) fn unasked(self, fragment: &Bytes) -> Option<Bytes> {
         match self {
             Self::Echoes => Some(fragment.clone()),
             Self::Forges => Some(spoil(fragment)),
@@ -38,13 +40,13 @@ impl Conduct {
     }
 
     /// How long it sits on each answer.
-    pub fn delay(self) -> Duration {
+    pub(crate) fn delay(self) -> Duration {
         if self == Self::Dawdles { SLOW_ANSWER } else { Duration::ZERO }
     }
 
     /// What it says in place of `honest`. `last` is the fragments that it last had to send, and
     /// `slots` are those of the run.
-    pub fn answer(
+    pub(crate) fn answer(
         self,
         honest: Answer,
         last: &mut Vec<Bytes>,

@@ -4,6 +4,7 @@
 //! the nodes. In the calm phase after it, every honest block must complete. Then the window passes,
 //! and every slot must have ended. The same seed gives the same run on every machine and CPU path.
 
+mod cluster;
 mod conduct;
 mod consumer;
 mod expiry;
@@ -26,7 +27,9 @@ mod world;
 use std::cell::RefCell;
 use std::sync::{LazyLock, Once};
 
-pub use scenario::Scenario;
+pub use cluster::Cluster;
+pub use conduct::Conduct;
+pub use scenario::{CHAIN_VERSION, Scenario};
 pub use tally::Tally;
 
 /// Runs one seed, and says what happened in it or which promise broke.

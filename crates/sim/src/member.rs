@@ -29,7 +29,7 @@ pub(crate) struct Member {
     index: usize,
     list: Arc<PeerList>,
     routes: Routes,
-    repairer: Repairer,
+    pub repairer: Repairer,
     log: LocalLog,
     links: BTreeMap<PublicKey, Link>,
     actions: Vec<Action>,

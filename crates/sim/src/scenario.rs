@@ -14,7 +14,8 @@ use crate::faults::Fault;
 use crate::host::Host;
 use crate::outage::{Outage, OutageKind};
 
-pub(crate) const CHAIN_VERSION: u16 = 7;
+/// The chain of every simulated node.
+pub const CHAIN_VERSION: u16 = 7;
 pub(crate) const FIRST_SLOT: u64 = 1000;
 /// After the storm, for restarts and stalls to end before any block must complete.
 const SETTLING_SLOTS: u64 = 2;
@@ -51,7 +52,7 @@ pub struct Scenario {
     pub(crate) outage: Option<Outage>,
     /// The validator beside each node, if it sets the tip or a root.
     pub(crate) host: Host,
-    /// A trial of the [search](crate::search), without the checks that would take most of its time.
+    /// Blocks may have any size, so the checks whose time grows faster than that are off.
     pub(crate) is_measured: bool,
     pub(crate) weather: Weather,
     /// The share of sets of which too little arrives at first.
@@ -123,21 +124,19 @@ impl Scenario {
         scenario
     }
 
-    /// A default node or a small cluster of them, with tiny honest blocks and no fault.
-    pub(crate) fn measured(slots: Range<u64>, nodes: usize) -> Self {
-        let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, slots.clone(), 1);
-        chain.leaders.extend(slots.clone().filter(|_| nodes > 1).map(|slot| slot as usize % 2));
+    /// Honest nodes with default settings, and no fault.
+    pub(crate) fn calm(chain: Chain, nodes: usize) -> Self {
         Self {
-            seed: Seed(0),
+            seed: chain.seed,
+            storm_ends: chain.slots.start,
             chain,
             conduct: vec![Conduct::Honest; nodes],
             one_way: Duration::from_millis(20),
-            storm_ends: slots.start,
             long_partition: None,
             is_cramped: false,
             outage: None,
             host: Host::default(),
-            is_measured: true,
+            is_measured: false,
             weather: Weather::CALM,
             starved_sets: 0.0,
             owners: 1,

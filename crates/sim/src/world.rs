@@ -147,7 +147,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     Ok(tally)
 }
 
-fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) -> Result<()> {
+pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) -> Result<()> {
     for node in nodes {
         node.step(at).with_context(|| format!("node {} at {:?}", node.index, at.now))?;
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use keelway_reassembly::{Origin, SLOT_DURATION};
 use keelway_stream::{Kind, Start, Subscription};
 use keelway_testnet::check::StreamRules;
-use keelway_testnet::traffic::{BlockPlan, Seed, Shapes};
+use keelway_testnet::traffic::{BlockPlan, Chain, Seed, Shapes};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::attack::{Attack, Audience, Forged, Signed};
@@ -57,9 +57,11 @@ struct Watch {
 
 fn scenario(slot: u64, audience: Audience, incomplete_mib: usize) -> Scenario {
     let nodes = if audience == Audience::Lone { 1 } else { CLUSTER_NODES };
-    let mut scenario = Scenario::measured(FIRST_SLOT..LAST_HONEST_SLOT + 1, nodes);
-    scenario.chain.parents = scenario.chain.slots.clone().map(|slot| (slot, Some(1))).collect();
-    scenario.chain.parents.insert(slot, None);
+    let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, FIRST_SLOT..LAST_HONEST_SLOT + 1, 1);
+    chain.leaders.extend(chain.slots.clone().filter(|_| nodes > 1).map(|slot| slot as usize % 2));
+    chain.parents = chain.slots.clone().map(|slot| (slot, Some(1))).collect();
+    chain.parents.insert(slot, None);
+    let mut scenario = Scenario { is_measured: true, ..Scenario::calm(chain, nodes) };
     scenario.memory.incomplete_bytes = incomplete_mib << 20;
     scenario
 }

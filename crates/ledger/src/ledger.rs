@@ -77,6 +77,7 @@ pub struct Ledger {
     /// The oldest segment that a restart would need, by the durable records alone.
     needed_segment: Option<u64>,
     commit_bytes: usize,
+    is_retrying: bool,
 }
 
 impl Ledger {
@@ -97,6 +98,7 @@ impl Ledger {
             journal: Journal { log, appended: Vec::new() },
             marks,
             commit_bytes: largest_commit_bytes(settings.log),
+            is_retrying: false,
         };
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
@@ -135,14 +137,14 @@ impl Ledger {
         self.sequencer.take_commands()
     }
 
-    /// Whether anything waits for a commit.
+    /// Whether anything waits for a commit. After a commit too, while deliveries are taking turns.
     pub fn has_pending(&self) -> bool {
-        !self.journal.appended.is_empty()
+        !self.journal.appended.is_empty() || self.sequencer.has_backlog()
     }
 
     /// Whether to commit before applying more. Larger commits would take the log past its limit.
     pub fn commit_is_due(&self) -> bool {
-        self.has_pending() && self.journal.log.pending_bytes() >= self.commit_bytes
+        !self.journal.appended.is_empty() && self.journal.log.pending_bytes() >= self.commit_bytes
     }
 
     /// Makes everything durable, trims the log to its limit, and returns the new records.
@@ -152,14 +154,18 @@ impl Ledger {
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
         let is_stopping =
             self.journal.appended.last().is_some_and(|last| last.record == Record::Stopped);
-        // Settling may close slots, and no record may follow the mark of a clean stop.
-        if !is_stopping {
+        // No record may follow the mark of a clean stop, and a commit must not grow with each retry.
+        if !is_stopping && self.is_retrying {
             self.sequencer.settle(now, &mut self.journal);
+        } else if !is_stopping {
+            self.sequencer.prepare_commit(now, &mut self.journal);
         }
-        if !self.has_pending() {
+        if self.journal.appended.is_empty() {
             return Ok(Vec::new());
         }
+        self.is_retrying = true;
         self.write_pending()?;
+        self.is_retrying = false;
         if is_stopping {
             // Or damage to the last commit would pass for a torn tail.
             self.journal.log.seal()?;
@@ -236,7 +242,7 @@ fn restore(
         {
             marks.push(Mark { mark, first_seq: sequencer.next_seq() });
         }
-        sequencer.replay(&record, entry.position, |position| reader.blob(position).ok());
+        sequencer.replay(&record, entry.position);
         last_record = Some(record);
         Ok::<_, LedgerError>(())
     })?;

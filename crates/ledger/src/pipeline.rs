@@ -58,6 +58,9 @@ impl Store for Discard {
 impl Books for Unlogged {
     fn apply(&mut self, report: Report, now: Now) {
         self.0.apply(report, now, &mut Discard);
+        while self.0.has_backlog() {
+            self.0.prepare_commit(now, &mut Discard);
+        }
     }
 
     fn take_commands(&mut self) -> Vec<Command> {

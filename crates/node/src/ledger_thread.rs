@@ -57,6 +57,7 @@ impl LedgerThread {
         let mut work = Work::default();
         while !work.closed {
             let patience = self.next_tick.saturating_sub(self.core.now().monotonic);
+            let patience = if self.ledger.has_pending() { Duration::ZERO } else { patience };
             self.core.reports.take(&mut work, patience);
             let mut now = self.core.now();
             for report in work.reports.drain(..) {

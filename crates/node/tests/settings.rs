@@ -78,11 +78,11 @@ fn the_memory_plan_leaves_room_for_the_window() {
     let limit = Size::mib(256);
     let plan = MemoryPlan::new(&Settings { memory_limit: limit, ..Settings::default() }).unwrap();
     let planned = plan.sets.incomplete_bytes
-        + plan.sets.spare_sets * 450
+        + plan.sets.rows * keelway_reassembly::ROW_BYTES
         + 2 * plan.log_cache_bytes
         + plan.signature_table_bytes
         + plan.ledger_queue_bytes;
-    assert!(planned as u64 + 90_000_000 + Size::mib(28).0 < limit.0);
+    assert!(planned as u64 + Size::mib(48).0 < limit.0);
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::{Coding, Fragment, Root, SetKey, Signature, WholeSet};
 
+use crate::Tag;
+
 /// Enough of a signature to know it again: 20 bytes of its scalar. To sign two roots under one tag,
 /// a leader needs the 2^80 steps that would also break the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,17 +18,24 @@ impl From<&Signature> for SignatureTag {
     }
 }
 
+impl SignatureTag {
+    /// The form that is kept in memory.
+    pub fn tag(&self) -> Tag {
+        Tag::of(&self.0)
+    }
+}
+
 /// The facts about one set that the rules between sets need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Claim {
+pub struct Claim<R = Root, S = SignatureTag> {
     /// The set's name.
     pub key: SetKey,
     /// The set's identity.
-    pub root: Root,
+    pub root: R,
     /// The root that it says comes before it.
-    pub chained_root: Root,
+    pub chained_root: R,
     /// The signature that it was first seen under.
-    pub signature: SignatureTag,
+    pub signature: S,
     /// It has at least this many data fragments.
     pub least_k: u8,
     /// Known from any parity fragment.
@@ -67,6 +76,15 @@ impl Claim {
         }
     }
 
+    /// The form that is kept in memory.
+    pub(crate) fn tagged(&self) -> Claim<Tag, ()> {
+        let Self { key, least_k, coding, parent_offset, ends_block, .. } = *self;
+        let (root, chained_root) = (Tag::of(&self.root), Tag::of(&self.chained_root));
+        Claim { key, root, chained_root, signature: (), least_k, coding, parent_offset, ends_block }
+    }
+}
+
+impl<R: Copy + PartialEq, S: Copy> Claim<R, S> {
     /// Only what every fragment of the set shows.
     pub(crate) fn bare(self) -> Self {
         Self { least_k: 1, coding: None, parent_offset: None, ends_block: false, ..self }

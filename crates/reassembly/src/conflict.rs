@@ -57,12 +57,19 @@ impl ConflictKind {
     }
 
     /// The first rule that two claims break, if any.
-    pub(crate) fn between(a: &Claim, b: &Claim) -> Option<Self> {
+    pub(crate) fn between<R: Copy + PartialEq, S: Copy>(
+        a: &Claim<R, S>,
+        b: &Claim<R, S>,
+    ) -> Option<Self> {
         Self::ALL.iter().copied().find(|kind| kind.is_shown_by(a, b))
     }
 
     /// Whether two claims, in either order, break this rule. Some bad sets take more to show.
-    pub(crate) fn is_shown_by(self, a: &Claim, b: &Claim) -> bool {
+    pub(crate) fn is_shown_by<R: Copy + PartialEq, S: Copy>(
+        self,
+        a: &Claim<R, S>,
+        b: &Claim<R, S>,
+    ) -> bool {
         let (low, high) = if a.key <= b.key { (a, b) } else { (b, a) };
         let two_sets_of_a_slot = low.key.slot == high.key.slot && low.key != high.key;
         match self {

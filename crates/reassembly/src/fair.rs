@@ -47,6 +47,11 @@ impl<T> FairQueue<T> {
         self.tip = tip;
     }
 
+    /// The tip, as last set.
+    pub fn tip(&self) -> u64 {
+        self.tip
+    }
+
     /// Whether the slot is within its share. One at the tip may hold as much as is still free, so
     /// it always leaves room for others. A slot with nothing waiting has room unless all is full.
     pub fn has_room(&self, slot: u64) -> bool {

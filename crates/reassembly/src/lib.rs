@@ -29,7 +29,7 @@ pub use conflict::ConflictKind;
 pub use fair::{FairQueue, is_at_tip};
 pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
 pub use memory::{MemoryBudget, MemoryLimits};
-pub use message::{Command, Report, Witnessed};
+pub use message::{Command, KnownSet, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
 pub use owner::{
     Load, Origin, Output, Owner, OwnerSettings, Packet, RelayFilter, RelaySource, Relayed,
@@ -38,8 +38,8 @@ pub use proof::{ProofError, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use route::Router;
 pub use sequencer::{
-    IncompleteSet, LEAST_SPARE_SETS, Resumptions, SETS_RESERVED_PER_SLOT, Sequencer,
-    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    IncompleteSet, MOST_ROWS_PER_SLOT, ROW_BYTES, Resumptions, Sequencer, SequencerCounters,
+    SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use set_table::SetTable;
 pub use slot_set::SlotSet;

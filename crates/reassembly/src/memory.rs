@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use crate::{Origin, SETS_RESERVED_PER_SLOT};
+use crate::{MOST_ROWS_PER_SLOT, Origin};
 
 /// The most that one fragment adds to the reports: a claim with two witnesses, and its part of a set.
 const REPORT_BYTES_PER_FRAGMENT: usize = 4608;
@@ -27,22 +27,14 @@ pub struct MemoryLimits {
     /// For the fragments of incomplete sets. Dropping starts at three quarters of it, which leaves
     /// the owners time to act before packets have to be turned away.
     pub incomplete_bytes: usize,
-    /// A slot of the window with no more finished and dropped sets is never parked. Only tests have
-    /// reason to go below [`SETS_RESERVED_PER_SLOT`].
-    pub reserved_sets: usize,
-    /// Finished and dropped sets in memory beyond each slot's reserve, for all slots together. Past
-    /// this, slots away from the tip are parked in the log. It can't hold below
-    /// [`LEAST_SPARE_SETS`](crate::LEAST_SPARE_SETS).
-    pub spare_sets: usize,
+    /// For what is kept of every set, in rows of [`ROW_BYTES`](crate::ROW_BYTES). It holds if it is at
+    /// least [`MOST_ROWS_PER_SLOT`] for each slot of the window.
+    pub rows: usize,
 }
 
 impl Default for MemoryLimits {
     fn default() -> Self {
-        Self {
-            incomplete_bytes: 128 << 20,
-            reserved_sets: SETS_RESERVED_PER_SLOT,
-            spare_sets: 131_072,
-        }
+        Self { incomplete_bytes: 128 << 20, rows: 167 * MOST_ROWS_PER_SLOT }
     }
 }
 

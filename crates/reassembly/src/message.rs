@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{FragmentBuf, Positions, Root, SetKey, WholeSet};
+use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
 
-use crate::{Claim, DropReason, SignatureTag, SlotSet};
+use crate::{Claim, DropReason, SetTable, SlotSet, Tag};
 
 /// A claim with the one or two authentic fragments that show all of it.
 #[derive(Clone, Debug)]
@@ -29,10 +29,6 @@ pub enum Report {
     EndOfBatch,
     /// An incomplete set was let go.
     Dropped { key: SetKey, held: Positions, reason: DropReason },
-    /// One of `owners` answers to [`Command::Park`]: the sets that it forgot, and what each relayed.
-    Parked { slot: u64, sets: Vec<(u32, Positions)>, owners: usize },
-    /// An authentic fragment was turned away because its slot is parked.
-    Wanted { slot: u64 },
 }
 
 impl Report {
@@ -46,11 +42,7 @@ impl Report {
                     (facts.witnesses.len() + proof.len()) * FRAGMENT_BYTES
                 }
                 Self::Recovered { set, .. } => set.image().len(),
-                Self::Parked { sets, .. } => size_of_val(&sets[..]),
-                Self::Stalled { .. }
-                | Self::EndOfBatch
-                | Self::Dropped { .. }
-                | Self::Wanted { .. } => 0,
+                Self::Stalled { .. } | Self::EndOfBatch | Self::Dropped { .. } => 0,
             }
     }
 }
@@ -65,29 +57,27 @@ pub enum Command {
     Close { slot: u64 },
     /// At a start: the slots that earlier runs closed.
     RestoreClosed(SlotSet),
-    /// A set that earlier runs finished or dropped, or that was parked.
-    RestoreSet {
-        key: SetKey,
-        root: Root,
-        signature: SignatureTag,
-        finished: bool,
-        relayed: Positions,
-    },
-    /// Forget the slot's finished and dropped sets, and open no new one.
-    Park { slot: u64 },
-    /// The slot's parked sets have all been restored.
-    Resume { slot: u64 },
+    /// At a start: the sets that earlier runs finished or dropped.
+    RestoreSets { slot: u64, sets: SetTable<KnownSet> },
+}
+
+/// What the owner must know of a set that it is not collecting.
+#[derive(Clone, Copy, Debug)]
+pub struct KnownSet {
+    /// [`Tag::of`] its root.
+    pub root: Tag,
+    /// [`SignatureTag::tag`](crate::SignatureTag::tag) of the signature that it was seen under.
+    pub signature: Tag,
+    /// It was recovered or has failed, and is never worked on again.
+    pub finished: bool,
 }
 
 impl Command {
     /// The set whose owner the command is for, or `None` if it is for all owners.
     pub fn key(&self) -> Option<SetKey> {
         match self {
-            Self::ParityHint { key, .. } | Self::RestoreSet { key, .. } => Some(*key),
-            Self::Close { .. }
-            | Self::RestoreClosed(_)
-            | Self::Park { .. }
-            | Self::Resume { .. } => None,
+            Self::ParityHint { key, .. } => Some(*key),
+            Self::Close { .. } | Self::RestoreClosed(_) | Self::RestoreSets { .. } => None,
         }
     }
 }

@@ -41,12 +41,12 @@ pub enum Record {
         /// What happened.
         event: Event,
     },
-    /// What was known of some of a slot's sets left memory. The blob is that knowledge.
+    /// Only version 0.2.0 wrote this. The slot's later sets were logged unchecked.
     Parked {
         /// The slot.
         slot: u64,
     },
-    /// All of the slot's parked sets are in memory again.
+    /// Only version 0.2.0 wrote this. The slot's sets had all been checked again.
     Resumed {
         /// The slot.
         slot: u64,

@@ -65,6 +65,17 @@ impl<R> SetTable<R> {
         }
     }
 
+    /// Takes a row out.
+    pub fn remove(&mut self, index: u32) {
+        let (page, Ok(place)) = self.locate(index) else { return };
+        let rows = &mut self.pages[page];
+        rows.remove(place);
+        if rows.capacity() - rows.len() > GROWTH_ROWS {
+            rows.shrink_to_fit();
+        }
+        self.len -= 1;
+    }
+
     /// The rows from `first` on, with their set indices.
     pub fn from(&self, first: u32) -> impl Iterator<Item = (u32, &R)> {
         let (page, Ok(place) | Err(place)) = self.locate(first);

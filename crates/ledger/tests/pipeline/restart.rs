@@ -79,3 +79,23 @@ fn a_late_fragment_never_releases_bytes_that_are_about_to_be_trimmed() {
     }
     assert_eq!((stories[0].as_str(), stories[15].as_str()), ("rrB", "A"));
 }
+
+/// Version 0.2.0 parked three slots, and resumed only the last. The other two then had their last sets
+/// logged unchecked, and slot 900's is a lie. Slot 904 lacks its first and last sets.
+#[test]
+fn a_log_with_parked_slots_opens_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    for file in std::fs::read_dir("tests/data/parked-by-0.2.0").unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+    }
+    let mut rig = Rig::on(std::sync::Arc::new(keelway_log::RealDisk::open(folder.path()).unwrap()));
+    let single = keelway_fragment::Shape { k: 1, m: 1 };
+    let [second, third] =
+        [902, 904].map(|slot| block(slot, &[single, single, single, single, SMALL]));
+    rig.send(&[everything(&second), everything(&third)].concat());
+    assert_eq!(rig.pipeline.counters().recoveries, 2);
+    assert_eq!(rig.story(900), "rrrrcA");
+    assert_eq!(rig.proven_conflicts()[0], keelway_reassembly::ConflictKind::ParityOverlap);
+    rig.assert_delivered(&second);
+    rig.assert_delivered(&third);
+}

@@ -8,8 +8,8 @@ use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, Keypair, Root, Schedule, SetPlan, Shape,
     Verifier, WholeSet, encode_set,
 };
-use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
-use keelway_log::{Options, SimDisk};
+use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings, decode_record};
+use keelway_log::{Disk, Options, Position, SimDisk};
 use keelway_reassembly::{
     ConflictKind, DropReason, Event, Load, MemoryLimits, Now, Origin, Packet, Record, RelayFilter,
     Window, decode_fragments, verify_proof,
@@ -115,10 +115,14 @@ fn schedule() -> Schedule {
 }
 
 fn start(disk: &SimDisk, setup: &Setup, now: Now) -> Pipeline {
+    start_on(Arc::new(disk.clone()), disk.steps(), setup, now)
+}
+
+fn start_on(disk: Arc<dyn Disk>, seed: u64, setup: &Setup, now: Now) -> Pipeline {
     let log = Options::new(CHAIN, setup.log_bytes);
-    let settings = LedgerSettings { log, memory: setup.memory, mark: disk.steps() };
-    let ledger = Ledger::open(Arc::new(disk.clone()), settings, setup.window, now).unwrap();
-    Pipeline::new(owner_settings(setup, disk.steps()), ledger)
+    let settings = LedgerSettings { log, memory: setup.memory, mark: seed };
+    let ledger = Ledger::open(disk, settings, setup.window, now).unwrap();
+    Pipeline::new(owner_settings(setup, seed), ledger)
 }
 
 pub fn owner_settings(setup: &Setup, seed: u64) -> PipelineSettings {
@@ -142,6 +146,20 @@ impl Rig {
     pub fn with(setup: Setup) -> Self {
         let (disk, now) = (SimDisk::new(1), Now::default());
         Self { pipeline: start(&disk, &setup, now), setup, disk, now, logged: Vec::new() }
+    }
+
+    /// A rig on a folder that was written before. It can't restart.
+    pub fn on(disk: Arc<dyn Disk>) -> Self {
+        let mut rig = Self::new();
+        rig.pipeline = start_on(disk, 1, &rig.setup, rig.now);
+        let page =
+            rig.pipeline.books.log().reader().entries(Position::default(), usize::MAX).unwrap();
+        let read = page
+            .entries
+            .iter()
+            .map(|it| Logged { position: it.position, record: decode_record(it).unwrap() });
+        rig.logged.extend(read);
+        rig
     }
 
     /// Feeds packets and commits, without letting any time pass.
@@ -180,11 +198,17 @@ impl Rig {
     }
 
     pub fn commit(&mut self) {
-        self.logged.extend(self.pipeline.books.commit(self.now).unwrap());
+        loop {
+            self.logged.extend(self.pipeline.books.commit(self.now).unwrap());
+            if !self.pipeline.books.has_pending() {
+                break;
+            }
+        }
     }
 
     pub fn stop_and_start(&mut self) {
         self.pipeline.shut_down(self.now);
+        self.commit();
         self.pipeline.books.stop();
         self.commit();
         self.crash_and_start();

@@ -104,9 +104,9 @@ fn the_hosts_root_holds_the_tail() {
 }
 
 #[test]
-fn slots_that_only_the_root_holds_stay_within_the_spare_sets() {
+fn slots_that_only_the_root_holds_stay_within_the_rows() {
     let held = Window { first: 0, expire_below: 0, ..at(1_000) };
-    let memory = MemoryLimits { spare_sets: 40, ..MemoryLimits::default() };
+    let memory = MemoryLimits { rows: 400, ..MemoryLimits::default() };
     let mut rig = Rig::with(Setup { window: held, memory, ..Setup::default() });
     rig.send(&block(2, &[SMALL; 2])[0].fragments);
     (2..20).for_each(|n| rig.send(&everything(&block(2 * n, &[SMALL; 4]))));

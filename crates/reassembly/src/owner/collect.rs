@@ -30,14 +30,10 @@ impl Owner {
     ) -> Outcome {
         let key = arrival.fragment.key();
         let Some(tracked) = self.sets.get_mut(key) else {
-            if !self.sets.may_open_in(key.slot, out) {
-                self.lobby.keep(arrival);
-                return Outcome::TurnedAway;
-            }
             self.sets.open(authentic);
             return self.settle_offer(arrival, Offer::Added, out);
         };
-        if tracked.root != *authentic.root() {
+        if tracked.root != crate::Tag::of(authentic.root()) {
             if !std::mem::replace(&mut tracked.rival_reported, true) {
                 self.report_rival(authentic, out);
             }

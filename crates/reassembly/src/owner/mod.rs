@@ -8,7 +8,6 @@
 
 mod collect;
 mod intake;
-mod lobby;
 mod round;
 mod sets;
 mod shape_search;
@@ -22,7 +21,6 @@ use std::time::Duration;
 
 use keelway_fragment::{Schedule, SetKey, Verifier, Workspace};
 
-use self::lobby::Lobby;
 use self::sets::{Sets, State, Tracked};
 use self::shape_search::SearchQueue;
 use self::triage::Triage;
@@ -141,7 +139,6 @@ pub struct Owner {
     workspace: Workspace,
     triage: Triage,
     sets: Sets,
-    lobby: Lobby,
     /// Sets that gained a fragment in this batch.
     touched: Vec<SetKey>,
     /// Verdicts wait for the batch's claims.
@@ -166,7 +163,6 @@ impl Owner {
             workspace: Workspace::default(),
             triage: Triage::new(settings.seed),
             sets: Sets::new(settings.index, settings.memory),
-            lobby: Lobby::default(),
             touched: Vec::new(),
             verdicts: Vec::new(),
             accepted_while_saturated: 0,
@@ -216,17 +212,20 @@ impl Owner {
                 self.closed.insert(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
-                self.lobby.forget_slot(slot);
             }
             Command::RestoreClosed(slots) => self.closed = slots,
-            Command::RestoreSet { key, root, signature, finished, relayed } => {
-                let state = if finished { State::Finished } else { State::Dropped(relayed) };
-                self.sets.insert(key, Tracked::new(root, signature, state));
-            }
-            Command::Park { slot } => self.verdicts.push(self.sets.park(slot)),
-            Command::Resume { slot } => {
-                self.sets.resume(slot);
-                self.lobby.resume(slot);
+            Command::RestoreSets { slot, sets } => {
+                for (index, set) in sets.from(0) {
+                    let state = if set.finished {
+                        State::Finished
+                    } else {
+                        State::Dropped(Default::default())
+                    };
+                    self.sets.insert(
+                        SetKey { slot, index },
+                        Tracked::new(set.root, set.signature, state),
+                    );
+                }
             }
         }
     }
@@ -234,7 +233,6 @@ impl Owner {
     /// Runs the timers that are due, and drops sets if memory is short. Cheap when idle.
     pub fn tick(&mut self, now: Now, out: &mut Output) {
         let now = now.monotonic;
-        self.take_from_lobby(now, out);
         while let Some(&Reverse((due, key))) = self.quiet_timers.peek()
             && due <= now
         {
@@ -248,7 +246,7 @@ impl Owner {
     /// The monotonic time by which [`Owner::tick`] has work. It may be in the past.
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.quiet_timers.peek().map(|&Reverse((due, _))| due);
-        let at_once = (!self.verdicts.is_empty() || self.lobby.is_due()).then_some(Duration::ZERO);
+        let at_once = (!self.verdicts.is_empty()).then_some(Duration::ZERO);
         quiet.into_iter().chain(self.searches.next_deadline()).chain(at_once).min()
     }
 

@@ -96,7 +96,7 @@ impl Owner {
     fn group_of<'a>(&'a self, first: Fragment<'a>, origin: Origin, load: Load) -> Group<'a> {
         let (mut set, mut settled) = (None, None);
         match self.sets.get(first.key()).map(|tracked| (&tracked.state, tracked.signature)) {
-            Some((State::Finished, tag)) if tag == SignatureTag::from(first.signature()) => {
+            Some((State::Finished, tag)) if tag == SignatureTag::from(first.signature()).tag() => {
                 settled = Some(Outcome::Duplicate);
             }
             Some((State::Collecting(own), _)) if own.partial.signature() == first.signature() => {

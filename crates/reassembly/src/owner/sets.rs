@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use keelway_fragment::{Authentic, Coding, PartialSet, Positions, Root, SetKey};
+use keelway_fragment::{Authentic, Coding, PartialSet, Positions, SetKey};
 
 use super::Output;
-use crate::{Claim, MemoryBudget, Report, SignatureTag, Witnessed};
+use crate::{Claim, MemoryBudget, Report, SignatureTag, Tag, Witnessed};
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (2,560), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
@@ -16,15 +16,15 @@ const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
 
 /// One set, from its first authentic fragment until its slot is closed or parked.
 pub(super) struct Tracked {
-    pub root: Root,
-    pub signature: SignatureTag,
+    pub root: Tag,
+    pub signature: Tag,
     /// One rival version is proof enough. Further ones are only counted.
     pub rival_reported: bool,
     pub state: State,
 }
 
 impl Tracked {
-    pub fn new(root: Root, signature: SignatureTag, state: State) -> Self {
+    pub fn new(root: Tag, signature: Tag, state: State) -> Self {
         Self { root, signature, rival_reported: false, state }
     }
 }
@@ -85,14 +85,12 @@ pub(super) struct Sets {
     slots: HashMap<u64, HashMap<u32, Tracked>>,
     /// The incomplete sets, oldest first.
     by_ticket: BTreeMap<u64, SetKey>,
-    /// Slots in which an unknown set may be one that was forgotten, and whether one has come.
-    parked: HashMap<u64, bool>,
 }
 
 impl Sets {
     pub fn new(owner: usize, memory: Arc<MemoryBudget>) -> Self {
-        let (slots, by_ticket, parked) = Default::default();
-        Self { owner, memory, slots, by_ticket, parked }
+        let (slots, by_ticket) = Default::default();
+        Self { owner, memory, slots, by_ticket }
     }
 
     pub fn memory(&self) -> &MemoryBudget {
@@ -122,39 +120,6 @@ impl Sets {
         self.slots.entry(key.slot).or_default().insert(key.index, tracked);
     }
 
-    /// Forgets the slot's finished and dropped sets. Incomplete ones go only by age, and the first
-    /// set stays so that it can be held against the parent block.
-    pub fn park(&mut self, slot: u64) -> Report {
-        self.parked.insert(slot, false);
-        let mut forgotten = Vec::new();
-        if let Some(sets) = self.slots.get_mut(&slot) {
-            sets.retain(|&index, tracked| {
-                match &tracked.state {
-                    _ if index == 0 => return true,
-                    State::Collecting(_) => return true,
-                    State::Dropped(relayed) => forgotten.push((index, *relayed)),
-                    State::Finished => forgotten.push((index, Positions::default())),
-                }
-                false
-            });
-            sets.shrink_to_fit();
-        }
-        forgotten.sort_unstable_by_key(|&(index, _)| index);
-        Report::Parked { slot, sets: forgotten, owners: self.memory.owners() }
-    }
-
-    pub fn resume(&mut self, slot: u64) {
-        self.parked.remove(&slot);
-    }
-
-    /// Whether a set that is not tracked may be opened. If not, asks once for its slot to be resumed.
-    pub fn may_open_in(&mut self, slot: u64, out: &mut Output) -> bool {
-        let Some(is_wanted) = self.parked.get_mut(&slot) else { return true };
-        out.reports
-            .extend((!std::mem::replace(is_wanted, true)).then_some(Report::Wanted { slot }));
-        false
-    }
-
     /// Starts collecting a set that is new, or that was dropped under this same root.
     pub fn open(&mut self, first: Authentic<'_>) {
         let key = first.fragment().key();
@@ -178,7 +143,14 @@ impl Sets {
             ticket,
             charged_bytes: 0,
         }));
-        self.insert(key, Tracked::new(*first.root(), first.fragment().signature().into(), state));
+        self.insert(
+            key,
+            Tracked::new(
+                Tag::of(first.root()),
+                SignatureTag::from(first.fragment().signature()).tag(),
+                state,
+            ),
+        );
     }
 
     /// Brings the budget up to date with what an incomplete set holds.
@@ -206,7 +178,6 @@ impl Sets {
     }
 
     pub fn forget_slot(&mut self, slot: u64) {
-        self.parked.remove(&slot);
         let Some(sets) = self.slots.remove(&slot) else { return };
         for tracked in sets.into_values() {
             if let State::Collecting(set) = tracked.state {

@@ -5,27 +5,26 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
 
-use super::slot::{Body, Remnants, Set, Slot};
+use super::row::{CONFLICTED, Logged, TaggedClaim};
+use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
-    AbandonReason, Claim, Command, ConflictKind, Event, decode_fragments, encode_fragments,
+    AbandonReason, Claim, Command, ConflictKind, Event, Tag, decode_fragments, encode_fragments,
 };
+
+/// Past this many dropped sets in a slot, a root under two names shows only when one is recovered.
+const MOST_DROPPED_ROOTS_PER_SLOT: usize = 256;
 
 impl Sequencer {
     /// Runs whenever more is known of some sets, and before anything of them is delivered.
     pub(super) fn check_against_others(&mut self, keys: &[SetKey], turn: &mut Turn<'_>) {
         let (mut found, mut children) = (Vec::new(), Vec::new());
         for &key in keys {
-            // A parked slot's sets are checked when it resumes.
-            let slot = self.slots.get(&key.slot).filter(|slot| !slot.parking.has_sets());
-            let Some(slot) = slot else { continue };
-            let Some(claim) = slot.sets.get(&key.index).map(|set| &set.claim) else { continue };
+            let Some(slot) = self.slots.get(&key.slot) else { continue };
+            let Some(claim) = slot.claim(key.index) else { continue };
             self.commands.extend(parity_hints(slot, claim));
-            let worst = (slot.neighbours(claim))
-                .filter_map(|other| Some((ConflictKind::between(claim, other)?, other.key)))
-                .min();
-            match worst {
+            match slot.worst_conflict(&claim) {
                 Some((kind, other)) => found.push((kind, Reverse(key), other)),
                 None if key.index == 0 => children.push(key.slot),
                 None => {}
@@ -34,19 +33,39 @@ impl Sequencer {
         // In order of precedence, and of two new sets the later is the one named.
         found.sort_unstable();
         for (kind, Reverse(key), other) in found {
-            self.report_conflict(kind, key, Some(other), Vec::new(), turn);
+            let other = other.or_else(|| self.slots.get(&key.slot)?.parity_rival(key));
+            if other.is_some() {
+                self.report_conflict(kind, key, other, Vec::new(), turn);
+            }
         }
         children.into_iter().for_each(|child| self.check_parent_root(child, turn));
     }
 
     /// One root under two names is a bad set that no owner sees whole.
     pub(super) fn check_root_has_one_name(&mut self, claim: &Claim, turn: &mut Turn<'_>) {
-        let (key, other) = (claim.key, self.roots.first_name(claim));
-        if other != key && self.set(other).is_some_and(|set| set.claim.root == claim.root) {
+        let (key, other) =
+            (claim.key, *self.roots.entry(Tag::of(&claim.root)).or_insert(claim.key));
+        if other != key {
             self.report_conflict(ConflictKind::BadSet, key, Some(other), Vec::new(), turn);
             if other.slot != key.slot {
                 self.report_conflict(ConflictKind::BadSet, other, Some(key), Vec::new(), turn);
             }
+        }
+    }
+
+    /// Runs when a set has been let go, and no longer pays for its entry.
+    pub(super) fn limit_roots(&mut self, claim: &Claim) {
+        let root = Tag::of(&claim.root);
+        let slot = self.slots.get(&claim.key.slot);
+        match slot.is_some_and(|slot| slot.remnants <= MOST_DROPPED_ROOTS_PER_SLOT) {
+            true => _ = self.roots.entry(root).or_insert(claim.key),
+            false => self.forget_root(root, claim.key),
+        }
+    }
+
+    pub(super) fn forget_root(&mut self, root: Tag, key: SetKey) {
+        if self.roots.get(&root) == Some(&key) {
+            self.roots.remove(&root);
         }
     }
 
@@ -55,7 +74,7 @@ impl Sequencer {
         let children: Vec<u64> = (self.slots.range(parent..).skip(1))
             .take_while(|(slot, _)| **slot - parent <= u16::MAX.into())
             .filter(|(_, state)| {
-                state.sets.get(&0).is_some_and(|first| first.claim.parent_slot() == Some(parent))
+                state.claim(0).is_some_and(|first| first.parent_slot() == Some(parent))
             })
             .map(|(&slot, _)| slot)
             .collect();
@@ -66,10 +85,10 @@ impl Sequencer {
 
     fn check_parent_root(&mut self, child: u64, turn: &mut Turn<'_>) {
         let key = SetKey { slot: child, index: 0 };
-        if let Some(first) = self.set(key)
-            && let Some(parent) = first.claim.parent_slot().and_then(|slot| self.slots.get(&slot))
+        if let Some(first) = self.slots.get(&child).and_then(|slot| slot.claim(0))
+            && let Some(parent) = first.parent_slot().and_then(|slot| self.slots.get(&slot))
             && let Some(end) = parent.undisputed_end()
-            && ConflictKind::ParentRoot.is_shown_by(end, &first.claim)
+            && ConflictKind::ParentRoot.is_shown_by(&end, &first)
         {
             self.report_conflict(ConflictKind::ParentRoot, key, Some(end.key), Vec::new(), turn);
         }
@@ -87,8 +106,14 @@ impl Sequencer {
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         self.counters.conflicts += 1;
         let first_of_its_kind = !slot.conflicts.contains(&kind);
-        let first_of_its_set = slot.sets.get(&key.index).is_some_and(|set| !set.conflicted);
-        if let Some(other) = other.filter(|other| other.slot == key.slot) {
+        let first_of_its_set = slot.rows.get(key.index).is_some_and(|row| !row.has(CONFLICTED));
+        let other_here = other.filter(|other| other.slot == key.slot);
+        if first_of_its_kind
+            && !other_here.iter().chain([&key]).all(|it| slot.has_evidence(it.index))
+        {
+            return;
+        }
+        if let Some(other) = other_here {
             slot.mark_conflicted(other.index);
         }
         if first_of_its_kind || first_of_its_set {
@@ -110,42 +135,36 @@ impl Sequencer {
         }
     }
 
-    fn set(&self, key: SetKey) -> Option<&Set> {
-        self.slots.get(&key.slot)?.sets.get(&key.index).map(|set| &**set)
-    }
-
     /// Fragments that between them show all of a set's claim.
     fn witnesses(&self, key: SetKey, store: &dyn Store) -> Vec<FragmentBuf> {
-        match self.set(key).map(|set| &set.body) {
-            Some(Body::Whole { position, .. }) => {
-                let whole = store.blob(*position).and_then(|blob| WholeSet::from_image(blob).ok());
-                whole.map_or_else(Vec::new, |whole| {
-                    let last_data = usize::from(whole.coding().shape.k) - 1;
-                    whole.fragments().into_iter().skip(last_data).take(2).collect()
-                })
-            }
-            Some(body) => {
-                let mut fragments: Vec<_> = (body.remnants().iter().flat_map(Remnants::positions))
-                    .filter_map(|position| decode_fragments(&store.blob(position)?).ok())
-                    .flatten()
-                    .filter_map(|bytes| {
-                        Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf())
-                    })
-                    .collect();
-                if let Body::Partial(partial) = body {
-                    fragments.extend_from_slice(&partial.witnesses);
-                }
-                fragments
-            }
-            None => Vec::new(),
+        let slot = self.slots.get(&key.slot);
+        let Some((slot, row)) = slot.and_then(|slot| Some((slot, slot.rows.get(key.index)?)))
+        else {
+            return Vec::new();
+        };
+        if row.logged == Logged::Whole {
+            let whole = store.blob(row.position).and_then(|blob| WholeSet::from_image(blob).ok());
+            return whole.map_or_else(Vec::new, |whole| {
+                let last_data = usize::from(whole.coding().shape.k) - 1;
+                whole.fragments().into_iter().skip(last_data).take(2).collect()
+            });
         }
+        let later = slot.later_remnants.iter().filter(|(index, _)| *index == key.index);
+        let held = slot.collecting.get(&key.index).map_or(&[][..], |set| &set.facts.witnesses);
+        ((row.logged == Logged::Remnant).then_some(row.position).into_iter())
+            .chain(later.map(|&(_, position)| position))
+            .filter_map(|position| decode_fragments(&store.blob(position)?).ok())
+            .flatten()
+            .filter_map(|bytes| Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf()))
+            .chain(held.iter().cloned())
+            .collect()
     }
 }
 
 /// A set with only data needs to know where the parity of the set before it ended.
-fn parity_hints<'a>(slot: &'a Slot, claim: &'a Claim) -> impl Iterator<Item = Command> + 'a {
-    let before = slot.before(claim.key.index).map(|set| (&set.claim, claim));
-    let after = slot.after(claim.key.index).map(|set| (claim, &set.claim));
+fn parity_hints(slot: &Slot, claim: TaggedClaim) -> impl Iterator<Item = Command> {
+    let before = slot.before(claim.key.index).map(|other| (other, claim));
+    let after = slot.after(claim.key.index).map(|other| (claim, other));
     before.into_iter().chain(after).filter_map(|(earlier, later)| {
         let first_parity = earlier.parity()?.end;
         let helps = later.coding.is_none()

@@ -6,15 +6,14 @@
 //!
 //! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
 //! the fact that it was there. An ended slot still logs its sets and reports conflicts.
-//! An open or ended slot can also be *parked*, with most of its claims in the log instead of in memory.
 
 mod conflicts;
+mod deliver;
 mod needs;
-mod parking;
 mod restore;
 mod retire;
 mod room;
-mod roots;
+mod row;
 mod slot;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,16 +23,19 @@ use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
 use keelway_log::Position;
 
-pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
-pub use self::parking::Resumptions;
+pub use self::needs::{IncompleteSet, Resumptions, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
-pub use self::room::{LEAST_SPARE_SETS, SETS_RESERVED_PER_SLOT};
-use self::roots::Roots;
-use self::slot::{Ending, Slot};
+pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};
+use self::row::Logged;
+use self::slot::{Ending, Partial, Slot};
 use crate::{
-    AbandonReason, Claim, Command, ConflictKind, DropReason, Event, LoggedSet, MAX_SETS_PER_SLOT,
-    MemoryLimits, Now, Record, Report, SlotSet, Window, Witnessed, encode_fragments,
+    AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
+    MAX_SETS_PER_SLOT, MemoryLimits, Now, Record, Report, SetTable, SlotSet, Tag, Witnessed,
+    encode_fragments,
 };
+
+/// Replays can have a set dropped again and again. Past this many in a slot, drops are only counted.
+const MOST_DROP_EVENTS_PER_SLOT: usize = 2 * MAX_SETS_PER_SLOT;
 
 /// Where records go. What is appended from one [`Sequencer::settle`] to the next must become durable
 /// all or not at all.
@@ -64,16 +66,19 @@ pub struct SequencerCounters {
 pub struct Sequencer {
     chain_version: u16,
     limits: MemoryLimits,
-    /// As of the last tick.
-    window: Window,
-    /// How many more sets may finish or be dropped before room is looked at again.
-    headroom: usize,
-    /// How many more parked sets may be read back before the next tick.
-    resume_allowance: usize,
-    /// It stays in memory, so that repair can finish it.
-    last_resumed: Option<u64>,
     slots: BTreeMap<u64, Slot>,
-    roots: Roots,
+    /// The name under which each unrecovered set's root was first seen. A recovered set needs no
+    /// entry: all of its leaves are known, and they agree on one name.
+    roots: BTreeMap<Tag, SetKey>,
+    /// Slots with more to deliver than one turn allowed.
+    backlog: FairQueue<()>,
+    /// When what the backlog has released will have been read, at its rate. `None` if it has no limit.
+    backlog_paid_until: Option<Duration>,
+    /// Records taken on since the start, which times the looks at memory.
+    records: u64,
+    /// During a restart: what the owner will be told, and the slots that version 0.2.0 left parked.
+    restored: BTreeMap<u64, SetTable<KnownSet>>,
+    parked: BTreeSet<u64>,
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,
@@ -105,31 +110,24 @@ impl Sequencer {
             Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
             Report::EndOfBatch => self.settle(now, turn.store),
             Report::Dropped { key, held, reason } => {
-                self.log_remnant(key, false, turn);
+                self.settle(now, turn.store);
                 self.report_drop(key, held, reason, turn);
+                self.let_go(key, false, turn);
             }
-            Report::Parked { slot, sets, owners } => self.take_parked(slot, &sets, owners, turn),
-            Report::Wanted { slot } => self.take_wish(slot, turn),
         }
     }
 
-    /// Checks the sets reported so far against the others, and then delivers what it can. The end of
-    /// a batch does this, so call it only before a commit in the middle of one.
+    /// Checks the sets reported so far against the others, and then delivers. The end of a batch does this.
     pub fn settle(&mut self, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
-        self.check_and_deliver(turn);
-        if self.headroom == 0 {
-            self.make_room(turn);
-        }
-    }
-
-    fn check_and_deliver(&mut self, turn: &mut Turn<'_>) {
         let mut keys = std::mem::take(&mut self.unsettled);
         keys.sort_unstable();
         keys.dedup();
         self.check_against_others(&keys, turn);
-        keys.dedup_by_key(|key| key.slot);
-        keys.drain(..).for_each(|key| self.deliver(key.slot, turn));
+        for of_slot in keys.chunk_by(|a, b| a.slot == b.slot) {
+            self.deliver(of_slot[0].slot, of_slot.len(), turn);
+        }
+        keys.clear();
         self.unsettled = keys;
     }
 
@@ -155,15 +153,14 @@ impl Sequencer {
 
     /// Sets that are in memory now, finished or not.
     pub fn tracked_sets(&self) -> usize {
-        self.slots.values().map(|slot| slot.sets.len()).sum()
+        self.slots.values().map(|slot| slot.rows.len()).sum()
     }
 
     fn take_claim(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) {
-        let key = facts.claim.key;
-        if self.admit(facts.claim, facts.witnesses, turn) {
-            self.note_progress(key, held);
-            self.check_root_has_one_name(&facts.claim, turn);
-            self.unsettled.push(key);
+        let claim = facts.claim;
+        if self.collect(facts, held, turn) {
+            self.check_root_has_one_name(&claim, turn);
+            self.unsettled.push(claim.key);
         }
     }
 
@@ -175,67 +172,84 @@ impl Sequencer {
         turn: &mut Turn<'_>,
     ) {
         let claim = Claim::of_whole(set);
-        let is_one_too_many = self.is_one_too_many(claim.key);
+        let (key, is_one_too_many) = (claim.key, self.is_one_too_many(claim.key));
         if is_one_too_many {
-            self.check_and_deliver(turn);
-        } else if !self.admit(claim, Vec::new(), turn) {
+            self.settle(turn.now, turn.store);
+        } else if !self.admit(&claim, &[], turn) {
             return;
         }
-        let bytes = set.payload().len() as u32;
-        let received_unix_us = received.as_micros() as u64;
-        let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
-        self.append(Record::Set(logged), set.image(), turn);
-        self.counters.sets += 1;
+        let Some(slot) = self.slots.get_mut(&key.slot) else { return };
+        slot.collecting.remove(&key.index);
+        if slot.may_log_sets() {
+            let bytes = set.payload().len() as u32;
+            let received_unix_us = received.as_micros() as u64;
+            let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
+            self.append(Record::Set(logged), set.image(), turn);
+            self.counters.sets += 1;
+        } else {
+            slot.file(&claim.tagged()).logged = Logged::Refused;
+            self.forget_root(Tag::of(&claim.root), key);
+        }
         if is_one_too_many {
             // It was logged so that a peer that repairs from this node passes the limit too.
-            return self.close(claim.key.slot, AbandonReason::TooManySets, turn);
+            return self.close(key.slot, AbandonReason::TooManySets, turn);
         }
-        self.headroom = self.headroom.saturating_sub(1);
-        self.unsettled.push(claim.key);
+        self.unsettled.push(key);
     }
 
     fn take_failure(&mut self, facts: Witnessed, proof: Vec<FragmentBuf>, turn: &mut Turn<'_>) {
         let key = facts.claim.key;
-        if self.admit(facts.claim, facts.witnesses, turn) {
-            self.log_remnant(key, true, turn);
+        if self.collect(facts, Positions::default(), turn) {
+            self.let_go(key, true, turn);
             self.report_conflict(ConflictKind::BadSet, key, None, proof, turn);
         }
     }
 
+    /// Files the claim of an incomplete set, and keeps its witnesses. Returns whether it was admitted.
+    fn collect(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) -> bool {
+        let key = facts.claim.key;
+        let known = self.slots.get(&key.slot).and_then(|slot| slot.claim(key.index));
+        let is_admitted = self.admit(&facts.claim, &facts.witnesses, turn);
+        if let Some(slot) = self.slots.get_mut(&key.slot).filter(|_| is_admitted) {
+            let remnant = slot.collecting.get(&key.index).map_or(known, |set| set.remnant);
+            slot.collecting.insert(key.index, Partial { held, facts, remnant });
+        }
+        is_admitted
+    }
+
     /// Files a claim. Returns false if it is not to be worked on: its slot is closed or over its
     /// limit of sets, or its set has another root.
-    fn admit(&mut self, claim: Claim, witnesses: Vec<FragmentBuf>, turn: &mut Turn<'_>) -> bool {
-        let key = claim.key;
+    fn admit(&mut self, claim: &Claim, witnesses: &[FragmentBuf], turn: &mut Turn<'_>) -> bool {
+        let (key, tagged) = (claim.key, claim.tagged());
         if self.is_closed(key.slot) {
             return false;
         }
         if self.is_one_too_many(key) {
-            self.check_and_deliver(turn);
+            self.settle(turn.now, turn.store);
             self.close(key.slot, AbandonReason::TooManySets, turn);
             return false;
         }
-        let slot = self.slots.entry(key.slot).or_default();
-        match slot.sets.get(&key.index) {
-            Some(known) if known.claim.root != claim.root => {
-                self.report_conflict(ConflictKind::Equivocation, key, None, witnesses, turn);
+        let slot = self.slots.entry(key.slot).or_insert_with(|| Slot::new(key.slot));
+        match slot.claim(key.index) {
+            Some(known) if known.root != tagged.root => {
+                self.report_conflict(ConflictKind::Equivocation, key, None, witnesses.into(), turn);
                 return false;
             }
-            // Its owner has not seen both, since the set was dropped in between.
-            Some(known) if known.claim.contradicts(&claim) => {
-                self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses, turn);
+            // The owner has not seen both, since the set was dropped in between.
+            Some(known) if known.contradicts(&tagged) => {
+                self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses.into(), turn);
                 return true;
             }
             _ => {}
         }
-        slot.file(claim, witnesses);
-        self.note_lineage(&claim);
+        slot.file(&tagged);
+        self.note_lineage(claim);
         true
     }
 
     fn is_one_too_many(&self, key: SetKey) -> bool {
         self.slots.get(&key.slot).is_some_and(|slot| {
-            slot.sets.len() + slot.parking.sets() >= MAX_SETS_PER_SLOT
-                && !slot.sets.contains_key(&key.index)
+            slot.rows.len() >= MAX_SETS_PER_SLOT && slot.rows.get(key.index).is_none()
         })
     }
 
@@ -244,22 +258,40 @@ impl Sequencer {
     }
 
     fn note_progress(&mut self, key: SetKey, held: Positions) {
-        if let Some(partial) =
-            self.slots.get_mut(&key.slot).and_then(|slot| slot.collecting(key.index))
-        {
-            partial.held = held;
+        let slot = self.slots.get_mut(&key.slot);
+        if let Some(set) = slot.and_then(|slot| slot.collecting.get_mut(&key.index)) {
+            set.held = held;
         }
     }
 
-    /// Moves an incomplete set's evidence from memory to the log.
-    fn log_remnant(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
+    /// Ends an incomplete set's collection, and moves its evidence to the log. If it was dropped
+    /// before and its slot may log no more of that, it keeps only what the log shows.
+    fn let_go(&mut self, key: SetKey, failed: bool, turn: &mut Turn<'_>) {
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
-        let Some((known, witnesses)) = slot.let_go(key.index) else { return };
-        self.headroom = self.headroom.saturating_sub(1);
-        if failed || !witnesses.is_empty() {
-            let shown = witnesses.iter().map(|one| Claim::of_fragment(one.view(), known.root));
-            let claim = shown.fold(known.bare(), |claim, one| claim.widened(&one));
-            self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
+        let Some(Partial { facts, remnant, .. }) = slot.collecting.remove(&key.index) else {
+            return;
+        };
+        let Witnessed { claim, witnesses } = facts;
+        let has_news = slot.claim(key.index) != remnant;
+        match remnant {
+            Some(remnant) if !has_news || !slot.may_log_later_remnant() => {
+                slot.narrow_to(&remnant);
+                self.limit_roots(&claim);
+                if failed {
+                    self.append(
+                        Record::Remnant { claim: claim.bare(), failed },
+                        Bytes::new(),
+                        turn,
+                    );
+                }
+            }
+            _ => {
+                _ = self.append(
+                    Record::Remnant { claim, failed },
+                    encode_fragments(&witnesses),
+                    turn,
+                )
+            }
         }
     }
 
@@ -270,23 +302,13 @@ impl Sequencer {
         reason: DropReason,
         turn: &mut Turn<'_>,
     ) {
-        let Some(set) = self.slots.get(&key.slot).and_then(|slot| slot.sets.get(&key.index)) else {
-            return;
-        };
-        let (held, k) = (held.len() as u8, set.claim.coding.map(|coding| coding.shape.k));
+        let Some(slot) = self.slots.get(&key.slot) else { return };
+        let Some(claim) = slot.claim(key.index) else { return };
         self.counters.drops += 1;
-        let event = Event::Drop { slot: key.slot, set: key.index, reason, held, k };
-        self.emit(event, Bytes::new(), turn);
-    }
-
-    /// Releases every logged set that now follows on from index 0.
-    fn deliver(&mut self, slot: u64, turn: &mut Turn<'_>) {
-        while let Some(event) = self.slots.get(&slot).and_then(|state| state.next_event(slot)) {
+        if slot.drops < MOST_DROP_EVENTS_PER_SLOT || reason != DropReason::Pressure {
+            let (held, k) = (held.len() as u8, claim.coding.map(|coding| coding.shape.k));
+            let event = Event::Drop { slot: key.slot, set: key.index, reason, held, k };
             self.emit(event, Bytes::new(), turn);
-            if matches!(event, Event::Block { .. }) {
-                self.counters.blocks += 1;
-                self.check_children(slot, turn);
-            }
         }
     }
 

@@ -1,9 +1,10 @@
 //! What the window lacks, for repair to ask for.
 
-use keelway_fragment::Positions;
+use keelway_fragment::{Positions, SetKey};
 
 use super::Sequencer;
-use super::slot::{Body, Ending, Slot};
+use super::row::Logged;
+use super::slot::{Ending, Slot};
 use crate::Window;
 
 /// How a slot stands here.
@@ -26,7 +27,7 @@ pub enum SlotStatus {
 pub struct IncompleteSet {
     /// Its set index.
     pub index: u32,
-    /// The positions held when it last went quiet. None, if it was dropped.
+    /// The positions held when it last went quiet.
     pub held: Positions,
 }
 
@@ -37,11 +38,31 @@ pub struct SlotNeeds {
     pub slot: u64,
     /// The first index not yet delivered.
     pub next_index: u32,
-    /// Sets begun and not recovered, in index order.
+    /// Sets that are being collected, in index order.
     pub incomplete: Vec<IncompleteSet>,
 }
 
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Resumptions {
+    pub count: u32,
+    pub is_awaited: bool,
+}
+
 impl Sequencer {
+    #[doc(hidden)]
+    pub fn resumptions(&self, _: u64) -> Resumptions {
+        Resumptions::default()
+    }
+
+    /// Whether a set was dropped or has failed, and is not being collected again.
+    pub fn is_let_go(&self, key: SetKey) -> bool {
+        self.slots.get(&key.slot).is_some_and(|slot| {
+            slot.rows.get(key.index).is_some_and(|row| row.logged == Logged::Remnant)
+                && !slot.collecting.contains_key(&key.index)
+        })
+    }
+
     /// How a slot stands.
     pub fn status(&self, slot: u64) -> SlotStatus {
         match self.slots.get(&slot).map(|state| state.ending) {
@@ -53,7 +74,7 @@ impl Sequencer {
         }
     }
 
-    /// What each open slot in the window lacks. It costs a step for each undelivered set.
+    /// What each open slot in the window lacks. It costs a step for each incomplete set.
     pub fn needs(&self, window: Window) -> Vec<SlotNeeds> {
         (self.slots.range(window.first..).take_while(|(slot, _)| **slot <= window.last))
             .filter(|(_, state)| state.ending == Ending::Open)
@@ -63,13 +84,7 @@ impl Sequencer {
 }
 
 fn needs_of(slot: u64, state: &Slot) -> SlotNeeds {
-    let incomplete = state.sets.range(state.next_index..).filter_map(|(&index, set)| {
-        let held = match &set.body {
-            Body::Partial(partial) => partial.held,
-            Body::Gone(_) => Positions::default(),
-            Body::Whole { .. } => return None,
-        };
-        Some(IncompleteSet { index, held })
-    });
+    let incomplete =
+        state.collecting.iter().map(|(&index, set)| IncompleteSet { index, held: set.held });
     SlotNeeds { slot, next_index: state.next_index, incomplete: incomplete.collect() }
 }

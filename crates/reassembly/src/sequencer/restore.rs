@@ -3,14 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use keelway_fragment::Positions;
+use keelway_fragment::SetKey;
 use keelway_log::Position;
 
-use super::roots::Roots;
-use super::slot::Ending;
+use super::row::Logged;
+use super::slot::{Ending, Slot};
 use super::{Sequencer, SequencerCounters};
-use crate::{Command, Event, LoggedSet, MemoryLimits, Record, SlotSet, Window};
+use crate::{
+    Claim, Command, Event, FairQueue, KnownSet, LoggedSet, MemoryLimits, Record, SlotSet, Tag,
+};
+
+/// Counting the rows takes a step for each slot, so it is done once in this many records.
+const RECORDS_PER_COUNT: u64 = 1024;
 
 /// What must outlive trimming, as of one point in the log. The three slot sets do not overlap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,12 +66,13 @@ impl Sequencer {
         Self {
             chain_version,
             limits,
-            window: Window::EVERYTHING,
-            headroom: 0,
-            resume_allowance: 0,
-            last_resumed: None,
             slots: BTreeMap::new(),
-            roots: Roots::default(),
+            roots: BTreeMap::new(),
+            backlog: FairQueue::new(usize::MAX, 0),
+            backlog_paid_until: None,
+            records: 0,
+            restored: BTreeMap::new(),
+            parked: BTreeSet::new(),
             unsettled: Vec::new(),
             closed: snapshot.closed,
             missing_parents: BTreeSet::new(),
@@ -79,18 +84,24 @@ impl Sequencer {
         }
     }
 
-    /// Takes on a record of an earlier run. `blob` reads any record's blob.
-    pub fn replay(
-        &mut self,
-        record: &Record,
-        position: Position,
-        blob: impl Fn(Position) -> Option<Bytes>,
-    ) {
+    /// Takes on a record of an earlier run.
+    pub fn replay(&mut self, record: &Record, position: Position) {
         self.note_record(record, position);
         match *record {
-            Record::Parked { slot } => self.replay_parked(slot, position, blob),
-            Record::Resumed { slot } => self.replay_resumed(slot, blob),
+            Record::Set(LoggedSet { claim, .. }) => self.restore_set(&claim, true),
+            Record::Remnant { claim, failed } => self.restore_set(&claim, failed),
+            Record::Closed { slot } => _ = self.restored.remove(&slot),
+            Record::Parked { slot } => _ = self.parked.insert(slot),
+            Record::Resumed { slot } => _ = self.parked.remove(&slot),
             _ => {}
+        }
+    }
+
+    fn restore_set(&mut self, claim: &Claim, finished: bool) {
+        if !self.is_closed(claim.key.slot) {
+            let (root, signature) = (Tag::of(&claim.root), claim.signature.tag());
+            let sets = self.restored.entry(claim.key.slot).or_default();
+            sets.insert(claim.key.index, KnownSet { root, signature, finished });
         }
     }
 
@@ -104,28 +115,40 @@ impl Sequencer {
         }
         let Some(slot) = record.slot().filter(|&slot| !self.is_closed(slot)) else { return };
         if let Record::Closed { slot } = *record {
-            let sets = self.slots.remove(&slot).unwrap_or_default().sets;
-            sets.values().for_each(|set| self.roots.forget(&set.claim));
+            let rows = self.slots.remove(&slot).unwrap_or_default().rows;
+            for (index, row) in rows.from(0).filter(|(_, row)| row.logged != Logged::Whole) {
+                self.forget_root(row.root, SetKey { slot, index });
+            }
             self.closed.insert(slot);
             return;
         }
-        self.slots.entry(slot).or_default().note_record(record, position);
+        self.slots.entry(slot).or_insert_with(|| Slot::new(slot)).note_record(record, position);
         if let Record::Set(LoggedSet { claim, .. }) | Record::Remnant { claim, .. } = record {
             self.note_lineage(claim);
             match record {
-                Record::Set(_) => self.roots.forget(claim),
-                _ => _ = self.roots.first_name(claim),
+                Record::Set(_) => self.forget_root(Tag::of(&claim.root), claim.key),
+                _ => self.limit_roots(claim),
             }
+        }
+        self.records += 1;
+        if self.records.is_multiple_of(RECORDS_PER_COUNT) {
+            self.forget_undelivered_if_short();
         }
     }
 
-    /// Queues the commands that tell new owners what earlier runs did.
+    /// Ends a restart: queues the commands that tell the owner what earlier runs did, and the work
+    /// that those left undone.
     pub fn restore_owners(&mut self) {
         self.commands.push(Command::RestoreClosed(self.closed.clone()));
-        let sets = self.slots.values().flat_map(|slot| slot.sets.values());
-        self.commands.extend(sets.map(|set| set.restore_command(Positions::default())));
-        for (&slot, state) in self.slots.iter_mut().filter(|(_, state)| state.parking.has_sets()) {
-            self.commands.extend(state.parking.ask_owners(slot));
+        let mut restored = std::mem::take(&mut self.restored);
+        for (&slot, state) in &self.slots {
+            self.commands
+                .extend(restored.remove(&slot).map(|sets| Command::RestoreSets { slot, sets }));
+            // The sets of a parked slot were logged unchecked.
+            if self.parked.contains(&slot) {
+                self.unsettled.extend(state.claims_from(state.next_index).map(|claim| claim.key));
+            }
+            self.backlog.push(slot, 1, ());
         }
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelway_fragment::SetKey;
 
-use super::slot::{Body, Ending, Slot};
+use super::slot::{Ending, Slot};
 use super::{Sequencer, Store, Turn};
 use crate::{AbandonReason, Claim, Command, DropReason, Event, Now, Record, Window};
 
@@ -21,10 +21,8 @@ impl Sequencer {
             excess = excess.saturating_sub(is_due.into());
             is_due
         });
-        self.set_window(window);
-        self.expire_excess_held_slots(turn);
-        self.resume_at_tick(turn);
-        self.make_room(turn);
+        self.backlog.set_tip(window.tip);
+        self.make_room(window, turn);
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.
@@ -49,11 +47,10 @@ impl Sequencer {
 
     pub(super) fn close(&mut self, slot: u64, if_open: AbandonReason, turn: &mut Turn<'_>) {
         let Some(state) = self.slots.get(&slot) else { return };
-        let incomplete: Vec<_> = (state.sets.iter())
-            .filter_map(|(&index, set)| match &set.body {
-                Body::Partial(partial) => Some((SetKey { slot, index }, partial.held)),
-                _ => None,
-            })
+        let incomplete: Vec<_> = state
+            .collecting
+            .iter()
+            .map(|(&index, set)| (SetKey { slot, index }, set.held))
             .collect();
         for (key, held) in incomplete {
             self.report_drop(key, held, DropReason::Expired, turn);

@@ -154,7 +154,10 @@ impl Replay {
 
     /// Events are read back before the next commit, so trimming can't overtake them.
     fn commit(&mut self) -> anyhow::Result<()> {
-        self.playback.pipeline.books.commit(self.playback.now)?;
+        while self.playback.pipeline.books.has_pending() {
+            self.playback.pipeline.books.commit(self.playback.now)?;
+            self.output.take_from(&mut self.events)?;
+        }
         self.output.take_from(&mut self.events)
     }
 }

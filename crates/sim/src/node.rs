@@ -434,16 +434,17 @@ impl Run {
     fn check_drop_order(&mut self) -> Result<()> {
         self.batches += 1;
         let (mut ages, mut youngest_dropped) = (BTreeMap::new(), None);
-        for needs in self.pipeline.books.sequencer().needs(Window::EVERYTHING) {
-            for set in needs.incomplete {
+        let sequencer = self.pipeline.books.sequencer();
+        for needs in sequencer.needs(Window::EVERYTHING) {
+            for set in needs.incomplete.iter().filter(|set| !set.held.is_empty()) {
                 let key = SetKey { slot: needs.slot, index: set.index };
-                let age = self.ages.get(&key).copied();
-                if !set.held.is_empty() {
-                    ages.insert(key, age.unwrap_or(self.batches));
-                } else if age.is_some() {
-                    youngest_dropped = youngest_dropped.max(age);
-                    self.unreported_drops.insert(key);
-                }
+                ages.insert(key, self.ages.get(&key).copied().unwrap_or(self.batches));
+            }
+        }
+        for (&key, &age) in &self.ages {
+            if sequencer.status(key.slot) == SlotStatus::Open && sequencer.is_let_go(key) {
+                youngest_dropped = youngest_dropped.max(Some(age));
+                self.unreported_drops.insert(key);
             }
         }
         let oldest_kept = ages.values().min().copied().unwrap_or(u64::MAX);

@@ -50,6 +50,8 @@ The review found one mend too loose: after one injected sync failure, any I/O er
 
 ## Parking
 
+Parking has since been removed.
+
 A run has far fewer sets in a slot than the reserve of 1,366. So one run in three gets a reserve of 1 or 3 sets, and 0 to 200 spare ones. Clusters
 with a short window are left out: catching up holds their tail, and with so little spare room held slots expire, as documented. Parking of held slots is
 left to the ledger's tests. At first 29 of 3,000 seeds failed. The rarer failures below came out of 40,000 seeds, and of 32,000 in which every run parked and half were clusters.
@@ -78,6 +80,39 @@ abandonment failed 13 of 100 seeds instead of 57.
 The review also tried a stricter rule: while a slow peer still runs, every honest node, ready or not, must within 20 s have the calm's blocks and all that a ready
 honest node has. Three of some 7,800 clusters broke it. In seeds 38218 and 45138 the slow peer kept nodes catching up. In 41048 a block of the storm took over 20 s
 to spread from one honest node of six. The spec sets no such time, so those blocks are due only once slow peers have stopped.
+
+## Gaps and outages
+
+Version 0.2.0 passed 100,000 seeds and still left blocks out of a stream without a word. The simulator ignored `gap` events, no fault
+outlasted 12 slots, and every fourth block named a parent from before the run, so there was no ancestry to check.
+
+**Two rules, in the one stream checker.** The simulator had its own copy of the stream's rules. It now uses the testnet's, and keeps only what needs signed
+blocks or the disk's history.
+
+- A gap is false if it reaches the chain's true tip, names a slot of which that consumer has ranges or an ending, or is followed by such events.
+  It may name skipped slots, as a node can't know that they were.
+- A hole is a true ancestor of a delivered block, from the consumer's start on, with no ending and no gap once two windows have passed. Ancestry
+  comes from what the leaders signed, not from what the node saw. With forks, a missed parent's own parent can lie below slots that the node has.
+
+Neither rule stops a node from calling every outage a gap. So in half of the outage runs only the nodes that are hit have other faults, none of which loses data, and then
+each honest block that an untouched peer holds must arrive as a block. With faults on every node, "some peer still held it" can't be judged without a copy of the product's logic.
+
+**Short windows make long outages cheap.** One run in four has a window of 16 or 24 slots and an outage of up to four windows: a stop, a kill, a pause, a wipe,
+a partition with both sides leading, a silent host or a halted chain. In half of all runs leaders skip slots, fork and name parents that never were.
+
+On the core, stream and repair of 0.2.0 (at 08eabf0, with `KEELWAY_SIM_GAPS=1`, the switch that kept these checks off until the node passed them), 1,251 of seeds 0 to 1,999 failed:
+
+| First broken rule | Seeds | For example |
+| --- | --- | --- |
+| a gap over slots that are still to come | 537 | 10, 14, 30 |
+| a silent hole | 480 | 0, 1, 7 |
+| a gap over a slot that the consumer had, whole or in part | 152 | 37, 600 |
+| an outage not filled from peers | 46 | 64, 105 |
+| a slot delivered or abandoned after its gap | 36 | 4, 259 |
+
+**The repair tests run on the same nodes.** They had a model in which a fragment was only a set's name. That made a 3 GB catch-up cheap, and the real one can afford 240 MB. A first
+port with three peers and steps of 25 ms missed the old rate of 150 MB/s (160 MB in 1.2 s): the allowance is for each peer, and each step adds to the round trip. With four peers and
+5 ms steps, 80 MB take 465 ms at 70 ms one way.
 
 ## What it missed
 

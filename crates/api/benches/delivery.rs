@@ -32,6 +32,10 @@ impl Backend for NoHost {
     fn status(&self) -> NodeStatus {
         NodeStatus::default()
     }
+    fn history(&self, _: u64, _: u64) -> Result<keelway_api::WaitingHistory, Refusal> {
+        Err(Refusal::Stopping)
+    }
+
     async fn fetch_block(&self, _: u64, _: [u8; 32]) -> Result<WaitingBlock, Refusal> {
         Err(Refusal::Stopping)
     }

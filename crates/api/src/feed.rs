@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use keelway_log::LogReader;
 use keelway_pool::Queue;
-use keelway_proto::{Refusal, Start};
-use keelway_stream::Subscription;
+use keelway_proto::{Refusal, Start, SubscribeRequest};
+use keelway_stream::{IfTooOld, Subscription};
 use tokio::sync::{Semaphore, watch};
 
 use crate::Subscriber;
@@ -71,13 +71,21 @@ impl Feed {
     }
 
     /// Opens a subscription. It needs a tokio runtime, as does its [`Subscriber`].
-    pub async fn subscribe(&self, start: Start) -> Result<Subscriber, Refusal> {
+    pub async fn subscribe(
+        &self,
+        request: impl Into<SubscribeRequest>,
+    ) -> Result<Subscriber, Refusal> {
+        let request = request.into();
+        let if_too_old = if request.gap_if_too_old { IfTooOld::Gap } else { IfTooOld::Refuse };
+        let start = Start::from(request);
         self.check_serving()?;
         let seat = (self.seats.clone().try_acquire_owned()).map_err(|_| {
             Refusal::Busy(format!("the node already has {MOST_SUBSCRIBERS} subscribers"))
         })?;
         let log = self.log.clone();
-        let opening = keelway_pool::run(Queue::Host, move || Subscription::open(log, &start));
+        let opening = keelway_pool::run(Queue::Host, move || {
+            Subscription::open_with(log, &start, if_too_old)
+        });
         let subscription = opening.await?;
         Ok(Subscriber::new(
             subscription,

@@ -13,7 +13,8 @@ mod subscriber;
 pub use admission::MOST_CALLS;
 use bytes::Bytes;
 pub use feed::{Feed, MOST_SUBSCRIBERS};
-pub use keelway_proto::{self as proto, FetchedBlock, NodeStatus, Refusal, Start};
+use futures_util::stream::BoxStream;
+pub use keelway_proto::{self as proto, FetchedBlock, HistoryItem, NodeStatus, Refusal, Start};
 pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
 
@@ -26,9 +27,14 @@ pub struct WaitingBlock {
     pub block: proto::Block,
     /// Offsets in the block at which a batch ends.
     pub batch_ends: Vec<u32>,
+    /// Its sets, in order.
+    pub sets: Vec<proto::SetEnd>,
     /// Its bytes, in order. Taking a piece may wait for the disk.
     pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
 }
+
+/// The blocks and gaps of a range of slots. Each is looked for only when it is asked for.
+pub type WaitingHistory = BoxStream<'static, Result<HistoryItem<WaitingBlock>, Refusal>>;
 
 /// What the server needs of the node, besides its log. No method may block the runtime.
 pub trait Backend: Send + Sync + 'static {
@@ -41,6 +47,9 @@ pub trait Backend: Send + Sync + 'static {
         slot: u64,
         id: [u8; 32],
     ) -> impl Future<Output = Result<WaitingBlock, Refusal>> + Send;
+
+    /// Starts on the blocks of these slots. Not called while the node is catching up.
+    fn history(&self, first_slot: u64, last_slot: u64) -> Result<WaitingHistory, Refusal>;
 
     /// Queues the host's own fragments, waiting for room if need be.
     fn submit_fragments(

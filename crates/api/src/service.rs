@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{
-    Stream, StreamExt,
+    Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use keelway_pool::Queue;
 use keelway_proto::{
-    BlockPart, EventBatch, FetchBlockRequest, MemberStatus, NodeStatus, Refusal, ReloadReply,
-    ReloadRequest, SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest,
-    SubmitFragmentsReply, SubmitFragmentsRequest, SubscribeRequest, Window,
-    keelway_server::Keelway,
+    BlockPart, EventBatch, FetchBlockRequest, HistoryItem, HistoryPart, HistoryRequest,
+    MemberStatus, NodeStatus, Refusal, ReloadReply, ReloadRequest, SetIdentityRequest,
+    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
+    SubscribeRequest, Window, history_part, keelway_server::Keelway,
 };
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
 use crate::{Backend, Feed, WaitingBlock};
 
-/// Each fetch holds a block on the disk, and a few parts in memory, until its caller has read it.
+/// Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
 const MOST_FETCHES: usize = 4;
 const LARGEST_PART_BYTES: usize = 1 << 20;
 
@@ -35,15 +35,32 @@ impl<B> Service<B> {
     pub fn new(backend: Arc<B>, feed: Feed) -> Self {
         Self { backend, feed, fetches: Arc::new(Semaphore::new(MOST_FETCHES)) }
     }
+
+    /// Takes one of the turns to fetch, for as long as the parts that `start` gives are being read.
+    async fn fetching<T, S: Stream<Item = Result<T, Refusal>> + Send + 'static>(
+        &self,
+        start: impl Future<Output = Result<S, Refusal>>,
+    ) -> Reply<BoxStream<'static, Result<T, Status>>> {
+        self.feed.check_serving()?;
+        let turn = (self.fetches.clone().try_acquire_owned()).map_err(|_| {
+            Refusal::Busy(format!("the node is already fetching {MOST_FETCHES} blocks"))
+        })?;
+        let parts = start.await?.map(move |part| {
+            let _held_while_the_stream_is = &turn;
+            Ok(part?)
+        });
+        Ok(Response::new(parts.boxed()))
+    }
 }
 
 #[tonic::async_trait]
 impl<B: Backend> Keelway for Service<B> {
     type SubscribeStream = BoxStream<'static, Result<EventBatch, Status>>;
     type FetchBlockStream = BoxStream<'static, Result<BlockPart, Status>>;
+    type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        let subscriber = self.feed.subscribe(request.into_inner().into()).await?;
+        let subscriber = self.feed.subscribe(request.into_inner()).await?;
         let batches = stream::try_unfold(subscriber, |mut subscriber| async {
             Ok(Some((subscriber.next_batch().await?, subscriber)))
         });
@@ -65,15 +82,20 @@ impl<B: Backend> Keelway for Service<B> {
         let id = id[..]
             .try_into()
             .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
-        self.feed.check_serving()?;
-        let turn = (self.fetches.clone().try_acquire_owned()).map_err(|_| {
-            Refusal::Busy(format!("the node is already fetching {MOST_FETCHES} blocks"))
-        })?;
-        let parts = into_parts(self.backend.fetch_block(slot, id).await?).map(move |part| {
-            let _held_while_the_block_is = &turn;
-            Ok(part?)
-        });
-        Ok(Response::new(parts.boxed()))
+        self.fetching(async { Ok(into_parts(self.backend.fetch_block(slot, id).await?)) }).await
+    }
+
+    async fn history(&self, request: Request<HistoryRequest>) -> Reply<Self::HistoryStream> {
+        let HistoryRequest { first_slot, last_slot } = request.into_inner();
+        let kinds = |item| match item {
+            HistoryItem::Block(block) => into_parts(block).map_ok(history_part::Kind::Part).boxed(),
+            HistoryItem::Gap(gap) => stream::iter([Ok(history_part::Kind::Gap(gap))]).boxed(),
+        };
+        let parts = async {
+            let kinds = self.backend.history(first_slot, last_slot)?.map_ok(kinds).try_flatten();
+            Ok(kinds.map_ok(|kind| HistoryPart { kind: Some(kind) }))
+        };
+        self.fetching(parts).await
     }
 
     async fn submit_fragments(
@@ -105,9 +127,9 @@ impl<B: Backend> Keelway for Service<B> {
 
 /// A piece is read only when the connection has room for it.
 fn into_parts(
-    WaitingBlock { block, batch_ends, pieces }: WaitingBlock,
+    WaitingBlock { block, batch_ends, sets, pieces }: WaitingBlock,
 ) -> impl Stream<Item = Result<BlockPart, Refusal>> {
-    let first = BlockPart { block: Some(block), batch_ends, data: Bytes::new() };
+    let first = BlockPart { block: Some(block), batch_ends, sets, data: Bytes::new() };
     let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
         while unsent.is_empty() {
             // At their end the pieces are dropped there too: freeing a large file takes time.

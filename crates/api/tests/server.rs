@@ -40,12 +40,16 @@ fn big_block() -> FetchedBlock {
         bytes: (9 << 20) + 5,
         ..proto::Block::default()
     };
-    FetchedBlock { block, batch_ends: vec![3, 8], pieces }
+    FetchedBlock { block, batch_ends: vec![3, 8], sets: Vec::new(), pieces }
 }
 
 impl Backend for FakeHost {
     fn status(&self) -> NodeStatus {
         NodeStatus { recoveries: 3, ..NodeStatus::default() }
+    }
+
+    fn history(&self, _: u64, _: u64) -> Result<keelway_api::WaitingHistory, Refusal> {
+        Err(Refusal::Stopping)
     }
 
     async fn fetch_block(&self, slot: u64, _: [u8; 32]) -> Result<WaitingBlock, Refusal> {
@@ -54,10 +58,10 @@ impl Backend for FakeHost {
             UNREADABLE_SLOT => Some(Err(Refusal::Busy("can't read it back".into()))),
             _ => return Err(Refusal::NotFound("no such block".into())),
         };
-        let FetchedBlock { block, batch_ends, mut pieces } = big_block();
+        let FetchedBlock { block, batch_ends, sets, mut pieces } = big_block();
         let last = pieces.pop().map(Ok);
         let pieces = Box::new(pieces.into_iter().map(Ok).chain(failure.or(last)));
-        Ok(WaitingBlock { block, batch_ends, pieces })
+        Ok(WaitingBlock { block, batch_ends, sets, pieces })
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

@@ -17,6 +17,8 @@
 //! [`Events`] waits for a node that is down or catching up. Every other call makes one try.
 
 mod events;
+mod fill;
+mod history;
 
 use std::{
     io,
@@ -26,10 +28,12 @@ use std::{
 
 use bytes::Bytes;
 pub use events::Events;
+pub use history::History;
+use history::{Assembly, cut_short};
 use hyper_util::rt::TokioIo;
 pub use keelway_proto::{
-    self as proto, Event, EventBatch, FetchedBlock, Kind, NodeStatus, Printer, Refusal, Start,
-    Style,
+    self as proto, Event, EventBatch, FetchedBlock, HistoryItem, Kind, NodeStatus, Printer,
+    Refusal, Start, Style,
 };
 use proto::keelway_client::KeelwayClient;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -115,16 +119,20 @@ impl Client {
     pub async fn fetch_block(&self, slot: u64, id: [u8; 32]) -> Result<FetchedBlock, Error> {
         let request = proto::FetchBlockRequest { slot, id: Bytes::copy_from_slice(&id) };
         let mut parts = self.connect().await?.fetch_block(request).await?.into_inner();
-        let cut_short = || Error::Disconnected("the block was cut short".into());
-        let first = parts.message().await?.ok_or_else(cut_short)?;
-        let (block, mut pieces) = (first.block.ok_or_else(cut_short)?, vec![first.data]);
-        while let Some(part) = parts.message().await? {
-            pieces.push(part.data);
+        let mut assembly = Assembly::default();
+        loop {
+            if let Some(block) = assembly.add(parts.message().await?.ok_or_else(cut_short)?)? {
+                // The node frees its turn to fetch as the stream ends.
+                return Ok(parts.message().await.map(|_| block)?);
+            }
         }
-        if pieces.iter().map(|piece| piece.len() as u64).sum::<u64>() != block.bytes {
-            return Err(cut_short());
-        }
-        Ok(FetchedBlock { block, batch_ends: first.batch_ends, pieces })
+    }
+
+    /// Gets the blocks of these slots, oldest first, from the node's log and its peers.
+    pub async fn history(&self, first_slot: u64, last_slot: u64) -> Result<History, Error> {
+        let request = proto::HistoryRequest { first_slot, last_slot };
+        let parts = self.connect().await?.history(request).await?.into_inner();
+        Ok(History { parts, assembly: Assembly::default() })
     }
 
     /// Hands the node fragments of the host's own block, to verify, log, deliver and relay.

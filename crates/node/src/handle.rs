@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_api::{
-    Backend, FetchedBlock, NodeStatus, Refusal, Start, Subscriber, WaitingBlock, proto,
+    Backend, FetchedBlock, NodeStatus, Refusal, Subscriber, WaitingBlock, WaitingHistory, proto,
 };
 use keelway_fragment::{
     Fragment, Keypair, PublicKey, Root, Schedule, ScheduleError, Signer, Verifier, authenticate,
@@ -18,7 +18,7 @@ use crate::cluster::Cluster;
 use crate::core::Core;
 use crate::monitor::status;
 use crate::reload::Reloads;
-use crate::{NodeError, fetch};
+use crate::{History, NodeError, fetch};
 
 /// The host's fragments are checked in runs of this many, between which consumers are served.
 const CHECKED_AT_ONCE: usize = 256;
@@ -42,8 +42,11 @@ impl NodeHandle {
         self.core.port.address
     }
 
-    /// Follows the durable events from `start`. Bytes reach the subscriber without a copy.
-    pub async fn subscribe(&self, start: Start) -> Result<Subscriber, Refusal> {
+    /// Follows the durable events from a [`Start`](crate::Start). Bytes reach the subscriber without a copy.
+    pub async fn subscribe(
+        &self,
+        start: impl Into<proto::SubscribeRequest>,
+    ) -> Result<Subscriber, Refusal> {
         self.core.feed.subscribe(start).await
     }
 
@@ -68,6 +71,12 @@ impl NodeHandle {
     /// The block that it returns is the host's memory, outside the node's limit.
     pub async fn fetch_block(&self, slot: u64, id: Root) -> Result<FetchedBlock, Refusal> {
         fetch::load(fetch::find(self, slot, id).await?).await
+    }
+
+    /// Gets the whole blocks of these slots, oldest first, from the log and from whichever peers reach
+    /// back that far. No event comes of it.
+    pub fn history(&self, first_slot: u64, last_slot: u64) -> Result<History, Refusal> {
+        History::new(self.clone(), first_slot, last_slot)
     }
 
     /// Sets the window's tip. `None` hands it back to the clock.
@@ -190,6 +199,12 @@ impl Backend for ApiBackend {
 
     async fn fetch_block(&self, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
         fetch::find(&self.0, slot, id).await
+    }
+
+    fn history(&self, first_slot: u64, last_slot: u64) -> Result<WaitingHistory, Refusal> {
+        let next =
+            async |mut history: History| Ok(history.next_waiting().await?.zip(Some(history)));
+        Ok(Box::pin(futures_util::stream::try_unfold(self.0.history(first_slot, last_slot)?, next)))
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

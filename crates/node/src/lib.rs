@@ -58,6 +58,7 @@ mod error;
 mod fetch;
 mod handle;
 mod heap;
+mod history;
 mod inbox;
 mod ledger_queue;
 mod ledger_thread;
@@ -72,8 +73,10 @@ mod udp;
 pub use error::NodeError;
 pub use handle::NodeHandle;
 pub use heap::trim_heaps_near;
+pub use history::History;
 pub use keelway_api::{
-    FetchedBlock, MOST_FILES as MOST_API_FILES, NodeStatus, Refusal, Start, Subscriber, proto,
+    FetchedBlock, HistoryItem, MOST_FILES as MOST_API_FILES, NodeStatus, Refusal, Start,
+    Subscriber, proto,
 };
 pub use keelway_fragment::{Keypair, PublicKey, Schedule, Signer};
 pub use monitor::LOST_LOG_LINES;

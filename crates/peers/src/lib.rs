@@ -1,4 +1,4 @@
-//! What makes nodes a cluster: relay, repair, catching up and fetch by id.
+//! What makes nodes a cluster: relay, repair, catching up, history and fetch by id.
 //!
 //! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`fetch`] do no I/O and read no clock, so a
 //! simulator can drive them. [`net`] runs them over TLS, and [`relay`] sends fragments over UDP.
@@ -7,6 +7,7 @@ mod counters;
 pub mod draft;
 pub mod duty;
 pub mod fetch;
+pub mod history;
 mod list;
 pub mod local;
 mod message;

@@ -55,7 +55,7 @@ impl From<Start> for SubscribeRequest {
             Start::Slot(slot) => subscribe_request::Start::FromSlot(slot),
             Start::Cursor(cursor) => subscribe_request::Start::Cursor(cursor),
         };
-        Self { start: Some(start) }
+        Self { start: Some(start), gap_if_too_old: false }
     }
 }
 
@@ -66,8 +66,19 @@ pub struct FetchedBlock {
     pub block: Block,
     /// Offsets in the block at which a batch ends.
     pub batch_ends: Vec<u32>,
+    /// Its sets, in order.
+    pub sets: Vec<SetEnd>,
     /// Its bytes, in order, in pieces of any size.
     pub pieces: Vec<Bytes>,
+}
+
+/// What a history gives next.
+#[derive(Clone, Debug, PartialEq)]
+pub enum HistoryItem<B = FetchedBlock> {
+    /// A whole block. Its parent came earlier, was named in a gap, or is older than the range.
+    Block(B),
+    /// Slots whose blocks can't be had.
+    Gap(HistoryGap),
 }
 
 impl Kind {

@@ -31,6 +31,7 @@ pub enum Style {
 /// In JSON a block has a `sha256` only if this printer saw all of its ranges.
 pub struct Printer {
     style: Style,
+    prints_times: bool,
     /// For each open slot seen from index 0: the next index, and the hash so far.
     open_slots: HashMap<u64, (u32, Sha256)>,
 }
@@ -40,6 +41,10 @@ struct Line<'a> {
     seq: u64,
     #[serde(flatten)]
     fields: Fields<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unix_us: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ready_unix_us: Option<u64>,
     #[serde(skip_serializing_if = "str::is_empty")]
     cursor: &'a str,
 }
@@ -99,7 +104,12 @@ enum Fields<'a> {
 impl Printer {
     /// A printer that has seen nothing.
     pub fn new(style: Style) -> Self {
-        Self { style, open_slots: HashMap::new() }
+        Self { style, prints_times: false, open_slots: HashMap::new() }
+    }
+
+    /// Adds `unix_us`, and a range's `ready_unix_us`, to the JSON of events that have them.
+    pub fn with_times(self) -> Self {
+        Self { prints_times: true, ..self }
     }
 
     /// Writes one line, or nothing for a kind of event that this version does not know.
@@ -138,8 +148,11 @@ impl Printer {
         match self.style {
             Style::Human => writeln!(out, "{:>8}  {kind}", event.seq),
             Style::Json => {
-                let line =
-                    Line { seq: event.seq, fields: self.fields(kind, hash), cursor: &event.cursor };
+                let ready = if let Kind::Range(range) = kind { range.ready_unix_us } else { 0 };
+                let [unix_us, ready_unix_us] = [event.unix_us, ready]
+                    .map(|time| (self.prints_times && time > 0).then_some(time));
+                let (seq, fields, cursor) = (event.seq, self.fields(kind, hash), &event.cursor[..]);
+                let line = Line { seq, fields, unix_us, ready_unix_us, cursor };
                 serde_json::to_writer(&mut *out, &line)?;
                 writeln!(out)
             }
@@ -257,7 +270,7 @@ impl fmt::Display for Kind {
                 write!(f, "restart    after an unclean stop; incomplete sets were lost")
             }
             Self::Gap(gap) => {
-                write!(f, "gap        slots {} to {} passed unseen", gap.first_slot, gap.last_slot)
+                write!(f, "gap        slots {} to {} will not come", gap.first_slot, gap.last_slot)
             }
         }
     }

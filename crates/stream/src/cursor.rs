@@ -67,8 +67,8 @@ pub(crate) enum Backlog {
 /// How far the consumer is in a slot that has not ended for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OpenSlot {
-    next_index: u32,
-    last_root: RootPrefix,
+    pub next_index: u32,
+    pub last_root: RootPrefix,
     /// The position is from an earlier log or a trimmed stretch, and the log has not shown since
     /// that it knows the slot.
     pub orphaned: bool,

@@ -84,8 +84,11 @@ pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
 }
 
 fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
+    let at = cursor.open.get(&slot).copied().unwrap_or_default();
+    let (end, root_prefix) = (at.next_index, Bytes::copy_from_slice(&at.last_root));
     cursor.close_slots(slot..=slot);
-    unnumbered(cursor, Kind::Abandoned(proto::Abandoned { slot, reason: reason.into() }))
+    let abandoned = proto::Abandoned { slot, reason: reason.into(), end, root_prefix };
+    unnumbered(cursor, Kind::Abandoned(abandoned))
 }
 
 fn unnumbered(cursor: &Cursor, kind: Kind) -> proto::Event {
@@ -194,7 +197,11 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
         }
         Event::Abandoned { slot, reason } => {
             cursor.end_slot(slot);
-            Kind::Abandoned(proto::Abandoned { slot, reason: reason.to_string() })
+            Kind::Abandoned(proto::Abandoned {
+                slot,
+                reason: reason.to_string(),
+                ..Default::default()
+            })
         }
         Event::Conflict { slot, set, kind } => {
             let proof = decode_fragments(&log.blob(logged.position)?)

@@ -75,7 +75,7 @@ fn conflict(slot: u64, kind: &str) -> Kind {
 }
 
 fn abandoned(slot: u64) -> Kind {
-    Kind::Abandoned(Abandoned { slot, reason: "conflict".into() })
+    Kind::Abandoned(Abandoned { slot, reason: "conflict".into(), ..Abandoned::default() })
 }
 
 #[test]

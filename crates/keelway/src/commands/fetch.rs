@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::Context;
-use bytes::Bytes;
 use hex::FromHex;
 use keelway_client::{Error, FetchedBlock, Kind, Refusal};
 use sha2::{Digest, Sha256};
@@ -38,36 +37,40 @@ fn parse_id(text: &str) -> Result<[u8; 32], &'static str> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let FetchedBlock { block, pieces, .. } =
-        match runtime.block_on(args.node.client()?.fetch_block(args.slot, args.id)) {
-            Err(Error::Refused(Refusal::NotFound(why))) => {
-                eprintln!("keelway: {why}");
-                return Ok(ExitCode::FAILURE);
-            }
-            fetched => fetched?,
-        };
+    let fetched = match runtime.block_on(args.node.client()?.fetch_block(args.slot, args.id)) {
+        Err(Error::Refused(Refusal::NotFound(why))) => {
+            eprintln!("keelway: {why}");
+            return Ok(ExitCode::FAILURE);
+        }
+        fetched => fetched?,
+    };
     if let Some(path) = &args.out {
-        write_pieces(path, &pieces).with_context(|| format!("can't write {}", path.display()))?;
+        write_block(path, &fetched)?;
     }
-    if args.json {
-        let sha256 = pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize();
-        let line = serde_json::json!({
-            "slot": block.slot,
-            "id": hex::encode(&block.id),
-            "bytes": block.bytes,
-            "sha256": hex::encode(sha256),
-            "parent_slot": block.parent_slot,
-            "parent_id": hex::encode(&block.parent_id),
-        });
-        println!("{line}");
-    } else {
-        let parent_id = hex::encode(&block.parent_id);
-        println!("{}, parent id {parent_id}", Kind::Block(block));
-    }
+    println!("{}", describe(fetched, args.json));
     Ok(ExitCode::SUCCESS)
 }
 
-fn write_pieces(path: &Path, pieces: &[Bytes]) -> std::io::Result<()> {
-    let mut file = File::create(path)?;
-    pieces.iter().try_for_each(|piece| file.write_all(piece))
+/// One line about a block.
+pub fn describe(FetchedBlock { block, pieces, .. }: FetchedBlock, json: bool) -> String {
+    let parent_id = hex::encode(&block.parent_id);
+    if !json {
+        return format!("{}, parent id {parent_id}", Kind::Block(block));
+    }
+    let sha256 = pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize();
+    let line = serde_json::json!({
+        "event": "block",
+        "slot": block.slot,
+        "id": hex::encode(&block.id),
+        "bytes": block.bytes,
+        "sha256": hex::encode(sha256),
+        "parent_slot": block.parent_slot,
+        "parent_id": parent_id,
+    });
+    line.to_string()
+}
+
+pub fn write_block(path: &Path, block: &FetchedBlock) -> anyhow::Result<()> {
+    let write = |mut file: File| block.pieces.iter().try_for_each(|piece| file.write_all(piece));
+    File::create(path).and_then(write).with_context(|| format!("can't write {}", path.display()))
 }

@@ -10,6 +10,7 @@ mod control;
 mod doctor;
 mod fetch;
 mod findings;
+mod history;
 mod init;
 mod log;
 mod node;
@@ -44,6 +45,8 @@ pub enum Command {
     Tail(tail::Args),
     /// Get a block by slot and id, from the log or from peers
     Fetch(fetch::Args),
+    /// Get the blocks of a range of slots, oldest first, from the log and from peers
+    History(history::Args),
     /// Explain what became of one slot
     Slot(slot::Args),
     /// Check or reset a data folder
@@ -72,6 +75,7 @@ impl Command {
             Self::Peers(args) => peers::run(args),
             Self::Tail(args) => tail::run(args),
             Self::Fetch(args) => fetch::run(args),
+            Self::History(args) => history::run(args),
             Self::Slot(args) => slot::run(args),
             Self::Log(args) => log::run(args),
             Self::Replay(args) => replay::run(args),

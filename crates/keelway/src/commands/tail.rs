@@ -20,6 +20,9 @@ pub struct Args {
     /// Skip the backlog
     #[arg(long, group = "start")]
     live: bool,
+    /// Fill each gap, and what the log has trimmed, from the node's history
+    #[arg(long)]
+    fill: bool,
     /// Print one JSON object a line, each with its cursor
     #[arg(long)]
     json: bool,
@@ -41,7 +44,10 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
     };
     let mut events =
         args.node.client()?.subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
-    let mut printer = Printer::new(if args.json { Style::Json } else { Style::Human });
+    if args.fill {
+        events = events.fill_gaps();
+    }
+    let mut printer = Printer::new(if args.json { Style::Json } else { Style::Human }).with_times();
     let (mut out, mut lines) = (io::stdout().lock(), Vec::new());
     loop {
         let batch = events.next_batch().await?;

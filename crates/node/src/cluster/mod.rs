@@ -115,6 +115,20 @@ impl Cluster {
         }
     }
 
+    /// The other members, likeliest to answer first.
+    pub fn peers_to_ask(&self) -> Vec<keelway_fragment::PublicKey> {
+        Vec::new()
+    }
+
+    /// The first blocks that a peer holds of these slots.
+    pub async fn list_blocks(
+        &self,
+        _: keelway_fragment::PublicKey,
+        _: std::ops::Range<u64>,
+    ) -> Option<keelway_peers::history::Listing> {
+        None
+    }
+
     fn set_routes(&self) {
         // Held throughout, so that an older view can't be set after a newer one.
         let forward_to = self.forward_to.lock();

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use keelway_fragment::{Root, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_stream::archive::Archive;
+use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -31,6 +32,8 @@ struct Work {
     bytes: u32,
     /// How far each end of a batch is from the end of the block, last first.
     batch_ends: Vec<u32>,
+    /// Last first.
+    sets: Vec<SetEnd>,
     indices: u32,
     log_error: Option<LedgerError>,
 }
@@ -53,6 +56,8 @@ pub struct Found {
     pub bytes: u32,
     /// Offsets in the block at which a batch ends.
     pub batch_ends: Vec<u32>,
+    /// Its sets, in order.
+    pub sets: Vec<SetEnd>,
     /// Its bytes.
     pub parts: Spool,
 }
@@ -76,6 +81,7 @@ impl Draft {
             spool: Ok(Spool::new(folder)),
             bytes: 0,
             batch_ends: Vec::new(),
+            sets: Vec::new(),
             indices: 0,
             log_error: None,
         };
@@ -98,7 +104,8 @@ impl Draft {
         let (parent_slot, parent_id) =
             work.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
         let batch_ends = work.batch_ends.iter().rev().map(|after| work.bytes - after).collect();
-        Ok(Found { parent_slot, parent_id, bytes: work.bytes, batch_ends, parts })
+        let sets = work.sets.into_iter().rev().collect();
+        Ok(Found { parent_slot, parent_id, bytes: work.bytes, batch_ends, sets, parts })
     }
 
     /// Adds those of a peer's proven sets that nobody gave first, and returns how many indices they
@@ -141,8 +148,11 @@ impl Work {
             if let Err(error) = spool.prepend(&set.payload()) {
                 self.spool = Err(error);
             }
-            self.bytes += set.payload_len() as u32;
-            self.batch_ends.extend(set.batch_ends().iter().rev().map(|end| self.bytes - end));
+            let (bytes, batch_ends) = (set.payload_len() as u32, set.batch_ends());
+            self.bytes += bytes;
+            self.batch_ends.extend(batch_ends.iter().rev().map(|end| self.bytes - end));
+            let (root, batches) = (set.root().to_vec().into(), batch_ends.len() as u32);
+            self.sets.push(SetEnd { end: set.end(), root, bytes, batches });
             self.indices += u32::from(set.coding().shape.k);
         }
     }

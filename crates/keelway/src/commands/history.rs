@@ -1,0 +1,89 @@
+//! `keelway history`: gets the blocks of a range of slots, oldest first.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use keelway_client::proto::HistoryGap;
+use keelway_client::{FetchedBlock, HistoryItem};
+
+use super::fetch::{describe, write_block};
+use super::node::NodeArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first slot
+    first: u64,
+    /// The last slot, inclusive
+    last: u64,
+    #[command(flatten)]
+    node: NodeArgs,
+    /// Write each block to DIR/SLOT.block, and each further version to DIR/SLOT.ID.block
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(print_all(args))
+}
+
+async fn print_all(Args { first, last, node, out, json }: Args) -> anyhow::Result<ExitCode> {
+    let mut history = node.client()?.history(first, last).await?;
+    if let Some(folder) = &out {
+        std::fs::create_dir_all(folder).with_context(|| format!("folder {}", folder.display()))?;
+    }
+    let (mut is_whole, mut written) = (true, std::collections::BTreeSet::new());
+    while let Some(item) = history.next().await? {
+        let line = match item {
+            HistoryItem::Block(fetched) => {
+                if let Some(folder) = &out {
+                    let slot = fetched.block.slot;
+                    write_block(
+                        &folder.join(file_name(&fetched, written.contains(&slot))),
+                        &fetched,
+                    )?;
+                    written.insert(slot);
+                }
+                describe(fetched, json)
+            }
+            HistoryItem::Gap(gap) => {
+                is_whole = false;
+                describe_gap(gap, json)
+            }
+        };
+        writeln!(io::stdout(), "{line}")?;
+    }
+    Ok(super::verdict(is_whole))
+}
+
+fn file_name(FetchedBlock { block, .. }: &FetchedBlock, is_further_version: bool) -> String {
+    match is_further_version {
+        true => format!("{}.{}.block", block.slot, hex::encode(&block.id)),
+        false => format!("{}.block", block.slot),
+    }
+}
+
+fn describe_gap(
+    HistoryGap { first_slot, last_slot, id, reason }: HistoryGap,
+    json: bool,
+) -> String {
+    let id = (!id.is_empty()).then(|| hex::encode(id));
+    if json {
+        let line = serde_json::json!({
+            "event": "gap", "first_slot": first_slot, "last_slot": last_slot, "id": id, "reason": reason,
+        });
+        return line.to_string();
+    }
+    let why = match &*reason {
+        "unscheduled" => {
+            "the node's schedule lacks their leaders, so it can't check a peer's blocks"
+        }
+        _ => "neither the log nor a peer has a block of them",
+    };
+    let parent = id.map(|id| format!("; the next block's parent is slot {last_slot}, id {id}"));
+    format!("gap        slots {first_slot} to {last_slot}: {why}{}", parent.unwrap_or_default())
+}

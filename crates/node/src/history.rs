@@ -1,0 +1,121 @@
+//! Whole blocks by slot range.
+
+use std::ops::Range;
+
+use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
+use keelway_fragment::{PublicKey, Root};
+use keelway_peers::history::{self, BlockName, Listing, Scope, Sources, Step};
+use keelway_pool::Queue;
+
+use crate::{NodeHandle, fetch};
+
+/// The blocks of a range of slots, oldest first, from [`NodeHandle::history`].
+pub struct History {
+    node: NodeHandle,
+    steps: history::History<LogAndPeers>,
+}
+
+impl History {
+    pub(crate) fn new(node: NodeHandle, first_slot: u64, last_slot: u64) -> Result<Self, Refusal> {
+        if first_slot > last_slot {
+            let why = format!("the first slot, {first_slot}, is after the last, {last_slot}");
+            return Err(Refusal::Invalid(why));
+        }
+        node.core.readiness.lock().verdict().map_err(Refusal::CatchingUp)?;
+        let slots = first_slot..last_slot.saturating_add(1);
+        Ok(Self { steps: history::History::new(LogAndPeers(node.clone()), slots), node })
+    }
+
+    /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
+    /// node's limit. After an error, or if a pending call is dropped, start again from the next slot.
+    pub async fn next(&mut self) -> Result<Option<HistoryItem>, Refusal> {
+        Ok(match self.next_waiting().await? {
+            Some(HistoryItem::Block(block)) => Some(HistoryItem::Block(fetch::load(block).await?)),
+            Some(HistoryItem::Gap(gap)) => Some(HistoryItem::Gap(gap)),
+            None => None,
+        })
+    }
+
+    pub(crate) async fn next_waiting(
+        &mut self,
+    ) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
+        let step = self.steps.next().await?;
+        // A node that stops has no peers, and would call their blocks missing.
+        if self.node.core.is_stopping() {
+            return Err(Refusal::Stopping);
+        }
+        Ok(step.map(|step| match step {
+            Step::Block(block) => HistoryItem::Block(block),
+            Step::Missing { slots, id } => HistoryItem::Gap(self.gap(slots, id)),
+        }))
+    }
+
+    fn gap(&self, slots: Range<u64>, id: Option<Root>) -> proto::HistoryGap {
+        let (first_slot, last_slot) = (slots.start, slots.end - 1);
+        let schedule = self.node.core.schedule();
+        let is_scheduled =
+            [first_slot, last_slot].iter().all(|&slot| schedule.leader(slot).is_some());
+        let reason = if is_scheduled { "not_found" } else { "unscheduled" }.into();
+        let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
+        proto::HistoryGap { first_slot, last_slot, id, reason }
+    }
+}
+
+struct LogAndPeers(NodeHandle);
+
+impl Sources for LogAndPeers {
+    type Block = WaitingBlock;
+    type Error = Refusal;
+
+    fn peers(&self) -> Vec<PublicKey> {
+        self.0.cluster.peers_to_ask()
+    }
+
+    async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
+        let Some(peer) = peer else { return list_log(&self.0, slots).await };
+        // A peer's block is of no use without the key that must have signed it.
+        let schedule = self.0.core.schedule();
+        let first = slots.start.max(schedule.first_slot().unwrap_or(u64::MAX));
+        let end = slots.end.min(schedule.last_slot().unwrap_or(0).saturating_add(1));
+        let mut listing = Listing { blocks: Vec::new(), next: end };
+        if first < end {
+            listing = self.0.cluster.list_blocks(peer, first..end).await?;
+        }
+        listing.blocks.retain(|(slot, _)| schedule.leader(*slot).is_some());
+        Some(Listing { next: if listing.next < end { listing.next } else { slots.end }, ..listing })
+    }
+
+    async fn fetch(
+        &self,
+        (slot, id): BlockName,
+        scope: Scope,
+    ) -> Result<Option<(WaitingBlock, BlockName)>, Refusal> {
+        let can_check = self.0.core.schedule().leader(slot).is_some();
+        let scope = if can_check { scope } else { Scope::Holders(Vec::new()) };
+        match fetch::find_within(&self.0, slot, id, scope).await {
+            Ok(waiting) => {
+                let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
+                let parent = (waiting.block.parent_slot, parent_id);
+                Ok(Some((waiting, parent)))
+            }
+            Err(Refusal::NotFound(_)) => Ok(None),
+            Err(Refusal::DamagedLog(error)) => {
+                tracing::warn!(%error, slot, "a block can't be read, and no peer made up for it");
+                Ok(None)
+            }
+            Err(refusal) => Err(refusal),
+        }
+    }
+}
+
+/// Lists every block whose sets are all logged, whether or not it was delivered.
+async fn list_log(node: &NodeHandle, slots: Range<u64>) -> Option<Listing> {
+    let archive = node.core.archive.clone();
+    let held = keelway_pool::run(Queue::Host, move || archive.held_in(slots)).await;
+    let held = held.inspect_err(|error| tracing::warn!(%error, "the log can't be listed")).ok()?;
+    let whole = held.slots.into_iter().filter_map(|(slot, held)| {
+        let (first, end) = (held.ranges.first()?, held.end?);
+        (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
+    });
+    Some(Listing { blocks: whole.collect(), next: held.next })
+}

@@ -25,9 +25,9 @@ pub enum LedgerError {
 }
 
 impl LedgerError {
-    /// A full disk is the only error after which [`Ledger::commit`] may be called again.
+    /// A lack of room or of descriptors is the only error after which [`Ledger::commit`] may be called again.
     pub fn is_disk_full(&self) -> bool {
-        matches!(self, Self::Log(LogError::Full { .. }))
+        matches!(self, Self::Log(error) if error.is_temporary())
     }
 }
 
@@ -74,8 +74,6 @@ pub struct Ledger {
     sequencer: Sequencer,
     journal: Journal,
     marks: Vec<Mark>,
-    /// The oldest segment that a restart would need, by the durable records alone.
-    needed_segment: Option<u64>,
     commit_bytes: usize,
     is_retrying: bool,
 }
@@ -93,7 +91,6 @@ impl Ledger {
         let log = Log::open(disk, settings.log)?;
         let (sequencer, marks, last_record) = restore(&log.reader(), settings)?;
         let mut ledger = Self {
-            needed_segment: sequencer.oldest_needed_segment(),
             sequencer,
             journal: Journal { log, appended: Vec::new() },
             marks,
@@ -105,6 +102,10 @@ impl Ledger {
         ledger.journal.append(Record::Started { mark: settings.mark }, Bytes::new());
         if last_record.is_some_and(|record| record != Record::Stopped) {
             ledger.sequencer.announce(Event::Restart, now, &mut ledger.journal);
+        }
+        let reader = ledger.log().reader();
+        if let Ok(oldest) = Checkpoint::read(&reader, reader.segments().start) {
+            ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }
         ledger.tick(window, now);
         ledger.sequencer.restore_owners();
@@ -164,18 +165,15 @@ impl Ledger {
             return Ok(Vec::new());
         }
         self.is_retrying = true;
-        self.write_pending()?;
-        self.is_retrying = false;
-        if is_stopping {
+        match is_stopping {
             // Or damage to the last commit would pass for a torn tail.
-            self.journal.log.seal()?;
+            true => self.journal.log.seal()?,
+            false => self.write_pending(now)?,
         }
+        self.is_retrying = false;
         while !is_stopping && let Some(segment) = self.journal.log.segment_to_trim() {
-            // Its slots must be durably closed before any of their records goes.
-            let margin =
-                (self.journal.log.reader().segments().end - segment) / OPEN_SLOT_MARGIN_ONE_IN;
-            self.sequencer.release_segment(segment, margin, now, &mut self.journal);
-            self.write_pending()?;
+            self.release(segment, now);
+            self.write_pending(now)?;
             self.journal.log.trim_through(segment)?;
         }
         self.start_segment_if_due();
@@ -192,19 +190,24 @@ impl Ledger {
         &self.journal.log
     }
 
-    /// On a full disk, makes room from the segments that only closed slots are in.
-    fn write_pending(&mut self) -> Result<(), LogError> {
-        let log = &mut self.journal.log;
-        while let Err(error) = log.commit() {
-            let unneeded = (log.segment_to_trim())
-                .filter(|&oldest| self.needed_segment.is_none_or(|needed| oldest < needed));
-            match (&error, unneeded) {
-                (LogError::Full { .. }, Some(oldest)) => log.trim_through(oldest)?,
-                _ => return Err(error),
-            }
+    /// A full disk has no room for closing a segment's slots until the segment has gone. After a
+    /// crash in between, the next start closes them.
+    fn write_pending(&mut self, now: Now) -> Result<(), LogError> {
+        while let Err(error) = self.journal.log.commit() {
+            let (LogError::Full { .. }, Some(oldest)) =
+                (&error, self.journal.log.segment_to_trim())
+            else {
+                return Err(error);
+            };
+            self.release(oldest, now);
+            self.journal.log.trim_through(oldest)?;
         }
-        self.needed_segment = self.sequencer.oldest_needed_segment();
         Ok(())
+    }
+
+    fn release(&mut self, segment: u64, now: Now) {
+        let margin = (self.log().reader().segments().end - segment) / OPEN_SLOT_MARGIN_ONE_IN;
+        self.sequencer.release_segment(segment, margin, now, &mut self.journal);
     }
 
     fn start_segment_if_due(&mut self) {

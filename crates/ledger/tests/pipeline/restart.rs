@@ -99,3 +99,50 @@ fn a_log_with_parked_slots_opens_whole() {
     rig.assert_delivered(&second);
     rig.assert_delivered(&third);
 }
+
+#[test]
+fn a_log_that_fills_its_disk_trims_and_goes_on_also_after_a_restart() {
+    let mut rig = Rig::with(Setup { log_bytes: 4 << 20, ..Setup::default() });
+    rig.disk.set_size(1 << 20);
+    for n in 0..60 {
+        let sets = block(100 + 2 * n, &[EVEN; 2]);
+        rig.send(&everything(&sets));
+        rig.assert_delivered(&sets);
+        if n % 20 == 19 {
+            rig.disk.set_size(rig.disk.used_bytes());
+            rig.crash_and_start();
+            rig.disk.set_size(1 << 20);
+        }
+    }
+    assert!(rig.disk.used_bytes() > 1 << 19);
+}
+
+#[test]
+fn a_crash_while_a_full_disk_is_trimmed_repeats_nothing_and_ends_each_slot_once() {
+    let (open, ended) = (block(5, &[EVEN; 2]), block(7, &[EVEN; 2]));
+    let mut crashes_after_the_trim = 0;
+    for steps in 0..8 {
+        let mut rig = Rig::with(Setup { log_bytes: 4 << 20, ..Setup::default() });
+        rig.send(&[open[0].fragments.clone(), everything(&ended)].concat());
+        (0..12).for_each(|n| rig.send(&everything(&block(100 + 2 * n, &[EVEN; 2]))));
+        rig.disk.set_size(rig.disk.used_bytes());
+        let books = &mut rig.pipeline.books;
+        (0..5000).for_each(|_| books.note_overload(1, 1, rig.now));
+        rig.disk.crash_after(steps);
+        if books.commit(rig.now).is_ok() {
+            continue;
+        }
+        rig.disk.set_size(1 << 30);
+        rig.crash_and_start();
+        // Unless the crash kept the commit, which the rig then has not seen.
+        if rig.pipeline.books.sequencer().next_seq() > 5000 {
+            continue;
+        }
+        let is_trimmed = rig.pipeline.books.log().reader().segments().start > 0;
+        crashes_after_the_trim += u32::from(is_trimmed);
+        rig.send(&[everything(&open), everything(&ended)].concat());
+        assert_eq!(rig.story(5), if is_trimmed { "rA" } else { "rrB" });
+        assert_eq!(rig.story(7), "rrB");
+    }
+    assert!(crashes_after_the_trim > 0);
+}

@@ -76,3 +76,16 @@ async fn a_failed_sync_stops_the_node_and_delivers_nothing() {
     }
     assert!(delivered(&events, TIP) == block.bytes);
 }
+
+#[test]
+fn the_limit_is_lowered_to_a_small_disk() {
+    let (rig, disk) = rig_with_disk();
+    disk.set_size(8 << 20);
+    let node = rig.start();
+    for slot in TIP - 20..TIP {
+        rig.send(&node, &rig.block(slot, 20).fragments());
+    }
+    let status = wait_for(&node, |status| status.blocks == 20);
+    assert_eq!(status.log.unwrap().limit_bytes, 7 << 20);
+    assert!(disk.used_bytes() < 7 << 20);
+}

@@ -8,9 +8,10 @@ use keelway_log::Position;
 
 use super::row::Logged;
 use super::slot::{Ending, Slot};
-use super::{Sequencer, SequencerCounters};
+use super::{Sequencer, SequencerCounters, Store, Turn};
 use crate::{
-    Claim, Command, Event, FairQueue, KnownSet, LoggedSet, MemoryLimits, Record, SlotSet, Tag,
+    AbandonReason, Claim, Command, Event, FairQueue, KnownSet, LoggedSet, MemoryLimits, Now,
+    Record, SlotSet, Tag,
 };
 
 /// Counting the rows takes a step for each slot, so it is done once in this many records.
@@ -152,8 +153,21 @@ impl Sequencer {
         }
     }
 
+    /// Closes the slots whose first records are gone. `oldest` is the oldest snapshot that is kept.
+    pub fn close_trimmed(&mut self, oldest: &SequencerSnapshot, now: Now, store: &mut dyn Store) {
+        for slot in oldest.open.runs().chain(oldest.ended.runs()).flatten() {
+            if !self.is_closed(slot) {
+                let state = self.slots.entry(slot).or_insert_with(|| Slot::new(slot));
+                if oldest.ended.contains(slot) {
+                    state.ending = Ending::Abandoned;
+                }
+                self.close(slot, AbandonReason::Expired, &mut Turn { now, store });
+            }
+        }
+    }
+
     /// The oldest segment with a record of a slot that is not closed.
-    pub fn oldest_needed_segment(&self) -> Option<u64> {
+    fn oldest_needed_segment(&self) -> Option<u64> {
         self.slots.values().filter_map(|state| state.first_segment).min()
     }
 

@@ -138,7 +138,11 @@ fn a_released_folder_and_its_cursors_go_on_exactly() {
     for (seen, start) in starts.enumerate() {
         let mut tail = Tail::start(folder, &start);
         for mut event in events[seen..].iter().cloned() {
-            let [line] = tail.expect([event["event"].as_str().unwrap()]);
+            let [mut line] = tail.expect([event["event"].as_str().unwrap()]);
+            // Cursors are opaque and have grown since, and times were not printed then.
+            assert!(line["unix_us"].as_u64() > Some(0));
+            line.as_object_mut().unwrap().retain(|name, _| !name.ends_with("unix_us"));
+            line["cursor"] = event["cursor"].clone();
             // `tail` hashes only the blocks that it has seen from their start.
             if seen > 0 && event["event"] == "block" && line.get("sha256").is_none() {
                 event.as_object_mut().unwrap().remove("sha256");

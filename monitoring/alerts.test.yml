@@ -15,6 +15,8 @@ tests:
       - {series: keelway_disk_stalled, values: 0x80}
       - {series: keelway_schedule_slots_left, values: 400000-37x80}
       - {series: keelway_log_kept_seconds, values: 160x80}
+      - {series: keelway_recoveries_total, values: 0+100x80}
+      - {series: keelway_repaired_sets_total, values: 0x42 900x38}
       - {series: keelway_peers_listed, values: 9x80}
       - {series: keelway_peers_connected, values: 4x40 _ 0 4x39}
       - {series: 'keelway_log_latency_seconds_bucket{le="0.05"}', values: 0+995x80}
@@ -53,6 +55,11 @@ tests:
       - {series: 'keelway_uptime_seconds{instance="ShortLog"}', values: 900+15x80}
       - {series: 'keelway_peers_listed{instance="NoPeers"}', values: 9x80}
       - {series: 'keelway_peers_connected{instance="NoPeers"}', values: 0x80}
+      - {series: 'keelway_recoveries_total{instance="MuchRepair"}', values: 0+100x80}
+      - {series: 'keelway_repaired_sets_total{instance="MuchRepair"}', values: 0+6x80}
+      - {series: 'keelway_peers_listed{instance="OtherStakes"}', values: 9x80}
+      - {series: 'keelway_peers_with_other_stakes{instance="OtherStakes"}', values: 8x80}
+      - {series: 'keelway_reload_refused{instance="ReloadRefused"}', values: 1x80}
       - {series: 'keelway_uptime_seconds{instance="Restarting"}', values: 0+15x20 0+15x20 0+15x20 0+15x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -71,4 +78,7 @@ tests:
           - {labels: '{alertname="KeelwayLeaderConflict", instance="LeaderConflict"}', value: 1}
           - {labels: '{alertname="KeelwayShortLog", instance="ShortLog"}', value: 1}
           - {labels: '{alertname="KeelwayNoPeers", instance="NoPeers"}', value: 1}
+          - {labels: '{alertname="KeelwayMuchRepair", instance="MuchRepair"}', value: 1}
+          - {labels: '{alertname="KeelwayOtherStakes", instance="OtherStakes"}', value: 1}
+          - {labels: '{alertname="KeelwayReloadRefused", instance="ReloadRefused"}', value: 1}
           - {labels: '{alertname="KeelwayRestarting", instance="Restarting"}', value: 1}

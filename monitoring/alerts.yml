@@ -42,7 +42,7 @@ groups:
         for: 5m
         labels: {severity: warn}
         annotations:
-          summary: Blocks complete over 4 s away from their slot's time. Check the clock.
+          summary: Blocks complete over 4 s away from their slot's time. Check the clock; if the chain's slots drift, set tip = "host".
 
       - alert: KeelwaySlowLog
         expr: histogram_quantile(0.99, rate(keelway_log_latency_seconds_bucket[5m])) > 0.05
@@ -92,6 +92,27 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: No peer is connected, so lost sets can't be repaired.
+
+      - alert: KeelwayMuchRepair
+        expr: rate(keelway_repaired_sets_total[2m]) / rate(keelway_recoveries_total[2m]) > 0.05
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: Over 5% of sets need repair, so blocks are late. `keelway status` says why.
+
+      - alert: KeelwayOtherStakes
+        expr: keelway_peers_with_other_stakes > 0.1 * keelway_peers_listed
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: Over a tenth of the peers have other stakes in their list. `keelway status` names them.
+
+      - alert: KeelwayReloadRefused
+        expr: keelway_reload_refused == 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: The last reload was refused, and a restart would fail too. `keelway status` names the file.
 
       - alert: KeelwayRestarting
         expr: resets(keelway_uptime_seconds[30m]) > 2

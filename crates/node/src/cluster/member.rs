@@ -1,7 +1,7 @@
 //! A listed node's part in the peer protocol. Unless the node is small it has a thread of its own,
 //! so that serving peers never delays a consumer.
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use keelway_peers::local::LocalLog;
 use keelway_peers::net::{Directory, Endpoint, Membership, Parts, Service};
 use keelway_peers::repair::Readiness;
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
+use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
@@ -44,9 +45,7 @@ impl Member {
             Membership { primary: settings.primary, spares: settings.spares.clone(), ..membership };
         let directory = Directory::new(membership, settings.advertise.unwrap_or(core.port.address))
             .map_err(in_list(settings))?;
-        let listener = TcpListener::bind(address)
-            .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
-            .map_err(|cause| NodeError::Bind { setting: "peer-listen", address, cause })?;
+        let listener = listen_on("peer-listen", address)?;
 
         let (readiness, mut changes) =
             watch::channel(Readiness::NoPeerReached { last_error: None });
@@ -157,6 +156,21 @@ fn publish(core: &Core, state: &Readiness) {
         Err(state.to_string())
     };
     core.change_readiness(|readiness| readiness.peers = verdict);
+}
+
+/// `[::]` takes IPv4 too, whatever the system's default is.
+pub fn listen_on(setting: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let listen = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        // The kernel lowers it to `somaxconn`. Every peer calls at once when this node moves.
+        socket.listen(i32::MAX).map(|()| socket.into())
+    };
+    listen().map_err(|cause| NodeError::Bind { setting, address, cause })
 }
 
 fn read_list(settings: &Settings) -> Result<Arc<PeerList>, NodeError> {

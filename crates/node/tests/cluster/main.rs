@@ -174,15 +174,17 @@ async fn only_missing_positions_are_sent_and_a_hopeless_block_costs_no_request()
 #[tokio::test]
 async fn a_reload_mends_an_address_and_a_bad_list_changes_nothing() {
     let mut rig = Rig::new(3);
-    let spare = rig.peers.pop().unwrap().address;
-    let real = std::mem::replace(&mut rig.peers[1].address, spare);
+    // Each has a wrong address for the other, or one greeting would mend both lists.
+    let wrong = rig.peers.pop().unwrap().address;
+    for node in 0..2 {
+        let real = std::mem::replace(&mut rig.peers[1 - node].address, wrong);
+        rig.write_list();
+        rig.start(node);
+        rig.peers[1 - node].address = real;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(rig.nodes.values().all(|node| node.readiness().is_err()));
     rig.write_list();
-    rig.start(0);
-    rig.peers[1].address = real;
-    rig.write_list();
-    rig.start(1);
-    until("the second is ready", || rig.nodes[&1].readiness().is_ok()).await;
-    assert!(rig.nodes[&0].readiness().is_err());
     assert_eq!(rig.nodes[&0].reload().unwrap().peers, 1);
     rig.until_ready().await;
 

@@ -31,7 +31,7 @@ pub fn clock() -> Finding {
 
 /// The kernel's bound on the clock's error, if a time service maintains one.
 #[allow(unsafe_code)]
-fn clock_error_bound() -> io::Result<Option<Duration>> {
+pub fn clock_error_bound() -> io::Result<Option<Duration>> {
     // SAFETY: `timex` is plain integers, for which zero is valid.
     let mut state: libc::timex = unsafe { std::mem::zeroed() };
     // SAFETY: the pointer is valid for the call, and `modes` of zero only reads.

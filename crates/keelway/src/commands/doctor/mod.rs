@@ -8,6 +8,8 @@ mod duty;
 mod machine;
 mod setup;
 
+pub use machine::clock_error_bound;
+
 use std::io::{self, Write};
 use std::process::ExitCode;
 

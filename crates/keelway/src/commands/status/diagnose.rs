@@ -17,21 +17,33 @@ const RECENT: Duration = Duration::from_secs(5);
 /// A block that completes this far from its own time, either way, points to the clock.
 const SLOTS_LATE: u64 = 25;
 const SLOTS_EARLY: u64 = 4;
+const PEERS_NAMED: usize = 3;
 
 pub fn findings(interval: &Interval) -> Vec<Finding> {
     let status = &interval.after;
     let tip = status.window.unwrap_or_default().tip;
+    if tip == 0 && status.window.unwrap_or_default().tip_from_host {
+        // All else that looks wrong follows from this.
+        let fix = "have the host validator set the tip, or set tip = \"clock\"";
+        return vec![Finding::fail("no_tip", "the host has set no tip, so no slot is taken", fix)];
+    }
     let schedule = findings::schedule(&status.schedule.unwrap_or_default(), tip);
-    let troubles = [not_ready(status), disk_full(status), overloaded(interval)];
+    let troubles = [
+        not_ready(status),
+        disk_full(status),
+        losses(interval),
+        repairs(interval),
+        reload_refused(status),
+        other_stakes(status),
+    ];
     [Some(schedule), traffic(interval)].into_iter().chain(troubles).flatten().collect()
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
-    let window = status.window.unwrap_or_default();
     let fix = if disk_full(status).is_some() {
         "free room on the disk first"
-    } else if window.tip_from_host && window.tip == 0 {
-        "have the host validator set the tip, or set tip = \"clock\""
+    } else if status.member.as_ref().is_some_and(|member| member.role == "spare") {
+        "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity`"
     } else {
         "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
     };
@@ -43,12 +55,41 @@ fn disk_full(status: &NodeStatus) -> Option<Finding> {
     status.log?.disk_stalled.then(|| Finding::fail("disk_full", "nothing is being logged", fix))
 }
 
-fn overloaded(interval: &Interval) -> Option<Finding> {
-    let lost =
-        interval.per_second(|status| sum(status, &[Outcome::SocketDrop, Outcome::TurnedAway]));
-    let fix =
-        "run `keelway doctor` for socket buffers and the disk; if they are fine, raise owners";
-    (lost > 0.0).then(|| Finding::warn("overloaded", format!("{lost:.0} packets/s are lost"), fix))
+fn losses(interval: &Interval) -> Option<Finding> {
+    let dropped = interval.rise(|status| sum(status, &[Outcome::SocketDrop]));
+    let corrupt = dropped.min(interval.checksum_errors);
+    let lost = dropped - corrupt + interval.rise(|status| sum(status, &[Outcome::TurnedAway]));
+    if lost > 0 {
+        let fix =
+            "run `keelway doctor` for socket buffers and the disk; if they are fine, raise owners";
+        return Some(Finding::warn("overloaded", format!("{lost} packets/s are lost"), fix));
+    }
+    let fix = "if it lasts, check the cable and the network card's offloads; a sender can also cause it, at no cost to blocks";
+    let detail = format!("{corrupt} packets/s fail their UDP checksum");
+    (corrupt > 0).then(|| Finding::warn("bad_checksums", detail, fix))
+}
+
+/// Repair delivers, but hundreds of milliseconds late.
+fn repairs(interval: &Interval) -> Option<Finding> {
+    let (repaired, all) = (interval.rise(|it| it.repaired_sets), interval.rise(|it| it.recoveries));
+    let detail = format!("{repaired} of {all} sets needed repair");
+    let fix = "wait if the node is filling an outage; else check UDP loss, and that `stakes` is the same on other nodes";
+    (interval.after.ready && repaired >= 2 && repaired * 10 > all)
+        .then(|| Finding::warn("much_repair", detail, fix))
+}
+
+fn reload_refused(status: &NodeStatus) -> Option<Finding> {
+    let fix = "mend the file and run `keelway reload`; a restart would fail on it";
+    (!status.reload_refusal.is_empty())
+        .then(|| Finding::warn("reload_refused", &status.reload_refusal, fix))
+}
+
+fn other_stakes(status: &NodeStatus) -> Option<Finding> {
+    let peers = &status.member.as_ref()?.differing_peers;
+    let named = peers[..peers.len().min(PEERS_NAMED)].join(", ");
+    let detail = format!("{} peers have other stakes or uploads, such as {named}", peers.len());
+    let fix = "compare `stakes` with theirs, and import the same epoch; `--json` names them all";
+    (!peers.is_empty()).then(|| Finding::warn("other_stakes", detail, fix))
 }
 
 fn traffic(interval: &Interval) -> Option<Finding> {
@@ -85,7 +126,7 @@ fn traffic(interval: &Interval) -> Option<Finding> {
         Some(kind)
             if only_repaired(interval.rise(authentic)) && (repaired > 0 || !recent_block) =>
         {
-            refused(status, kind)
+            refused(interval, kind)
         }
         _ if recent_block => Some(receiving(interval)),
         _ if interval.rise(|status| sum(status, &[Outcome::Accepted])) > 0 => Some(Finding::fail(
@@ -97,7 +138,8 @@ fn traffic(interval: &Interval) -> Option<Finding> {
     }
 }
 
-fn refused(status: &NodeStatus, kind: Outcome) -> Option<Finding> {
+fn refused(interval: &Interval, kind: Outcome) -> Option<Finding> {
+    let status = &interval.after;
     let window = status.window.unwrap_or_default();
     Some(match kind {
         Outcome::WrongChainVersion => {
@@ -113,7 +155,7 @@ fn refused(status: &NodeStatus, kind: Outcome) -> Option<Finding> {
         Outcome::TooOld | Outcome::TooNew => {
             let slot = status.outside_window_slot?;
             wrong_tip(
-                status,
+                interval,
                 format!("packets are for slot {slot}"),
                 slot,
                 window.tip,
@@ -138,7 +180,7 @@ fn receiving(interval: &Interval) -> Finding {
     let on_time = tip_then.saturating_sub(SLOTS_LATE)..=tip_then.saturating_add(SLOTS_EARLY);
     if status.ready && !on_time.contains(&slot) {
         let seen = format!("the newest block is of slot {slot}");
-        return wrong_tip(status, seen, slot, tip_then, Finding::warn);
+        return wrong_tip(interval, seen, slot, tip_then, Finding::warn);
     }
     let detail = match interval.rise(|status| status.blocks) {
         0 => format!("the last block came {} ago", span(Duration::from_millis(age_ms))),
@@ -148,7 +190,7 @@ fn receiving(interval: &Interval) -> Finding {
 }
 
 fn wrong_tip(
-    status: &NodeStatus,
+    interval: &Interval,
     seen: String,
     slot: u64,
     tip: u64,
@@ -156,7 +198,7 @@ fn wrong_tip(
 ) -> Finding {
     let way = if tip > slot { "ahead" } else { "behind" };
     let off = format!("slot {tip}, which is {} {way}", span_of_slots(tip.abs_diff(slot)));
-    match status.window.unwrap_or_default().tip_from_host {
+    match interval.after.window.unwrap_or_default().tip_from_host {
         true => finding(
             "wrong_tip",
             format!("{seen}, but the host set {off}"),
@@ -165,7 +207,14 @@ fn wrong_tip(
         false => finding(
             "wrong_clock",
             format!("{seen}, but the clock says {off}"),
-            "set the clock (sudo timedatectl set-ntp true), or correct genesis-unix-ms",
+            match interval.is_clock_synchronised {
+                true => {
+                    "the clock is synchronised, so correct genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                }
+                false => {
+                    "set the clock (sudo timedatectl set-ntp true), or correct genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                }
+            },
         ),
     }
 }

@@ -10,6 +10,10 @@ pub struct Interval {
     pub after: NodeStatus,
     /// Whether a datagram was sent to the node's port in between.
     pub probed: bool,
+    /// Datagrams with a bad checksum that came to this machine in between.
+    pub checksum_errors: u64,
+    /// Whether a time service keeps this machine's clock.
+    pub is_clock_synchronised: bool,
 }
 
 impl Interval {

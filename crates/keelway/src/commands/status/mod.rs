@@ -5,6 +5,7 @@
 
 mod diagnose;
 mod interval;
+mod machine;
 mod view;
 
 use std::io::{self, IsTerminal, Write};
@@ -16,6 +17,7 @@ use keelway_client::{Client, NodeStatus};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
+use super::doctor::clock_error_bound;
 use super::findings::Finding;
 use super::node::NodeArgs;
 use interval::Interval;
@@ -74,13 +76,16 @@ pub fn run(Args { node, watch, json }: Args) -> anyhow::Result<ExitCode> {
 
 async fn observe(client: &Client) -> Result<Interval, Finding> {
     loop {
+        let errors_before = machine::checksum_errors();
         let before = ask(client).await?;
         let probed = interval::is_silent(&before) && send_probe(&before.listen).is_some();
         sleep(INTERVAL).await;
         let after = ask(client).await?;
         // After a restart the counters can't be compared.
         if after.uptime_ms >= before.uptime_ms + INTERVAL.as_millis() as u64 / 2 {
-            return Ok(Interval { before, after, probed });
+            let checksum_errors = machine::checksum_errors().saturating_sub(errors_before);
+            let is_clock_synchronised = matches!(clock_error_bound(), Ok(Some(_)));
+            return Ok(Interval { before, after, probed, checksum_errors, is_clock_synchronised });
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
-use keelway_client::proto::Latency;
+use keelway_client::proto::{Latency, MemberStatus};
 
 use super::interval::{Interval, age, outcome, packets, repaired};
 use crate::commands::findings::Finding;
@@ -27,6 +27,23 @@ fn figures(interval: &Interval) -> Vec<String> {
     row("node", format!("keelway {version} on {listen}, up {up}, {cpu_path} path"));
     if !status.identity.is_empty() {
         row("identity", status.identity.clone());
+    }
+    if let Some(member) = &status.member {
+        let MemberStatus { role, member_address: at, listed_address: listed, .. } = member;
+        let mut text = if role == "spare" {
+            format!("spare, following {at}")
+        } else {
+            format!("{role} at {at}")
+        };
+        if at != listed {
+            text += &format!(" (listed at {listed})");
+        }
+        if !member.spares.is_empty() {
+            text += &format!("; followed by {}", member.spares.join(", "));
+        }
+        row("role", text);
+        let (fingerprint, moved) = (&member.stakes_fingerprint, member.moved_members);
+        row("stakes", format!("fingerprint {fingerprint}; {moved} members have moved"));
     }
     let (first, tip, last) = (window.first, window.tip, window.last);
     let source = if window.tip_from_host { "host" } else { "clock" };

@@ -25,12 +25,26 @@ fn quiet() -> NodeStatus {
 
 /// The names of the findings after these packets and this change, a sound schedule left out.
 fn names(packets: &[(Outcome, u64)], change: impl Fn(&mut NodeStatus)) -> Vec<&'static str> {
+    names_in(&interval(packets, change))
+}
+
+fn interval(packets: &[(Outcome, u64)], change: impl Fn(&mut NodeStatus)) -> Interval {
     let mut after = quiet();
     for (kind, count) in packets {
         *after.outcomes.entry(kind.name().into()).or_default() += count;
     }
     change(&mut after);
-    let findings = findings(&Interval { before: quiet(), after, probed: true });
+    Interval {
+        before: quiet(),
+        after,
+        probed: true,
+        checksum_errors: 0,
+        is_clock_synchronised: false,
+    }
+}
+
+fn names_in(interval: &Interval) -> Vec<&'static str> {
+    let findings = findings(interval);
     let telling = findings.iter().filter(|finding| finding.name != "schedule" || !finding.passed());
     telling.map(|finding| finding.name).collect()
 }
@@ -99,8 +113,44 @@ fn an_unready_node_is_sent_to_what_holds_it_up() {
         serde_json::to_string(&finding).unwrap()
     };
     let log = Some(LogStatus { disk_stalled: true, ..LogStatus::default() });
-    let window = Some(Window { tip_from_host: true, ..Window::default() });
     assert!(fix(quiet()).contains("TCP ports"));
     assert!(fix(NodeStatus { log, ..quiet() }).contains("free room"));
-    assert!(fix(NodeStatus { window, ..quiet() }).contains("set the tip"));
+}
+
+#[test]
+fn a_host_that_has_set_no_tip_is_the_only_cause_named() {
+    let window = Some(Window { tip_from_host: true, ..Window::default() });
+    for packets in [&[][..], &[PROBE], &[(Outcome::TooNew, 500)]] {
+        let interval = interval(packets, |status| (status.window, status.ready) = (window, false));
+        assert_eq!(names_in(&interval), ["no_tip"]);
+        assert!(serde_json::to_string(&findings(&interval)).unwrap().contains("set the tip"));
+    }
+}
+
+#[test]
+fn bad_checksums_are_no_overload() {
+    let with = |checksum_errors| {
+        let dropping = interval(&[HONEST, (Outcome::SocketDrop, 40)], block_of(TIP));
+        names_in(&Interval { checksum_errors, ..dropping })
+    };
+    assert_eq!(with(40), ["receiving", "bad_checksums"]);
+    assert_eq!(with(10), ["receiving", "overloaded"]);
+}
+
+#[test]
+fn a_synchronised_clock_is_not_blamed_for_slots_that_drift() {
+    let drifting =
+        Interval { is_clock_synchronised: true, ..interval(&[HONEST], block_of(TIP - 75)) };
+    let text = serde_json::to_string(&findings(&drifting)).unwrap();
+    assert!(text.contains(r#"tip = \"host\""#) && !text.contains("set-ntp"), "{text}");
+}
+
+#[test]
+fn late_sets_and_other_stakes_are_named() {
+    let change = |status: &mut NodeStatus| {
+        block_of(TIP)(status);
+        (status.recoveries, status.repaired_sets) = (100, 30);
+        status.member.get_or_insert_default().differing_peers = vec!["a key".into()];
+    };
+    assert_eq!(names(&[HONEST], change), ["receiving", "much_repair", "other_stakes"]);
 }

@@ -1,0 +1,79 @@
+//! `keelway reload` and `keelway set-identity`, against a real node.
+
+mod support;
+
+use std::fs;
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
+use support::leader;
+use support::member::own_address;
+use support::set_up::{CONFIG, run, set_up, start, status, statuses_when_ready};
+use tempfile::TempDir;
+
+/// The exit code, and all that was printed.
+fn control(folder: &TempDir, words: &[&str]) -> (i32, String) {
+    let output = run(folder.path(), &[words, &CONFIG[..]].concat());
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (output.status.code().unwrap(), text)
+}
+
+#[test]
+fn a_reload_takes_all_of_the_files_or_none_and_says_which() {
+    let folder = set_up(50_000);
+    assert_eq!(control(&folder, &["reload"]).0, 2);
+    let _node = start(&folder, &[]);
+    let ready = statuses_when_ready(&folder).next().unwrap();
+    let (tip, listen) = (ready["window"]["tip"].as_u64().unwrap(), &ready["listen"]);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let is_forwarded = |slot, patience| {
+        let plan = BlockPlan { chain_version: 0, slot, parent_offset: 1, parent_id: [0; 32] };
+        let set = BlockEncoder::new(plan).finish(&leader(), Shape { k: 1, m: 1 }, b"block").next();
+        sink.send_to(&set.unwrap().fragments[1], listen.as_str().unwrap()).unwrap();
+        sink.set_read_timeout(Some(patience)).unwrap();
+        sink.recv(&mut [0]).is_ok()
+    };
+    let has_finding = || {
+        let findings = status(&folder)["findings"].as_array().unwrap().clone();
+        findings.iter().any(|finding| finding["name"] == "reload_refused")
+    };
+
+    let config = folder.path().join(CONFIG[1]);
+    let more = format!("forward-to = \"{}\"\nwindow-ahead = 20\n", sink.local_addr().unwrap());
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &more).unwrap();
+    let bad = folder.path().join("my node/schedules/bad.json");
+    fs::write(&bad, "{").unwrap();
+    let (code, text) = control(&folder, &["reload"]);
+    assert!(code == 1 && text.contains("bad.json"), "{text}");
+    assert!(has_finding() && !is_forwarded(tip, Duration::from_millis(300)));
+
+    fs::remove_file(bad).unwrap();
+    let (code, text) = control(&folder, &["reload"]);
+    assert!(code == 0 && text.contains("not reloaded: window-ahead\n"), "{text}");
+    assert!(!has_finding() && is_forwarded(tip + 1, Duration::from_secs(60)));
+}
+
+#[test]
+fn a_key_is_rotated_at_one_address_without_a_restart() {
+    let folder = set_up(50_000);
+    let path = |name: &str| folder.path().join(name);
+    let old = Keypair::read(path("my node/identity.json")).unwrap().public();
+    let (new, unlisted) = (Keypair::generate(), Keypair::generate());
+    new.write_new(path("new.json")).unwrap();
+    unlisted.write_new(path("unlisted.json")).unwrap();
+    let at = own_address(1);
+    let list = format!("{old} {at} 5 none@20000\n{} {at} 5@20000\n", new.public());
+    fs::write(path("peers"), list).unwrap();
+    let _node = start(&folder, &["--peers=peers", &format!("--listen={at}")]);
+    assert!((0..1000).any(|_| status(&folder)["identity"] == old.to_string()));
+
+    let (code, text) = control(&folder, &["set-identity", "unlisted.json"]);
+    assert!(code == 1 && text.contains("no line for this node"), "{text}");
+    assert_eq!(control(&folder, &["set-identity", "peers"]).0, 2);
+    assert_eq!(status(&folder)["identity"], old.to_string());
+    assert_eq!(control(&folder, &["set-identity", "new.json"]).0, 0);
+    let after = status(&folder);
+    assert_eq!(after["identity"], new.public().to_string());
+    assert_eq!(after["member"]["role"], "member");
+}

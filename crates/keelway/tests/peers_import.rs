@@ -1,0 +1,125 @@
+//! `keelway peers import`, on files in the shapes that Solana's command line and RPC print.
+
+mod support;
+
+use keelway_peers::{Peer, PeerList};
+use keelway_signature::PublicKey;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+fn key(number: u8) -> PublicKey {
+    PublicKey([number; 32])
+}
+
+/// One vote account for each pair of a key's number and a stake.
+fn validators(stakes: &[(u8, u64)]) -> Value {
+    let account = |&(number, stake): &(u8, u64)| {
+        json!({"identityPubkey": key(number), "voteAccountPubkey": key(99), "commission": 5,
+            "activatedStake": stake, "version": "3.1.0", "delinquent": number == 2, "skipRate": null})
+    };
+    json!({"totalActiveStake": 1, "validators": stakes.iter().map(account).collect::<Value>(), "stakeByVersion": {}})
+}
+
+/// One node for each pair of a key's number and the last byte of its address.
+fn gossip(nodes: &[(u8, u8)]) -> Value {
+    let node = |&(number, host): &(u8, u8)| json!({"ipAddress": format!("192.0.2.{host}"), "identityPubkey": key(number), "gossipPort": 8001});
+    nodes.iter().map(node).collect()
+}
+
+fn import(folder: &TempDir, files: &[Value], flags: &str) -> Result<String, String> {
+    let mut words = vec!["peers".to_string(), "import".into()];
+    for (number, file) in files.iter().enumerate() {
+        let text = file.as_str().map_or_else(|| format!("{file:#}"), Into::into);
+        std::fs::write(folder.path().join(format!("{number}.json")), text).unwrap();
+        words.push(format!("{number}.json"));
+    }
+    words.extend(flags.split_whitespace().map(String::from));
+    let output = support::keelway(folder.path(), words).output().unwrap();
+    match output.status.code().unwrap() {
+        0 => Ok(String::from_utf8(output.stdout).unwrap()),
+        2 => Err(String::from_utf8(output.stderr).unwrap()),
+        code => panic!("exit code {code}"),
+    }
+}
+
+const LAMPORTS: u64 = 13_000_000_000_000_001;
+
+#[test]
+fn the_command_line_and_the_rpc_give_one_list() {
+    let folder = tempfile::tempdir().unwrap();
+    let stakes = validators(&[(1, LAMPORTS), (2, 20), (1, 5), (3, 30), (4, 0), (5, 10)]);
+    let nodes = gossip(&[(1, 1), (2, 2), (4, 4), (5, 2), (6, 6)]);
+    let expected = format!(
+        "{} 192.0.2.1:8002 {}\n{} 192.0.2.2:8002 20\n{} unknown 30\n{} unknown 10\n",
+        key(1),
+        LAMPORTS + 5,
+        key(2),
+        key(3),
+        key(5)
+    );
+    let saved_on_windows = format!("\u{feff}{stakes:#}").replace('\n', "\r\n").into();
+    for files in [[stakes, nodes.clone()], [nodes, saved_on_windows]] {
+        assert_eq!(import(&folder, &files, ""), Ok(expected.clone()));
+    }
+
+    let account = |number, stake| json!({"nodePubkey": key(number), "votePubkey": key(99), "activatedStake": stake});
+    let node = |number, host| json!({"pubkey": key(number), "gossip": format!("192.0.2.{host}:8001"), "rpc": null, "tvu": format!("192.0.2.{host}:900{number}")});
+    let reply = |result| json!({"jsonrpc": "2.0", "result": result, "id": 1});
+    let files = [
+        reply(
+            json!({"current": [account(1, LAMPORTS + 5), account(3, 30), account(5, 10)], "delinquent": [account(2, 20)]}),
+        ),
+        reply(json!([node(1, 1), node(2, 2), node(5, 2), {"pubkey": key(3), "gossip": null}])),
+    ];
+    assert_eq!(import(&folder, &files, ""), Ok(expected));
+    let list = PeerList::parse(&import(&folder, &files, "--tvu").unwrap()).unwrap();
+    assert_eq!(list.find(&key(5)).unwrap().address.to_string(), "192.0.2.2:9005");
+    assert_eq!(list.find(&key(3)).unwrap().address, Peer::UNKNOWN);
+}
+
+#[test]
+fn each_epoch_is_added_at_its_slot_and_old_ones_go() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("list");
+    let first = format!("{} 192.0.2.1:7000 5 upload=25Gbit\n{} 192.0.2.2:7000 6\n", key(1), key(2));
+    std::fs::write(&path, first).unwrap();
+    let update = |files: &[Value], slot: u64| {
+        import(&folder, files, &format!("--update list --from-slot {slot} --out list")).unwrap();
+        std::fs::read_to_string(&path).unwrap()
+    };
+    let next = [validators(&[(1, 7), (3, 8)]), gossip(&[(3, 3)])];
+    let expected = format!(
+        "{} 192.0.2.1:7000 5 7@1000 upload=25Gbit\n{} 192.0.2.2:7000 6 none@1000\n{} 192.0.2.3:8002 8@1000\n",
+        key(1),
+        key(2),
+        key(3)
+    );
+    assert_eq!([update(&next, 1000), update(&next, 1000)], [expected.clone(), expected]);
+
+    let mut text = String::new();
+    for epoch in 2..30 {
+        text = update(&[validators(&[(1, epoch), (3, 8)])], epoch * 1000);
+    }
+    let kept = "26 27@27000 28@28000 29@29000";
+    let expected =
+        format!("{} 192.0.2.1:7000 {kept} upload=25Gbit\n{} 192.0.2.3:8002 8\n", key(1), key(3));
+    assert_eq!(text, expected);
+}
+
+#[test]
+fn a_wrong_file_is_named_with_its_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let (stakes, nodes) = (validators(&[(1, 1)]), gossip(&[(1, 1)]));
+    for (files, cause) in [
+        (vec![stakes.clone()], "solana gossip"),
+        (vec![nodes.clone()], "solana validators"),
+        (vec![stakes.clone(), stakes.clone()], "1.json: an earlier file"),
+        (vec![nodes.clone(), "Identity   Vote Account".into()], "--output json"),
+        (vec![json!({"error": {"message": "Node is behind"}})], "Node is behind"),
+        (vec![json!({"validators": [{"identityPubkey": "0", "activatedStake": 1}]})], "entry 1"),
+        (vec![nodes, validators(&[(1, 0)])], "no validator has any stake"),
+    ] {
+        let message = import(&folder, &files, "").unwrap_err();
+        assert!(message.contains(cause), "{message}");
+    }
+}

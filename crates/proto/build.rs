@@ -22,6 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "PeerStatus",
         "MemberStatus",
         "RelayStatus",
+        "ConsumerStatus",
         "Latency",
     ] {
         builder = builder

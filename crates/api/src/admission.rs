@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
+use hyper::header::USER_AGENT;
 use hyper::{Request, Response};
 use keelway_proto::{Refusal, keelway_server};
 use tonic::body::Body;
@@ -14,6 +15,7 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
+use crate::progress::{Caller, Outbox};
 use crate::quota::{Permit, Process, Quota};
 
 /// How many calls may be open at once, streams included.
@@ -50,7 +52,10 @@ impl Admission {
     ) -> Result<Response<Body>, Refusal> {
         let call = self.calls.take(process, 1)?;
         let mut bytes = self.request_bytes.take(process, 0)?;
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        let agent = head.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
+        let pid = process.map(i32::cast_unsigned).filter(|&pid| pid > 0);
+        head.extensions.insert(Caller::new(agent.unwrap_or_default(), pid));
         let body = match head.uri.path().split('/').nth(1) {
             Some(keelway_server::SERVICE_NAME) => {
                 let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
@@ -67,10 +72,11 @@ impl Admission {
         {
             return Err(Refusal::Invalid(status.message().into()));
         }
+        let outbox = response.extensions().get::<Outbox>().cloned().unwrap_or_default();
         Ok(response.map(|body| {
-            Body::new(body.map_err(move |error| {
+            Body::new(body.map_frame(move |frame| {
                 let _held_until_the_stream_ends = &call;
-                error
+                frame.map_data(|bytes| outbox.attach(bytes))
             }))
         }))
     }

@@ -4,14 +4,12 @@ use std::sync::Arc;
 
 use keelway_log::LogReader;
 use keelway_pool::Queue;
-use keelway_proto::{Refusal, Start, SubscribeRequest};
+use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
 use keelway_stream::{IfTooOld, Subscription};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
-use crate::Subscriber;
-
-/// How many subscriptions may be open at once.
-pub const MOST_SUBSCRIBERS: usize = 32;
+use crate::progress::{Caller, Consumers};
+use crate::{Latencies, Subscriber};
 
 /// A node's log, as consumers see it. Clones share all state, and may be used from any thread.
 #[derive(Clone)]
@@ -21,7 +19,7 @@ pub struct Feed {
     expired_below_slot: watch::Sender<u64>,
     /// Kept apart, so that those who only wait for this are not woken by each commit.
     serving: watch::Sender<Result<(), Refusal>>,
-    seats: Arc<Semaphore>,
+    consumers: Arc<Consumers>,
 }
 
 impl Feed {
@@ -33,7 +31,7 @@ impl Feed {
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
             ))),
-            seats: Arc::new(Semaphore::new(MOST_SUBSCRIBERS)),
+            consumers: Arc::default(),
         }
     }
 
@@ -67,21 +65,36 @@ impl Feed {
 
     /// How many subscriptions are open.
     pub fn subscribers(&self) -> usize {
-        MOST_SUBSCRIBERS - self.seats.available_permits()
+        self.consumers(0).len()
     }
 
-    /// Opens a subscription. It needs a tokio runtime, as does its [`Subscriber`].
+    /// How far each subscription is behind a log whose next event will be `next_seq`.
+    pub fn consumers(&self, next_seq: u64) -> Vec<ConsumerStatus> {
+        self.consumers.status(next_seq)
+    }
+
+    /// From a range's being recoverable until it is written, for each subscriber that has caught up.
+    pub fn delivery_latency(&self) -> Arc<Latencies> {
+        self.consumers.latency.clone()
+    }
+
+    /// Opens a subscription. Any async runtime can drive it.
     pub async fn subscribe(
         &self,
         request: impl Into<SubscribeRequest>,
     ) -> Result<Subscriber, Refusal> {
-        let request = request.into();
+        self.subscribe_as(Caller::new("host", None), request.into()).await
+    }
+
+    pub(crate) async fn subscribe_as(
+        &self,
+        caller: Caller,
+        request: SubscribeRequest,
+    ) -> Result<Subscriber, Refusal> {
         let if_too_old = if request.gap_if_too_old { IfTooOld::Gap } else { IfTooOld::Refuse };
         let start = Start::from(request);
         self.check_serving()?;
-        let seat = (self.seats.clone().try_acquire_owned()).map_err(|_| {
-            Refusal::Busy(format!("the node already has {MOST_SUBSCRIBERS} subscribers"))
-        })?;
+        let consumer = self.consumers.admit(caller)?;
         let log = self.log.clone();
         let opening = keelway_pool::run(Queue::Host, move || {
             Subscription::open_with(log, &start, if_too_old)
@@ -91,7 +104,7 @@ impl Feed {
             subscription,
             self.expired_below_slot.subscribe(),
             self.serving.subscribe(),
-            seat,
+            consumer,
         ))
     }
 

@@ -5,6 +5,8 @@
 
 mod admission;
 mod feed;
+mod latency;
+mod progress;
 mod quota;
 mod server;
 mod service;
@@ -12,9 +14,11 @@ mod subscriber;
 
 pub use admission::MOST_CALLS;
 use bytes::Bytes;
-pub use feed::{Feed, MOST_SUBSCRIBERS};
+pub use feed::Feed;
 use futures_util::stream::BoxStream;
 pub use keelway_proto::{self as proto, FetchedBlock, HistoryItem, NodeStatus, Refusal, Start};
+pub use latency::Latencies;
+pub use progress::MOST_SUBSCRIBERS;
 pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
 

@@ -17,6 +17,7 @@ use keelway_proto::{
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
+use crate::progress::{Caller, Outbox};
 use crate::{Backend, Feed, WaitingBlock};
 
 /// Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
@@ -60,11 +61,18 @@ impl<B: Backend> Keelway for Service<B> {
     type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        let subscriber = self.feed.subscribe(request.into_inner()).await?;
-        let batches = stream::try_unfold(subscriber, |mut subscriber| async {
-            Ok(Some((subscriber.next_batch().await?, subscriber)))
-        });
-        Ok(Response::new(batches.boxed()))
+        let caller = request.extensions().get::<Caller>().expect("admission adds it").clone();
+        let subscriber = self.feed.subscribe_as(caller, request.into_inner()).await?;
+        let outbox = Outbox::default();
+        let batches =
+            stream::try_unfold((subscriber, outbox.clone()), |(mut subscriber, outbox)| async {
+                let (batch, receipt) = subscriber.next_with_receipt().await?;
+                outbox.0.lock().push(receipt);
+                Ok(Some((batch, (subscriber, outbox))))
+            });
+        let mut response = Response::new(batches.boxed());
+        response.extensions_mut().insert(outbox);
+        Ok(response)
     }
 
     async fn status(&self, _: Request<StatusRequest>) -> Reply<NodeStatus> {

@@ -4,11 +4,15 @@
 //! time and holds no batch. Events come from the log's memory, on the task that asked. The log reads a
 //! backlog ahead, and a thread of the pool waits for what has not come yet.
 
+use std::sync::Arc;
+
 use futures_util::{FutureExt, future::BoxFuture};
 use keelway_pool::Queue;
-use keelway_proto::{EventBatch, Refusal};
+use keelway_proto::{Event, EventBatch, Kind, Refusal};
 use keelway_stream::{Polled, Subscription};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
+
+use crate::progress::{Consumer, Receipt};
 
 type Read = Result<Option<EventBatch>, Refusal>;
 
@@ -17,7 +21,9 @@ pub struct Subscriber {
     reader: Reader,
     expired_below_slot: watch::Receiver<u64>,
     serving: watch::Receiver<Result<(), Refusal>>,
-    _seat: OwnedSemaphorePermit,
+    consumer: Arc<Consumer>,
+    /// Until then its ranges are a backlog, and their age is no latency.
+    has_caught_up: bool,
 }
 
 /// Who has the subscription.
@@ -35,20 +41,35 @@ impl Subscriber {
         subscription: Subscription,
         expired_below_slot: watch::Receiver<u64>,
         serving: watch::Receiver<Result<(), Refusal>>,
-        seat: OwnedSemaphorePermit,
+        consumer: Arc<Consumer>,
     ) -> Self {
         let reader = Reader::Here(Box::new(subscription));
-        Self { reader, expired_below_slot, serving, _seat: seat }
+        Self { reader, expired_below_slot, serving, consumer, has_caught_up: false }
     }
 
     /// Waits for the next events. The first batch comes at once. Dropping a pending call loses no event.
     pub async fn next_batch(&mut self) -> Result<EventBatch, Refusal> {
+        Ok(self.next_with_receipt().await?.0)
+    }
+
+    pub(crate) async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
+        let (batch, progress) = self.read().await?;
+        let ready = |event: &Event| match &event.kind {
+            Some(Kind::Range(range)) if self.has_caught_up => Some(range.ready_unix_us),
+            _ => None,
+        };
+        let ready_unix_us = batch.events.iter().filter_map(ready).collect();
+        Ok((batch, Receipt { consumer: self.consumer.clone(), progress, ready_unix_us }))
+    }
+
+    async fn read(&mut self) -> Result<(EventBatch, (u64, u64)), Refusal> {
         loop {
             if let Reader::Thread(thread) = &mut self.reader {
                 let (subscription, polled) = thread.await;
+                let progress = subscription.progress();
                 self.reader = Reader::Here(subscription);
                 if let Some(batch) = polled? {
-                    return Ok(batch);
+                    return Ok((batch, progress));
                 }
             }
             let Reader::Here(subscription) = &mut self.reader else {
@@ -58,10 +79,11 @@ impl Subscriber {
             subscription.expire_below(*self.expired_below_slot.borrow_and_update());
             let stopping = *self.serving.borrow() == Err(Refusal::Stopping);
             match subscription.poll_memory() {
-                Polled::Batch(batch) => return Ok(batch),
+                Polled::Batch(batch) => return Ok((batch, subscription.progress())),
                 Polled::NeedsDisk => self.start_thread(),
                 Polled::CaughtUp if stopping => return Err(Refusal::Stopping),
                 Polled::CaughtUp => {
+                    self.has_caught_up = true;
                     self.expired_below_slot.changed().await.map_err(|_| Refusal::Stopping)?
                 }
             }

@@ -425,3 +425,26 @@ async fn unfinished_requests_hold_bounded_memory_and_leave_room_for_small_ones()
     assert!(matches!(refusal(submit().await), Refusal::Busy(_)));
     client.set_tip(Some(3)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_consumers_lag_and_latency_count_only_what_has_been_written_to_it() {
+    let (_folder, socket, client) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let mut events = client.subscribe(Start::Oldest);
+    events.next_batch().await.unwrap();
+    let written = || running.feed.delivery_latency().quantiles().count;
+    // The client's connection runs on this thread, so it reads nothing meanwhile.
+    node.send(&block_of(1, &[(64, 0); 128]).sets);
+    running.feed.committed();
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    let (next_seq, early) = (130, written());
+    let consumer = running.feed.consumers(next_seq).remove(0);
+    assert!(consumer.name.starts_with("server-") && consumer.pid == Some(std::process::id()));
+    assert!(early < 64 && consumer.lag_events >= 64, "{early} {consumer:?}");
+
+    read_until_end_of(1, &mut events, &mut Consumer::default()).await;
+    client.status().await.unwrap();
+    let consumer = running.feed.consumers(next_seq).remove(0);
+    assert_eq!((written(), consumer.lag_events, consumer.lag_ms), (128, 0, 0));
+}

@@ -179,7 +179,11 @@ impl Client {
         let connector = tower::service_fn(move |_| {
             std::future::ready(stream.take().ok_or(io::Error::other("the node hung up")))
         });
-        Endpoint::from_static("http://localhost")
+        // The node's status and metrics name a consumer by it.
+        let program = std::env::args_os().next().map(PathBuf::from).unwrap_or_default();
+        let program = program.file_name().unwrap_or_default().as_encoded_bytes();
+        let endpoint = Endpoint::from_static("http://localhost");
+        (endpoint.clone().user_agent(program).unwrap_or(endpoint))
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_frame_size(LARGEST_FRAME_BYTES)

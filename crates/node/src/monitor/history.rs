@@ -1,15 +1,14 @@
 //! What this run has logged, counted once it is durable.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_api::proto::LogStatus;
+use keelway_api::{Latencies, proto::LogStatus};
 use keelway_ledger::{Ledger, LedgerError, Logged};
 use keelway_reassembly::{
     AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray,
 };
-
-use super::Histogram;
 
 /// Counts by reason or kind. Every name is there from the start, so that a first count shows as a rise.
 pub type Tally = BTreeMap<&'static str, u64>;
@@ -24,9 +23,9 @@ pub struct History {
     pub conflicts: Tally,
     pub drops: Tally,
     pub log: LogStatus,
-    pub log_latency: Histogram,
-    pub delivery_latency: Histogram,
-    pub sync_latency: Histogram,
+    pub log_latency: Arc<Latencies>,
+    pub range_latency: Arc<Latencies>,
+    pub sync_latency: Arc<Latencies>,
 }
 
 /// What others need to know of a commit.
@@ -47,9 +46,9 @@ impl History {
             conflicts: zeros(ConflictKind::VARIANTS),
             drops: zeros(DropReason::VARIANTS),
             log: LogStatus { limit_bytes: log_limit_bytes, ..LogStatus::default() },
-            log_latency: Histogram::default(),
-            delivery_latency: Histogram::default(),
-            sync_latency: Histogram::default(),
+            log_latency: Arc::default(),
+            range_latency: Arc::default(),
+            sync_latency: Arc::default(),
         }
     }
 
@@ -90,7 +89,7 @@ impl History {
         let count = |tally: &mut Tally, name| *tally.entry(name).or_default() += 1;
         match *event {
             Event::Range { ready_unix_us, .. } => {
-                self.delivery_latency.record(age(ready_unix_us, now))
+                self.range_latency.record(age(ready_unix_us, now))
             }
             Event::Block { slot, .. } => {
                 self.blocks += 1;

@@ -1,15 +1,17 @@
-//! The status, as Prometheus metrics. Label values are fixed names, never text from outside.
+//! The status, as Prometheus metrics. Label values are fixed names, or consumers' names of plain letters.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
-use keelway_api::NodeStatus;
+use keelway_api::proto::ConsumerStatus;
+use keelway_api::{Latencies, NodeStatus};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
 
-use super::Histogram;
 use crate::NodeHandle;
 use crate::heap::resident_bytes;
 
@@ -20,7 +22,8 @@ pub fn render(node: &NodeHandle) -> String {
         status: node.status(),
         queued_bytes: node.core.reports.unlogged_bytes() as u64,
         log_latency: history.log_latency,
-        delivery_latency: history.delivery_latency,
+        range_latency: history.range_latency,
+        delivery_latency: node.core.feed.delivery_latency(),
         sync_latency: history.sync_latency,
     }));
     let mut page = String::new();
@@ -32,9 +35,10 @@ pub fn render(node: &NodeHandle) -> String {
 struct Snapshot {
     status: NodeStatus,
     queued_bytes: u64,
-    log_latency: Histogram,
-    delivery_latency: Histogram,
-    sync_latency: Histogram,
+    log_latency: Arc<Latencies>,
+    range_latency: Arc<Latencies>,
+    delivery_latency: Arc<Latencies>,
+    sync_latency: Arc<Latencies>,
 }
 
 impl Collector for Snapshot {
@@ -60,7 +64,8 @@ impl Snapshot {
         page.counters("conflicts", "Conflicts reported.", "kind", &status.conflicts)?;
         page.counters("dropped_sets", "Incomplete sets let go.", "reason", &status.drops)?;
         page.histogram("log_latency_seconds", "From a set's k-th position until it is durable.", &self.log_latency)?;
-        page.histogram("range_latency_seconds", "From a set and all before it being recoverable until its range is durable.", &self.delivery_latency)?;
+        page.histogram("range_latency_seconds", "From a set and all before it being recoverable until its range is durable.", &self.range_latency)?;
+        page.histogram("delivery_latency_seconds", "From the same moment until its bytes are written to a subscriber.", &self.delivery_latency)?;
         page.histogram("sync_seconds", "One write and sync of the log.", &self.sync_latency)
     }
 
@@ -81,12 +86,15 @@ impl Snapshot {
         let log = status.log.unwrap_or_default();
         page.gauge("uptime_seconds", "Time since the start.", status.uptime_ms / 1000)?;
         page.gauge("subscribers", "Open subscriptions.", u64::from(status.subscribers))?;
+        page.by_consumer("consumer_lag_events", "Logged events not yet written to it.", status, |it| it.lag_events as f64)?;
+        page.by_consumer("consumer_lag_seconds", "While it lags, the age of the last event written to it.", status, |it| it.lag_ms as f64 / 1e3)?;
+        page.counter("lost_log_lines", "Lines that standard error did not take.", status.lost_log_lines)?;
         page.gauge("incomplete_set_bytes", "Memory held by incomplete sets.", status.memory_bytes)?;
         page.gauge("unlogged_bytes", "Recovered sets that are not durable yet.", self.queued_bytes)?;
         page.gauge("resident_bytes", "The process's resident size.", resident_bytes())?;
         page.gauge("memory_limit_bytes", "The limit on that size.", status.memory_limit_bytes)?;
         page.gauge("socket_buffer_bytes", "Receive buffer of each socket.", status.socket_buffer_bytes)?;
-        page.gauge("disk_stalled", "1 while a full disk stops logging.", u64::from(log.disk_stalled))?;
+        page.gauge("disk_stalled", "1 while a full disk or a hung write stops logging.", u64::from(log.disk_stalled))?;
         page.gauge("log_bytes", "The log's size on disk.", log.bytes)?;
         page.gauge("log_limit_bytes", "The limit on that size.", log.limit_bytes)?;
         page.gauge("log_kept_seconds", "Age of the oldest part of the log.", self.seconds_since(log.oldest_unix_ms))
@@ -170,11 +178,33 @@ impl Page<'_> {
         })
     }
 
-    fn histogram(&mut self, name: &str, help: &str, samples: &Histogram) -> fmt::Result {
-        let (name, sum, count) = (full_name(name), samples.sum(), samples.quantiles().count);
-        self.0
-            .encode_descriptor(&name, help, None, MetricType::Histogram)?
-            .encode_histogram::<NoLabelSet>(sum.as_secs_f64(), count, &samples.buckets(), None)
+    /// Of subscriptions with one name, the largest value counts.
+    fn by_consumer(
+        &mut self,
+        name: &str,
+        help: &str,
+        status: &NodeStatus,
+        value: fn(&ConsumerStatus) -> f64,
+    ) -> fmt::Result {
+        let (name, mut largest) = (full_name(name), BTreeMap::<&str, f64>::new());
+        for consumer in &status.consumers {
+            let so_far = largest.entry(&consumer.name).or_default();
+            *so_far = so_far.max(value(consumer));
+        }
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+        largest.into_iter().try_for_each(|(consumer, value)| {
+            family.encode_family(&[("consumer", consumer)])?.encode_gauge(&value)
+        })
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, samples: &Latencies) -> fmt::Result {
+        let name = full_name(name);
+        samples.buckets.encode(self.0.encode_descriptor(
+            &name,
+            help,
+            None,
+            MetricType::Histogram,
+        )?)
     }
 }
 

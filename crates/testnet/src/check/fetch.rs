@@ -12,10 +12,12 @@ use crate::traffic::Lie;
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Fetches the versions of the run's last split block, if it has one.
+/// Fetches the versions of the run's last split block, if it has one. A spare can ask only its
+/// primary, so it is not expected to find them.
 pub(crate) async fn both_versions(run: Arc<Run>, node: usize) {
     let chain = &run.plan.chain;
     let split = chain.slots.clone().rfind(|&slot| chain.lie(slot) == Some(Lie::Split));
+    let split = split.filter(|_| run.plan.last_spare() != Some(node));
     let Some(known) = split.and_then(|slot| run.slot(slot)) else { return };
     let (slot, signed, client) = (known.plan.slot, known.signed(chain), run.client(node));
     let fetch = async |last_set: usize| {

@@ -257,6 +257,11 @@ impl Plan {
         self.faults.iter().any(|fault| fault.kind.needs_spare()).then(|| self.honest - 1)
     }
 
+    /// The node that is the spare at the end. It and node 0 swap places at each fault.
+    pub fn last_spare(&self) -> Option<usize> {
+        self.spare().map(|spare| if self.faults.len().is_multiple_of(2) { spare } else { 0 })
+    }
+
     /// Whether `node` is away from its listed address at `time`.
     pub fn has_moved(&self, node: usize, time: Duration) -> bool {
         let moves =

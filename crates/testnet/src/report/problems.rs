@@ -39,8 +39,7 @@ impl Tally {
     pub(super) fn is_held(&self, slot: u64, last_set: usize) -> bool {
         let holds =
             |node: &NodeTally| node.blocks.get(&slot).is_some_and(|&(_, set)| set == last_set);
-        // Node 0 and its spare swap places at each fault.
-        let spare = self.plan.spare().map(|spare| spare * (1 - self.plan.faults.len() % 2));
+        let spare = self.plan.last_spare();
         let mut members = self.nodes.iter().enumerate().filter(|(node, _)| Some(*node) != spare);
         members.any(|(_, node)| holds(node) && !node.lost_its_log())
     }

@@ -20,6 +20,7 @@ const SLOTS_BEHIND: u64 = 149;
 const SLOTS_AHEAD: u64 = 16;
 /// Replays reach back past the window.
 const OLDEST_REPLAY_SLOTS: u64 = 200;
+const PATH_ROUND: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -31,16 +32,14 @@ enum Kind {
     Siblings,
 }
 
-/// A machine with nodes aims at the next machine's, so that the packets cross the network. One
-/// without aims at all of them.
+/// Each machine aims at all other machines' nodes in turn, and shares the work with them.
 pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
     let plan = &run.plan;
-    let targets: Vec<_> = match run.host {
-        Some(host) => {
-            plan.nodes_on((host + 1) % plan.hosts()).map(|node| run.addresses[node]).collect()
-        }
-        None => run.addresses[..plan.honest].to_vec(),
-    };
+    let own_host = run.host.filter(|_| plan.hosts() > 1 && plan.honest > 1);
+    let nodes = (0..plan.honest).map(|node| (node + own_host.unwrap_or(0)) % plan.honest);
+    let nodes = nodes.filter(|node| Some(node % plan.hosts()) != own_host);
+    let targets: Vec<_> = nodes.map(|node| run.addresses[node]).collect();
+    let victims = if own_host.is_some() { run.own_nodes().len() } else { plan.honest };
     let Noise { bogus, one_set, tampered, replays, garbage, siblings, siblings_per_root } =
         plan.noise;
     let rates = [
@@ -51,10 +50,10 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
         (Kind::Garbage, garbage),
         (Kind::Siblings, siblings / f64::from(siblings_per_root.max(1))),
     ];
-    let total = (bogus + one_set + tampered + replays + garbage + siblings) * targets.len() as f64;
+    let total = (bogus + one_set + tampered + replays + garbage + siblings) * victims as f64;
     let lanes = threads_for(total) as u32;
     let start_lane = |lane| {
-        let (sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
+        let (mut sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
         run.spawn("hostile", move |run| {
             let chain = &run.plan.chain;
             let forger = Forger::new(chain.seed, chain.chain_version, lane, lanes);
@@ -65,10 +64,25 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
                 rates,
                 group: Vec::new(),
             };
+            if lane == 0 && !run.plan.is_local() {
+                open_paths(run, &mut sender, &targets);
+            }
             source.send(sender, &targets, total / f64::from(lanes));
         })
     };
     (0..lanes).map(start_lane).collect()
+}
+
+/// Until the first slot, sends each target an empty datagram now and then. A network that finds a path on
+/// its first packet, by ARP or a tunnel's handshake, would otherwise delay the first blocks.
+fn open_paths(run: &Run, sender: &mut Sender, targets: &[SocketAddrV4]) {
+    let is_early = || run.clock.now().is_zero() && !run.stop.is_cancelled();
+    for &target in targets.iter().cycle().take_while(|_| is_early()) {
+        sender.push(None, target, &[]);
+        sender.flush();
+        std::thread::sleep((PATH_ROUND / targets.len() as u32).min(SLOT));
+    }
+    sender.sent = 0;
 }
 
 struct Source<'a> {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots the tables that `keelway testnet --csv DIR` writes. Needs matplotlib.
 
-    bench/plot.py DIR docs/fleet-spread.svg --fault 180..190:'Power cut'
+bench/plot.py DIR docs/fleet-spread.svg --fault 180..190:'Power cut'
 """
 
 import argparse
@@ -11,7 +11,7 @@ from pathlib import Path
 
 from matplotlib import pyplot
 from matplotlib.axes import Axes
-from matplotlib.ticker import NullFormatter, ScalarFormatter
+from matplotlib.ticker import LogLocator, NullFormatter, ScalarFormatter
 
 DELIVERY_TARGET_MS = 50
 
@@ -43,7 +43,7 @@ def plot_spread(axes: Axes, tables: Path, faults: list[tuple[float, float, str]]
         axes.text(start, 0.98, name, transform=place, rotation=90, va="top", fontsize=8)
     axes.set(title="Spread of each block among the nodes that are up", yscale="log")
     axes.set(xlabel="Second of the run", ylabel="ms from the leader's last send")
-    axes.legend(loc="upper left", markerscale=4, frameon=False)
+    axes.legend(loc="lower left", markerscale=4, ncols=3)
 
 
 def plot_delivery(axes: Axes, tables: Path) -> None:
@@ -63,9 +63,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tables", type=Path, metavar="DIR")
     parser.add_argument("out", type=Path, metavar="FILE")
-    parser.add_argument(
-        "--fault", type=fault, action="append", default=[], metavar="FROM..TO:NAME"
-    )
+    parser.add_argument("--fault", type=fault, action="append", default=[], metavar="FROM..TO:NAME")
     args = parser.parse_args()
     pyplot.rcParams["svg.fonttype"] = "none"
     figure, (left, right) = pyplot.subplots(
@@ -74,6 +72,7 @@ def main() -> None:
     plot_spread(left, args.tables, args.fault)
     plot_delivery(right, args.tables)
     for axes in (left, right):
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 3)))
         axes.yaxis.set_major_formatter(ScalarFormatter())
         axes.yaxis.set_minor_formatter(NullFormatter())
     figure.savefig(args.out)

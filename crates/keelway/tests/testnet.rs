@@ -55,6 +55,33 @@ fn a_cluster_completes_every_block_and_reports_every_lie_through_faults() {
 }
 
 #[test]
+fn a_spare_takes_over_from_a_dead_member_and_gives_the_identity_back() {
+    let summary = run("--nodes 4 --seconds 8 --faults failover,takeover --fault-seconds 1", 0);
+    assert!(summary["takeover_ms"]["max"].is_f64(), "{summary}");
+    assert_eq!(summary["blocks_complete"], 14 * 4);
+}
+
+#[test]
+fn the_largest_stake_moves_and_misses_nothing() {
+    let summary = run("--nodes 4 --seconds 6 --faults move --fault-largest", 0);
+    assert_eq!((&summary["faults"], &summary["blocks_complete"]), (&1.into(), &40.into()));
+}
+
+#[test]
+fn a_members_duty_is_counted_where_its_datagrams_arrive() {
+    let flags = "--member 32 --upload 100Gbit --load light --lies --seconds 2 --settle 1";
+    let dir = tempfile::tempdir().unwrap();
+    let output = testnet(dir.path(), flags).output().unwrap();
+    if String::from_utf8_lossy(&output.stderr).contains("--member and partitions need") {
+        return eprintln!("SKIPPED: there is no network namespace or no nft here");
+    }
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(summary["member"]["duty_done"], 1.0, "{summary}");
+    let deaf = run(&format!("{flags} --node-arg=--chain-version=1"), 1);
+    assert_eq!(deaf["member"]["duty_done"], 0.0, "{deaf}");
+}
+
+#[test]
 fn a_node_that_delivers_nothing_fails_the_test() {
     let summary = run("--nodes 1 --seconds 0.8 --settle 0.5 --node-arg=--chain-version=1", 1);
     assert_eq!((&summary["blocks_expected"], &summary["blocks_complete"]), (&2.into(), &0.into()));

@@ -130,6 +130,63 @@ fn catching_up_lasts_until_the_blocks_that_came_meanwhile_are_in() {
 }
 
 #[test]
+fn a_missing_block_is_a_silent_hole_unless_an_event_names_it() {
+    let holes_and_gaps = |event: Option<Value>| {
+        let mut records = perfect_records();
+        records.retain(|record| !record.to_string().contains("[1,1001,"));
+        records.extend(event);
+        let summary = judge(&records).unwrap();
+        assert!(!summary.passed);
+        (summary.targets.silent_holes, summary.targets.false_gaps)
+    };
+    assert_eq!(holes_and_gaps(None), (1, 0));
+    assert_eq!(holes_and_gaps(Some(json!({"gap": [1, 990, 999]}))), (1, 0));
+    assert_eq!(holes_and_gaps(Some(json!({"gap": [1, 1001, 1001]}))), (0, 1));
+    let expired = json!({"abandoned": {"node": 1, "slot": 1001, "reason": "expired"}});
+    assert_eq!(holes_and_gaps(Some(expired)), (0, 0));
+}
+
+#[test]
+fn a_slow_node_is_named_beside_its_machine_unless_a_fault_hit_it() {
+    let mut records = perfect_records();
+    records.extend([
+        json!({"interval": {"node": 1, "number": 0, "seen": {"sets": {"61439": 1}, "blocks": {}}}}),
+        json!({"machine": {"host": 1, "usage": {"cores": 1, "busy_ms": 5, "idle_ms": 3, "stolen_ms": 2}}}),
+    ]);
+    let targets = judge(&records).unwrap().targets;
+    let [slow] = &targets.slow_nodes[..] else { panic!("{targets}") };
+    assert_eq!((slow.node, slow.p99_ms, slow.stolen_percent), (1, 61.439, 20.0));
+    records.push(json!({"disturbed": {"node": 1, "kind": "kill", "from_us": 0, "to_us": 1}}));
+    let targets = judge(&records).unwrap().targets;
+    assert_eq!((targets.undisturbed_nodes, targets.slow_nodes.len()), (1, 0));
+}
+
+#[test]
+fn a_block_that_no_node_has_is_excused_only_if_a_fault_hit_its_leader_then() {
+    let passes = |node: usize, from_us: u64| {
+        let mut records = perfect_records();
+        records.retain(|record| record["block"][1] != 1001);
+        let down = json!({"node": node, "kind": null, "from_us": from_us, "to_us": 9_000_000});
+        records.push(json!({"disturbed": down}));
+        judge(&records).unwrap().passed
+    };
+    assert_eq!(
+        [passes(1, 700_000), passes(0, 700_000), passes(1, 2_000_000)],
+        [true, false, false]
+    );
+}
+
+#[test]
+fn hostile_nodes_hold_their_share_of_the_stake_and_node_0_the_most() {
+    let flags = Flags::parse_from(["testnet", "--nodes=2500", "--hostile=250"]);
+    let plan = Plan::new(&flags.options, Machines::Hosts(vec!["a".into()]), 8002, 0).unwrap();
+    let stakes = plan.stakes();
+    let share = stakes[2250..].iter().sum::<u64>() as f64 / stakes.iter().sum::<u64>() as f64;
+    assert!((0.09..0.11).contains(&share), "{share}");
+    assert_eq!(stakes.iter().max(), stakes.first());
+}
+
+#[test]
 fn records_of_another_test_are_refused() {
     let error = judge(&[json!({"test": {"seed": 2, "start_unix_ms": 5000}})]).unwrap_err();
     assert!(format!("{error:#}").ends_with("host.jsonl: they are not from this plan"), "{error:#}");

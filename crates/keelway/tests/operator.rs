@@ -41,6 +41,23 @@ fn init_writes_a_private_key_and_replaces_nothing() {
 }
 
 #[test]
+fn init_sizes_the_log_to_the_disk_and_doctor_says_what_outage_it_covers() {
+    let folder = set_up(1);
+    let limit_of = |name: &str, flags: &[&str]| {
+        assert!(run(folder.path(), &[&["init", name], flags].concat()).status.success());
+        let config = folder.path().join(name).join("keelway.toml");
+        keelway_node::Settings::from_file(&config).unwrap().log_limit.0
+    };
+    assert_eq!(limit_of("given", &["--log-limit=16GiB"]), 16 << 30);
+    let disk = rustix::fs::statvfs(folder.path()).unwrap();
+    let (limit, free) = (limit_of("sized", &[]), disk.f_bavail * disk.f_frsize);
+    assert!((free / 5..free / 5 * 3).contains(&limit), "{limit} of {free}");
+
+    let (_, finding) = doctor(&folder, &["--log-limit=200MiB"], "disk_room");
+    assert!(finding["detail"].as_str().unwrap().contains("an outage of 1.0 s"), "{finding}");
+}
+
+#[test]
 fn doctor_passes_a_sound_setup_and_fails_a_schedule_that_ran_out() {
     let (code, finding) = doctor(&set_up(50_000), &[], "schedule");
     assert_eq!((code, &finding["level"]), (0, &"ok".into()));

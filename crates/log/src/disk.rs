@@ -23,8 +23,12 @@ pub const BLOCK_BYTES: usize = 4096;
 pub trait Disk: Send + Sync {
     /// Where the folder is, for messages.
     fn folder(&self) -> &Path;
-    /// Each file's name and length.
-    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Shows each file's name to `visit`, in any order. There may be millions.
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()>;
+    /// A file's length.
+    fn size_of(&self, name: &str) -> io::Result<u64> {
+        self.open(name)?.size()
+    }
     /// Opens a file that exists.
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Opens a file, which is made empty if it does not exist.

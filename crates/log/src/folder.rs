@@ -1,6 +1,5 @@
 //! The log's files by name, with errors that say which file failed.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,14 +25,18 @@ fn failed<'a>(
     move |cause| LogError::io(action, disk.folder().join(name), cause)
 }
 
-/// The length of each segment's file, started or not.
-pub fn list_segments(disk: &dyn Disk) -> Result<BTreeMap<u64, u64>, LogError> {
+/// The numbers of the segment files, in order.
+pub fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, LogError> {
     let number = |name: &str| {
-        let segment = name.strip_suffix(".segment")?.parse::<u32>().ok()?.into();
-        (segment_name(segment) == name).then_some(segment)
+        let digits = name.strip_suffix(".segment")?;
+        digits.parse::<u32>().ok().filter(|_| digits.len() == 10 && !digits.starts_with('+'))
     };
-    let files = disk.list().map_err(failed(disk, "list", ""))?;
-    Ok(files.iter().filter_map(|(name, len)| Some((number(name)?, *len))).collect())
+    let mut segments = Vec::new();
+    disk.list(&mut |name| segments.extend(number(name))).map_err(failed(disk, "list", ""))?;
+    segments.sort_unstable();
+    // A file that is renamed during the listing may be seen twice.
+    segments.dedup();
+    Ok(segments)
 }
 
 /// A folder whose identity has been read.
@@ -111,6 +114,10 @@ impl Folder {
 
     pub fn damaged(&self, position: Position) -> LogError {
         LogError::Damaged { file: self.path(position.segment()), offset: position.offset().into() }
+    }
+
+    pub fn segment_size(&self, segment: u64) -> io::Result<u64> {
+        self.disk.size_of(&segment_name(segment))
     }
 
     pub fn segment(&self, segment: u64) -> Result<SegmentFile, LogError> {

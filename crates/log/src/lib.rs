@@ -35,6 +35,7 @@ mod read_ahead;
 mod reader;
 mod recovery;
 mod scan;
+mod sealed_sizes;
 mod stall;
 mod writer;
 

@@ -341,9 +341,9 @@ impl LogReader {
         if !self.shared.told_of_trims
             && !self.memory_only
             && let Ok(files) = list_segments(&*self.shared.folder.disk)
-            && let Some(&oldest) = files.keys().next()
+            && let Some(&oldest) = files.first()
         {
-            self.trim_to(oldest);
+            self.trim_to(oldest.into());
         }
         self.shared.durable.lock().check_kept(position).err().unwrap_or(error)
     }

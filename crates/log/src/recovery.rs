@@ -1,7 +1,5 @@
 //! Finds out what a folder holds, and for a writer makes that durable and mends a torn tail.
 
-use std::collections::VecDeque;
-
 use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::index::Index;
 use crate::scan::Scan;
@@ -16,8 +14,6 @@ pub enum Access {
 #[derive(Default)]
 pub struct Found {
     pub oldest: u64,
-    /// The file size of each segment but the newest.
-    pub sealed_sizes: VecDeque<u64>,
     pub newest: Option<Newest>,
     /// The next segment's file, if it is there.
     pub spare: Option<SegmentFile>,
@@ -30,11 +26,11 @@ pub struct Newest {
 }
 
 pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
-    let mut sizes = list_segments(&*folder.disk)?;
+    let mut listed = list_segments(&*folder.disk)?;
     let mut unstarted = Vec::new();
     let mut newest = None;
-    while let Some((segment, _)) = sizes.pop_last() {
-        let file = folder.segment(segment)?;
+    while let Some(segment) = listed.pop() {
+        let file = folder.segment(segment.into())?;
         if access == Access::Write {
             // A killed process leaves writes that can be read, and that a power cut would still take.
             file.sync()?;
@@ -48,10 +44,9 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     }
 
     let next = newest.as_ref().map_or(0, |newest| newest.file.segment + 1);
-    let oldest = sizes.keys().next().copied().unwrap_or(next.saturating_sub(1));
-    if let Some(missing) =
-        (oldest..next.saturating_sub(1)).find(|segment| !sizes.contains_key(segment))
-    {
+    let mut sealed = listed.into_iter().map(u64::from).peekable();
+    let oldest = sealed.peek().copied().unwrap_or(next.saturating_sub(1));
+    if let Some(missing) = (oldest..next.saturating_sub(1)).find(|&it| sealed.next() != Some(it)) {
         return Err(folder.damaged(Position::start_of(missing)));
     }
     // A file for segment N + 1 is made only once N is durable. A reader may see N start meanwhile.
@@ -67,7 +62,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
             erase_torn_commit(file, end)?;
         }
     }
-    Ok(Found { oldest, sealed_sizes: sizes.into_values().collect(), newest, spare })
+    Ok(Found { oldest, newest, spare })
 }
 
 /// Without its head, no later write that is torn in turn can make a torn commit whole.

@@ -4,7 +4,6 @@
 //! wrapped, or while it is written fast, those blocks are already allocated, so the file system
 //! has nothing of its own to sync.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +15,7 @@ use crate::format::{COMMIT_HEAD_BYTES, Extent, MAX_META_BYTES, RECORD_HEAD_BYTES
 use crate::index::Index;
 use crate::keeper::{Chore, Keeper, Spare};
 use crate::recovery::{Access, recover};
+use crate::sealed_sizes::SealedSizes;
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
 
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
@@ -36,9 +36,7 @@ pub struct Log {
     options: Options,
     reader: LogReader,
     keeper: Keeper,
-    /// The file size of each durable segment but the newest, oldest first, and their sum.
-    sealed_sizes: VecDeque<u64>,
-    sealed_bytes: u64,
+    sealed_sizes: SealedSizes,
     newest: Option<Segment>,
     /// The file for a started segment, while its first commit meets a full disk.
     starting_file: Option<Spare>,
@@ -137,10 +135,9 @@ impl Log {
             ),
             spare: if found.spare.is_some() { SparePlan::Named } else { SparePlan::Nothing },
             keeper: Keeper::new(folder.clone(), options.segment_bytes, found.spare)?,
+            sealed_sizes: SealedSizes::measure(folder.clone(), found.oldest..start.segment()),
             folder,
             options,
-            sealed_bytes: found.sealed_sizes.iter().sum(),
-            sealed_sizes: found.sealed_sizes,
             newest,
             starting_file: None,
             pending: Pending { start, ..Pending::default() },
@@ -219,7 +216,7 @@ impl Log {
     }
 
     fn may_shrink(&mut self) -> bool {
-        let bytes = self.sealed_bytes + self.newest.as_ref().map_or(0, Segment::used_bytes);
+        let bytes = self.sealed_sizes.total() + self.newest.as_ref().map_or(0, Segment::used_bytes);
         self.peak_bytes = self.peak_bytes.max(bytes);
         let half_the_disk = self.folder.disk.size().unwrap_or(u64::MAX) / 2;
         !self.sealed_sizes.is_empty()
@@ -282,8 +279,7 @@ impl Log {
         // A flood of tiny records ends segments early, and must not use up the limit with empty room.
         let shrink_to = (used_bytes < sealed.base.size / 4 * 3).then_some(used_bytes);
         let size = shrink_to.unwrap_or(sealed.base.size.max(used_bytes));
-        self.sealed_sizes.push_back(size);
-        self.sealed_bytes += size;
+        self.sealed_sizes.push(size);
         self.keeper.assign(Chore::Close { segment, extent: sealed.extent(), index, shrink_to });
     }
 
@@ -335,7 +331,10 @@ impl Log {
         let newest_bytes =
             self.newest.as_ref().map_or(0, |newest| newest.base.size.max(newest.used_bytes()));
         let segment_bytes = self.options.segment_bytes;
-        BLOCK_BYTES as u64 + self.sealed_bytes + newest_bytes.max(segment_bytes) + segment_bytes
+        BLOCK_BYTES as u64
+            + self.sealed_sizes.total()
+            + newest_bytes.max(segment_bytes)
+            + segment_bytes
     }
 
     fn is_over_limit(&self) -> bool {
@@ -356,8 +355,7 @@ impl Log {
         if segments.is_empty() {
             return Ok(());
         }
-        self.sealed_bytes -=
-            self.sealed_sizes.drain(..(segments.end - segments.start) as usize).sum::<u64>();
+        self.sealed_sizes.trim_to(segments.end);
         self.reader.trim_to(segments.end);
         let reuse =
             self.spare == SparePlan::Nothing && self.starting_file.is_none() && !self.out_of_room;

@@ -54,8 +54,8 @@ impl Disk for Metered<SimDisk> {
     fn folder(&self) -> &Path {
         self.0.folder()
     }
-    fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.0.list()
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.0.list(visit)
     }
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(Metered(self.0.open(name)?, self.1.clone())))

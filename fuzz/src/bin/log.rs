@@ -67,7 +67,8 @@ libfuzzer_sys::fuzz_target!(|damages: Vec<Damage>| {
     let (snapshot, written) = &*WRITTEN;
     let disk = SimDisk::new(2);
     disk.rollback(snapshot);
-    let names: Vec<_> = disk.list().unwrap().into_iter().map(|(name, _)| name).collect();
+    let mut names = Vec::new();
+    disk.list(&mut |name| names.push(name.to_owned())).unwrap();
     damages.into_iter().take(6).for_each(|damage| _ = inflict(damage, &disk, &names));
 
     let offline = LogReader::open(Arc::new(disk.clone())).map(|log| read_all(&log));

@@ -7,9 +7,11 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use keelway_node::settings::Size;
 use keelway_node::{Settings, SettingsArgs};
 use keelway_signature::Keypair;
 
+use super::log_room::{describe_cover, room_bytes};
 use super::quoted;
 
 const CONFIG_NAME: &str = "keelway.toml";
@@ -31,6 +33,7 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
         config.display()
     );
 
+    let has_log_limit = settings.is_given("log-limit");
     let (mut settings, mut missing) = settings.load_partial()?;
     make_paths_absolute(&mut settings)?;
     // The paths chosen here are relative to the config, so the folder can be moved.
@@ -41,6 +44,11 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     }
     if settings.data_dir.as_os_str().is_empty() {
         settings.data_dir = "data".into();
+    }
+    if !has_log_limit {
+        let data_dir = folder.join(&settings.data_dir);
+        let room = room_bytes(&data_dir).with_context(|| format!("folder {}", data_dir.display()));
+        settings.log_limit = log_limit_for(room?);
     }
     missing.retain(|name| !["schedule", "data-dir"].contains(name));
     let identity = folder.join(settings.identity.get_or_insert_with(|| "identity.json".into()));
@@ -60,6 +68,12 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     let mut out = io::stdout().lock();
     writeln!(out, "Wrote {}", config.display())?;
     writeln!(out, "{} {}", if kept_key { "Kept " } else { "Wrote" }, identity.display())?;
+    writeln!(
+        out,
+        "\nA log-limit of {} {}.",
+        settings.log_limit,
+        describe_cover(settings.log_limit.0)
+    )?;
     writeln!(out, "\nIdentity, for peer lists: {public}\n\nNext:")?;
     if !missing.is_empty() {
         writeln!(out, "  set {} in the config", missing.join(" and "))?;
@@ -70,6 +84,14 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     }
     writeln!(out, "  keelway doctor --config {0}\n  keelway run --config {0}", quoted(&config))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Half of the room, since a validator's own ledger often shares the disk, as a round number.
+fn log_limit_for(room_bytes: u64) -> Size {
+    match (room_bytes / 2) >> 20 {
+        mib @ 1024.. => Size::mib(mib / 1024 * 1024),
+        mib => Size::mib(mib.max(1)),
+    }
 }
 
 /// A flag's path starts at the working folder, but the same text in the config would start there.

@@ -13,6 +13,7 @@ mod findings;
 mod history;
 mod init;
 mod log;
+mod log_room;
 mod node;
 mod peers;
 mod playback;

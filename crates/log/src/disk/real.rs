@@ -105,20 +105,15 @@ impl Disk for RealDisk {
         &self.path
     }
 
-    fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        let mut files = Vec::new();
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
         for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            match entry.metadata() {
-                Ok(metadata) => {
-                    files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()))
-                }
-                // A running node has just trimmed it.
-                Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
-                Err(cause) => return Err(cause),
-            }
+            visit(&entry?.file_name().to_string_lossy());
         }
-        Ok(files)
+        Ok(())
+    }
+
+    fn size_of(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.path.join(name))?.len())
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {

@@ -338,15 +338,11 @@ impl Disk for SimDisk {
         Path::new("simulated")
     }
 
-    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
         let state = self.0.lock();
         state.alive()?;
-        let held = &state.held;
-        Ok(held
-            .names
-            .iter()
-            .map(|(name, file)| (name.clone(), held.files[file].bytes.len() as u64))
-            .collect())
+        state.held.names.keys().for_each(|name| visit(name));
+        Ok(())
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {

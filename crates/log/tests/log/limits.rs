@@ -184,3 +184,23 @@ fn a_removal_that_finds_the_disk_full_leaves_no_gap() {
     model.check(&open(&disk).unwrap().reader());
     assert!(disk.used_bytes() <= TINY.limit_bytes);
 }
+
+#[test]
+fn a_log_of_more_segments_than_a_start_measures_still_comes_to_its_size() {
+    let disk = SimDisk::new(3).with_threads(Default::default);
+    let options = Options { limit_bytes: 1 << 30, segment_bytes: 8 << 10, ..TINY };
+    let mut log = Log::open(Arc::new(disk.clone()), options).unwrap();
+    for _ in 0..3000 {
+        log.start_segment("checkpoint".into());
+        log.commit().unwrap();
+    }
+    let size = log.reserved_bytes();
+    drop(log);
+    let log = Log::open(Arc::new(disk), Options { limit_bytes: size - 1, ..options }).unwrap();
+    let since = std::time::Instant::now();
+    while log.segment_to_trim().is_none() {
+        assert!(since.elapsed().as_secs() < 60, "{} of {size}", log.reserved_bytes());
+        std::thread::yield_now();
+    }
+    assert_eq!((log.segment_to_trim(), log.reserved_bytes()), (Some(0), size));
+}

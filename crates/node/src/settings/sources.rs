@@ -35,6 +35,12 @@ impl SettingsArgs {
         })
     }
 
+    /// Whether a flag or the file sets this, even if only to its default.
+    pub fn is_given(&self, name: &str) -> bool {
+        let file = self.config().and_then(|path| read_file(path).ok());
+        self.has_flag(name) || file.is_some_and(|(_, in_file)| in_file.contains_key(name))
+    }
+
     fn has_flag(&self, name: &str) -> bool {
         self.0.try_contains_id(&name.replace('-', "_")).unwrap_or(false)
     }

@@ -1,19 +1,19 @@
 //! Checks of the disk under the data folder, which need not exist yet.
 
-use std::fs;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use keelway_node::Settings;
-use rustix::fs::{statfs, statvfs};
+use rustix::fs::statfs;
 
 use crate::commands::findings::Finding;
+use crate::commands::log_room::{
+    FULL_LOAD_BYTES_PER_S, describe_cover, nearest_existing, room_bytes,
+};
 use crate::commands::{quoted, units};
 
-/// What 40 MB blocks put into the log.
-const FULL_LOAD_BYTES_PER_S: f64 = 100e6;
 /// A commit of 5 ms at full load.
 const PROBE_WRITE_BYTES: usize = 500_000;
 const PROBE_WRITES: usize = 200;
@@ -25,14 +25,16 @@ const MAX_SYNC_P99: Duration = Duration::from_millis(20);
 
 pub fn room(settings: &Settings) -> Finding {
     let folder = nearest_existing(&settings.data_dir);
-    let free = match statvfs(folder) {
-        Ok(disk) => disk.f_bavail * disk.f_frsize,
-        Err(error) => return unusable("disk_room", &settings.data_dir, error.into()),
+    let room = match room_bytes(&settings.data_dir) {
+        Ok(room) => room,
+        Err(error) => return unusable("disk_room", &settings.data_dir, error),
     };
-    let room = free + bytes_under(&settings.data_dir);
     let detail = format!("{} for a log of {}", units::bytes(room), settings.log_limit);
     if room >= settings.log_limit.0 {
-        return Finding::ok("disk_room", detail);
+        return Finding::ok(
+            "disk_room",
+            format!("{detail}, which {}", describe_cover(settings.log_limit.0)),
+        );
     }
     let more = units::bytes(settings.log_limit.0 - room);
     let mut fix = format!("free {more} on the disk of {}", folder.display());
@@ -96,21 +98,6 @@ fn unusable(name: &'static str, data_dir: &Path, error: io::Error) -> Finding {
         _ => "set data-dir to a folder that can be written".into(),
     };
     Finding::fail(name, format!("can't write in {}: {error}", data_dir.display()), fix)
-}
-
-fn nearest_existing(path: &Path) -> &Path {
-    path.ancestors().find(|folder| folder.exists()).unwrap_or(Path::new("."))
-}
-
-/// Room that the log has already taken counts as its own.
-fn bytes_under(folder: &Path) -> u64 {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(inner) if inner.is_dir() => bytes_under(&entry.path()),
-        Ok(file) => file.blocks() * 512,
-        Err(_) => 0,
-    };
-    entries.map(size).sum()
 }
 
 #[cfg(test)]

@@ -19,10 +19,10 @@ use crate::counters::Counter;
 use crate::duty::WIRE_BYTES;
 
 /// By then the receivers have asked for repair.
-const MAX_WAIT: Duration = Duration::from_secs(2);
+pub const MAX_WAIT: Duration = Duration::from_secs(2);
 const FRAGMENTS_PER_ROUND: usize = 512;
 /// A round takes about this long at most, so that the fair queue decides what goes next.
-const LONGEST_ROUND: Duration = Duration::from_millis(25);
+pub const LONGEST_ROUND: Duration = Duration::from_millis(25);
 /// A helper is woken for each so much of a round's cost: about a millisecond of CPU.
 const COST_PER_THREAD: usize = 400;
 /// How often an idle member looks for a coming slot of its own.

@@ -4,6 +4,7 @@
 //! counted and left to the erasure code and to repair.
 
 mod dispatch;
+mod echoes;
 mod liveness;
 mod outlet;
 mod permit;
@@ -23,7 +24,8 @@ use keelway_signature::PublicKey;
 use parking_lot::{Condvar, Mutex};
 
 use self::dispatch::Dispatcher;
-pub use self::dispatch::batching_wait;
+pub use self::dispatch::{LONGEST_ROUND, MAX_WAIT, batching_wait};
+pub use self::echoes::{ECHO_WAIT, Echoes};
 pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe, is_probe};
 use self::outlet::Outlet;
 use self::round::Round;

@@ -99,6 +99,18 @@ impl Routes {
         })
     }
 
+    /// Where the leader's node sends a fragment that did not come back. It takes two substitutes,
+    /// as they may withhold it too. In a small cluster all can repair from the leader instead.
+    pub fn second_hops(&self, id: FragmentId, is_dead: &dyn Fn(&PublicKey) -> bool) -> Vec<Hop> {
+        let Some((list, me)) = self.member().filter(|_| self.members(id.slot) > FEW_MEMBERS) else {
+            return Vec::new();
+        };
+        let tried = self.first_hop(id, Some(is_dead));
+        let is_new = |peer| ![Hop::Relay(peer), Hop::Substitute(peer)].map(Some).contains(&tried);
+        let suits = |&peer: &_| peer != me && is_new(peer) && !is_dead(&list.peer(peer).identity);
+        list.tree(id.slot).substitutes(id).filter(suits).take(2).map(Hop::Substitute).collect()
+    }
+
     /// Appends the addresses that `fragment` goes to when no substitute is named. `is_own` says
     /// that the host submitted its slot, so that this node must start it on its way.
     pub fn addresses(&self, fragment: &Relayed, is_own: bool, tip: u64, out: &mut Vec<SocketAddr>) {

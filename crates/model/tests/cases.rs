@@ -1,0 +1,35 @@
+//! The model on a small cluster: it must agree with arithmetic, and hold the relay to its promises.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+fn model(arguments: &str) -> Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelway-model"));
+    let output = command.args(arguments.split(' ')).args(["--blocks", "10"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn number(report: &Value, path: &str) -> f64 {
+    report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("{path} in {report}"))
+}
+
+#[test]
+fn one_set_takes_one_more_leg_and_half_of_a_relays_round() {
+    let report = model(
+        "calm --nodes 1000 --block-bytes 1kB --sites 40,40,40,40 --upload 100Mbit --loss 0 --check-ms 0 --log-ms 0",
+    );
+    let [round, leader] = [1000.0, 64.0].map(|datagrams| datagrams * 1314.0 * 8.0 / 1e5);
+    let expected = 20.0 + (round + leader) / 2.0 + 0.8;
+    assert!((number(&report, "/tree/ms/p50") - expected).abs() < 4.0, "{expected}: {report}");
+}
+
+#[test]
+fn substitutes_carry_every_block_when_two_fifths_of_the_stake_is_dead() {
+    let report = model("forty-crashes --nodes 300 --block-bytes 8MB");
+    assert_eq!(number(&report, "/calm/missing") + number(&report, "/calm/repaired"), 0.0);
+    let [calm, faulty] =
+        ["calm", "faulty"].map(|it| number(&report, &format!("/{it}/later_ms/p99")));
+    assert!(faulty < calm + 50.0, "{report}");
+}

@@ -95,11 +95,14 @@ impl Leader {
 impl<'a> Spread<'a> {
     pub fn new(run: &'a Run<'a>) -> Self {
         let leaders: Vec<_> = (0..run.leaders.len()).map(|slot| Leader::new(run, slot)).collect();
-        let mut spread = Self { run, broadcasts: Vec::new(), groups: 1 };
+        let mut spread =
+            Self { run, broadcasts: Vec::new(), groups: run.network.list.tree(0).groups() };
         leaders.iter().enumerate().for_each(|(slot, leader)| spread.send_block(slot, leader));
         spread.queue_on_uplinks();
-        spread.relay_recovered();
-        spread.queue_on_uplinks();
+        for _ in 0..3 {
+            spread.relay_recovered();
+            spread.queue_on_uplinks();
+        }
         leaders.iter().enumerate().for_each(|(slot, leader)| spread.resend(slot, leader));
         spread.queue_on_uplinks();
         spread
@@ -127,7 +130,18 @@ impl<'a> Spread<'a> {
                 let (id, at) = (self.id(set, position), free_at + position as f32 * per_fragment);
                 let relay = leader.receiver(leader.routes.first_hop(id, Some(&leader.is_dead(at))));
                 let first = self.carry(self.broadcasts.len() as u64, leader.node, relay, at);
-                self.broadcasts.push(first);
+                let tree = run.network.list.tree(0);
+                for group in 0..self.groups {
+                    // The first relay's sends to the others skip its queue, which flatters two hops.
+                    let to = tree.relay_of(group, id).map_or(relay, usize::from);
+                    let second =
+                        self.carry(mix(self.broadcasts.len() as u64, 6), relay, to, first.held_at);
+                    self.broadcasts.push(if group == tree.first_group(id) {
+                        first
+                    } else {
+                        second
+                    });
+                }
             }
             free_at += POSITIONS as f32 * per_fragment;
         }
@@ -139,7 +153,9 @@ impl<'a> Spread<'a> {
             let Broadcast { relay, held_at, .. } = self.broadcasts[at];
             let (set, position) = (at / self.groups / POSITIONS, at / self.groups % POSITIONS);
             let tree = self.run.network.list.tree(0);
-            if held_at == NEVER && tree.first_hop(self.id(set, position)) == Some(relay) {
+            if held_at == NEVER
+                && tree.relay_of(at % self.groups, self.id(set, position)) == Some(relay)
+            {
                 let recovered = self.recovered_at(set, relay.into()) + self.run.check_ms;
                 if !self.run.is_silent(relay.into(), recovered) {
                     self.broadcasts[at].held_at = recovered;
@@ -152,7 +168,7 @@ impl<'a> Spread<'a> {
     /// after its first are left out.
     fn resend(&mut self, slot: usize, leader: &Leader) {
         let (run, mut echoes) = (self.run, Echoes::default());
-        for set in run.sets_of(slot).filter(|_| run.resends) {
+        for set in run.sets_of(slot).filter(|_| run.resends && self.groups == 1) {
             let (key, sent) = (SetKey { slot: slot as u64, index: set as u32 }, run.sent_at(set));
             let (positions, now) = (0..POSITIONS as u8, sent + millis(ECHO_WAIT));
             positions

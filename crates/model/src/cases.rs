@@ -143,7 +143,6 @@ impl Case {
             fault: Fault::None,
             check_ms: options.check_ms,
             log_ms: options.log_ms,
-            resends: std::env::var_os("NO_RESEND").is_none(),
         };
         let mut report = match self {
             Self::Calm => calm(&run),

@@ -95,7 +95,6 @@ struct Run<'a> {
     fault: Fault,
     check_ms: f32,
     log_ms: f32,
-    resends: bool,
 }
 
 impl Run<'_> {

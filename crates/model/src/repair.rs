@@ -188,7 +188,7 @@ impl World<'_> {
             let partial = |&(set, _): &(usize, _)| {
                 ((set % run.sets * K) as u32, self.spread.held(set, node, now))
             };
-            let partial_sets = lacking.map(partial).filter(|set| set.1.len() > 0).collect();
+            let partial_sets = lacking.map(partial).filter(|set| !set.1.is_empty()).collect();
             (
                 slot as u64,
                 SlotView {

@@ -29,9 +29,8 @@ struct Broadcast {
 /// When each fragment of each set reaches each node. Sets are numbered across all blocks.
 pub struct Spread<'a> {
     run: &'a Run<'a>,
-    /// By set, position and group.
+    /// By set and position.
     broadcasts: Vec<Broadcast>,
-    groups: usize,
 }
 
 fn wire_ms(datagrams: usize, upload: Upload) -> f32 {
@@ -95,14 +94,11 @@ impl Leader {
 impl<'a> Spread<'a> {
     pub fn new(run: &'a Run<'a>) -> Self {
         let leaders: Vec<_> = (0..run.leaders.len()).map(|slot| Leader::new(run, slot)).collect();
-        let mut spread =
-            Self { run, broadcasts: Vec::new(), groups: run.network.list.tree(0).groups() };
+        let mut spread = Self { run, broadcasts: Vec::new() };
         leaders.iter().enumerate().for_each(|(slot, leader)| spread.send_block(slot, leader));
         spread.queue_on_uplinks();
-        for _ in 0..3 {
-            spread.relay_recovered();
-            spread.queue_on_uplinks();
-        }
+        spread.relay_recovered();
+        spread.queue_on_uplinks();
         leaders.iter().enumerate().for_each(|(slot, leader)| spread.resend(slot, leader));
         spread.queue_on_uplinks();
         spread
@@ -129,19 +125,12 @@ impl<'a> Spread<'a> {
             for position in 0..POSITIONS {
                 let (id, at) = (self.id(set, position), free_at + position as f32 * per_fragment);
                 let relay = leader.receiver(leader.routes.first_hop(id, Some(&leader.is_dead(at))));
-                let first = self.carry(self.broadcasts.len() as u64, leader.node, relay, at);
-                let tree = run.network.list.tree(0);
-                for group in 0..self.groups {
-                    // The first relay's sends to the others skip its queue, which flatters two hops.
-                    let to = tree.relay_of(group, id).map_or(relay, usize::from);
-                    let second =
-                        self.carry(mix(self.broadcasts.len() as u64, 6), relay, to, first.held_at);
-                    self.broadcasts.push(if group == tree.first_group(id) {
-                        first
-                    } else {
-                        second
-                    });
-                }
+                self.broadcasts.push(self.carry(
+                    self.broadcasts.len() as u64,
+                    leader.node,
+                    relay,
+                    at,
+                ));
             }
             free_at += POSITIONS as f32 * per_fragment;
         }
@@ -151,11 +140,9 @@ impl<'a> Spread<'a> {
     fn relay_recovered(&mut self) {
         for at in 0..self.broadcasts.len() {
             let Broadcast { relay, held_at, .. } = self.broadcasts[at];
-            let (set, position) = (at / self.groups / POSITIONS, at / self.groups % POSITIONS);
+            let (set, position) = (at / POSITIONS, at % POSITIONS);
             let tree = self.run.network.list.tree(0);
-            if held_at == NEVER
-                && tree.relay_of(at % self.groups, self.id(set, position)) == Some(relay)
-            {
+            if held_at == NEVER && tree.first_hop(self.id(set, position)) == Some(relay) {
                 let recovered = self.recovered_at(set, relay.into()) + self.run.check_ms;
                 if !self.run.is_silent(relay.into(), recovered) {
                     self.broadcasts[at].held_at = recovered;
@@ -168,7 +155,7 @@ impl<'a> Spread<'a> {
     /// after its first are left out.
     fn resend(&mut self, slot: usize, leader: &Leader) {
         let (run, mut echoes) = (self.run, Echoes::default());
-        for set in run.sets_of(slot).filter(|_| run.resends && self.groups == 1) {
+        for set in run.sets_of(slot) {
             let (key, sent) = (SetKey { slot: slot as u64, index: set as u32 }, run.sent_at(set));
             let (positions, now) = (0..POSITIONS as u8, sent + millis(ECHO_WAIT));
             positions
@@ -177,7 +164,7 @@ impl<'a> Spread<'a> {
             let is_back = |&it: &u8| self.arrival(set, it.into(), leader.node) < now;
             positions.filter(is_back).for_each(|position| echoes.on_echo(key, position));
             for position in echoes.due(ECHO_WAIT).into_iter().map(usize::from) {
-                let at = (set * POSITIONS + position) * self.groups;
+                let at = set * POSITIONS + position;
                 for hop in leader.routes.second_hops(self.id(set, position), &leader.is_dead(now)) {
                     let again =
                         self.carry(mix(at as u64, 1), leader.node, leader.receiver(Some(hop)), now);
@@ -201,14 +188,13 @@ impl<'a> Spread<'a> {
                 it.relay,
             ));
         }
-        let (wait, audience) =
-            (millis(batching_wait(nodes.len())), nodes.len().div_ceil(self.groups));
+        let wait = millis(batching_wait(nodes.len()));
         for mut held in by_machine {
             held.sort_unstable();
             let (mut waiting, mut free_at) = (VecDeque::from(held), 0f32);
             while let Some(&(first, number, relay)) = waiting.front() {
                 let starts_at = free_at.max(f32::from_bits(first) + wait);
-                let copy_ms = wire_ms(audience, nodes[usize::from(relay)].upload);
+                let copy_ms = wire_ms(nodes.len() - 1, nodes[usize::from(relay)].upload);
                 let most = ((millis(LONGEST_ROUND) / copy_ms) as usize).max(1);
                 let is_ready =
                     |it: &&(u32, _, _)| f32::from_bits(it.0) <= starts_at && it.2 == relay;
@@ -228,8 +214,7 @@ impl<'a> Spread<'a> {
     }
 
     fn arrival(&self, set: usize, position: usize, node: usize) -> f32 {
-        let (network, at) =
-            (self.run.network, (set * POSITIONS + position) * self.groups + node % self.groups);
+        let (network, at) = (self.run.network, set * POSITIONS + position);
         let (it, count) = (self.broadcasts[at], network.nodes.len());
         if usize::from(it.relay) == node {
             return it.held_at;
@@ -257,23 +242,20 @@ impl<'a> Spread<'a> {
         let slack = if network.has_reordering() { REORDER_MS } else { 0.0 };
         for set in run.sets_of(slot).rev() {
             // Nobody in a place has the set later than this, so most sets need no closer look.
-            let latest = |(place, group): (usize, usize)| {
+            let latest = |place: usize| {
                 let mut times: [f32; POSITIONS] = std::array::from_fn(|position| {
-                    let it = self.broadcasts[(set * POSITIONS + position) * self.groups + group];
+                    let it = self.broadcasts[set * POSITIONS + position];
                     let way = network.delays[network.nodes[usize::from(it.relay)].place][place];
                     it.starts_at + it.per_member * network.nodes.len() as f32 + way + slack
                 });
                 nth(&mut times, K + network.most_lost())
             };
-            let pairs = (0..network.delays.len())
-                .flat_map(|place| (0..self.groups).map(move |it| (place, it)));
-            let latest: Vec<_> = pairs.map(latest).collect();
+            let latest: Vec<_> = (0..network.delays.len()).map(latest).collect();
             for (node, (done_at, late)) in nodes.iter_mut().enumerate() {
                 let due = run.sent_at(set) + network.delay(run.leaders[slot], node) + late_ms;
                 if !run.faulty[node]
                     && node != run.leaders[slot]
-                    && latest[network.nodes[node].place * self.groups + node % self.groups]
-                        > done_at.min(due)
+                    && latest[network.nodes[node].place] > done_at.min(due)
                 {
                     match self.recovered_at(set, node) {
                         at if at > due => late.push((set, at)),

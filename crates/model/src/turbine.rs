@@ -46,8 +46,7 @@ fn set(run: &Run, shuffles: &[Shuffle], set: usize) -> Vec<f32> {
     let mut recovered = vec![NEVER; network.nodes.len()];
     let mut arrivals = vec![[NEVER; POSITIONS]; network.nodes.len()];
     for _ in 0..PASSES {
-        for position in 0..POSITIONS {
-            let packet = (set * POSITIONS + position) as u64;
+        for (position, packet) in (0..POSITIONS).zip((set * POSITIONS) as u64..) {
             for &(node, parent) in &shuffles[mix(packet, 3) as usize % SHUFFLES] {
                 let [node, parent] = [node, parent].map(usize::from);
                 let (from, at) = match node == parent {

@@ -14,9 +14,6 @@ use crate::list::{Peer, PeerIndex};
 /// How many members the leader may choose from when a relay is dead.
 pub const SUBSTITUTES: u64 = 4;
 
-/// The most members that one relay serves.
-const FAN_OUT: usize = 200;
-
 /// The data indices of a run: four 32:32 sets.
 const RUN_INDICES: u32 = 128;
 /// Below this index a run is one such set, so that a small block is shared among more relays.
@@ -115,38 +112,9 @@ impl Tree {
 
     /// Appends the members to which `node` passes `fragment`, unless it is named a substitute.
     pub fn children(&self, node: PeerIndex, fragment: FragmentId, out: &mut Vec<PeerIndex>) {
-        for group in 0..self.groups() {
-            match self.relay_of(group, fragment) {
-                Some(relay) if relay == node => {
-                    out.extend(self.group(group).filter(|&it| it != node))
-                }
-                relay if self.first_hop(fragment) == Some(node) => out.extend(relay),
-                _ => {}
-            }
+        if self.first_hop(fragment) == Some(node) {
+            out.extend(self.members.iter().filter(|&&member| member != node));
         }
-    }
-
-    /// How many groups the members are cut into.
-    pub fn groups(&self) -> usize {
-        self.members.len().div_ceil(FAN_OUT).max(1)
-    }
-
-    /// The members of one group.
-    pub fn group(&self, group: usize) -> impl Iterator<Item = PeerIndex> {
-        self.members.iter().copied().filter(move |&it| usize::from(it) % self.groups() == group)
-    }
-
-    /// The group that the first relay serves itself. It sends to the relays of the others.
-    pub fn first_group(&self, fragment: FragmentId) -> usize {
-        (split_mix(fragment.place()) % self.groups() as u64) as usize
-    }
-
-    /// The member that sends `fragment` to `group`.
-    pub fn relay_of(&self, group: usize, fragment: FragmentId) -> Option<PeerIndex> {
-        if group == self.first_group(fragment) {
-            return self.first_hop(fragment);
-        }
-        self.member_at(&self.relay_ends, fragment.place().wrapping_add(split_mix(group as u64)))
     }
 
     /// A member drawn by its stake as capped for duty. `random` is uniform over all `u64`.

@@ -92,8 +92,7 @@ impl<S: Slots> Dispatcher<S> {
     fn take(&self, routes: &Routes, tip: u64, now: Duration) -> Vec<Relayed> {
         let copy_bits = routes.members(tip).max(1) as u64 * WIRE_BYTES * 8;
         let bits = (routes.upload().bits_per_s() as f64 * LONGEST_ROUND.as_secs_f64()) as u64;
-        let mut copies_left =
-            (bits / copy_bits).max(1) * routes.members(tip).div_ceil(200).max(1) as u64;
+        let mut copies_left = (bits / copy_bits).max(1);
         let (mut queue, mut fragments) = (self.shared.queue.lock(), Vec::new());
         queue.fragments.set_tip(tip);
         if queue.due_at.is_none_or(|due_at| now < due_at) {
@@ -118,11 +117,7 @@ impl<S: Slots> Dispatcher<S> {
     fn plan(&mut self, routes: &Routes, fragments: &[Relayed], tip: u64) -> Round {
         let mut hops = BTreeMap::<_, Vec<_>>::new();
         for fragment in fragments.iter().filter(|fragment| is_fresh(fragment, tip)) {
-            let onward = match self.hop(routes, fragment) {
-                Some(Hop::Members) => routes.onward(fragment_id(fragment.key, fragment.position)),
-                other => other.into_iter().collect(),
-            };
-            for hop in onward {
+            if let Some(hop) = self.hop(routes, fragment) {
                 hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
             }
         }

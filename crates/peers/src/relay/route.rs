@@ -27,8 +27,6 @@ pub enum Hop {
     Substitute(PeerIndex),
     /// To every other member.
     Members,
-    /// To the other members of one group.
-    Group(usize),
 }
 
 /// One node's place in the tree, and its extra addresses. It is cheap to make.
@@ -144,30 +142,13 @@ impl Routes {
         let peers = match &hop {
             Hop::Relay(peer) | Hop::Substitute(peer) => std::slice::from_ref(peer),
             Hop::Members => list.tree(slot).members(),
-            Hop::Group(group) => &list.tree(slot).group(*group).collect::<Vec<_>>(),
         };
         let others = peers.iter().filter(|&&peer| Some(peer) != self.me);
         others.map(|&peer| list.peer(peer).address).filter(|&to| to != Peer::UNKNOWN).collect()
     }
 
     pub(super) fn relays(&self, id: FragmentId) -> bool {
-        self.member().is_some_and(|(list, me)| {
-            let tree = list.tree(id.slot);
-            (0..tree.groups()).any(|group| tree.relay_of(group, id) == Some(me))
-        })
-    }
-
-    /// What [`Hop::Members`] comes to when there are several groups.
-    pub(super) fn onward(&self, id: FragmentId) -> Vec<Hop> {
-        let Some((list, me)) = self.member() else { return Vec::new() };
-        let tree = list.tree(id.slot);
-        let is_first = tree.first_hop(id) == Some(me) || !self.relays(id);
-        let hop = |group| match tree.relay_of(group, id)? {
-            relay if relay == me => Some(Hop::Group(group)),
-            _ if is_first && group == tree.first_group(id) => Some(Hop::Group(group)),
-            relay => is_first.then_some(Hop::Relay(relay)),
-        };
-        (0..tree.groups()).filter_map(hop).collect()
+        self.member().is_some_and(|(list, me)| list.tree(id.slot).first_hop(id) == Some(me))
     }
 
     pub(super) fn members(&self, slot: u64) -> usize {

@@ -12,6 +12,7 @@ tests:
       - {series: keelway_uptime_seconds, values: 9000+15x40 _ 0+15x40}
       - {series: keelway_blocks_total, values: 9000+37x40 _ 0+37x40}
       - {series: keelway_lag_slots, values: 1x40 _ 70 20 1x38}
+      - {series: keelway_consumer_lag_seconds, values: 0x40 _ 40 20 0x38}
       - {series: keelway_disk_stalled, values: 0x80}
       - {series: keelway_schedule_slots_left, values: 400000-37x80}
       - {series: keelway_log_kept_seconds, values: 160x80}
@@ -47,6 +48,10 @@ tests:
       - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="0.05"}', values: 0+980x80}
       - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="0.1"}', values: 0+1000x80}
       - {series: 'keelway_log_latency_seconds_bucket{instance="SlowLog", le="+Inf"}', values: 0+1000x80}
+      - {series: 'keelway_delivery_latency_seconds_bucket{instance="SlowDelivery", le="0.05"}', values: 0+980x80}
+      - {series: 'keelway_delivery_latency_seconds_bucket{instance="SlowDelivery", le="0.1"}', values: 0+1000x80}
+      - {series: 'keelway_delivery_latency_seconds_bucket{instance="SlowDelivery", le="+Inf"}', values: 0+1000x80}
+      - {series: 'keelway_consumer_lag_seconds{instance="ConsumerBehind", consumer="validator"}', values: 0+15x80}
       - {series: 'keelway_packets_total{instance="Overloaded", outcome="turned_away"}', values: 0+9x80}
       - {series: 'keelway_dropped_sets_total{instance="MemoryPressure", reason="pressure"}', values: 0+9x80}
       - {series: 'keelway_abandoned_slots_total{instance="SlotsExpiring", reason="expired"}', values: 0+3x80}
@@ -72,6 +77,8 @@ tests:
           - {labels: '{alertname="KeelwayScheduleEnding", instance="ScheduleEnding"}', value: 1}
           - {labels: '{alertname="KeelwayLagging", instance="Lagging"}', value: 1}
           - {labels: '{alertname="KeelwaySlowLog", instance="SlowLog"}', value: 1}
+          - {labels: '{alertname="KeelwaySlowDelivery", instance="SlowDelivery"}', value: 1}
+          - {labels: '{alertname="KeelwayConsumerBehind", instance="ConsumerBehind"}', value: 1}
           - {labels: '{alertname="KeelwayOverloaded", instance="Overloaded"}', value: 1}
           - {labels: '{alertname="KeelwayMemoryPressure", instance="MemoryPressure"}', value: 1}
           - {labels: '{alertname="KeelwaySlotsExpiring", instance="SlotsExpiring"}', value: 1}

@@ -28,7 +28,7 @@ groups:
         expr: max_over_time(keelway_disk_stalled[1m]) == 1
         labels: {severity: page}
         annotations:
-          summary: A full disk stops the log. Free some room, and the node goes on by itself.
+          summary: A full or hanging disk stops the log. `keelway status` says which.
 
       - alert: KeelwayScheduleEnding
         expr: keelway_schedule_slots_left < 18000
@@ -50,6 +50,20 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: Sets take over 50 ms at p99 to become durable. Run `keelway doctor`.
+
+      - alert: KeelwaySlowDelivery
+        expr: histogram_quantile(0.99, rate(keelway_delivery_latency_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: Ranges take over 50 ms at p99 to reach consumers. `keelway status` shows each one's lag.
+
+      - alert: KeelwayConsumerBehind
+        expr: keelway_consumer_lag_seconds > 5
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: A consumer is over 5 s behind. It loses its place once the log is trimmed past it.
 
       - alert: KeelwayOverloaded
         expr: |

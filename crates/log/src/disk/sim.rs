@@ -137,6 +137,8 @@ struct State {
     capacity_bytes: Option<u64>,
     size_bytes: Option<u64>,
     refuses_name_changes: bool,
+    refuses_opens: bool,
+    hangs: bool,
     /// From [`SimDisk::with_threads`].
     clock: Option<Box<dyn FnMut() -> Duration + Send>>,
 }
@@ -206,6 +208,8 @@ impl SimDisk {
             capacity_bytes: None,
             size_bytes: None,
             refuses_name_changes: false,
+            refuses_opens: false,
+            hangs: false,
             clock: None,
         })))
     }
@@ -282,6 +286,16 @@ impl SimDisk {
         self.0.lock().refuses_name_changes = refuses;
     }
 
+    /// Has opening a file fail, as when the process or the system is out of descriptors.
+    pub fn refuse_opens(&self, refuses: bool) {
+        self.0.lock().refuses_opens = refuses;
+    }
+
+    /// Makes each durable write wait until another thread ends this.
+    pub fn hang(&self, hangs: bool) {
+        self.0.lock().hangs = hangs;
+    }
+
     /// The length of all files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
@@ -348,6 +362,9 @@ impl Disk for SimDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let state = self.0.lock();
         state.alive()?;
+        if state.refuses_opens {
+            return Err(rustix::io::Errno::MFILE.into());
+        }
         Ok(Arc::new(SimFile { disk: self.clone(), file: state.named(name)?, boot: state.boot }))
     }
 
@@ -465,6 +482,9 @@ impl DiskFile for SimFile {
     }
 
     fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
+        while self.disk.0.lock().hangs {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         self.write(offset, blocks)?;
         let start = offset as usize;
         self.sync_with(|contents| contents.sync_range(start..start + blocks.len()))

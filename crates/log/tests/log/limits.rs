@@ -117,6 +117,21 @@ fn a_program_that_takes_all_free_room_gets_half_the_log_at_most() {
 }
 
 #[test]
+fn a_lack_of_descriptors_stalls_commits_until_there_are_some() {
+    let (disk, mut model) = (SimDisk::new(3), Model::new(3));
+    let mut log = open(&disk).unwrap();
+    for _ in 0..20 {
+        disk.refuse_opens(true);
+        while model.write(&mut log, 1).is_ok() {}
+        assert!(log.reader().stall().unwrap().to_string().contains("no file descriptor"));
+        disk.refuse_opens(false);
+        model.commit(&mut log).unwrap();
+    }
+    disk.power_loss();
+    model.check(&open(&disk).unwrap().reader());
+}
+
+#[test]
 fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
     let mut log = open(&SimDisk::new(4)).unwrap();
     let blob = bytes::Bytes::from(vec![5; TINY.cache_bytes / 2]);

@@ -17,6 +17,7 @@ const RECENT: Duration = Duration::from_secs(5);
 /// A block that completes this far from its own time, either way, points to the clock.
 const SLOTS_LATE: u64 = 25;
 const SLOTS_EARLY: u64 = 4;
+const CONSUMER_LAG: Duration = Duration::from_secs(5);
 const PEERS_NAMED: usize = 3;
 
 pub fn findings(interval: &Interval) -> Vec<Finding> {
@@ -28,9 +29,13 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         return vec![Finding::fail("no_tip", "the host has set no tip, so no slot is taken", fix)];
     }
     let schedule = findings::schedule(&status.schedule.unwrap_or_default(), tip);
+    if let Some(stall) = stall(status) {
+        // No block completes and packets are turned away, whatever the network does.
+        return vec![schedule, stall];
+    }
     let troubles = [
         not_ready(status),
-        disk_full(status),
+        slow_consumer(status),
         losses(interval),
         repairs(interval),
         reload_refused(status),
@@ -40,9 +45,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
-    let fix = if disk_full(status).is_some() {
-        "free room on the disk first"
-    } else if status.member.as_ref().is_some_and(|member| member.role == "spare") {
+    let fix = if status.member.as_ref().is_some_and(|member| member.role == "spare") {
         "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity`"
     } else {
         "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
@@ -50,9 +53,22 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
     (!status.ready).then(|| Finding::fail("not_ready", &status.not_ready_reason, fix))
 }
 
-fn disk_full(status: &NodeStatus) -> Option<Finding> {
-    let fix = "free room on the data folder's disk; the node goes on by itself";
-    status.log?.disk_stalled.then(|| Finding::fail("disk_full", "nothing is being logged", fix))
+fn stall(status: &NodeStatus) -> Option<Finding> {
+    let log = status.log.filter(|log| log.disk_stalled)?;
+    let (name, fix) = match log.write_hangs {
+        true => ("disk_hangs", "check that disk, and `dmesg`; the node goes on by itself"),
+        false => ("disk_full", "free room, or descriptors; the node goes on by itself"),
+    };
+    Some(Finding::fail(name, format!("nothing is being logged: {}", status.stall_reason), fix))
+}
+
+fn slow_consumer(status: &NodeStatus) -> Option<Finding> {
+    let slowest = status.consumers.iter().max_by_key(|consumer| consumer.lag_ms)?;
+    let lag = Duration::from_millis(slowest.lag_ms);
+    let fix =
+        "unless it is reading a backlog, find what holds it up before the log trims its place";
+    let detail = format!("{} is {} behind", slowest.name, span(lag));
+    (lag > CONSUMER_LAG).then(|| Finding::warn("slow_consumer", detail, fix))
 }
 
 fn losses(interval: &Interval) -> Option<Finding> {

@@ -56,6 +56,14 @@ fn figures(interval: &Interval) -> Vec<String> {
     let newest = newest.map(|(slot, age)| format!(", up to slot {slot}, last {} ago", span(age)));
     let (blocks, newest) = (status.blocks, newest.unwrap_or_default());
     row("blocks", format!("{blocks}{newest}; {subscribers} consumers"));
+    for consumer in &status.consumers {
+        let pid = consumer.pid.map(|pid| format!(" (process {pid})")).unwrap_or_default();
+        let lag = match (consumer.lag_events, Duration::from_millis(consumer.lag_ms)) {
+            (0, _) => "up to date".into(),
+            (events, lag) => format!("{events} events and {} behind", span(lag)),
+        };
+        row("consumer", format!("{}{pid}: {lag}", consumer.name));
+    }
     for (label, counts) in [
         ("abandoned", &status.abandoned),
         ("conflicts", &status.conflicts),
@@ -68,7 +76,12 @@ fn figures(interval: &Interval) -> Vec<String> {
     }
     row(
         "latency",
-        format!("log {}; sync {}", latency(status.log_latency), latency(status.sync_latency)),
+        format!(
+            "delivery {}; log {}; sync {}",
+            latency(status.delivery_latency),
+            latency(status.log_latency),
+            latency(status.sync_latency)
+        ),
     );
     let (held, limit) = (bytes(status.memory_bytes), bytes(status.memory_limit_bytes));
     row("memory", format!("{held} in incomplete sets, limit {limit}"));

@@ -1,4 +1,4 @@
-use keelway_client::proto::{LogStatus, PeerStatus, ScheduleStatus, Window};
+use keelway_client::proto::{ConsumerStatus, LogStatus, PeerStatus, ScheduleStatus, Window};
 
 use super::*;
 
@@ -99,22 +99,32 @@ fn a_flood_beside_honest_traffic_blames_no_setting() {
 
 #[test]
 fn the_nodes_own_troubles_are_added() {
-    let stalled = |status: &mut NodeStatus| {
-        status.log = Some(LogStatus { disk_stalled: true, ..LogStatus::default() });
+    let lagging = |status: &mut NodeStatus| {
+        status.consumers.push(ConsumerStatus { lag_ms: 6000, ..ConsumerStatus::default() });
     };
     let packets = [HONEST, (Outcome::TurnedAway, 5)];
-    assert_eq!(names(&packets, stalled), ["no_blocks", "disk_full", "overloaded"]);
+    assert_eq!(names(&packets, lagging), ["no_blocks", "slow_consumer", "overloaded"]);
 }
 
 #[test]
-fn an_unready_node_is_sent_to_what_holds_it_up() {
-    let fix = |status| {
-        let finding = not_ready(&NodeStatus { ready: false, ..status });
-        serde_json::to_string(&finding).unwrap()
-    };
-    let log = Some(LogStatus { disk_stalled: true, ..LogStatus::default() });
-    assert!(fix(quiet()).contains("TCP ports"));
-    assert!(fix(NodeStatus { log, ..quiet() }).contains("free room"));
+fn a_stalled_disk_is_the_only_cause_named() {
+    for (write_hangs, name) in [(false, "disk_full"), (true, "disk_hangs")] {
+        for packets in [&[][..], &[PROBE], &[HONEST, (Outcome::TurnedAway, 5)]] {
+            let interval = interval(packets, |status| {
+                status.log =
+                    Some(LogStatus { disk_stalled: true, write_hangs, ..LogStatus::default() });
+                (status.ready, status.stall_reason) = (false, "/mnt/x".into());
+            });
+            assert_eq!(names_in(&interval), [name]);
+            assert!(serde_json::to_string(&findings(&interval)).unwrap().contains("/mnt/x"));
+        }
+    }
+}
+
+#[test]
+fn an_unready_node_is_sent_to_its_peers() {
+    let finding = not_ready(&NodeStatus { ready: false, ..quiet() });
+    assert!(serde_json::to_string(&finding).unwrap().contains("TCP ports"));
 }
 
 #[test]

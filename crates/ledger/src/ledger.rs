@@ -122,6 +122,11 @@ impl Ledger {
         self.sequencer.tick(window, now, &mut self.journal);
     }
 
+    /// Gives up on overdue slots, once repair has found that no peer holds them.
+    pub fn give_up(&mut self, slots: &[u64], window: Window, now: Now) {
+        self.sequencer.give_up(slots, window, now, &mut self.journal);
+    }
+
     /// Logs an `overload` event. The caller keeps them to one a second.
     pub fn note_overload(&mut self, socket_drops: u64, turned_away: u64, now: Now) {
         let event = Event::Overload { socket_drops, turned_away };

@@ -19,7 +19,7 @@ const LATE_MS: f32 = 150.0;
 /// Views reach this far back, and the run goes on this long after its last slot.
 const WINDOW_SLOTS: usize = 10;
 /// The least time between two steps that commits cause, as in the node: when fetching, and else.
-const STEP_MS: [f32; 2] = [5.0, 100.0];
+const STEP_MS: [f32; 2] = [5.0, 15.0];
 /// A node that will have nothing to repair is stepped less often, to save time.
 const IDLE_STEP_MS: f32 = 700.0;
 /// TCP sends a lost message again after a round trip and this long.
@@ -127,6 +127,14 @@ impl Store for Log<'_> {
         held.filter(|(_, held)| !held.is_empty() && !world.run.is_silent(node, now)).collect()
     }
 
+    fn newest_block(&self) -> Option<u64> {
+        None
+    }
+
+    fn blocks(&self, _: &[Range<u64>]) -> Answer {
+        Answer::CatchingUp
+    }
+
     fn sets(&self, _: u64, _: Range<u32>) -> Vec<WholeSet> {
         Vec::new()
     }
@@ -189,18 +197,11 @@ impl World<'_> {
                 ((set % run.sets * K) as u32, self.spread.held(set, node, now))
             };
             let partial_sets = lacking.map(partial).filter(|set| !set.1.is_empty()).collect();
-            (
-                slot as u64,
-                SlotView {
-                    ended: holding.id.is_some(),
-                    holding,
-                    partial_sets,
-                    ..SlotView::default()
-                },
-            )
+            (slot as u64, SlotView { ended: holding.id.is_some(), holding, partial_sets })
         };
         let slots = tip.saturating_sub(WINDOW_SLOTS)..(tip + 2).min(self.blocks.len());
-        View { tip: tip as u64, slots: slots.map(slot_view).collect(), ..View::default() }
+        let polled = slots.start as u64..slots.end.max(slots.start) as u64;
+        View { tip: tip as u64, polled, slots: slots.map(slot_view).collect(), ..View::default() }
     }
 
     fn take(&mut self, node: usize, repairer: &mut Repairer, event: Event, now: f32) {

@@ -10,7 +10,7 @@ use keelway_fragment::{PublicKey, Schedule, peek_key};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
 use keelway_reassembly::{
-    Command, Counters, MemoryBudget, Now, Origin, Outcome, Router, TipSource, Window, WindowTracker,
+    Command, Counters, MemoryBudget, Now, Origin, Outcome, Router, Window, WindowTracker,
 };
 use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
@@ -30,7 +30,7 @@ pub struct Core {
     pub settings: Settings,
     pub identity: Option<PublicKey>,
     pub clock: Clock,
-    pub tip: Mutex<Tip>,
+    pub tip: Mutex<WindowTracker>,
     pub schedule: Mutex<Arc<Schedule>>,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
     pub schedule_change: Mutex<()>,
@@ -68,42 +68,22 @@ impl Clock {
     }
 }
 
-/// The window's tracker, and what it was last told.
-pub struct Tip {
-    pub tracker: WindowTracker,
-    pub source: TipSource,
-    /// Whether the host has set the source since the start.
-    pub is_set: bool,
-    pub root: Option<u64>,
-}
-
-impl Tip {
-    /// Whether the window means anything yet.
-    pub fn is_known(&self) -> bool {
-        self.is_set || !matches!(self.source, TipSource::Host { .. })
-    }
-
-    pub fn set_source(&mut self, source: TipSource) {
-        (self.source, self.is_set) = (source, true);
-        self.tracker.set_source(source);
-    }
-
-    pub fn set_root(&mut self, root: Option<u64>) {
-        self.root = root;
-        self.tracker.set_root(root);
-    }
-}
-
 /// What has to hold before consumers are served.
 pub struct Readiness {
     /// Cursors name this run's mark, so it must be durable first.
     pub mark_is_logged: bool,
     /// What the cluster has to say against it.
     pub peers: Result<(), String>,
+    /// Why the node is not up to date. Consumers are served all the same.
+    pub lag: Option<String>,
 }
 
 impl Readiness {
     pub fn verdict(&self) -> Result<(), String> {
+        self.may_serve().and_then(|()| self.lag.clone().map_or(Ok(()), Err))
+    }
+
+    fn may_serve(&self) -> Result<(), String> {
         match self.mark_is_logged {
             true => self.peers.clone(),
             false => Err("the disk is too full to log this start".into()),
@@ -137,7 +117,31 @@ impl Core {
     pub fn window(&self) -> Window {
         // Read under the lock, so that the tracker never sees time go back.
         let mut tip = self.tip.lock();
-        tip.tracker.window(self.now())
+        tip.window(self.now())
+    }
+
+    /// The window for a tick, with what the log now shows of the chain.
+    pub fn window_after(&self, ledger: &Ledger) -> Window {
+        let schedule = self.schedule();
+        self.tip.lock().follow(ledger.sequencer(), &schedule, self.now());
+        self.window()
+    }
+
+    /// Changes the host's tip or root, and has that logged at once.
+    pub fn set_by_host(self: &Arc<Self>, change: impl FnOnce(&mut WindowTracker)) {
+        let mut tip = self.tip.lock();
+        let before = tip.host();
+        change(&mut tip);
+        if tip.host() != before {
+            drop(tip);
+            self.on_ledger(|core, ledger| ledger.tick(core.window_after(ledger), core.now()));
+        }
+    }
+
+    /// Queues a job for the ledger thread, and does not wait for it.
+    pub fn on_ledger(self: &Arc<Self>, job: impl FnOnce(&Self, &mut Ledger) + Send + 'static) {
+        let core = self.clone();
+        self.reports.push_job(Box::new(move |ledger| job(&core, ledger)));
     }
 
     pub fn schedule(&self) -> Arc<Schedule> {
@@ -206,7 +210,7 @@ impl Core {
     pub fn change_readiness(&self, change: impl FnOnce(&mut Readiness)) {
         let mut readiness = self.readiness.lock();
         change(&mut readiness);
-        self.feed.set_readiness(readiness.verdict());
+        self.feed.set_readiness(readiness.may_serve());
     }
 
     /// Has the owners stop, which the other threads then follow. Only the first failure is kept.

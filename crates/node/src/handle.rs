@@ -82,13 +82,13 @@ impl NodeHandle {
     /// Sets the window's tip. `None` hands it back to the clock.
     pub fn set_tip(&self, slot: Option<u64>) -> proto::Window {
         let source = slot.map_or(self.core.settings.clock_tip(), |tip| TipSource::Host { tip });
-        self.core.tip.lock().set_source(source);
+        self.core.set_by_host(|tip| tip.set_source(source));
         status::window(&self.core)
     }
 
     /// Holds the window's tail at the host's last rooted slot. `None` lets go of it.
     pub fn set_root(&self, slot: Option<u64>) -> proto::Window {
-        self.core.tip.lock().set_root(slot);
+        self.core.set_by_host(|tip| tip.set_root(slot));
         status::window(&self.core)
     }
 
@@ -170,7 +170,10 @@ impl NodeHandle {
 
     /// Past epochs are let go, or a year of them would outgrow the memory limit.
     pub(crate) fn schedule_still_needed(&self) -> Schedule {
-        let (schedule, first) = (self.core.schedule(), self.core.window().expire_below);
+        /// Seven hours, for an outage that is yet to be found.
+        const SLOTS_KEPT: u64 = 65_536;
+        let (schedule, window) = (self.core.schedule(), self.core.window());
+        let first = window.first.min(window.expire_below).saturating_sub(SLOTS_KEPT);
         let needed = schedule.iter().filter(|&(slot, _)| slot >= first);
         Schedule::from_leaders(needed.map(|(slot, leader)| (slot, *leader)))
     }

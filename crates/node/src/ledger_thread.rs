@@ -73,6 +73,7 @@ impl LedgerThread {
             }
             self.commit()?;
             work.jobs.drain(..).for_each(|job| job(&mut self.ledger));
+            self.commit()?;
         }
         self.report_overload();
         self.ledger.stop();
@@ -80,12 +81,12 @@ impl LedgerThread {
     }
 
     fn tick(&mut self) -> Result<(), LedgerError> {
-        let (window, now) = (self.core.window(), self.core.now());
+        let (window, now) = (self.core.window_after(&self.ledger), self.core.now());
         self.ledger.tick(window, now);
         self.report_overload();
         self.next_tick = now.monotonic + SLOT_DURATION;
         self.commit()?;
-        self.core.feed.expire_below(window.expire_below);
+        self.core.feed.expire_below(window.expire_below.min(window.first));
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::cluster::Cluster;
-use crate::core::{Clock, Core, MOST_PARCELS, Readiness, Tip};
+use crate::core::{Clock, Core, MOST_PARCELS, Readiness};
 use crate::handle::ApiBackend;
 use crate::inbox::Inbox;
 use crate::ledger_queue::LedgerQueue;
@@ -272,18 +272,20 @@ fn open(
 
     let clock = Clock::start();
     let now = clock.now();
-    let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now);
+    let mut tracker = WindowTracker::new(settings.window(), settings.first_tip(), now)
+        .with_peers(settings.peers.is_some());
     let log_limit = limit - summary_limit_bytes(limit);
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
     let ledger = Ledger::open(disk, ledger_settings, tracker.window(now), now)?;
+    tracker.follow(ledger.sequencer(), &schedule, now);
     let reader = ledger.log().reader();
 
     let core = Core {
         identity,
         clock,
-        tip: Mutex::new(Tip { tracker, source: settings.first_tip(), is_set: false, root: None }),
+        tip: Mutex::new(tracker),
         schedule: Mutex::new(Arc::new(schedule)),
         schedule_change: Mutex::new(()),
         port,
@@ -298,7 +300,7 @@ fn open(
         feed: Feed::new(reader.clone()),
         archive: Archive::new(reader.clone()),
         reader,
-        readiness: Mutex::new(Readiness { mark_is_logged: false, peers: Ok(()) }),
+        readiness: Mutex::new(Readiness { mark_is_logged: false, peers: Ok(()), lag: None }),
         ending: Default::default(),
         settings,
     };

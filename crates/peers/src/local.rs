@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use keelway_fragment::{Root, Schedule, WholeSet};
@@ -9,11 +10,11 @@ use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_reassembly::{ConflictKind, Sequencer, SlotStatus, Window, verify_proof};
 use keelway_signature::PublicKey;
-use keelway_stream::archive::{Archive, Ending};
+use keelway_stream::archive::{Archive, Ending, Holdings};
 use parking_lot::Mutex;
 
-use crate::message::{Holding, MAX_POLL_SLOTS, Proof};
-use crate::repair::{Leaders, SlotView, View};
+use crate::message::{Answer, Holding, MAX_POLL_SLOTS, Proof};
+use crate::repair::{Leaders, Past, SlotView, View};
 use crate::serve::Store;
 
 /// A node's log as a [`Store`].
@@ -21,32 +22,37 @@ pub struct LocalLog {
     archive: Archive,
     /// Peers may ask for one damaged record again and again. It is named once.
     last_error: Mutex<String>,
+    /// As of the last view that had one. `u64::MAX` before that.
+    newest_block: AtomicU64,
 }
 
 impl LocalLog {
     /// Serves from `archive`.
     pub fn new(archive: Archive) -> Self {
-        Self { archive, last_error: Mutex::default() }
+        Self { archive, last_error: Mutex::default(), newest_block: AtomicU64::new(u64::MAX) }
     }
 
-    /// Takes in what has become durable, and adds it to a view from [`View::of`].
-    pub fn complete(&self, view: &mut View) {
+    /// Takes in what has become durable. It may wait for the disk.
+    pub fn refresh(&self) {
         self.read(self.archive.refresh());
+    }
+
+    /// Does the same if memory suffices, and returns whether it did.
+    pub fn refresh_from_memory(&self) -> bool {
+        self.archive.refresh_from_memory()
+    }
+
+    /// Adds what the log held at the last refresh to a view from [`View::of`].
+    pub fn complete(&self, view: &mut View) {
         for (&slot, mine) in &mut view.slots {
             mine.holding = self.holding(slot).unwrap_or_default();
             mine.ended |= mine.holding.id.is_some();
         }
+        view.newest_block().inspect(|&slot| self.newest_block.store(slot, Relaxed));
     }
 
     fn holding(&self, slot: u64) -> Option<Holding> {
-        let held = self.archive.holdings(slot)?;
-        let is_whole = held.end.is_some_and(|end| held.ranges.first() == Some(&(0..end)));
-        let id = match held.ending {
-            Some(Ending::Complete { id }) if is_whole => Some(id),
-            _ => None,
-        };
-        let proof_kinds = held.proof_kinds.iter().fold(0, |all, &kind| all | 1 << kind as u8);
-        Some(Holding { ranges: held.ranges, id, proof_kinds }).filter(|held| !held.is_empty())
+        self.archive.holdings(slot).map(to_wire).filter(|held| !held.is_empty())
     }
 
     fn read<T>(&self, result: Result<T, LedgerError>) -> Option<T> {
@@ -61,11 +67,40 @@ impl LocalLog {
     }
 }
 
+fn to_wire(held: Holdings) -> Holding {
+    let is_whole = held.end.is_some_and(|end| held.ranges.first() == Some(&(0..end)));
+    let id = match held.ending {
+        Some(Ending::Complete { id }) if is_whole => Some(id),
+        _ => None,
+    };
+    let proof_kinds = held.proof_kinds.iter().fold(0, |all, &kind| all | 1 << kind as u8);
+    Holding { ranges: held.ranges, id, proof_kinds }
+}
+
 impl Store for LocalLog {
     fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)> {
-        // Repair refreshes it too, often enough that this reads only memory.
-        self.read(self.archive.refresh());
+        // If this falls short, repair's next view does the rest.
+        self.refresh_from_memory();
         slots.filter_map(|slot| Some((slot, self.holding(slot)?))).collect()
+    }
+
+    fn newest_block(&self) -> Option<u64> {
+        Some(self.newest_block.load(Relaxed)).filter(|&slot| slot != u64::MAX)
+    }
+
+    fn blocks(&self, slots: &[Range<u64>]) -> Answer {
+        // A log that can't be read must not pass for one that lacks the slots.
+        let Some(page) = self.read(self.archive.held_among(slots)) else {
+            return Answer::CatchingUp;
+        };
+        let ended = page.slots.into_iter().filter_map(|(slot, held)| {
+            let mut held = to_wire(held);
+            held.ranges.truncate(held.id.is_some().into());
+            (held.id.is_some() || held.is_conflicted()).then_some((slot, held))
+        });
+        let oldest = || self.read(self.archive.oldest_slot()).flatten().unwrap_or(u64::MAX);
+        let reaches_from = if self.archive.is_trimmed() { oldest() } else { 0 };
+        Answer::Blocks { held: ended.collect(), listed_below: page.next, reaches_from }
     }
 
     fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet> {
@@ -88,34 +123,42 @@ impl Store for LocalLog {
 
     fn proofs(&self, slot: u64) -> Vec<Proof> {
         let proofs = self.read(self.archive.proofs(slot)).into_iter().flatten();
-        let to_wire = |kind, fragments: Vec<Vec<u8>>| Proof {
+        let proof_to_wire = |kind, fragments: Vec<Vec<u8>>| Proof {
             kind: kind as u8,
             fragments: fragments.into_iter().map(Bytes::from).collect(),
         };
-        proofs.map(|proof| to_wire(proof.kind, proof.fragments)).collect()
+        proofs.map(|proof| proof_to_wire(proof.kind, proof.fragments)).collect()
     }
 }
 
 impl View {
-    /// What the sequencer knows of the window. Take it right after a commit, and pass it to
-    /// [`LocalLog::complete`].
-    pub fn of(sequencer: &Sequencer, window: Window, schedule: &Schedule) -> Self {
-        let last = window.last.min(schedule.last_slot().unwrap_or(0));
-        let first = window.first.max(last.saturating_sub(MAX_POLL_SLOTS as u64 - 1));
-        let scheduled = (first..=last).filter(|&slot| schedule.leader(slot).is_some());
-        let slots = scheduled.filter_map(|slot| {
+    /// What the sequencer knows. Take it right after a commit, and pass it to [`LocalLog::complete`].
+    pub fn of(sequencer: &Sequencer, window: Window, schedule: &Schedule, log_bytes: u64) -> Self {
+        let end = window.held_above.min(schedule.last_slot().unwrap_or(0)) + 1;
+        let start = window.held_below.max(end.saturating_sub(MAX_POLL_SLOTS as u64));
+        let polled = start..end.max(start);
+        let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
+        let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));
+        let slots = scheduled.chain(outside).filter_map(|slot| {
             let ended = match sequencer.status(slot) {
                 SlotStatus::Unseen | SlotStatus::Open => false,
                 SlotStatus::Complete | SlotStatus::Abandoned => true,
                 // It takes no more packets, not even a proof.
                 SlotStatus::Closed => return None,
             };
-            Some((
-                slot,
-                SlotView { ended, resumptions: sequencer.resumptions(slot), ..SlotView::default() },
-            ))
+            (slot <= window.last).then(|| (slot, SlotView { ended, ..SlotView::default() }))
         });
-        let mut view = Self { tip: window.tip, slots: slots.collect(), congested: false };
+        let first = sequencer.floor().map_or(window.first, |floor| floor.min(window.first));
+        let past = Past {
+            wanted: first..window.last.saturating_add(1),
+            finished: sequencer.finished_slots(),
+            overdue: sequencer.overdue(window),
+            gap_below: window.gap_below,
+            filled_bytes: sequencer.counters().filled_bytes,
+            fill_limit_bytes: log_bytes / 2,
+        };
+        let mut view =
+            Self { tip: window.tip, slots: slots.collect(), polled, congested: false, past };
         for needs in sequencer.needs(window) {
             if let Some(mine) = view.slots.get_mut(&needs.slot) {
                 mine.partial_sets =

@@ -22,6 +22,10 @@ pub const MAX_REPLY_BYTES: usize = 1536 << 10;
 pub const MAX_REQUEST_INDICES: u32 = 512;
 /// The most slots that one poll may cover.
 pub const MAX_POLL_SLOTS: usize = 16_384;
+/// The most stretches of slots that one [`Request::Blocks`] may name.
+pub const MAX_SURVEY_RANGES: usize = 2048;
+/// The most slots in one [`Answer::Blocks`].
+pub const MAX_SURVEY_SLOTS: usize = 256;
 /// Data indices lie below this.
 const INDEX_LIMIT: u32 = 65_536;
 /// A set has at most this many fragments.
@@ -46,6 +50,11 @@ impl Holding {
     /// Whether there is nothing to serve.
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty() && self.proof_kinds == 0
+    }
+
+    /// How many data indices it has.
+    pub fn indices(&self) -> usize {
+        self.ranges.iter().map(Range::len).sum()
     }
 
     /// Whether it has a proof that ends the slot. `parent_root`, the last kind, ends none.
@@ -136,6 +145,11 @@ pub enum Request {
     },
     /// Passes on a proof that the asker has just logged.
     TakeProof(Proof),
+    /// "Which of these slots, however old, do you hold as a whole block or a proof?"
+    Blocks {
+        /// In order, not empty, and at most [`MAX_SURVEY_RANGES`].
+        slots: Vec<Range<u64>>,
+    },
 }
 
 /// The answer to a [`Request`].
@@ -143,7 +157,8 @@ pub enum Request {
 pub enum Answer {
     /// The node is not ready, and counts as holding nothing.
     CatchingUp,
-    /// The slots that differ, with what the node holds of each.
+    /// The slots that differ, with what the node holds of each. Its newest block comes too, if
+    /// the poll did not cover it.
     Holdings(#[borsh(deserialize_with = "at_most::<MAX_POLL_SLOTS, _, _>")] Vec<(u64, Holding)>),
     /// For [`Request::Sets`].
     Fragments(#[borsh(deserialize_with = "at_most::<MAX_REPLY_FRAGMENTS, _, _>")] Vec<Bytes>),
@@ -153,6 +168,16 @@ pub enum Answer {
     Chain(#[borsh(deserialize_with = "at_most::<MAX_REPLY_SETS, _, _>")] Vec<Bytes>),
     /// For [`Request::TakeProof`].
     Taken,
+    /// For [`Request::Blocks`]: the first page.
+    Blocks {
+        /// Oldest first.
+        #[borsh(deserialize_with = "at_most::<MAX_SURVEY_SLOTS, _, _>")]
+        held: Vec<(u64, Holding)>,
+        /// Where to ask on from, or `u64::MAX` if all is told.
+        listed_below: u64,
+        /// The node's log has trimmed no slot from this one on.
+        reaches_from: u64,
+    },
 }
 
 /// A request with the number that its reply will carry.
@@ -222,6 +247,11 @@ impl Message for Call {
             Request::Proofs { .. } => true,
             Request::Chain { indices, .. } => *indices <= MAX_REQUEST_INDICES,
             Request::TakeProof(proof) => proof.is_valid(),
+            Request::Blocks { slots } => {
+                slots.len() <= MAX_SURVEY_RANGES
+                    && slots.iter().all(|range| !range.is_empty())
+                    && slots.is_sorted_by(|a, b| a.end <= b.start)
+            }
         }
     }
 }
@@ -234,6 +264,10 @@ impl Message for Reply {
             Answer::CatchingUp | Answer::Taken => true,
             Answer::Holdings(slots) => {
                 slots.len() <= MAX_POLL_SLOTS && slots.iter().all(|(_, held)| held.is_valid())
+            }
+            Answer::Blocks { held, .. } => {
+                held.len() <= MAX_SURVEY_SLOTS
+                    && held.iter().all(|(_, held)| held.is_valid() && held.ranges.len() <= 1)
             }
             Answer::Fragments(fragments) => fragments.len() <= MAX_REPLY_FRAGMENTS,
             Answer::Proofs(proofs) => {

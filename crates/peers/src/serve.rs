@@ -5,17 +5,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
+use keelway_reassembly::FairQueue;
 
-use crate::message::{Answer, Holding, MAX_REPLY_FRAGMENTS, Proof, Request};
+use crate::message::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
 
-/// The most ranges in one answer, and in one slot of it. The rest is offered at a later poll.
-const MAX_ANSWER_RANGES: usize = 65_536;
-const MAX_SLOT_RANGES: usize = 2048;
+/// The most ranges in the answer to one poll: 64 kB. The rest is offered at later polls.
+const MAX_ANSWER_RANGES: usize = 8192;
 
 /// A node's durable records. What is trimmed or damaged is left out.
 pub trait Store {
     /// The slots among `slots` of which something is held, in order. Must not wait for the disk.
     fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)>;
+    /// The newest complete block. Must not wait for the disk.
+    fn newest_block(&self) -> Option<u64>;
+    /// The [`Answer::Blocks`] for these slots.
+    fn blocks(&self, slots: &[Range<u64>]) -> Answer;
     /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
     fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet>;
     /// The set of any version with this root and those before it, last first, until they cover
@@ -30,20 +34,17 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
     match request {
         Request::Holdings { first_slot, salt, fingerprints } => {
             let slots = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
-            let mut ranges_left = MAX_ANSWER_RANGES;
-            let mut holdings = store.holdings(slots);
-            holdings.retain_mut(|(slot, held)| {
-                let differs =
-                    held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize];
-                if differs {
-                    *held = std::mem::take(held).into_offer();
-                    let room = MAX_SLOT_RANGES.min(ranges_left);
-                    held.id = held.id.filter(|_| held.ranges.len() <= room);
-                    held.ranges.truncate(room);
-                    ranges_left -= held.ranges.len();
-                }
-                differs
+            let mut holdings = store.holdings(slots.clone());
+            holdings.retain(|(slot, held)| {
+                held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize]
             });
+            if let Some(newest) = store.newest_block().filter(|newest| !slots.contains(newest))
+                && holdings.len() < MAX_POLL_SLOTS
+            {
+                holdings.extend(store.holdings(newest..newest + 1));
+            }
+            holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
+            share_ranges(&mut holdings, *salt);
             Answer::Holdings(holdings)
         }
         Request::Sets { slot, indices, held } => {
@@ -58,6 +59,33 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             Answer::Chain(store.chain(*slot, root, *indices).iter().map(WholeSet::image).collect())
         }
         Request::TakeProof(_) => Answer::Taken,
+        Request::Blocks { slots } => store.blocks(slots),
+    }
+}
+
+/// Cuts an answer to size, so that slots full of holes can't crowd out the others. A slot that
+/// loses ranges keeps other ones at each poll.
+fn share_ranges(holdings: &mut [(u64, Holding)], salt: u64) {
+    if holdings.iter().map(|(_, held)| held.ranges.len()).sum::<usize>() <= MAX_ANSWER_RANGES {
+        return;
+    }
+    let (mut turns, mut shares) = (FairQueue::new(usize::MAX, u64::MAX), vec![0; holdings.len()]);
+    let with_ranges = holdings.iter().enumerate().filter(|(_, (_, held))| !held.ranges.is_empty());
+    with_ranges.for_each(|(at, (slot, _))| turns.push(*slot, 1, at));
+    // Every slot keeps a range, even in a poll of more slots than the limit.
+    for _ in 0..MAX_ANSWER_RANGES.max(holdings.len()) {
+        let Some((slot, at)) = turns.pop() else { break };
+        shares[at] += 1;
+        if shares[at] < holdings[at].1.ranges.len() {
+            turns.push(slot, 1, at);
+        }
+    }
+    for ((_, held), share) in holdings.iter_mut().zip(shares) {
+        if share < held.ranges.len() {
+            let first = salt as usize % held.ranges.len().div_ceil(share) * share;
+            held.ranges = held.ranges.iter().skip(first).take(share).cloned().collect();
+            held.id = None;
+        }
     }
 }
 
@@ -124,11 +152,13 @@ impl RateLimit {
         bytes_per_s: u64,
         now: Duration,
     ) {
-        // Small answers are not free: at most 50 polls or proofs, or 500 other requests, a second.
+        // Small answers are not free: a poll of the default window takes 20 ms, and of one slot 3.
         let least = match request {
             Request::Holdings { fingerprints, .. } => {
-                Duration::from_micros(20_000 + 10 * fingerprints.len() as u64)
+                Duration::from_micros(3000 + 100 * fingerprints.len().min(170) as u64)
+                    + Duration::from_micros(10 * fingerprints.len().saturating_sub(170) as u64)
             }
+            Request::Blocks { .. } => Duration::from_millis(20),
             // Each fragment may be forged, and cost a signature check.
             Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
             _ => Duration::from_millis(2),

@@ -38,11 +38,11 @@ pub use proof::{ProofError, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use route::Router;
 pub use sequencer::{
-    IncompleteSet, MOST_ROWS_PER_SLOT, ROW_BYTES, Resumptions, Sequencer, SequencerCounters,
+    IncompleteSet, MOST_ROWS_PER_SLOT, Missed, Overdue, ROW_BYTES, Sequencer, SequencerCounters,
     SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use set_table::SetTable;
 pub use slot_set::SlotSet;
 pub use strum::VariantArray;
 pub use tag::Tag;
-pub use window::{Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};
+pub use window::{HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};

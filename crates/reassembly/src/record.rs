@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::Root;
 use keelway_log::Position;
 
-use crate::{Claim, ConflictKind};
+use crate::{Claim, ConflictKind, HostSlots};
 
 /// The meta of one log entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +50,28 @@ pub enum Record {
     Resumed {
         /// The slot.
         slot: u64,
+    },
+    /// From `slot` on, each slot that a block descends from ends in this log's events.
+    Floor {
+        /// It only goes down, once the log has a slot.
+        slot: u64,
+        /// The log gives no slot below this one, unless the host's root asks for it later. It is
+        /// logged once or twice as it rises to `slot`, and is never above a slot that is still to come.
+        final_below: u64,
+    },
+    /// These slots take no packets. A `gap` alone does not say so, since version 0.2.0 logged false ones.
+    GivenUp {
+        /// The first.
+        start: u64,
+        /// Exclusive.
+        end: u64,
+    },
+    /// The host has changed its tip or root.
+    Host {
+        /// Both as they are now.
+        slots: HostSlots,
+        /// When.
+        unix_us: u64,
     },
 }
 
@@ -107,7 +129,7 @@ pub enum Event {
     Overload { socket_drops: u64, turned_away: u64 },
     /// The last run stopped uncleanly, so incomplete sets were lost unlisted.
     Restart,
-    /// These slots left the window unseen while the node was down or cut off.
+    /// This stream will never give these slots, and they may have had blocks.
     Gap {
         start: u64,
         /// Exclusive.
@@ -181,6 +203,7 @@ impl Record {
             Self::Closed { slot } | Self::Parked { slot } | Self::Resumed { slot } => Some(*slot),
             Self::Event { event, .. } => event.slot(),
             Self::Started { .. } | Self::Stopped => None,
+            Self::Floor { .. } | Self::GivenUp { .. } | Self::Host { .. } => None,
         }
     }
 }

@@ -1,10 +1,26 @@
-//! Time, and the slots that a node takes packets for. No packet moves the window.
+//! Time, and the slots that a node takes packets for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_fragment::Schedule;
+
+use crate::Sequencer;
+
 /// The length of one slot.
 pub const SLOT_DURATION: Duration = Duration::from_millis(400);
+
+/// A chain may run faster than [`SLOT_DURATION`] by one part in this many.
+const CHAIN_SLACK_ONE_IN: u64 = 8;
+/// One leader's run of slots is no longer than this.
+const LEADER_RUN_SLOTS: u64 = 8;
+/// A leader's share of the schedule is taken over this many slots on either side.
+const SHARE_SLOTS: u64 = 64;
+
+pub(crate) fn slots_in(time: Duration) -> u64 {
+    (time.as_millis() / SLOT_DURATION.as_millis()) as u64
+}
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,25 +31,74 @@ pub struct Now {
     pub unix: Duration,
 }
 
-/// The slots that are admitted at one moment.
+/// What the host validator has set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HostSlots {
+    /// `None` while the clock moves the tip.
+    pub tip: Option<u64>,
+    /// Its last rooted slot.
+    pub root: Option<u64>,
+}
+
+/// The slots that are admitted at one moment, and those that may be given up on.
+///
+/// The *regular* window is `held_below..=held_above`. It has a fixed size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Window {
     /// The oldest slot admitted.
     pub first: u64,
-    /// Slots from `first` up to this one are in the window only because its tail is held.
+    /// Slots below this one are admitted only for the host's root, a silent host, or repair.
     pub held_below: u64,
     /// The current slot.
     pub tip: u64,
+    /// Slots above this one are admitted only because the host is silent.
+    pub held_above: u64,
     /// The newest slot admitted.
     pub last: u64,
-    /// Open slots below this one expire. It trails `first` after a start or a jump of the tip.
+    /// Open slots below this one may expire. It trails after a start or a jump of the tip.
     pub expire_below: u64,
+    /// Unseen slots below this one may become a gap: the chain is known to have passed them.
+    pub gap_below: u64,
+    /// Whether repair says when to give up. A node without peers does so at once.
+    pub has_peers: bool,
+    /// To be logged. `None` until the host has set something in this run.
+    pub host: Option<HostSlots>,
 }
 
 impl Window {
-    /// Admits every slot and expires none.
-    pub const EVERYTHING: Self =
-        Self { first: 0, held_below: 0, tip: 0, last: u64::MAX, expire_below: 0 };
+    /// Admits every slot and gives up on none.
+    pub const EVERYTHING: Self = Self {
+        first: 0,
+        held_below: 0,
+        tip: 0,
+        held_above: u64::MAX,
+        last: u64::MAX,
+        expire_below: 0,
+        gap_below: 0,
+        has_peers: false,
+        host: None,
+    };
+
+    /// The default window of a node without peers, long after its start.
+    pub fn around(tip: u64) -> Self {
+        let WindowSettings { behind, ahead } = WindowSettings::default();
+        let (first, last) = (tip.saturating_sub(behind.into()), tip + u64::from(ahead));
+        Self {
+            first,
+            held_below: first,
+            tip,
+            held_above: last,
+            last,
+            expire_below: first,
+            gap_below: first,
+            ..Self::EVERYTHING
+        }
+    }
+
+    /// Whether the slot is in the regular window.
+    pub fn is_regular(&self, slot: u64) -> bool {
+        (self.held_below..=self.held_above).contains(&slot)
+    }
 }
 
 /// What moves the tip.
@@ -46,7 +111,7 @@ pub enum TipSource {
     },
     /// The host validator.
     Host {
-        /// Its latest word.
+        /// The tip that it set last.
         tip: u64,
     },
 }
@@ -67,59 +132,170 @@ impl Default for WindowSettings {
 }
 
 /// Works out the [`Window`] as time passes. Ask it about once a slot, or more often.
+///
+/// While the host is silent, the chain may have halted, run on, or done each for a while. So the
+/// window stretches from the host's last tip to where the chain could be by now.
 #[derive(Clone, Debug)]
 pub struct WindowTracker {
     settings: WindowSettings,
     source: TipSource,
     root: Option<u64>,
-    /// The tail as it was last, the root aside, and how far it may lag behind the tip's own.
-    tail: u64,
-    most_lag: u32,
-    started: Duration,
+    is_tip_known: bool,
+    host_has_set: bool,
+    is_restored: bool,
+    /// When the host set the tip, or this run learned that it had, and how old the tip was then.
+    tip_set: Option<(Duration, Duration)>,
+    /// See [`Self::follow`].
+    chain_reached: u64,
+    chain_tip: u64,
+    /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
+    chain_pace: Option<(u64, Duration)>,
+    has_peers: bool,
+    repair_from: Option<u64>,
+    /// When this run began, or the root last reached further back.
+    started: Option<Duration>,
     /// Rising tips of the last window's length of monotonic time, each with when it was last seen.
     recent_tips: VecDeque<(u64, Duration)>,
 }
 
 impl WindowTracker {
-    /// A tracker for a run that starts `now`.
+    /// A tracker for a run that starts `now`. With [`TipSource::Host`] the tip is not known yet.
     pub fn new(settings: WindowSettings, source: TipSource, now: Now) -> Self {
-        let (started, recent_tips) = (now.monotonic, VecDeque::new());
-        Self { settings, source, root: None, tail: u64::MAX, most_lag: 0, started, recent_tips }
+        Self {
+            settings,
+            source,
+            root: None,
+            is_tip_known: !matches!(source, TipSource::Host { .. }),
+            host_has_set: false,
+            is_restored: false,
+            tip_set: None,
+            chain_reached: 0,
+            chain_tip: 0,
+            chain_pace: None,
+            has_peers: false,
+            repair_from: None,
+            started: Some(now.monotonic),
+            recent_tips: VecDeque::new(),
+        }
+    }
+
+    /// Leaves giving up to repair. Call it before the first [`Self::window`].
+    pub fn with_peers(self, has_peers: bool) -> Self {
+        Self { has_peers, ..self }
     }
 
     /// Takes the host's new tip, or hands the tip back to the clock.
     pub fn set_source(&mut self, source: TipSource) {
-        self.source = source;
+        (self.source, self.tip_set) = (source, None);
+        (self.is_tip_known, self.host_has_set) = (true, true);
     }
 
     /// Holds the window's tail at the host's last rooted slot, or lets it go.
     pub fn set_root(&mut self, root: Option<u64>) {
-        self.root = root;
+        let tail = self.recent_tips.back().map_or(u64::MAX, |&(tip, _)| self.tail_of(tip));
+        if root.is_some_and(|root| root < tail.min(self.root.unwrap_or(u64::MAX))) {
+            self.started = None;
+        }
+        (self.root, self.host_has_set) = (root, true);
     }
 
-    /// Keeps the tail where it is, until that is `slots` or a window's length further back than usual.
-    pub fn let_tail_lag(&mut self, slots: u32) {
-        self.most_lag = slots.min(self.settings.behind);
+    /// Holds the window's tail at the oldest slot that repair is fetching, or lets it go.
+    pub fn hold_for_repair(&mut self, from: Option<u64>) {
+        self.repair_from = from;
+    }
+
+    /// Whether the window means anything yet.
+    pub fn is_tip_known(&self) -> bool {
+        self.is_tip_known
+    }
+
+    /// What the host has set, in this run or an earlier one.
+    pub fn host(&self) -> HostSlots {
+        let tip = if let TipSource::Host { tip } = self.source { Some(tip) } else { None };
+        HostSlots { tip: tip.filter(|_| self.is_tip_known), root: self.root }
+    }
+
+    /// Learns from the log. Call it once the log is open, and then before each tick.
+    ///
+    /// The first call restores the host's tip and root. Each call works out which slot the chain has
+    /// surely reached: two leaders have signed that far, or one that leads most slots.
+    pub fn follow(&mut self, sequencer: &Sequencer, schedule: &Schedule, now: Now) {
+        if !std::mem::replace(&mut self.is_restored, true) {
+            let (HostSlots { tip, root }, logged_unix) = sequencer.logged_host();
+            self.root = root;
+            if let Some(tip) = tip {
+                (self.source, self.is_tip_known) = (TipSource::Host { tip }, true);
+                self.tip_set = Some((now.monotonic, now.unix.saturating_sub(logged_unix)));
+            }
+        }
+        let signed = || {
+            let slots = sequencer.seen_slots_newest_first().take(4 * SHARE_SLOTS as usize);
+            slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
+        };
+        let Some((newest, leader)) = signed().next() else { return };
+        let around = newest.saturating_sub(SHARE_SLOTS)..newest.saturating_add(SHARE_SLOTS);
+        let votes = around.filter_map(|slot| schedule.leader(slot));
+        let leads_most = votes.map(|other| if other == leader { 1 } else { -1 }).sum::<i32>() > 0;
+        let reached = signed().find(|&(_, other)| leads_most || other != leader);
+        self.chain_reached = reached.map_or(0, |(slot, _)| slot);
+        if reached.is_some() && self.chain_reached > self.surely_reached(now) {
+            self.chain_pace = Some((self.chain_reached, now.monotonic));
+        }
+        let near = signed().find(|&(slot, _)| slot <= self.chain_reached + LEADER_RUN_SLOTS);
+        self.chain_tip = near.map_or(0, |(slot, _)| slot);
     }
 
     /// The window at `now`.
     pub fn window(&mut self, now: Now) -> Window {
-        let tip = match self.source {
-            TipSource::Host { tip } => tip,
-            TipSource::Clock { genesis_unix } => {
-                let elapsed = now.unix.saturating_sub(genesis_unix);
-                (elapsed.as_millis() / SLOT_DURATION.as_millis()) as u64
-            }
-        };
-        let held_below = tip.saturating_sub(self.settings.behind.into());
-        self.tail = self.tail.clamp(held_below.saturating_sub(self.most_lag.into()), held_below);
-        let first = self.tail.min(self.root.unwrap_or(tip));
+        let (least, most) = self.possible_tips(now);
+        let tip = self.chain_tip.clamp(least, most);
+        let (held_below, root) = (self.tail_of(tip), self.root.unwrap_or(u64::MAX));
+        let long_past = self.lowest_recent_tip(tip, now.monotonic).min(held_below);
+        // Without peers, a slot that the root holds gets a window's length of time to come.
+        let kept_from = if self.has_peers { held_below } else { held_below.min(root) };
+        let ahead = u64::from(self.settings.ahead);
         Window {
-            first,
+            first: self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX)),
             held_below,
             tip,
-            last: tip.saturating_add(self.settings.ahead.into()),
-            expire_below: self.lowest_recent_tip(tip, now.monotonic).min(first),
+            held_above: tip.saturating_add(ahead),
+            last: most.saturating_add(ahead),
+            expire_below: long_past.min(root),
+            gap_below: (self.tail_of(self.chain_reached).min(kept_from)).max(
+                long_past.min(
+                    self.chain_reached.max(self.host().tip.unwrap_or(self.surely_reached(now))),
+                ),
+            ),
+            has_peers: self.has_peers,
+            host: self.host_has_set.then(|| self.host()),
+        }
+    }
+
+    /// Where the chain must be if it keeps time, by monotonic time alone.
+    fn surely_reached(&self, now: Now) -> u64 {
+        self.chain_pace.map_or(0, |(slot, at)| slot + slots_in(now.monotonic.saturating_sub(at)))
+    }
+
+    fn tail_of(&self, tip: u64) -> u64 {
+        tip.saturating_sub(self.settings.behind.into())
+    }
+
+    /// The lowest and highest slot that may be current. They differ only while the host is silent.
+    fn possible_tips(&mut self, now: Now) -> (u64, u64) {
+        match self.source {
+            TipSource::Clock { genesis_unix } => {
+                let tip = slots_in(now.unix.saturating_sub(genesis_unix));
+                (tip, tip)
+            }
+            TipSource::Host { tip } => {
+                let (at, age) = *self.tip_set.get_or_insert((now.monotonic, Duration::ZERO));
+                let silence = age + now.monotonic.saturating_sub(at);
+                // Until then, the slots ahead of its tip leave room enough.
+                let is_silent =
+                    self.is_tip_known && silence >= SLOT_DURATION * self.settings.ahead / 2;
+                let slots = if is_silent { slots_in(silence) } else { 0 };
+                (tip, tip.saturating_add(slots + slots / CHAIN_SLACK_ONE_IN))
+            }
         }
     }
 
@@ -127,11 +303,12 @@ impl WindowTracker {
     /// time, so a clock that jumps and comes back sooner expires nothing.
     fn lowest_recent_tip(&mut self, tip: u64, now: Duration) -> u64 {
         let length = SLOT_DURATION * self.settings.behind;
+        let started = *self.started.get_or_insert(now);
         while self.recent_tips.pop_back_if(|(earlier, _)| *earlier >= tip).is_some() {}
         self.recent_tips.push_back((tip, now));
         while self.recent_tips.pop_front_if(|(_, seen)| *seen + length < now).is_some() {}
         match self.recent_tips.front() {
-            Some(&(lowest, _)) if now >= self.started + length => lowest,
+            Some(&(lowest, _)) if now >= started + length => lowest,
             _ => 0,
         }
     }

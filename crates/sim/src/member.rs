@@ -34,6 +34,8 @@ pub(crate) struct Member {
     links: BTreeMap<PublicKey, Link>,
     actions: Vec<Action>,
     due: Duration,
+    /// For the ledger.
+    pub given_up: Vec<u64>,
     relayed: BTreeSet<(SetKey, u8)>,
     last_served: Vec<Bytes>,
     wiretap: Wiretap,
@@ -51,6 +53,7 @@ impl Member {
             links: BTreeMap::new(),
             actions: Vec::new(),
             due: at.now,
+            given_up: Vec::new(),
             relayed: BTreeSet::new(),
             last_served: Vec::new(),
             wiretap: Wiretap::default(),
@@ -64,10 +67,6 @@ impl Member {
         self.wiretap.excuse_open_requests();
         self.repairer.set_list(list.clone(), &mut self.actions);
         (self.list, self.due) = (list, at.now);
-    }
-
-    pub fn tail_lag_slots(&self) -> u32 {
-        self.repairer.readiness().tail_lag_slots()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -140,7 +139,8 @@ impl Member {
         let (sequencer, was_ready) = (pipeline.books.sequencer(), self.is_ready());
         self.wiretap.keep_to(window);
         if !pipeline.books.has_pending() && (has_news || at.now >= self.due) {
-            let mut view = View::of(sequencer, window, &at.truth.schedule);
+            let mut view = View::of(sequencer, window, &at.truth.schedule, at.scenario.log_bytes);
+            self.log.refresh();
             self.log.complete(&mut view);
             self.due = self.repairer.step(&view, &chain(at), at.now, &mut self.actions);
         }
@@ -172,6 +172,7 @@ impl Member {
                     at.tally.note_many("fragment repaired", fragments.len());
                     self.ingest(fragments, at);
                 }
+                Action::GiveUp(slots) => self.given_up.extend(slots),
                 Action::RelayProofs { slot, kinds, peers } => {
                     for proof in
                         self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)

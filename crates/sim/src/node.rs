@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use keelway_fragment::{SetKey, Verifier};
+use keelway_fragment::{Schedule, SetKey, Verifier};
 use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{LogError, SimDisk, Snapshot};
 use keelway_peers::PeerList;
@@ -51,7 +51,6 @@ pub(crate) struct Run {
     pub member: Option<Member>,
     tracker: WindowTracker,
     expiry: Expiry,
-    host_tip: Option<u64>,
     next_host_word: Duration,
     pub window: Window,
     /// Consumers are served from the run's first commit on.
@@ -122,7 +121,7 @@ impl Node {
             run.next_host_word = at.now + SLOT_DURATION / 2;
             run.hear_host(at.scenario.host.word(self.index, at));
         }
-        run.move_window(now)?;
+        run.move_window(now, &at.truth.schedule)?;
         // Timers fire when they are due, which is often between two steps.
         let mut then = Now { monotonic: at.now.saturating_sub(STEP), ..now };
         run.run_timers(&mut then, at.now)?;
@@ -253,7 +252,8 @@ impl Node {
     fn start(&mut self, at: &mut Moment<'_>) -> Result<()> {
         let (scenario, now) = (at.scenario, self.clock(at));
         let source = TipSource::Clock { genesis_unix: Duration::ZERO };
-        let mut tracker = WindowTracker::new(scenario.window, source, now);
+        let mut tracker =
+            WindowTracker::new(scenario.window, source, now).with_peers(self.peers.is_some());
         let window = tracker.window(now);
         let log = scenario.log_options();
         let settings = LedgerSettings { log, memory: scenario.memory, mark: at.rng.random() };
@@ -262,6 +262,8 @@ impl Node {
             Err(error) => return self.fail(error, at).context("opening the log"),
         };
         ensure!(ledger.sequencer().counters().abandoned == 0, "a slot expired at a start");
+        tracker.follow(ledger.sequencer(), &at.truth.schedule, now);
+        let window = tracker.window(now);
         self.history.catch_up(&ledger.log().reader(), at.tally)?;
         let join = |list| Member::new(self.index, list, ledger.log().reader(), at);
         let member = self.peers.clone().map(join);
@@ -283,7 +285,6 @@ impl Node {
             member,
             tracker,
             expiry: Expiry::new(scenario.window.behind, at.now),
-            host_tip: None,
             next_host_word: at.now,
             window,
             has_committed: false,
@@ -382,7 +383,6 @@ impl Run {
 
     fn hear_host(&mut self, word: Word) {
         if let Some(tip) = word.tip {
-            self.host_tip = Some(tip);
             self.tracker.set_source(TipSource::Host { tip });
         }
         if word.root.is_some() {
@@ -390,15 +390,19 @@ impl Run {
         }
     }
 
-    fn move_window(&mut self, now: Now) -> Result<()> {
-        let by_clock = (now.unix.as_millis() / SLOT_DURATION.as_millis()) as u64;
-        self.expiry.note_tip(self.host_tip.unwrap_or(by_clock), now.monotonic);
-        self.tracker.let_tail_lag(self.member.as_ref().map_or(0, Member::tail_lag_slots));
+    fn move_window(&mut self, now: Now, schedule: &Schedule) -> Result<()> {
+        self.tracker.follow(self.pipeline.books.sequencer(), schedule, now);
+        self.tracker
+            .hold_for_repair(self.member.as_ref().and_then(|it| it.repairer.fetching_from()));
         self.window = self.tracker.window(now);
+        self.expiry.note_tip(self.window.tip, now.monotonic);
         self.pipeline.set_window(self.window);
         let books = &mut self.pipeline.books;
         let were_open = books.sequencer().needs(Window::EVERYTHING);
         books.tick(self.window, now);
+        if let Some(member) = &mut self.member {
+            books.give_up(&std::mem::take(&mut member.given_up), self.window, now);
+        }
         for open in were_open {
             if books.sequencer().status(open.slot) != SlotStatus::Open {
                 self.expiry.check(open.slot)?;

@@ -185,6 +185,11 @@ impl Archive {
         Ok(begun.unwrap_or_default())
     }
 
+    /// Whether the log has lost its first segment.
+    pub fn is_trimmed(&self) -> bool {
+        self.reader.segments().start > 0
+    }
+
     /// A slot's logged sets, in index order, whether or not they were delivered.
     pub fn sets(&self, slot: u64) -> Result<Vec<ArchivedSet>, LedgerError> {
         self.sets_in(slot, 0..u32::MAX)

@@ -253,7 +253,11 @@ fn summaries_go_on_across_restarts_within_their_limit() {
     let files = data_dir.path().join("slots").read_dir().unwrap();
     assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= 64 << 10);
 
-    let node = Node::open(node.disk, ROOMY, Window { first: 500, ..Window::EVERYTHING });
+    let mut node = Node::open(node.disk, ROOMY, Window::around(500));
+    let plan = BlockPlan { chain_version: CHAIN, slot: 500, parent_offset: 1, parent_id: [1; 32] };
+    node.send_sets(&BlockEncoder::new(plan).finish(&leader(), SHAPE, &[1]).collect::<Vec<_>>());
+    node.pipeline.books.tick(Window::around(700), Now::default());
+    node.send(&[]);
     drop(node.summary_writer(data_dir.path(), 64 << 10));
     assert_eq!(recall(data_dir.path(), 300).unwrap(), Some(Remembered::Gap(176..500)));
 }

@@ -5,6 +5,7 @@ mod copies;
 mod data_alone;
 mod forgers;
 mod memory;
+mod missed;
 mod restart;
 mod rig;
 mod room;

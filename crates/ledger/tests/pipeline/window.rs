@@ -3,18 +3,13 @@
 use std::time::Duration;
 
 use keelway_reassembly::{
-    Event, MemoryLimits, Now, Outcome, SLOT_DURATION, TipSource, Window, WindowSettings,
-    WindowTracker,
+    MemoryLimits, Now, Outcome, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker,
 };
 
 use crate::rig::*;
 
 pub fn at(tip: u64) -> Window {
-    Window { first: tip - 150, held_below: tip - 150, tip, last: tip + 16, expire_below: tip - 150 }
-}
-
-fn gaps(rig: &Rig) -> Vec<Event> {
-    rig.events().into_iter().filter(|event| matches!(event, Event::Gap { .. })).collect()
+    Window::around(tip)
 }
 
 #[test]
@@ -42,32 +37,14 @@ fn an_open_slot_expires_with_a_drop_for_each_incomplete_set() {
 }
 
 #[test]
-fn a_missed_parent_is_a_gap_and_a_skipped_slot_is_not() {
-    let mut rig = Rig::with(Setup { window: at(1_010), ..Setup::default() });
-    let first = block(1_000, &[SMALL]);
-    let skips =
-        block_on(1_003, &[SMALL], first[0].root, 0)[0].edited(|plan| plan.parent_offset = 3);
-    rig.send(&[everything(&first), skips.fragments, everything(&block(1_008, &[SMALL]))].concat());
-    rig.move_window(at(1_200));
-    assert_eq!(gaps(&rig), [Event::Gap { start: 1_004, end: 1_008 }]);
-}
-
-#[test]
-fn downtime_longer_than_the_window_is_a_gap_reported_once() {
-    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
-    rig.send(&everything(&block(1_000, &[SMALL])));
-    rig.setup.window = at(2_000);
-    rig.crash_and_start();
-    rig.crash_and_start();
-    assert_eq!(gaps(&rig), [Event::Gap { start: 1_001, end: 1_850 }]);
-}
-
-#[test]
 fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
     let source = TipSource::Clock { genesis_unix: Duration::ZERO };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
     let mut window = |elapsed: u32, clock: u32| {
-        tracker.window(Now { monotonic: SLOT_DURATION * elapsed, unix: SLOT_DURATION * clock })
+        let now = Now { monotonic: SLOT_DURATION * elapsed, unix: SLOT_DURATION * clock };
+        let window = tracker.window(now);
+        assert_eq!(window.gap_below, 0, "no clock reading makes a gap");
+        Window { gap_below: window.first, ..window }
     };
     assert_eq!(window(0, 1_000), Window { expire_below: 0, ..at(1_000) });
     (1..200).for_each(|elapsed| _ = window(elapsed, 1_000 + elapsed));
@@ -79,28 +56,19 @@ fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
 }
 
 #[test]
-fn the_tail_lags_as_far_as_it_is_let_and_never_more_than_a_window() {
-    let host = |tip| TipSource::Host { tip };
-    let mut tracker = WindowTracker::new(WindowSettings::default(), host(0), Now::default());
-    let mut first = |tip, lag| {
-        tracker.set_source(host(tip));
-        tracker.let_tail_lag(lag);
-        tracker.window(Now::default()).first
-    };
-    assert_eq!([first(1_000, 0), first(1_003, 5), first(1_010, 5)], [850, 850, 855]);
-    assert_eq!(
-        [first(1_100, u32::MAX), first(1_200, u32::MAX), first(1_200, 0)],
-        [855, 900, 1_050]
-    );
-}
-
-#[test]
 fn the_hosts_root_holds_the_tail() {
     let source = TipSource::Host { tip: 1_000 };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
-    tracker.set_root(Some(500));
-    let later = Now { monotonic: SLOT_DURATION * 200, unix: Duration::ZERO };
-    assert_eq!(tracker.window(later), Window { first: 500, expire_below: 500, ..at(1_000) });
+    let mut tail = |elapsed: u32, root, repair| {
+        tracker.set_root(root);
+        tracker.hold_for_repair(repair);
+        let window = tracker.window(Now { monotonic: SLOT_DURATION * elapsed, ..Now::default() });
+        (window.first, window.held_below, window.expire_below)
+    };
+    assert_eq!(tail(0, Some(500), None), (500, 850, 0));
+    assert_eq!(tail(200, Some(500), None), (500, 850, 500));
+    assert_eq!(tail(201, Some(900), Some(300)), (300, 850, 850));
+    assert_eq!(tail(202, None, None), (850, 850, 850));
 }
 
 #[test]
@@ -113,16 +81,6 @@ fn slots_that_only_the_root_holds_stay_within_the_rows() {
     rig.move_window(held);
     assert!(rig.pipeline.books.sequencer().tracked_sets() <= 20);
     assert_eq!(rig.story(2), "r", "ended slots make way before open ones");
-}
-
-#[test]
-fn downtime_does_not_hide_a_gap_from_before_it() {
-    let mut rig = Rig::with(Setup { window: at(1_010), ..Setup::default() });
-    [1_000, 1_008].iter().for_each(|&slot| rig.send(&everything(&block(slot, &[SMALL]))));
-    rig.setup.window = Window { expire_below: 0, ..at(2_000) };
-    rig.crash_and_start();
-    let expected = [(1_001, 1_008), (1_009, 1_850)].map(|(start, end)| Event::Gap { start, end });
-    assert_eq!(gaps(&rig), expected);
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Member {
 
         let (readiness, mut changes) =
             watch::channel(Readiness::NoPeerReached { last_error: None });
-        let knows_tip = core.tip.lock().is_known();
+        let knows_tip = core.tip.lock().is_tip_known();
         match knows_tip {
             true => publish(core, &changes.borrow()),
             false => core.change_readiness(|readiness| {
@@ -57,7 +57,7 @@ impl Member {
             }),
         }
         let parts = Parts {
-            host: PeerHost { core: core.clone(), log: LocalLog::new(core.archive.clone()) },
+            host: PeerHost { core: core.clone(), log: LocalLog::new(core.archive.clone()).into() },
             directory: directory.clone(),
             readiness,
             serve_bytes_per_s: settings.serve_rate.0,
@@ -148,7 +148,6 @@ impl Member {
 }
 
 fn publish(core: &Core, state: &Readiness) {
-    core.tip.lock().tracker.let_tail_lag(state.tail_lag_slots());
     let verdict = if *state == Readiness::Ready {
         tracing::info!("caught up with peers");
         Ok(())

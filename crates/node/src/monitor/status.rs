@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use keelway_api::{NodeStatus, proto};
 use keelway_kernels::CpuPath;
-use keelway_reassembly::TipSource;
 
 use crate::core::Core;
 
@@ -57,8 +56,8 @@ pub fn window(core: &Core) -> proto::Window {
         first: window.first,
         tip: window.tip,
         last: window.last,
-        tip_from_host: matches!(tip.source, TipSource::Host { .. }),
-        root: tip.root,
+        tip_from_host: tip.host().tip.is_some() || !tip.is_tip_known(),
+        root: tip.host().root,
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep_until;
 
 use super::{Host, Parts, Service};
@@ -19,7 +19,7 @@ use crate::serve::Store;
 
 /// The least time between two steps that commits cause: while answers are being logged, and else.
 const FETCHING_STEP: Duration = Duration::from_millis(5);
-const QUIET_STEP: Duration = Duration::from_millis(100);
+const QUIET_STEP: Duration = Duration::from_millis(15);
 /// Repair's own calls always fit; proofs to pass on may not, and are then left to polls.
 const CALLS_QUEUED: usize = 4 * MAX_OPEN_REQUESTS;
 const EVENTS_QUEUED: usize = 8;
@@ -75,6 +75,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         let now = service.now();
         let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
         drop(view);
+        host.note_step(&driver.repairer);
         driver.act(None);
         driver.publish();
 
@@ -139,10 +140,11 @@ impl<H: Host> Driver<H> {
                         drop(room);
                     });
                 }
+                Action::GiveUp(slots) => service.parts.host.give_up(slots),
                 Action::RelayProofs { slot, kinds, peers } => {
                     let links: Vec<_> =
                         peers.into_iter().map(|peer| self.link(peer).clone()).collect();
-                    spawn_blocking(move || {
+                    keelway_pool::spawn(keelway_pool::Queue::Peers, move || {
                         let proofs = service.parts.host.log().proofs(slot).into_iter();
                         for proof in proofs.filter(|proof| kinds >> proof.kind & 1 == 1) {
                             let call = Call { id: 0, request: Request::TakeProof(proof) };

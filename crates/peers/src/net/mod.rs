@@ -28,7 +28,7 @@ use crate::draft::Draft;
 use crate::list::PeerList;
 use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
-use crate::repair::{Readiness, View};
+use crate::repair::{Readiness, Repairer, View};
 
 /// Blocks fetched from peers at one time.
 const CONCURRENT_FETCHES: usize = 2;
@@ -41,6 +41,10 @@ pub trait Host: Send + Sync + 'static {
     fn chain(&self) -> Chain;
     /// The window as it is now. `None` once the node has stopped.
     fn view(&self) -> impl Future<Output = Option<View>> + Send;
+    /// Takes [`Repairer::fetching_from`] and [`Repairer::lag`] after each step.
+    fn note_step(&self, _repairer: &Repairer) {}
+    /// Has the ledger give up on these slots.
+    fn give_up(&self, _slots: Vec<u64>) {}
     /// Changes after each commit.
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.

@@ -1,22 +1,28 @@
 //! Turns partners' offers into requests, so that no two partners are asked for the same thing.
+//!
+//! Slots of the window take their turns fairly, by what each still lacks. Slots behind it go oldest
+//! first, and get half of what is asked for while the window needs the rest.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use keelway_reassembly::{FairQueue, is_at_tip};
 use rangemap::RangeSet;
 
-use super::partner::{OpenRequest, Partner, Want};
+use super::partner::{OpenRequest, Partner, RESERVATION, Want, span};
 use super::view::{SlotView, View};
 use super::{Action, Repairer};
 use crate::message::{Call, Holding, Request};
 
-/// This many of the newest slots go first, for their latency. Then the oldest do, as they are the
-/// first to leave the window.
-const LIVE_SLOTS: usize = 2;
 /// No partner is asked for more once all together have this many data indices open: 40 MB.
 const MAX_OPEN_INDICES: u32 = 32_768;
-
 /// A partner with this many indices of a slot open is getting through it quickly.
 const STREAMING_INDICES: u32 = 2048;
+/// Each stretch of an offer costs about as much work as this many indices.
+const STRETCH_COST: usize = 64;
+/// In a slot with more stretches than this, a request also spans sets that are held already.
+const MANY_STRETCHES: usize = 64;
 
 /// Whether a partner may join in on a slot that another is streaming. Partners that take turns
 /// within a slot each read all of it from disk, because their logs read ahead.
@@ -28,84 +34,108 @@ enum Sharing {
 
 impl Repairer {
     pub(super) fn ask(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
-        let offered = self.partners.iter().flat_map(|partner| partner.offers.keys().copied());
-        let mut slots: Vec<u64> = offered.collect();
-        slots.sort_unstable();
-        slots.dedup();
-        let live = LIVE_SLOTS.min(slots.len());
-        slots.rotate_right(live);
+        let mut costs = BTreeMap::new();
+        for (&slot, offer) in self.partners.iter().flat_map(|partner| &partner.offers) {
+            let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
+            let cost = offer.indices().saturating_sub(held) + STRETCH_COST * offer.ranges.len();
+            costs.entry(slot).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
+        }
+        let window_from = self.window_from(view);
+        let mut turns = FairQueue::new(usize::MAX, view.tip);
+        costs.range(window_from..).for_each(|(&slot, &cost)| turns.push(slot, cost, ()));
+        let window: Vec<u64> = std::iter::from_fn(|| turns.pop()).map(|(slot, ())| slot).collect();
+        let past: Vec<u64> = costs.range(..window_from).map(|(&slot, _)| slot).collect();
+
+        let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));
+        let past_lead: i64 =
+            open.map(|(is_past, n)| i64::from(n) * if is_past { 1 } else { -1 }).sum();
+        let lanes = if past_lead < 0 { [&past, &window] } else { [&window, &past] };
+        let live = window.iter().filter(|&&slot| is_at_tip(slot, view.tip));
         for sharing in [Sharing::Avoided, Sharing::Allowed] {
-            for slot in &slots {
-                if self.partners.iter().all(|p| p.offers.is_empty() || p.room().is_none()) {
-                    return;
-                }
-                if let Some(mine) = view.slots.get(slot) {
-                    self.ask_for_slot(*slot, mine, sharing, now, out);
+            for &slot in live.clone() {
+                self.ask_for_slot(slot, view, sharing, now, out);
+            }
+            for lane in lanes {
+                for &slot in lane {
+                    let is_full = |p: &Partner| p.offers.is_empty() || p.room(false).is_none();
+                    if self.partners.iter().all(is_full)
+                        || (slot < window_from && !self.may_fill(slot, view))
+                    {
+                        break;
+                    }
+                    self.ask_for_slot(slot, view, sharing, now, out);
                 }
             }
         }
     }
 
+    pub(super) fn open_requests(&self) -> impl Iterator<Item = &OpenRequest> {
+        self.partners.iter().flat_map(|partner| &partner.requests)
+    }
+
     fn ask_for_slot(
         &mut self,
         slot: u64,
-        mine: &SlotView,
+        view: &View,
         sharing: Sharing,
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let Some(plan) = self.plans.get(&slot) else { return };
-        if mine.resumptions.is_awaited || (!plan.is_stalled() && self.catch_up.is_none()) {
+        let (Some(plan), Some(mine)) = (self.plans.get(&slot), view.slot(slot)) else { return };
+        let is_repair = self.catch_up.is_none() && view.polled.contains(&slot);
+        if is_repair && !plan.is_stalled() {
             return;
         }
         // After a failure whole sets are asked for, in case the positions held here were the cause.
         let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
+        let is_live = is_at_tip(slot, view.tip);
 
-        for at in 0..self.partners.len() {
-            if !self.partners[at].offers.contains_key(&slot) || self.partners[at].room().is_none() {
+        let mut nearest_first: Vec<usize> = (0..self.partners.len()).collect();
+        nearest_first.sort_by_key(|&at| self.partners[at].round_trip);
+        for at in nearest_first {
+            let partner = &self.partners[at];
+            if !partner.offers.contains_key(&slot) || partner.room(is_live).is_none() {
                 continue;
             }
-            if self.partners.iter().map(Partner::open_indices).sum::<u32>() >= MAX_OPEN_INDICES {
+            if !is_live
+                && self.open_requests().map(OpenRequest::indices).sum::<u32>() >= MAX_OPEN_INDICES
+            {
                 return;
             }
-            let streams = |(other, partner): (usize, &Partner)| {
-                let open = partner.requests.iter().filter(|r| r.slot == slot && r.is_reserved(now));
-                other != at && open.map(OpenRequest::indices).sum::<u32>() >= STREAMING_INDICES
-            };
-            if sharing == Sharing::Avoided && self.partners.iter().enumerate().any(streams) {
+            let mut taken = Taken::held_in(mine);
+            let mut is_streamed = false;
+            for (other, partner) in self.partners.iter().enumerate() {
+                let binds = |open: &&OpenRequest| other == at || now < open.reserved_until();
+                let open = partner.requests.iter().filter(|open| open.slot == slot).filter(binds);
+                let indices: u32 =
+                    open.inspect(|it| taken.add(&it.want)).map(|it| it.indices()).sum();
+                is_streamed |= other != at && indices >= STREAMING_INDICES;
+            }
+            if is_streamed && sharing == Sharing::Avoided {
                 continue;
             }
-            let mut taken = Taken::held_in(mine);
-            for (other, partner) in self.partners.iter().enumerate() {
-                let binds = |open: &&OpenRequest| other == at || open.is_reserved(now);
-                let open = partner.requests.iter().filter(|open| open.slot == slot).filter(binds);
-                open.for_each(|open| taken.add(&open.want));
-            }
             let partner = &mut self.partners[at];
-            while let Some(room) = partner.room()
-                && let Some((want, request)) =
-                    taken.next_want(slot, mine, &partner.offers[&slot], room)
+            while let Some(room) = partner.room(is_live)
+                && let Some(want) = taken.next_want(mine, &partner.offers[&slot], room)
             {
                 taken.add(&want);
-                let request = match request {
-                    Request::Sets { slot, indices, .. } => {
-                        let held = partial_sets.iter().filter(|(set, _)| indices.contains(set));
-                        Request::Sets { slot, held: held.copied().collect(), indices }
-                    }
-                    other => other,
+                let sets = |indices: Range<u32>| {
+                    let held = partial_sets.iter().filter(|(set, _)| indices.contains(set));
+                    Request::Sets { slot, held: held.copied().collect(), indices }
+                };
+                let request = match &want {
+                    Want::Sets(stretches) => sets(span(stretches)),
+                    Want::Rival => sets(span(&partner.offers[&slot].ranges)),
+                    &Want::Proofs(kinds) => Request::Proofs { slot, kinds },
                 };
                 self.last_id += 1;
                 self.counters.requests += 1;
                 let id = self.last_id;
+                let reservation = if is_repair { partner.live_reservation() } else { RESERVATION };
                 partner.start_waiting(now);
-                partner.requests.push(OpenRequest {
-                    id,
-                    slot,
-                    want,
-                    resumptions: mine.resumptions.count,
-                    sent_at: now,
-                    answered_at: None,
-                });
+                let open =
+                    OpenRequest { id, slot, want, sent_at: now, reservation, answered_at: None };
+                partner.requests.push(open);
                 out.push(Action::Call { peer: partner.identity, call: Call { id, request } });
             }
         }
@@ -127,30 +157,31 @@ impl Taken {
 
     fn add(&mut self, want: &Want) {
         match want {
-            Want::Sets(indices) => self.indices.insert(indices.clone()),
+            Want::Sets(stretches) => self.indices.insert(span(stretches)),
             Want::Rival => self.rival = true,
             Want::Proofs(kinds) => self.proof_kinds |= kinds,
         }
     }
 
-    fn next_want(
-        &self,
-        slot: u64,
-        mine: &SlotView,
-        offer: &Holding,
-        room: u32,
-    ) -> Option<(Want, Request)> {
-        let sets = |indices| Request::Sets { slot, indices, held: Vec::new() };
+    /// One request spans many small stretches, or a leader could make a request of each set.
+    fn next_want(&self, mine: &SlotView, offer: &Holding, room: u32) -> Option<Want> {
         let kinds = offer.proof_kinds & !self.proof_kinds;
         if kinds != 0 {
-            return Some((Want::Proofs(kinds), Request::Proofs { slot, kinds }));
+            return Some(Want::Proofs(kinds));
         }
         if mine.has_rival_in(offer) {
-            let last = offer.ranges.last().filter(|_| !self.rival)?;
-            return Some((Want::Rival, sets(last.clone())));
+            return (!self.rival && !offer.ranges.is_empty()).then_some(Want::Rival);
         }
-        let gap = offer.ranges.iter().find_map(|range| self.indices.gaps(range).next())?;
-        let indices = gap.start..gap.end.min(gap.start + room);
-        Some((Want::Sets(indices.clone()), sets(indices)))
+        let mut lacking = offer.ranges.iter().flat_map(|range| self.indices.gaps(range));
+        let first = lacking.next()?;
+        let (start, limit) = (first.start, first.start + room);
+        let joins = |next: &Range<u32>| {
+            next.end <= limit
+                && (mine.holding.ranges.len() > MANY_STRETCHES
+                    || !self.indices.overlaps(&(start..next.start)))
+        };
+        let stretches =
+            std::iter::once(start..first.end.min(limit)).chain(lacking.take_while(joins));
+        Some(Want::Sets(stretches.collect()))
     }
 }

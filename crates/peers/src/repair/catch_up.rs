@@ -1,15 +1,22 @@
-//! Decides when a node that has just started may answer consumers and peers.
+//! Decides when a node that has just started may answer consumers and peers, and what keeps one that
+//! does from being up to date.
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
-use keelway_reassembly::SLOT_DURATION;
 use keelway_signature::PublicKey;
 
-use super::PATIENCE;
+use super::partner::Want;
+use super::{Repairer, View};
 
 /// A node is ready once it has all that this many peers held.
 const WITNESSES: usize = 3;
+/// A node that no peer has answered for this long is cut off.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
+/// A node is behind once its newest block has been this far from its peers' for a while.
+const MOST_SLOTS_BEHIND: u64 = 10;
+const BEHIND_AFTER: Duration = Duration::from_secs(1);
 
 /// Whether a node serves consumers and peers. Once ready, it stays ready.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,16 +39,15 @@ pub enum Readiness {
     },
 }
 
-impl Readiness {
-    /// For [`WindowTracker::let_tail_lag`](keelway_reassembly::WindowTracker::let_tail_lag). What
-    /// peers held when they were asked must not slide out of the window while it is fetched.
-    pub fn tail_lag_slots(&self) -> u32 {
-        match self {
-            Self::Ready => 0,
-            Self::NoPeerReached { .. } => PATIENCE.div_duration_f32(SLOT_DURATION).round() as u32,
-            Self::CatchingUp { .. } => u32::MAX,
-        }
-    }
+/// Why a node that serves is not up to date.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Lag {
+    /// Holds the latest failure, with the peer's address.
+    #[error("cut off: no peer has answered for 4 s (last try: {})", .0.as_deref().unwrap_or("none"))]
+    CutOff(Option<String>),
+    /// Holds the number of slots.
+    #[error("{0} slots behind its peers; check the clock, the schedule and the UDP port")]
+    Behind(u64),
 }
 
 impl fmt::Display for Readiness {
@@ -68,8 +74,8 @@ pub(super) struct CatchUp {
     pub matched: BTreeSet<PublicKey>,
     /// Peers that were replaced.
     pub given_up: BTreeSet<PublicKey>,
-    pub reached_any: bool,
-    pub last_error: Option<String>,
+    /// The first slot of the first poll that was answered.
+    pub owed_from: Option<u64>,
 }
 
 impl CatchUp {
@@ -85,25 +91,71 @@ impl CatchUp {
 
     /// A peer has answered. Failures from before the first answer may have been this node's own
     /// network, or peers that had not started yet, so those peers are tried again.
-    pub fn note_answer(&mut self) {
-        if !std::mem::replace(&mut self.reached_any, true) {
+    pub fn note_answer(&mut self, first_slot: u64) {
+        if self.owed_from.is_none() {
+            self.owed_from = Some(first_slot);
             self.given_up.clear();
         }
     }
 
     /// Judges the node, given how many peers there are besides it.
-    pub fn judge(&mut self, others: usize, slots_behind: usize) -> Readiness {
+    fn judge(
+        &mut self,
+        others: usize,
+        slots_behind: usize,
+        last_error: &Option<String>,
+    ) -> Readiness {
+        let reached_any = self.owed_from.is_some();
         let (matched, needed) = (self.matched.len(), WITNESSES.min(others));
         let none_left = matched + self.given_up.len() >= others;
-        if matched >= needed || (none_left && self.reached_any) {
+        if matched >= needed || (none_left && reached_any) {
             return Readiness::Ready;
         }
-        if self.reached_any {
+        if reached_any {
             return Readiness::CatchingUp { matched, needed, slots_behind };
         }
         if none_left {
             self.given_up.clear();
         }
-        Readiness::NoPeerReached { last_error: self.last_error.clone() }
+        Readiness::NoPeerReached { last_error: last_error.clone() }
+    }
+}
+
+impl Repairer {
+    pub(super) fn judge_readiness(&mut self) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        let mut slots_behind = 0;
+        for partner in &self.partners {
+            let Some(owed) = &partner.debt else { continue };
+            slots_behind = slots_behind.max(owed.len());
+            let mut polled = partner.requests.iter().filter(|r| Some(r.slot) >= catch_up.owed_from);
+            if owed.is_empty() && polled.all(|r| !matches!(r.want, Want::Proofs(_))) {
+                catch_up.given_up.remove(&partner.identity);
+                catch_up.matched.insert(partner.identity);
+            }
+        }
+        self.readiness = catch_up.judge(self.roster.others(), slots_behind, &self.last_error);
+        if self.readiness == Readiness::Ready {
+            self.catch_up = None;
+        }
+    }
+
+    pub(super) fn judge_lag(&mut self, view: &View, now: Duration) {
+        let serving = self.partners.iter().filter(|partner| partner.is_serving);
+        let mut newest: Vec<u64> = serving.map(|partner| partner.newest_block).collect();
+        newest.sort_unstable_by(|a, b| b.cmp(a));
+        // Where there are two, one liar's word counts for nothing.
+        let theirs = newest.get(1).or(newest.first()).copied().unwrap_or(0);
+        let closed = view.past.finished[0].last_below(theirs.saturating_add(1));
+        let mine = view.newest_block().max(closed).unwrap_or(view.past.wanted.start);
+        let behind = theirs.saturating_sub(mine);
+        self.behind_since = (behind > MOST_SLOTS_BEHIND).then(|| self.behind_since.unwrap_or(now));
+        self.lag = if self.roster.others() > 0 && now >= self.answered_at + CUT_OFF_AFTER {
+            Some(Lag::CutOff(self.last_error.clone()))
+        } else {
+            self.behind_since
+                .filter(|&since| now >= since + BEHIND_AFTER)
+                .map(|_| Lag::Behind(behind))
+        };
     }
 }

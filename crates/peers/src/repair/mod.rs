@@ -4,6 +4,7 @@
 //! differ from mine?" It asks only for what a partner has offered and its own log lacks. Missing
 //! positions, sets, tails, slots never seen, rival versions and proofs are all found that way, so
 //! a block that nobody has costs no request, and a block that turns up late is still fetched.
+//! Slots outside the window are found by a survey, and given up on only after a search of peers.
 //!
 //! A partner is judged by the node's own log, never by its word: if what it was asked for is not
 //! durable soon after its answer, it is replaced. Each partner has its own allowance of bytes
@@ -17,10 +18,12 @@ mod catch_up;
 mod partner;
 mod poll;
 mod roster;
+mod search;
 mod slot_plan;
+mod survey;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,18 +33,24 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::catch_up::CatchUp;
-pub use self::catch_up::Readiness;
-use self::partner::{Debt, Partner, Want};
+pub use self::catch_up::{Lag, Readiness};
 pub use self::partner::{MAX_OPEN_REQUESTS, PATIENCE};
+use self::partner::{Partner, Want};
 pub use self::roster::Fault;
 use self::roster::Roster;
+use self::search::Search;
 use self::slot_plan::SlotPlan;
 pub use self::slot_plan::{POLLS_PER_SLOT, TRIES_PER_PEER};
-pub use self::view::{SlotView, View};
+use self::survey::Fill;
+pub use self::view::{Past, SlotView, View};
 use crate::list::PeerList;
 use crate::message::{Answer, Call, Proof, Reply};
 
 const PARTNERS: usize = 4;
+/// A log is trimmed while it is read, so a partner may lack this many old slots that it offered.
+const MOST_STALE_OFFERS: usize = 64;
+/// Past this many plans, failures in slots that nobody offers any more are forgotten.
+const MOST_PLANS: usize = 4096;
 /// The pause in picking partners after a failure, so that refusals can't cause a busy loop.
 const PICK_PAUSE: Duration = Duration::from_millis(50);
 
@@ -70,6 +79,8 @@ pub enum Action {
     HangUp(PublicKey),
     /// Feed these to the owners, as repaired packets.
     Ingest(Vec<Bytes>),
+    /// Pass these to [`keelway_ledger::Ledger::give_up`].
+    GiveUp(Vec<u64>),
     /// Send each of these proofs from the log to each peer, as a [`crate::Request::TakeProof`] with id 0.
     /// Whoever misses one finds it by polling.
     RelayProofs {
@@ -114,16 +125,24 @@ pub struct RepairCounters {
 pub struct Repairer {
     roster: Roster,
     partners: Vec<Partner>,
-    /// For the slots of the window that are seen or offered.
+    /// For the slots that are seen or offered.
     plans: BTreeMap<u64, SlotPlan>,
     /// `None` once the node is ready.
     catch_up: Option<CatchUp>,
     readiness: Readiness,
+    lag: Option<Lag>,
+    behind_since: Option<Duration>,
+    /// When any peer last answered.
+    answered_at: Duration,
+    /// The latest failure, with the peer's address.
+    last_error: Option<String>,
+    fill: Fill,
+    search: Option<Search>,
+    /// Old slots that a peer held and did not give.
+    known_held: BTreeSet<u64>,
     /// The kinds of proof that each slot had at the last step. `None` before the first.
     known_proofs: Option<BTreeMap<u64, u8>>,
     rng: ChaCha8Rng,
-    /// Something on offer is for a slot that waits to resume. It may soon be parked again.
-    awaits_resumption: bool,
     last_id: u64,
     polled_at: Duration,
     rotated_at: Duration,
@@ -140,9 +159,15 @@ impl Repairer {
             plans: BTreeMap::new(),
             catch_up: Some(CatchUp::default()),
             readiness: Readiness::NoPeerReached { last_error: None },
+            lag: None,
+            behind_since: None,
+            answered_at: now,
+            last_error: None,
+            fill: Fill::default(),
+            search: None,
+            known_held: BTreeSet::new(),
             known_proofs: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            awaits_resumption: false,
             last_id: 0,
             polled_at: now,
             rotated_at: now,
@@ -154,6 +179,19 @@ impl Repairer {
     /// As of the last step.
     pub fn readiness(&self) -> &Readiness {
         &self.readiness
+    }
+
+    /// Why a node that is ready is not up to date, as of the last step.
+    pub fn lag(&self) -> Option<&Lag> {
+        self.lag.as_ref()
+    }
+
+    /// For [`WindowTracker::hold_for_repair`](keelway_reassembly::WindowTracker::hold_for_repair),
+    /// after each step: answers must be admitted however old their slots are by then.
+    pub fn fetching_from(&self) -> Option<u64> {
+        let polls = self.partners.iter().filter_map(|partner| partner.open_poll.as_ref());
+        let owed = polls.map(|poll| poll.slots.start).filter(|_| self.catch_up.is_some());
+        self.partners.iter().filter_map(Partner::lowest_slot).chain(owed).min()
     }
 
     /// Counts since the start.
@@ -168,14 +206,19 @@ impl Repairer {
 
     /// Whether the next change of the view should be followed by a step at once.
     pub fn is_fetching(&self) -> bool {
-        self.awaits_resumption || self.partners.iter().any(|partner| !partner.requests.is_empty())
+        self.partners.iter().any(|partner| !partner.requests.is_empty())
     }
 
     /// Whether a reply or a failure has left anything for a step to do. Most polls find nothing.
     pub fn has_news(&self) -> bool {
         self.catch_up.is_some()
+            || self.search.is_some()
+            || self.lag.is_some()
             || self.partners.len() < PARTNERS.min(self.roster.others())
-            || self.partners.iter().any(|partner| !partner.offers.is_empty())
+            || self
+                .partners
+                .iter()
+                .any(|p| !p.offers.is_empty() || p.survey.listed_below < u64::MAX)
     }
 
     /// Takes the node's new key, and hangs up on all partners, who knew it by the old one.
@@ -222,21 +265,29 @@ impl Repairer {
     ) {
         let Some(at) = self.position(&peer) else { return };
         let partner = &mut self.partners[at];
-        if partner.open_poll == Some(reply.id) {
+        self.answered_at = now;
+        if let Some(poll) = partner.open_poll.take_if(|poll| poll.id == reply.id) {
+            partner.is_serving = reply.answer != Answer::CatchingUp;
             let offers = match reply.answer {
-                Answer::Holdings(offers) => offers.into_iter().collect(),
-                Answer::CatchingUp => BTreeMap::new(),
+                Answer::Holdings(offers) => offers,
+                Answer::CatchingUp => Vec::new(),
                 _ => return self.replace(at, Fault::Fruitless, "it sent a wrong answer", now, out),
             };
-            partner.open_poll = None;
-            // Answers come in order, so one that overtakes an older request excuses nothing.
-            if partner.requests.iter().all(|open| open.answered_at.is_some() || open.id > reply.id)
-            {
-                partner.waiting_since = now;
-            }
-            partner.set_offers(offers);
-            self.catch_up.iter_mut().for_each(CatchUp::note_answer);
+            partner.note_answer(reply.id, now);
+            partner.round_trip = partner.round_trip.min(now - poll.sent_at);
+            partner.set_offers(&poll.slots, offers);
+            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(poll.slots.start));
             return;
+        }
+        if partner.survey.open_id.take_if(|id| *id == reply.id).is_some() {
+            partner.note_answer(reply.id, now);
+            if let Answer::Blocks { held, listed_below, reaches_from } = reply.answer {
+                partner.survey.reaches_from = reaches_from;
+                if self.take_page(at, held, listed_below, leaders) {
+                    return;
+                }
+            }
+            return self.replace(at, Fault::Fruitless, "it did not list its blocks", now, out);
         }
         let Some(open) = partner.requests.iter_mut().find(|open| open.answered_at.is_none()) else {
             return;
@@ -256,12 +307,27 @@ impl Repairer {
             _ => Vec::new(),
         };
         if fragments.is_empty() {
-            return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+            return self.take_empty_answer(at, reply.id, now, out);
         }
         open.answered_at = Some(now);
         partner.waiting_since = now;
         self.counters.fragments += fragments.len() as u64;
         out.push(Action::Ingest(fragments));
+    }
+
+    /// An old slot may have been trimmed since it was offered. Anything else is withheld.
+    fn take_empty_answer(&mut self, at: usize, id: u64, now: Duration, out: &mut Vec<Action>) {
+        let partner = &mut self.partners[at];
+        let Some(open) = partner.requests.iter().position(|open| open.id == id) else { return };
+        let slot = partner.requests[open].slot;
+        partner.stale_offers += 1;
+        if slot >= partner.survey.tail() || partner.stale_offers > MOST_STALE_OFFERS {
+            return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+        }
+        partner.requests.remove(open);
+        partner.waiting_since = now;
+        partner.forget(slot, None);
+        self.note_lost_offers(at, [slot]);
     }
 
     /// Does all that is due, and returns when to step again at the latest.
@@ -277,8 +343,15 @@ impl Repairer {
         self.update_plans(view, now);
         self.relay_new_proofs(view, out);
         self.judge_readiness();
+        self.judge_lag(view, now);
+        self.keep_to_fill_limit(view, now);
+        self.search(view, leaders, now, out);
+        self.survey(view, now, out);
 
-        let past = view.slots.range(..view.tip.saturating_sub(2));
+        let past = view
+            .slots
+            .range(..view.tip.saturating_sub(2))
+            .filter(|(slot, _)| view.polled.contains(slot));
         let is_calm = self.catch_up.is_none() && past.into_iter().all(|(_, slot)| slot.ended);
         let pace = if is_calm { CALM } else { SEARCHING };
         self.rotate(pace.rotation, now, out);
@@ -292,12 +365,15 @@ impl Repairer {
             self.nudge(view, leaders, now, out);
         }
 
-        let open_slots = self.plans.iter().filter(|(slot, _)| !view.slots[slot].ended);
+        let polled = self.plans.range(view.polled.clone());
+        let open_slots = polled.filter(|(slot, _)| view.slot(**slot).is_some_and(|it| !it.ended));
         let nudges = open_slots.filter_map(|(_, plan)| plan.next_nudge());
         let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
         let answers = self.partners.iter().filter_map(Partner::answer_deadline);
-        let recheck = (self.is_fetching() || view.congested).then_some(now + PICK_PAUSE);
-        let deadlines = nudges.chain(stalls).chain(answers).chain(recheck).chain([self.next_pick]);
+        let reservations = self.open_requests().map(|open| open.reserved_until());
+        let is_busy = self.is_fetching() || view.congested || self.search.is_some();
+        let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain([self.next_pick]);
+        let deadlines = nudges.chain(stalls).chain(answers).chain(reservations).chain(recheck);
         deadlines.filter(|&at| at > now).fold(self.polled_at + pace.poll, Duration::min)
     }
 
@@ -305,28 +381,15 @@ impl Repairer {
         self.partners.iter().position(|partner| partner.identity == *peer)
     }
 
-    /// Closes the requests that are met. What a parked slot turned away is asked for again, first of
-    /// another partner: or one who sends junk could hide behind replays that keep the slot resuming.
     fn settle_requests(&mut self, view: &View, now: Duration) {
-        for at in (0..self.partners.len()).rev() {
-            let partner = &mut self.partners[at];
-            if partner.settle(view, now) {
-                self.roster.forgive(&partner.identity);
-            }
-            let before = partner.requests.len();
-            for open in partner.requests.extract_if(.., |open| open.was_turned_away(view)) {
-                if let (Want::Proofs(kinds), Some(plan)) =
-                    (open.want, self.plans.get_mut(&open.slot))
-                {
-                    plan.note_proofs_turned_away(kinds);
-                }
-            }
-            if partner.requests.len() < before {
-                self.partners[at..].rotate_left(1);
+        for partner in &mut self.partners {
+            let Some(slot) = partner.settle(view, now) else { continue };
+            self.roster.forgive(&partner.identity);
+            self.search.iter_mut().for_each(|search| search.note_progress(slot, now));
+            if slot < partner.survey.tail() {
+                self.fill.progress_at = now;
             }
         }
-        let mut offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
-        self.awaits_resumption = offered.any(|slot| view.slots[slot].resumptions.is_awaited);
     }
 
     fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
@@ -362,6 +425,10 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
+        if fault == Fault::Silent {
+            let past = self.partners[at].offers.range(..self.partners[at].survey.tail());
+            self.note_lost_offers(at, past.map(|(&slot, _)| slot).collect::<Vec<_>>());
+        }
         let Partner { identity, requests, .. } = self.partners.remove(at);
         let mut slots: Vec<u64> = requests.iter().map(|open| open.slot).collect();
         slots.sort_unstable();
@@ -373,11 +440,10 @@ impl Repairer {
             Fault::Silent => self.counters.silent_partners += 1,
             Fault::Fruitless => self.counters.fruitless_partners += 1,
         }
-        if let Some(catch_up) = &mut self.catch_up {
-            catch_up.give_up_on(identity);
-            let peer = self.roster.list.find(&identity);
-            catch_up.last_error = peer.map(|peer| format!("{}: {why}", peer.address));
-        }
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.give_up_on(identity));
+        self.search.iter_mut().for_each(|search| search.note_failure(identity, false));
+        let peer = self.roster.list.find(&identity);
+        self.last_error = peer.map(|peer| format!("{}: {why}", peer.address));
         self.roster.bench(identity, fault, now);
         if self.next_pick <= now {
             self.next_pick = now + PICK_PAUSE;
@@ -386,14 +452,19 @@ impl Repairer {
     }
 
     fn update_plans(&mut self, view: &View, now: Duration) {
-        self.plans.retain(|slot, _| view.slots.contains_key(slot));
+        let has_room = self.plans.len() <= MOST_PLANS;
+        self.plans.retain(|&slot, plan| {
+            let is_kept = view.slots.contains_key(&slot) || (plan.has_failures() && has_room);
+            let is_offered = || self.partners.iter().any(|p| p.offers.contains_key(&slot));
+            view.slot(slot).is_some() && (is_kept || is_offered())
+        });
         let seen = view.slots.iter().filter(|(_, slot)| !slot.ended && slot.is_seen());
         let offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
         for &slot in seen.map(|(slot, _)| slot).chain(offered) {
             self.plans.entry(slot).or_insert_with(|| SlotPlan::new(now));
         }
         for (&slot, plan) in &mut self.plans {
-            plan.observe(&view.slots[&slot], now);
+            view.slot(slot).inspect(|mine| plan.observe(mine, now));
             for partner in &mut self.partners {
                 if !plan.may_ask(&partner.identity) {
                     partner.forget(slot, None);
@@ -405,7 +476,10 @@ impl Repairer {
     }
 
     fn relay_new_proofs(&mut self, view: &View, out: &mut Vec<Action>) {
-        let held = view.slots.iter().map(|(&slot, mine)| (slot, mine.holding.proof_kinds));
+        let held = view
+            .slots
+            .range(view.polled.clone())
+            .map(|(&slot, mine)| (slot, mine.holding.proof_kinds));
         let held: BTreeMap<_, _> = held.filter(|&(_, kinds)| kinds != 0).collect();
         // What the log had at the start was passed on by an earlier run.
         let mut known = self.known_proofs.take().unwrap_or_else(|| held.clone());
@@ -425,24 +499,5 @@ impl Repairer {
         }
         known.retain(|slot, _| view.slots.contains_key(slot));
         self.known_proofs = Some(known);
-    }
-
-    fn judge_readiness(&mut self) {
-        let Some(catch_up) = &mut self.catch_up else { return };
-        let mut slots_behind = 0;
-        for partner in &self.partners {
-            let Debt::Owes(owed) = &partner.debt else { continue };
-            slots_behind = slots_behind.max(owed.len());
-            if owed.is_empty()
-                && partner.requests.iter().all(|r| !matches!(r.want, Want::Proofs(_)))
-            {
-                catch_up.given_up.remove(&partner.identity);
-                catch_up.matched.insert(partner.identity);
-            }
-        }
-        self.readiness = catch_up.judge(self.roster.others(), slots_behind);
-        if self.readiness == Readiness::Ready {
-            self.catch_up = None;
-        }
     }
 }

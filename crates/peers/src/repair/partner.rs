@@ -5,16 +5,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
+use rangemap::RangeSet;
 
+use super::survey::Survey;
 use super::view::View;
 use crate::message::{Holding, MAX_REQUEST_INDICES};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// After this long, another partner may be asked for the same thing.
-const RESERVATION: Duration = Duration::from_secs(1);
+pub(super) const RESERVATION: Duration = Duration::from_secs(1);
+/// If little is open, it may be asked after a round trip and a half, and this much.
+const SHORT_RESERVATION: Duration = Duration::from_millis(30);
 /// The most requests for sets and proofs that one partner has open.
 pub const MAX_OPEN_REQUESTS: usize = 16;
+/// Slots behind the window leave this many of them to live ones.
+const REQUESTS_KEPT_FREE: usize = 2;
 
 /// The allowance, in data indices asked for and not yet durable: 39 kB to 10 MB. It grows while
 /// requests are durable quickly and shrinks when they are not, whether the link, the peer, the
@@ -28,10 +34,16 @@ const SLOW: Duration = Duration::from_millis(800);
 /// What a request is for.
 #[derive(Clone, Debug)]
 pub(super) enum Want {
-    Sets(Range<u32>),
+    /// Stretches of data indices, in order, which one request spans.
+    Sets(Vec<Range<u32>>),
     /// The last set of another version of a block that is complete here.
     Rival,
     Proofs(u8),
+}
+
+/// From the start of the first stretch to the end of the last.
+pub(super) fn span(stretches: &[Range<u32>]) -> Range<u32> {
+    stretches.first().map_or(0, |it| it.start)..stretches.last().map_or(0, |it| it.end)
 }
 
 /// A request for sets or proofs. It stays open until the node's own log shows its effect.
@@ -40,36 +52,27 @@ pub(super) struct OpenRequest {
     pub id: u64,
     pub slot: u64,
     pub want: Want,
-    /// How often the slot had resumed when this was sent.
-    pub resumptions: u32,
     pub sent_at: Duration,
+    /// For how long other partners leave it to this one.
+    pub reservation: Duration,
     pub answered_at: Option<Duration>,
 }
 
 impl OpenRequest {
     pub fn indices(&self) -> u32 {
         match &self.want {
-            Want::Sets(indices) => indices.end - indices.start,
+            Want::Sets(stretches) => span(stretches).len() as u32,
             Want::Rival | Want::Proofs(_) => MIN_ALLOWANCE,
         }
     }
 
-    /// Whether other partners should still leave this to its partner.
-    pub fn is_reserved(&self, now: Duration) -> bool {
-        now < self.sent_at + RESERVATION
-    }
-
-    /// Whether its answer may have met a parked slot.
-    pub fn was_turned_away(&self, view: &View) -> bool {
-        self.answered_at.is_some()
-            && view.slots.get(&self.slot).is_some_and(|slot| {
-                slot.resumptions.is_awaited || slot.resumptions.count != self.resumptions
-            })
+    pub fn reserved_until(&self) -> Duration {
+        self.sent_at + self.reservation
     }
 
     fn is_met(&self, view: &View) -> bool {
-        view.slots.get(&self.slot).is_none_or(|slot| match &self.want {
-            Want::Sets(indices) => slot.ended || slot.covers(indices),
+        view.slot(self.slot).is_none_or(|slot| match &self.want {
+            Want::Sets(stretches) => slot.ended || stretches.iter().all(|it| slot.covers(it)),
             Want::Rival => slot.holding.is_conflicted(),
             // A proof is checked when it comes. Which kind it gives here is not the peer's doing.
             Want::Proofs(_) => slot.holding.proof_kinds != 0,
@@ -77,13 +80,12 @@ impl OpenRequest {
     }
 }
 
-/// How far a partner has brought a node that is catching up.
+/// A poll that has no answer yet.
 #[derive(Debug)]
-pub(super) enum Debt {
-    /// It has not answered a poll yet.
-    Unknown,
-    /// What it held at its first answer and the node still lacks.
-    Owes(BTreeMap<u64, Holding>),
+pub(super) struct OpenPoll {
+    pub id: u64,
+    pub slots: Range<u64>,
+    pub sent_at: Duration,
 }
 
 #[derive(Debug)]
@@ -92,13 +94,25 @@ pub(super) struct Partner {
     pub since: Duration,
     /// When it last answered, or was asked after a time with nothing to answer.
     pub waiting_since: Duration,
+    /// When it was last polled for the whole window.
     pub polled_at: Option<Duration>,
-    /// The id of the poll that it has yet to answer.
-    pub open_poll: Option<u64>,
+    pub open_poll: Option<OpenPoll>,
+    /// The shortest that a poll has taken.
+    pub round_trip: Duration,
+    /// It has answered a poll, and was not catching up.
+    pub is_serving: bool,
+    /// Something that it was asked for is durable. Until then, its word causes no gap.
+    pub has_delivered: bool,
+    /// Slots behind the window that it offered and then lacked, since it last delivered.
+    pub stale_offers: usize,
+    /// The newest complete block that it has told of.
+    pub newest_block: u64,
     /// What it last said that it holds, less what the node has.
     pub offers: BTreeMap<u64, Holding>,
-    pub debt: Debt,
+    /// What it held at its first answer and the node still lacks. `None` before that answer.
+    pub debt: Option<BTreeMap<u64, Holding>>,
     pub requests: Vec<OpenRequest>,
+    pub survey: Survey,
     allowance: u32,
 }
 
@@ -110,24 +124,41 @@ impl Partner {
             waiting_since: now,
             polled_at: None,
             open_poll: None,
+            round_trip: PATIENCE,
+            is_serving: false,
+            has_delivered: false,
+            stale_offers: 0,
+            newest_block: 0,
             offers: BTreeMap::new(),
-            debt: Debt::Unknown,
+            debt: None,
             requests: Vec::new(),
+            survey: Survey::default(),
             allowance: FIRST_ALLOWANCE,
         }
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.open_poll.is_some() || self.requests.iter().any(|open| open.answered_at.is_none())
+        self.open_poll.is_some()
+            || self.survey.open_id.is_some()
+            || self.requests.iter().any(|open| open.answered_at.is_none())
     }
 
     pub fn has_answered(&self) -> bool {
-        matches!(self.debt, Debt::Owes(_))
+        self.debt.is_some()
     }
 
-    /// Call before a request is opened.
+    /// Call before a call is made.
     pub fn start_waiting(&mut self, now: Duration) {
         if !self.is_awaited() {
+            self.waiting_since = now;
+        }
+    }
+
+    /// Answers come in order, so one that overtakes an older call excuses nothing.
+    pub fn note_answer(&mut self, id: u64, now: Duration) {
+        let requests = self.requests.iter().filter(|open| open.answered_at.is_none());
+        let others = self.open_poll.iter().map(|poll| poll.id).chain(self.survey.open_id);
+        if requests.map(|open| open.id).chain(others).all(|open| open >= id) {
             self.waiting_since = now;
         }
     }
@@ -137,20 +168,34 @@ impl Partner {
         self.requests.iter().map(OpenRequest::indices).sum()
     }
 
-    /// How many indices the next request may ask for, if there is room for one.
-    pub fn room(&self) -> Option<u32> {
-        let used = self.open_indices();
+    /// How many indices the next request may ask for, if there is room for one. A slot at the tip
+    /// may go past the allowance, so that it never waits for old ones.
+    pub fn room(&self, is_live: bool) -> Option<u32> {
+        let (extra, requests) = match is_live {
+            true => (FIRST_ALLOWANCE, MAX_OPEN_REQUESTS),
+            false => (0, MAX_OPEN_REQUESTS - REQUESTS_KEPT_FREE),
+        };
         // Several requests to an allowance keep the link busy while one is being logged.
         let size = (self.allowance / 4).next_multiple_of(MIN_ALLOWANCE).min(MAX_REQUEST_INDICES);
-        (used < self.allowance && self.requests.len() < MAX_OPEN_REQUESTS).then_some(size)
+        (self.open_indices() < self.allowance + extra && self.requests.len() < requests)
+            .then_some(size)
     }
 
-    /// Closes the requests that are met and trims the offers. Returns whether a request was met.
-    pub fn settle(&mut self, view: &View, now: Duration) -> bool {
+    /// For how long a new request for a live slot is left to this partner.
+    pub fn live_reservation(&self) -> Duration {
+        match self.open_indices() < FIRST_ALLOWANCE {
+            true => (self.round_trip * 3 / 2 + SHORT_RESERVATION).min(RESERVATION),
+            false => RESERVATION,
+        }
+    }
+
+    /// Closes the requests that are met and trims the offers. Returns the lowest slot of one that was met.
+    pub fn settle(&mut self, view: &View, now: Duration) -> Option<u64> {
         let is_done = |open: &mut OpenRequest| open.answered_at.is_some() && open.is_met(view);
-        let mut any_met = false;
+        let mut lowest = None;
         for met in self.requests.extract_if(.., is_done) {
-            any_met = true;
+            lowest = Some(lowest.map_or(met.slot, |lowest: u64| lowest.min(met.slot)));
+            (self.has_delivered, self.stale_offers) = (true, 0);
             let took = now.saturating_sub(met.sent_at);
             if took < QUICK {
                 self.allowance = (self.allowance + met.indices()).min(MAX_ALLOWANCE);
@@ -158,47 +203,47 @@ impl Partner {
                 self.allowance = self.allowance.saturating_sub(met.indices()).max(MIN_ALLOWANCE);
             }
         }
-        let trim = |slot: &u64, offer: &mut Holding| {
-            view.slots.get(slot).is_some_and(|mine| mine.trim(offer))
-        };
+        let trim =
+            |slot: &u64, offer: &mut Holding| view.slot(*slot).is_some_and(|mine| mine.trim(offer));
         self.offers.retain(trim);
-        if let Debt::Owes(owed) = &mut self.debt {
-            // A parked slot may have every set of a block, and still have to deliver it.
-            let is_due = |slot: &u64| {
-                view.slots.get(slot).is_some_and(|mine| !mine.ended && mine.resumptions.is_awaited)
-            };
-            owed.retain(|slot, owed| trim(slot, owed) || (owed.id.is_some() && is_due(slot)));
-        }
-        any_met
+        self.debt.iter_mut().for_each(|owed| owed.retain(trim));
+        lowest
     }
 
-    /// Takes the answer to a poll.
-    pub fn set_offers(&mut self, offers: BTreeMap<u64, Holding>) {
-        match &mut self.debt {
-            Debt::Unknown => self.debt = Debt::Owes(offers.clone()),
-            // It can't owe what it no longer offers: it has trimmed its log, or it lied.
-            Debt::Owes(owed) => owed.retain(|slot, owed| {
-                let Some(offer) = offers.get(slot) else { return false };
-                let end = owed.ranges.last().map_or(0, |last| last.end);
-                let before_end = offer.ranges.iter().filter(|range| range.start < end);
-                owed.ranges = before_end.map(|range| range.start..range.end.min(end)).collect();
-                owed.proof_kinds &= offer.proof_kinds;
-                owed.id = owed.id.and(offer.id);
-                true
-            }),
-        }
-        self.offers = offers;
+    /// Takes the answer to a poll of `polled`.
+    pub fn set_offers(&mut self, polled: &Range<u64>, answer: Vec<(u64, Holding)>) {
+        let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
+        self.newest_block = blocks.fold(self.newest_block, u64::max);
+        let offers: BTreeMap<_, _> =
+            answer.into_iter().filter(|(slot, _)| polled.contains(slot)).collect();
+        // It can't owe what it no longer offers: it has trimmed its log, or it lied.
+        self.debt.get_or_insert_with(|| offers.clone()).retain(|slot, owed| {
+            let Some(offer) = offers.get(slot) else { return !polled.contains(slot) };
+            let [before, now] =
+                [&*owed, offer].map(|it| it.ranges.iter().cloned().collect::<RangeSet<u32>>());
+            owed.ranges = before.intersection(&now).collect();
+            owed.proof_kinds &= offer.proof_kinds;
+            owed.id = owed.id.and(offer.id);
+            true
+        });
+        self.offers.retain(|slot, _| !polled.contains(slot));
+        self.offers.extend(offers);
     }
 
     /// Stops asking it for these kinds of proof, or with `None` for anything, in `slot`.
     pub fn forget(&mut self, slot: u64, kinds: Option<u8>) {
-        let owed = if let Debt::Owes(owed) = &mut self.debt { owed.get_mut(&slot) } else { None };
-        for offer in self.offers.get_mut(&slot).into_iter().chain(owed) {
+        for offers in self.debt.iter_mut().chain([&mut self.offers]) {
             match kinds {
-                Some(kinds) => offer.proof_kinds &= !kinds,
-                None => *offer = Holding::default(),
+                Some(kinds) => _ = offers.entry(slot).and_modify(|it| it.proof_kinds &= !kinds),
+                None => _ = offers.remove(&slot),
             }
         }
+    }
+
+    /// The lowest slot that it offers or was asked for.
+    pub fn lowest_slot(&self) -> Option<u64> {
+        let asked = self.requests.iter().map(|open| open.slot);
+        asked.chain(self.offers.keys().next().copied()).min()
     }
 
     /// When it runs out of time to answer.

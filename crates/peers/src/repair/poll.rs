@@ -1,27 +1,38 @@
 //! Whom a node polls, and when: partners come and go, and stalled slots bring polls forward.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use rand::Rng;
 
-use super::partner::{PATIENCE, Partner};
+use super::partner::{OpenPoll, PATIENCE, Partner, RESERVATION};
+use super::roster::Roster;
+use super::slot_plan::Nudge;
 use super::{Action, Leaders, PARTNERS, PICK_PAUSE, Repairer, View};
-use crate::message::{Call, MAX_POLL_SLOTS, Request};
+use crate::message::{Call, Request};
 
-/// While catching up, each failure adds a partner up to this many, to find the live peers sooner.
+/// While catching up or searching, a node calls up to this many, to find the right peers sooner.
 const MAX_PARTNERS: usize = 16;
 /// About this many nodes poll the leader of a stalled slot at each nudge.
 const LEADER_POLLERS: f64 = 8.0;
 
 impl Repairer {
     /// Lets the longest-serving idle partner go, when its time is up or there are too many.
+    /// The nearest stays, so a node soon has a partner that is near.
     pub(super) fn rotate(&mut self, period: Duration, now: Duration, out: &mut Vec<Action>) {
         if self.catch_up.is_some() || self.roster.others() <= PARTNERS {
             return;
         }
         let is_due = now >= self.rotated_at + period && self.partners.len() >= PARTNERS;
-        let is_idle = |p: &Partner| p.requests.is_empty() && now >= p.since + PATIENCE;
+        let nearest = self.nearest(|_| true).map(|at| self.partners[at].identity);
+        let is_idle = |p: &Partner| {
+            let has_had_its_turn = match &self.search {
+                Some(search) => search.has_tried(&p.identity),
+                None => now >= p.since + PATIENCE,
+            };
+            p.requests.is_empty() && has_had_its_turn && Some(p.identity) != nearest
+        };
         if (is_due || self.partners.len() > PARTNERS)
             && let Some(at) = self.partners.iter().position(is_idle)
         {
@@ -32,47 +43,79 @@ impl Repairer {
 
     pub(super) fn pick_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         let extra = self.catch_up.as_ref().map_or(0, |catch_up| catch_up.given_up.len());
-        while self.partners.len() < (PARTNERS + extra).min(MAX_PARTNERS) && now >= self.next_pick {
+        let usual = PARTNERS + extra;
+        let search = self.search.as_ref().filter(|search| search.wants_peers);
+        let most = if search.is_some() { MAX_PARTNERS } else { usual.min(MAX_PARTNERS) };
+        let first_new = self.partners.len();
+        while self.partners.len() < most && now >= self.next_pick {
             let suits = |peer: &PublicKey| {
                 self.partners.iter().all(|partner| partner.identity != *peer)
                     && self.catch_up.as_ref().is_none_or(|catch_up| !catch_up.has_tried(peer))
             };
-            let Some(peer) = self.roster.pick(view.tip, now, &mut self.rng, suits) else {
-                if self.catch_up.is_some() {
-                    self.next_pick = now + PICK_PAUSE * 2;
-                }
-                return;
+            let mut pick = |also: &dyn Fn(&PublicKey) -> bool| {
+                self.roster.pick(view.tip, now, &mut self.rng, |peer| suits(peer) && also(peer))
             };
+            let is_extra = self.partners.len() >= usual;
+            let peer = search
+                .and_then(|it| {
+                    pick(&|p| !it.has_tried(p)).or_else(|| pick(&|p| !it.has_answer_of(p)))
+                })
+                .or_else(|| if is_extra { None } else { pick(&|_| true) });
+            if is_extra || (peer.is_none() && self.catch_up.is_some()) {
+                self.next_pick = now + PICK_PAUSE;
+            }
+            let Some(peer) = peer else { break };
             self.partners.push(Partner::new(peer, now));
-            self.poll(self.partners.len() - 1, view, now, out);
+        }
+        for at in first_new..self.partners.len() {
+            self.poll(at, &view.polled, view, now, out);
         }
     }
 
-    /// Polls the partner whose last poll is the oldest. Returns whether there was one.
-    pub(super) fn poll_next(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) -> bool {
+    /// Polls the partner whose last poll of the whole window is the oldest.
+    pub(super) fn poll_next(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         let free = self.partners.iter().enumerate().filter(|(_, p)| p.open_poll.is_none());
-        let next = free.min_by_key(|(_, partner)| partner.polled_at).map(|(at, _)| at);
-        next.inspect(|&at| self.poll(at, view, now, out)).is_some()
+        if let Some((at, _)) = free.min_by_key(|(_, partner)| partner.polled_at) {
+            self.polled_at = now;
+            self.poll(at, &view.polled, view, now, out);
+        }
     }
 
-    fn poll(&mut self, at: usize, view: &View, now: Duration, out: &mut Vec<Action>) {
-        let last = view.slots.keys().next_back().copied().unwrap_or(0);
-        let first_slot = view.slots.keys().next().copied().unwrap_or(0);
-        let first_slot = first_slot.max(last.saturating_sub(MAX_POLL_SLOTS as u64 - 1));
+    fn nearest(&self, suits: impl Fn(&Partner) -> bool) -> Option<usize> {
+        let serving = self.partners.iter().enumerate().filter(|(_, p)| p.is_serving && suits(p));
+        serving.min_by_key(|(_, partner)| partner.round_trip).map(|(at, _)| at)
+    }
+
+    /// Does nothing if the partner has a poll open.
+    pub(super) fn poll(
+        &mut self,
+        at: usize,
+        slots: &Range<u64>,
+        view: &View,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let partner = &mut self.partners[at];
+        if partner.open_poll.is_some() {
+            return;
+        }
+        let slots = if partner.has_answered() { slots.clone() } else { view.polled.clone() };
         let salt = self.rng.random();
         let fingerprint = |slot| view.slots.get(&slot).map_or(0, |s| s.holding.fingerprint(salt));
-        let fingerprints = (first_slot..=last).map(fingerprint).collect();
+        let fingerprints = slots.clone().map(fingerprint).collect();
+        let request = Request::Holdings { first_slot: slots.start, salt, fingerprints };
 
         self.last_id += 1;
         self.counters.polls += 1;
-        let partner = &mut self.partners[at];
         partner.start_waiting(now);
-        (partner.open_poll, partner.polled_at) = (Some(self.last_id), Some(now));
-        let request = Request::Holdings { first_slot, salt, fingerprints };
+        if slots == view.polled {
+            partner.polled_at = Some(now);
+        }
+        partner.open_poll = Some(OpenPoll { id: self.last_id, slots, sent_at: now });
         out.push(Action::Call { peer: partner.identity, call: Call { id: self.last_id, request } });
     }
 
-    /// Polls ahead of time for slots that are stalled with nothing on its way.
+    /// Polls ahead of time for slots that are stalled, unless much of them is on its way.
     pub(super) fn nudge(
         &mut self,
         view: &View,
@@ -80,41 +123,59 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let mut is_due = false;
-        let mut leaders_to_poll = Vec::new();
-        let leader_chance = (LEADER_POLLERS / self.roster.list.peers().len() as f64).min(1.0);
+        let mut due = Vec::new();
         for (&slot, plan) in &mut self.plans {
             let mut open = self.partners.iter().flat_map(|partner| &partner.requests);
             if plan.next_nudge().is_some_and(|at| at <= now)
-                && view.slots[&slot].is_seen()
-                && !view.slots[&slot].ended
-                && !open.any(|open| open.slot == slot && open.is_reserved(now))
+                && view.polled.contains(&slot)
+                && view.slot(slot).is_some_and(|mine| mine.is_seen() && !mine.ended)
+                && !open.any(|it| {
+                    it.slot == slot && it.reservation == RESERVATION && now < it.reserved_until()
+                })
             {
-                is_due = true;
-                // When too little got into the tree, only the leader's node has the block.
-                if plan.spend_nudge(now) && self.rng.random_bool(leader_chance) {
-                    leaders_to_poll.extend(leaders.leader(slot));
-                }
+                due.push((slot, plan.spend_nudge(self.partners.len(), now)));
             }
         }
-        let polls_before = self.counters.polls;
-        for leader in leaders_to_poll {
-            if self.position(&leader).is_none()
-                && self.partners.len() < PARTNERS * 2
-                && self.roster.list.index_of(&leader).is_some()
-                && self.roster.is_available(&leader, now)
-            {
-                self.partners.push(Partner::new(leader, now));
-            }
-            if let Some(at) = self.position(&leader)
-                && self.partners[at].open_poll.is_none()
-            {
-                self.poll(at, view, now, out);
-            }
+        let (Some(first), Some(last)) = (due.first(), due.last()) else { return };
+        let (slots, polls_before) = (first.0..last.0 + 1, self.counters.polls);
+        let has = |wanted| due.iter().any(|&(_, nudge)| nudge == wanted);
+        if has(Nudge::All) {
+            (0..self.partners.len()).for_each(|at| self.poll(at, &slots, view, now, out));
+        } else if has(Nudge::Nearest)
+            && let Some(at) = self.nearest(|partner| partner.open_poll.is_none())
+        {
+            self.poll(at, &slots, view, now, out);
         }
-        if is_due && self.poll_next(view, now, out) {
-            self.polled_at = now;
+        if has(Nudge::Next) {
+            self.poll_next(view, now, out);
+        }
+        for &(slot, nudge) in &due {
+            if nudge != Nudge::Nearest
+                && let Some(leader) = self.leader_to_ask(slot, leaders)
+                && let Some(at) = self.add_leader(leader, now)
+            {
+                self.poll(at, &slots, view, now, out);
+            }
         }
         self.counters.stall_polls += self.counters.polls - polls_before;
+    }
+
+    /// When too little got into the tree, only the leader's node has the block. A few nodes ask it,
+    /// and the rest get it from those.
+    pub(super) fn leader_to_ask(&mut self, slot: u64, leaders: &impl Leaders) -> Option<PublicKey> {
+        let Roster { me, list, .. } = &self.roster;
+        let chance = (LEADER_POLLERS / list.peers().len() as f64).min(1.0);
+        let leader = leaders.leader(slot).filter(|it| it != me && list.index_of(it).is_some());
+        leader.filter(|_| self.rng.random_bool(chance))
+    }
+
+    pub(super) fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {
+        if self.position(&leader).is_none()
+            && self.partners.len() < PARTNERS * 2
+            && self.roster.is_available(&leader, now)
+        {
+            self.partners.push(Partner::new(leader, now));
+        }
+        self.position(&leader)
     }
 }

@@ -22,7 +22,7 @@ impl Fault {
     /// Silence is what a partition looks like, so its bench stays short.
     fn bench_time(self, earlier_faults: u32) -> Duration {
         let (first_ms, doublings) = match self {
-            Self::Silent => (250, 4),
+            Self::Silent => (250, 2),
             Self::Fruitless => (1000, 5),
         };
         Duration::from_millis(first_ms << earlier_faults.min(doublings))

@@ -6,17 +6,27 @@ use keelway_signature::PublicKey;
 
 use super::view::SlotView;
 
-/// Fragments that are merely late come within this time, so repair leaves them to the tree.
-const STALL: Duration = Duration::from_millis(150);
-/// A stalled slot causes this many extra polls, each after twice the wait of the one before.
-const NUDGES: u32 = 6;
-/// From this nudge on, the slot's leader may be polled as well.
-const FIRST_LEADER_NUDGE: u32 = 2;
+/// A slot whose delivered part has not grown for this long is no longer left to the tree.
+const STALL: Duration = Duration::from_millis(20);
+/// The milliseconds before each nudge of one stall, if there is a hole.
+const WAITS_MS: [u64; 11] = [20, 30, 50, 75, 100, 150, 300, 600, 1200, 2400, 4800];
+/// With no hole the leader may only be pausing, so after the first nudge this many are left out.
+const NUDGES_LEFT_OUT: usize = 4;
 /// The most polls that one slot causes.
-pub const POLLS_PER_SLOT: u32 = NUDGES + (NUDGES - FIRST_LEADER_NUDGE);
+pub const POLLS_PER_SLOT: u32 = 64;
 /// How often one peer may fail to give what it offered of one slot. The budget is for each peer,
 /// so that liars can't use up what an honest peer needs.
 pub const TRIES_PER_PEER: usize = 4;
+
+/// Whom a stalled slot has polled ahead of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Nudge {
+    Nearest,
+    /// The partner that was polled longest ago, and perhaps the slot's leader.
+    Next,
+    /// Every partner, since the nearest may withhold, and perhaps the slot's leader.
+    All,
+}
 
 #[derive(Debug)]
 pub(super) struct SlotPlan {
@@ -24,7 +34,10 @@ pub(super) struct SlotPlan {
     /// When the prefix last grew, or the last nudge was due.
     quiet_since: Duration,
     stalled: bool,
-    nudges: u32,
+    has_hole: bool,
+    /// The place in [`WAITS_MS`].
+    nudges: usize,
+    polls: u32,
     /// One entry for each failure.
     failed_by: Vec<PublicKey>,
     /// The kinds of which a good proof was fed to the node, once and twice. It can give another
@@ -34,14 +47,23 @@ pub(super) struct SlotPlan {
 
 impl SlotPlan {
     pub fn new(now: Duration) -> Self {
-        let (failed_by, proofs_fed) = Default::default();
-        Self { prefix_end: 0, quiet_since: now, stalled: false, nudges: 0, failed_by, proofs_fed }
+        Self {
+            prefix_end: 0,
+            quiet_since: now,
+            stalled: false,
+            has_hole: false,
+            nudges: 0,
+            polls: 0,
+            failed_by: Vec::new(),
+            proofs_fed: [0; 2],
+        }
     }
 
     pub fn observe(&mut self, slot: &SlotView, now: Duration) {
         if slot.prefix_end() != self.prefix_end {
-            (self.prefix_end, self.quiet_since) = (slot.prefix_end(), now);
+            (self.prefix_end, self.quiet_since, self.nudges) = (slot.prefix_end(), now, 0);
         }
+        self.has_hole = slot.has_hole();
         self.stalled |= now >= self.quiet_since + STALL;
     }
 
@@ -55,14 +77,26 @@ impl SlotPlan {
     }
 
     pub fn next_nudge(&self) -> Option<Duration> {
-        (self.nudges < NUDGES).then(|| self.quiet_since + STALL * (1 << self.nudges))
+        let wait = WAITS_MS.get(self.place()).filter(|_| self.polls < POLLS_PER_SLOT)?;
+        Some(self.quiet_since + Duration::from_millis(*wait))
     }
 
-    /// Spends a nudge. Returns whether it may go to the leader too.
-    pub fn spend_nudge(&mut self, now: Duration) -> bool {
-        self.quiet_since = now;
-        self.nudges += 1;
-        self.nudges > FIRST_LEADER_NUDGE
+    /// Spends a nudge, for a node with this many partners.
+    pub fn spend_nudge(&mut self, partners: usize, now: Duration) -> Nudge {
+        let left = (POLLS_PER_SLOT - self.polls) as usize;
+        let (nudge, polls) = match self.place() {
+            0 => (Nudge::Nearest, 1),
+            1..=5 if partners < left => (Nudge::All, partners + 1),
+            _ if left > 1 => (Nudge::Next, 2),
+            _ => (Nudge::Nearest, 1),
+        };
+        (self.quiet_since, self.nudges) = (now, self.place() + 1);
+        self.polls += polls as u32;
+        nudge
+    }
+
+    fn place(&self) -> usize {
+        if self.nudges == 1 && !self.has_hole { 1 + NUDGES_LEFT_OUT } else { self.nudges }
     }
 
     pub fn note_failure(&mut self, peer: PublicKey) {
@@ -80,12 +114,6 @@ impl SlotPlan {
     pub fn note_proofs_fed(&mut self, kinds: u8) {
         self.proofs_fed[1] |= self.proofs_fed[0] & kinds;
         self.proofs_fed[0] |= kinds;
-    }
-
-    /// Takes back the last [`Self::note_proofs_fed`] of these kinds.
-    pub fn note_proofs_turned_away(&mut self, kinds: u8) {
-        self.proofs_fed[0] &= !kinds | self.proofs_fed[1];
-        self.proofs_fed[1] &= !kinds;
     }
 
     pub fn has_fetched_proofs(&self) -> bool {

@@ -4,19 +4,46 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keelway_fragment::Positions;
-use keelway_reassembly::Resumptions;
+use keelway_reassembly::{Overdue, SlotSet};
 
 use crate::message::Holding;
 
-/// The node's window at one moment.
+static UNSEEN: SlotView = SlotView {
+    holding: Holding { ranges: Vec::new(), id: None, proof_kinds: 0 },
+    ended: false,
+    partial_sets: Vec::new(),
+};
+
+/// The node at one moment.
 #[derive(Clone, Debug, Default)]
 pub struct View {
     /// The slot that the clock or the host says is current.
     pub tip: u64,
-    /// Every scheduled slot of the window. Nothing else is asked for.
+    /// The regular window, which polls cover.
+    pub polled: Range<u64>,
+    /// Each scheduled slot of `polled` that takes packets, and each other slot that is tracked.
     pub slots: BTreeMap<u64, SlotView>,
     /// The node can't take more now. Nothing is asked for, and no peer is blamed for the wait.
     pub congested: bool,
+    /// What lies outside the regular window.
+    pub past: Past,
+}
+
+/// The part of a [`View`] that filling an outage needs. By default there is nothing to fill.
+#[derive(Clone, Debug, Default)]
+pub struct Past {
+    /// The slots that the log accounts for, up to the newest that it admits.
+    pub wanted: Range<u64>,
+    /// The closed slots, and those that a gap has named.
+    pub finished: [SlotSet; 2],
+    /// What the node would give up on if no peer held it, lowest first.
+    pub overdue: Vec<Overdue>,
+    /// No slot from this one on may become a gap yet.
+    pub gap_below: u64,
+    /// What this run has logged of slots behind the regular window.
+    pub filled_bytes: u64,
+    /// The most that one outage may take of the log.
+    pub fill_limit_bytes: u64,
 }
 
 /// One slot of a [`View`].
@@ -28,8 +55,33 @@ pub struct SlotView {
     pub ended: bool,
     /// The incomplete sets, by set index, with the positions held.
     pub partial_sets: Vec<(u32, Positions)>,
-    /// A parked slot turns good answers away.
-    pub resumptions: Resumptions,
+}
+
+impl View {
+    /// `None` if nothing of the slot is wanted.
+    pub(super) fn slot(&self, slot: u64) -> Option<&SlotView> {
+        let is_lacking = || {
+            !self.polled.contains(&slot)
+                && self.past.wanted.contains(&slot)
+                && !self.past.finished.iter().any(|slots| slots.contains(slot))
+        };
+        self.slots.get(&slot).or_else(|| is_lacking().then_some(&UNSEEN))
+    }
+
+    /// The stretches outside the regular window, from `first` on, that may lack a block.
+    pub(super) fn lacking(&self, first: u64) -> Vec<Range<u64>> {
+        let Past { wanted, finished: [closed, gaps], .. } = &self.past;
+        let first = first.max(wanted.start);
+        let sides =
+            [first..self.polled.start.min(wanted.end), self.polled.end.max(first)..wanted.end];
+        let holes = sides.into_iter().flat_map(|side| closed.holes(side));
+        holes.flat_map(|hole| gaps.holes(hole)).collect()
+    }
+
+    /// The newest complete block that is tracked.
+    pub(crate) fn newest_block(&self) -> Option<u64> {
+        self.slots.iter().rev().find(|(_, mine)| mine.holding.id.is_some()).map(|(&slot, _)| slot)
+    }
 }
 
 impl SlotView {
@@ -40,6 +92,11 @@ impl SlotView {
     /// Where the run of indices from 0 ends.
     pub(super) fn prefix_end(&self) -> u32 {
         self.holding.ranges.first().filter(|first| first.start == 0).map_or(0, |first| first.end)
+    }
+
+    /// Whether anything has come that lies beyond the run from 0. If not, the leader may just pause.
+    pub(super) fn has_hole(&self) -> bool {
+        !self.partial_sets.is_empty() || self.holding.ranges.last().is_some_and(|it| it.start > 0)
     }
 
     pub(super) fn covers(&self, indices: &Range<u32>) -> bool {

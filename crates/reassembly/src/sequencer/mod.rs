@@ -9,6 +9,7 @@
 
 mod conflicts;
 mod deliver;
+mod missed;
 mod needs;
 mod restore;
 mod retire;
@@ -23,7 +24,8 @@ use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
 use keelway_log::Position;
 
-pub use self::needs::{IncompleteSet, Resumptions, SlotNeeds, SlotStatus};
+pub use self::missed::{Missed, Overdue};
+pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
 pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};
 use self::row::Logged;
@@ -36,6 +38,9 @@ use crate::{
 
 /// Replays can have a set dropped again and again. Past this many in a slot, drops are only counted.
 const MOST_DROP_EVENTS_PER_SLOT: usize = 2 * MAX_SETS_PER_SLOT;
+
+/// About what a logged set and its `range` take besides the block's bytes.
+const SET_OVERHEAD_BYTES: u64 = 600;
 
 /// Where records go. What is appended from one [`Sequencer::settle`] to the next must become durable
 /// all or not at all.
@@ -60,6 +65,8 @@ pub struct SequencerCounters {
     pub conflicts: u64,
     /// Incomplete sets let go.
     pub drops: u64,
+    /// About what the log has taken of slots behind the regular window.
+    pub filled_bytes: u64,
 }
 
 /// Turns the owners' reports into records. See the [crate] docs.
@@ -82,10 +89,12 @@ pub struct Sequencer {
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,
-    /// Slots that a block names as its parent, and that this node has not seen.
-    missing_parents: BTreeSet<u64>,
+    missed: Missed,
     gaps_reported_below: u64,
-    downtime_checked: bool,
+    /// The regular window's tail at the last tick.
+    held_below: u64,
+    /// The tip and the time of the last tick, if no slot had been seen by then.
+    empty_at: Option<(u64, Duration)>,
     next_seq: u64,
     commands: Vec<Command>,
     counters: SequencerCounters,
@@ -186,6 +195,9 @@ impl Sequencer {
             let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
             self.append(Record::Set(logged), set.image(), turn);
             self.counters.sets += 1;
+            if key.slot < self.held_below {
+                self.counters.filled_bytes += u64::from(bytes) + SET_OVERHEAD_BYTES;
+            }
         } else {
             slot.file(&claim.tagged()).logged = Logged::Refused;
             self.forget_root(Tag::of(&claim.root), key);
@@ -243,7 +255,6 @@ impl Sequencer {
             _ => {}
         }
         slot.file(&tagged);
-        self.note_lineage(claim);
         true
     }
 
@@ -254,7 +265,8 @@ impl Sequencer {
     }
 
     fn is_closed(&self, slot: u64) -> bool {
-        !self.slots.contains_key(&slot) && self.closed.contains(slot)
+        !self.slots.contains_key(&slot)
+            && (self.closed.contains(slot) || self.missed.gaps.contains(slot))
     }
 
     fn note_progress(&mut self, key: SetKey, held: Positions) {

@@ -42,19 +42,7 @@ pub struct SlotNeeds {
     pub incomplete: Vec<IncompleteSet>,
 }
 
-#[doc(hidden)]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Resumptions {
-    pub count: u32,
-    pub is_awaited: bool,
-}
-
 impl Sequencer {
-    #[doc(hidden)]
-    pub fn resumptions(&self, _: u64) -> Resumptions {
-        Resumptions::default()
-    }
-
     /// Whether a set was dropped or has failed, and is not being collected again.
     pub fn is_let_go(&self, key: SetKey) -> bool {
         self.slots.get(&key.slot).is_some_and(|slot| {
@@ -63,13 +51,18 @@ impl Sequencer {
         })
     }
 
+    /// The slots that are open or ended, lowest first.
+    pub fn tracked_slots(&self) -> impl Iterator<Item = u64> {
+        self.slots.keys().copied()
+    }
+
     /// How a slot stands.
     pub fn status(&self, slot: u64) -> SlotStatus {
         match self.slots.get(&slot).map(|state| state.ending) {
             Some(Ending::Open) => SlotStatus::Open,
             Some(Ending::Complete) => SlotStatus::Complete,
             Some(Ending::Abandoned) => SlotStatus::Abandoned,
-            None if self.closed.contains(slot) => SlotStatus::Closed,
+            None if self.is_closed(slot) => SlotStatus::Closed,
             None => SlotStatus::Unseen,
         }
     }

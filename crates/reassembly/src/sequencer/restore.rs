@@ -8,7 +8,7 @@ use keelway_log::Position;
 
 use super::row::Logged;
 use super::slot::{Ending, Slot};
-use super::{Sequencer, SequencerCounters, Store, Turn};
+use super::{Missed, Sequencer, SequencerCounters, Store, Turn};
 use crate::{
     AbandonReason, Claim, Command, Event, FairQueue, KnownSet, LoggedSet, MemoryLimits, Now,
     Record, SlotSet, Tag,
@@ -30,8 +30,11 @@ pub struct SequencerSnapshot {
     pub closed: SlotSet,
     /// The oldest segment with a record of an open or ended slot.
     pub replay_from_segment: Option<u64>,
-    /// No `gap` will be reported below this slot.
+    /// No `gap` before this point names this slot or a higher one.
     pub gaps_reported_below: u64,
+    /// Which slots the log accounts for. It must stay the last field of a checkpoint.
+    #[borsh(deserialize_with = "Missed::read_if_present")]
+    pub missed: Missed,
 }
 
 impl Default for SequencerSnapshot {
@@ -43,6 +46,7 @@ impl Default for SequencerSnapshot {
             closed: SlotSet::default(),
             replay_from_segment: None,
             gaps_reported_below: 0,
+            missed: Missed::default(),
         }
     }
 }
@@ -76,9 +80,10 @@ impl Sequencer {
             parked: BTreeSet::new(),
             unsettled: Vec::new(),
             closed: snapshot.closed,
-            missing_parents: BTreeSet::new(),
+            missed: snapshot.missed,
             gaps_reported_below: snapshot.gaps_reported_below,
-            downtime_checked: false,
+            held_below: 0,
+            empty_at: None,
             next_seq: snapshot.next_seq,
             commands: Vec::new(),
             counters: SequencerCounters::default(),
@@ -111,9 +116,10 @@ impl Sequencer {
         if let Record::Event { seq, event, .. } = *record {
             self.next_seq = self.next_seq.max(seq.saturating_add(1));
             if let Event::Gap { end, .. } = event {
-                self.gaps_reported_below = end;
+                self.gaps_reported_below = self.gaps_reported_below.max(end);
             }
         }
+        self.note_links(record);
         let Some(slot) = record.slot().filter(|&slot| !self.is_closed(slot)) else { return };
         if let Record::Closed { slot } = *record {
             let rows = self.slots.remove(&slot).unwrap_or_default().rows;
@@ -125,7 +131,6 @@ impl Sequencer {
         }
         self.slots.entry(slot).or_insert_with(|| Slot::new(slot)).note_record(record, position);
         if let Record::Set(LoggedSet { claim, .. }) | Record::Remnant { claim, .. } = record {
-            self.note_lineage(claim);
             match record {
                 Record::Set(_) => self.forget_root(Tag::of(&claim.root), claim.key),
                 _ => self.limit_roots(claim),
@@ -140,7 +145,7 @@ impl Sequencer {
     /// Ends a restart: queues the commands that tell the owner what earlier runs did, and the work
     /// that those left undone.
     pub fn restore_owners(&mut self) {
-        self.commands.push(Command::RestoreClosed(self.closed.clone()));
+        self.commands.push(self.restore_closed());
         let mut restored = std::mem::take(&mut self.restored);
         for (&slot, state) in &self.slots {
             self.commands
@@ -185,6 +190,7 @@ impl Sequencer {
             closed: self.closed.clone(),
             replay_from_segment: self.oldest_needed_segment(),
             gaps_reported_below: self.gaps_reported_below,
+            missed: self.missed.clone(),
         }
     }
 }

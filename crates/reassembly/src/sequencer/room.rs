@@ -46,7 +46,7 @@ impl Sequencer {
             return;
         }
         let (mut open, ended): (Vec<_>, Vec<_>) = (self.slots.iter())
-            .filter(|(slot, _)| !(window.held_below..=window.last).contains(slot))
+            .filter(|(slot, _)| !window.is_regular(**slot))
             .map(|(&slot, state)| (state.ending == Ending::Open, Reverse(own_rows(state)), slot))
             .partition(|(is_open, ..)| *is_open);
         open.sort_unstable();

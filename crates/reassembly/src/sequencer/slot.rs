@@ -86,6 +86,10 @@ impl Slot {
         self.rows.get(index).map(|row| self.claim_of((index, row)))
     }
 
+    pub fn parent_slot(&self) -> Option<u64> {
+        self.claim(self.parent_set?)?.parent_slot()
+    }
+
     pub fn claims_from(&self, index: u32) -> impl Iterator<Item = TaggedClaim> {
         self.rows.from(index).map(|row| self.claim_of(row))
     }

@@ -167,6 +167,9 @@ impl Impostor {
     fn answer(&self, request: Request) -> Answer {
         let (tip, state) = (self.tip(), &mut *self.state.lock());
         match request {
+            Request::Blocks { .. } => {
+                Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 }
+            }
             Request::Holdings { first_slot, fingerprints, .. } => {
                 let slots = (first_slot..=tip).take(fingerprints.len());
                 let claim = |slot| {

@@ -1,0 +1,243 @@
+//! Gaps, on a node without peers: each missed ancestor is named, and no slot that may still come.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keelway_fragment::{Keypair, Schedule};
+use keelway_reassembly::{
+    Event, HostSlots, Now, Outcome, Overdue, Record, SLOT_DURATION, SlotSet, TipSource, Window,
+    WindowSettings, WindowTracker,
+};
+
+use crate::rig::*;
+
+const ID: [u8; 32] = [1; 32];
+
+fn rig_at(tip: u64) -> Rig {
+    Rig::with(Setup { window: Window::around(tip), ..Setup::default() })
+}
+
+/// A block of one set. Its parent's id is right if `rig` has delivered that block.
+fn child(rig: &Rig, slot: u64, parent: u64) -> Set {
+    let id = rig.events().into_iter().find_map(|event| match event {
+        Event::Block { slot, id, .. } if slot == parent => Some(id),
+        _ => None,
+    });
+    let first = &block_on(slot, &[SMALL], id.unwrap_or(ID), 0)[0];
+    first.edited(|plan| plan.parent_offset = (slot - parent) as u16)
+}
+
+fn send_child(rig: &mut Rig, slot: u64, parent: u64) {
+    rig.send(&child(rig, slot, parent).fragments);
+}
+
+/// Each slot in its own time, on the one before.
+fn lead(rig: &mut Rig, slots: Range<u64>) {
+    for slot in slots {
+        rig.move_window(Window { has_peers: rig.setup.window.has_peers, ..Window::around(slot) });
+        send_child(rig, slot, slot - 1);
+    }
+}
+
+fn gaps(rig: &Rig) -> Vec<(u64, u64)> {
+    let gap = |event| if let Event::Gap { start, end } = event { Some((start, end)) } else { None };
+    rig.events().into_iter().filter_map(gap).collect()
+}
+
+fn tracker(source: TipSource) -> WindowTracker {
+    WindowTracker::new(WindowSettings::default(), source, Now::default())
+}
+
+fn after(slots: u32, clock: u32) -> Now {
+    Now { monotonic: SLOT_DURATION * slots, unix: SLOT_DURATION * clock }
+}
+
+/// Leaders take turns of four slots.
+fn rotation() -> Schedule {
+    let keys: Vec<_> = (0..5).map(|seed| Keypair::from_seed([seed; 32]).public()).collect();
+    Schedule::from_leaders((0..20_000).map(|slot| (slot, keys[slot as usize / 4 % 5])))
+}
+
+#[test]
+fn a_missed_parent_is_a_gap_and_a_skipped_slot_is_not() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    send_child(&mut rig, 1_005, 1_000);
+    lead(&mut rig, 1_006..1_040);
+    lead(&mut rig, 1_044..1_046);
+    send_child(&mut rig, 1_050, 1_045);
+    rig.move_window(Window::around(1_193));
+    assert_eq!(gaps(&rig), [], "slot 1,043 is still in the window");
+    rig.move_window(Window::around(1_300));
+    assert_eq!(gaps(&rig), [(1_040, 1_044)]);
+}
+
+#[test]
+fn downtime_is_a_gap_only_once_a_block_shows_it_and_is_reported_once() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    rig.setup.window = Window::around(2_000);
+    rig.crash_and_start();
+    assert_eq!(gaps(&rig), [], "the chain may have halted");
+    lead(&mut rig, 2_000..2_001);
+    for tip in [2_100, 2_200, 2_300] {
+        rig.setup.window = Window::around(tip);
+        rig.crash_and_start();
+    }
+    assert_eq!(gaps(&rig), [(1_001, 2_000)]);
+}
+
+#[test]
+fn a_gap_is_final_though_the_window_comes_back() {
+    let mut rig = rig_at(1_000);
+    [1_000, 1_005].iter().for_each(|&slot| lead(&mut rig, slot..slot + 1));
+    rig.move_window(Window::around(1_200));
+    rig.move_window(Window::around(1_005));
+    for _ in 0..2 {
+        send_child(&mut rig, 1_004, 1_000);
+        assert_eq!((gaps(&rig), rig.story(1_004)), (vec![(1_001, 1_005)], String::new()));
+        assert_eq!(rig.pipeline.counters()[Outcome::SlotClosed], 8);
+        rig.crash_and_start();
+    }
+}
+
+#[test]
+fn early_slots_hide_no_gap_whatever_parent_they_name() {
+    for positions in [4..5, 0..8] {
+        let mut rig = rig_at(1_000);
+        lead(&mut rig, 1_000..1_001);
+        rig.send(&child(&rig, 1_016, 1_000).fragments[positions]);
+        lead(&mut rig, 1_400..1_401);
+        rig.move_window(Window::around(1_600));
+        assert_eq!(gaps(&rig), [(1_001, 1_016), (1_017, 1_400)]);
+    }
+}
+
+#[test]
+fn a_false_parent_in_a_slot_that_nobody_builds_on_causes_no_gap() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    send_child(&mut rig, 1_005, 1_000);
+    rig.send(&child(&rig, 1_006, 1_003).data()[..1]);
+    send_child(&mut rig, 1_007, 1_005);
+    rig.move_window(Window::around(1_300));
+    assert_eq!((gaps(&rig), rig.story(1_006)), (vec![], "dA".into()));
+}
+
+#[test]
+fn links_lead_through_an_abandoned_slot() {
+    for (parent, expected) in [(1_000, vec![]), (1_003, vec![(1_001, 1_004)])] {
+        let mut rig = rig_at(1_000);
+        lead(&mut rig, 1_000..1_001);
+        rig.send(&child(&rig, 1_005, parent).data()[..1]);
+        send_child(&mut rig, 1_006, 1_005);
+        rig.move_window(Window::around(1_300));
+        assert_eq!(gaps(&rig), expected);
+    }
+}
+
+#[test]
+fn a_version_with_a_false_parent_hides_no_outage() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    rig.move_window(Window::around(1_400));
+    send_child(&mut rig, 1_400, 1_000);
+    rig.send(&everything(&block_on(1_401, &[SMALL], ID, 0)));
+    rig.move_window(Window::around(1_600));
+    assert_eq!(gaps(&rig), [(1_001, 1_400)]);
+}
+
+#[test]
+fn a_link_outlasts_the_trimming_of_its_block() {
+    let window = Window { has_peers: true, ..Window::around(1_000) };
+    let mut rig = Rig::with(Setup { window, log_bytes: 4 << 20, ..Setup::default() });
+    lead(&mut rig, 1_000..1_001);
+    lead(&mut rig, 1_010..2_200);
+    assert!(rig.pipeline.books.log().reader().segments().start > 0);
+    rig.crash_and_start();
+    let window = rig.setup.window;
+    let overdue = rig.pipeline.books.sequencer().overdue(window);
+    assert_eq!((overdue, gaps(&rig)), (vec![Overdue { slot: 1_009, is_missed: true }], vec![]));
+    rig.pipeline.books.give_up(&[1_009], window, rig.now);
+    rig.commit();
+    assert_eq!(gaps(&rig), [(1_001, 1_010)]);
+}
+
+#[test]
+fn the_hosts_root_lowers_the_floor_and_what_lies_between_is_a_gap() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    rig.move_window(Window::around(1_200));
+    let host = Some(HostSlots { tip: None, root: Some(499) });
+    rig.move_window(Window { first: 499, expire_below: 499, host, ..Window::around(1_200) });
+    let floors = rig.logged.iter().filter_map(|logged| match logged.record {
+        Record::Floor { slot, final_below } => Some((slot, final_below)),
+        _ => None,
+    });
+    assert_eq!(floors.collect::<Vec<_>>(), [(1_000, 850), (1_000, 1_000), (500, 500)]);
+    assert_eq!(gaps(&rig), [(500, 1_000)]);
+}
+
+#[test]
+fn a_fast_clock_and_one_leader_can_not_make_the_future_a_gap() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_008);
+    let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+    for elapsed in (0..400).step_by(10) {
+        let now = after(elapsed, 9_000 + elapsed);
+        tracker.follow(rig.pipeline.books.sequencer(), &rotation(), now);
+        rig.move_window(tracker.window(now));
+        (9_000..9_004).for_each(|slot| send_child(&mut rig, slot, slot - 1));
+    }
+    assert_eq!((gaps(&rig), rig.story(9_003)), (vec![], "rB".into()));
+
+    // A second leader shows that the clock was right.
+    lead(&mut rig, 9_404..9_405);
+    tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(404, 9_404));
+    rig.move_window(tracker.window(after(404, 9_404)));
+    assert_eq!(gaps(&rig), [(1_008, 9_000)]);
+}
+
+#[test]
+fn while_the_host_is_silent_the_window_covers_a_chain_that_halts_and_one_that_runs_on() {
+    let mut rig = rig_at(1_000);
+    let mut tracker = tracker(TipSource::Host { tip: 0 });
+    tracker.set_source(TipSource::Host { tip: 1_000 });
+    assert_eq!([0, 7].map(|slots| tracker.window(after(slots, 0)).last), [1_016; 2]);
+    let halted = tracker.window(after(800, 0));
+    assert_eq!((halted.first, halted.tip, halted.expire_below), (850, 1_000, 850));
+    assert!(halted.last >= 1_816);
+
+    lead(&mut rig, 1_790..1_800);
+    tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(800, 0));
+    let running = tracker.window(after(800, 0));
+    assert_eq!((running.first, running.tip), (850, 1_799));
+}
+
+#[test]
+fn the_hosts_tip_and_root_outlast_a_restart() {
+    let (mut rig, clock) = (rig_at(1_000), TipSource::Clock { genesis_unix: Duration::ZERO });
+    let mut before = tracker(clock);
+    before.set_source(TipSource::Host { tip: 300 });
+    before.set_root(Some(100));
+    rig.now = after(0, 1_000);
+    rig.move_window(before.window(rig.now));
+    rig.setup.window = Window::around(1_000);
+    rig.crash_and_start();
+
+    let mut tracker = tracker(clock);
+    tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(0, 1_400));
+    let window = tracker.window(after(0, 1_400));
+    assert_eq!((window.first, window.tip), (100, 300));
+    assert!(window.last >= 716, "the chain may have run on while the node was down");
+}
+
+#[test]
+fn thousands_of_closed_slots_ahead_shut_out_neither_live_slots_nor_an_outage() {
+    let mut closed: SlotSet = (0..1_000).chain(5_000..5_010).collect();
+    (0..10_000).for_each(|n| closed.insert(100_000 + 2 * n));
+    assert_eq!(closed.holes(0..100_000), [1_000..5_000, 5_010..100_000]);
+    assert!(
+        closed.runs().count() <= 4_096 && (0..10_000).all(|n| closed.contains(100_000 + 2 * n))
+    );
+}

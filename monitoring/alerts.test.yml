@@ -18,6 +18,8 @@ tests:
       - {series: keelway_log_kept_seconds, values: 160x80}
       - {series: keelway_recoveries_total, values: 0+100x80}
       - {series: keelway_repaired_sets_total, values: 0x42 900x38}
+      - {series: keelway_relay_packets_total, values: 0+2500x80}
+      - {series: keelway_relay_errors_total, values: 0+1x80}
       - {series: keelway_peers_listed, values: 9x80}
       - {series: keelway_peers_connected, values: 4x40 _ 0 4x39}
       - {series: 'keelway_log_latency_seconds_bucket{le="0.05"}', values: 0+995x80}
@@ -58,6 +60,8 @@ tests:
       - {series: 'keelway_conflicts_total{instance="LeaderConflict", kind="chain"}', values: 0x70 1x10}
       - {series: 'keelway_log_kept_seconds{instance="ShortLog"}', values: 40x80}
       - {series: 'keelway_uptime_seconds{instance="ShortLog"}', values: 900+15x80}
+      - {series: 'keelway_relay_packets_total{instance="DutyUndone"}', values: 0+240x80}
+      - {series: 'keelway_relay_errors_total{instance="DutyUndone"}', values: 0+760x80}
       - {series: 'keelway_peers_listed{instance="NoPeers"}', values: 9x80}
       - {series: 'keelway_peers_connected{instance="NoPeers"}', values: 0x80}
       - {series: 'keelway_recoveries_total{instance="MuchRepair"}', values: 0+100x80}
@@ -88,4 +92,5 @@ tests:
           - {labels: '{alertname="KeelwayMuchRepair", instance="MuchRepair"}', value: 1}
           - {labels: '{alertname="KeelwayOtherStakes", instance="OtherStakes"}', value: 1}
           - {labels: '{alertname="KeelwayReloadRefused", instance="ReloadRefused"}', value: 1}
+          - {labels: '{alertname="KeelwayDutyUndone", instance="DutyUndone"}', value: 1}
           - {labels: '{alertname="KeelwayRestarting", instance="Restarting"}', value: 1}

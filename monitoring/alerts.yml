@@ -128,6 +128,16 @@ groups:
         annotations:
           summary: The last reload was refused, and a restart would fail too. `keelway status` names the file.
 
+      - alert: KeelwayDutyUndone
+        expr: >-
+          rate(keelway_relay_errors_total[1m]) > 0.02 * rate(keelway_relay_packets_total[1m])
+          or rate(keelway_relay_dropped_total[1m]) > 0
+          or keelway_relay_duty_bits_per_second > keelway_relay_upload_bits_per_second
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The node can't pass on its share of the fragments. Run `keelway status`.
+
       - alert: KeelwayRestarting
         expr: resets(keelway_uptime_seconds[30m]) > 2
         labels: {severity: warn}

@@ -38,6 +38,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         slow_consumer(status),
         losses(interval),
         repairs(interval),
+        super::duty::finding(interval),
         reload_refused(status),
         other_stakes(status),
     ];

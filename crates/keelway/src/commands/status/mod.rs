@@ -4,6 +4,7 @@
 //! answer or a finding is a failure.
 
 mod diagnose;
+mod duty;
 mod interval;
 mod machine;
 mod view;

@@ -50,6 +50,7 @@ pub(crate) fn pair(node: &Node, sibling: &Node, position: u8, level: usize) -> P
 const MAX_NODES: usize = 277;
 
 /// A whole tree or subtree, from which proofs are read.
+#[derive(Clone)]
 pub(crate) struct Tree {
     nodes: [Node; MAX_NODES],
     level_starts: [u16; MAX_HEIGHT],

@@ -37,6 +37,8 @@ pub struct PartialSet {
     pool: Pool,
     last_data: Option<u8>,
     any_parity: Option<u8>,
+    /// From `any_parity`, and kept here so that asking for it touches no fragment.
+    coding: Option<Coding>,
 }
 
 impl PartialSet {
@@ -55,6 +57,7 @@ impl PartialSet {
             pool,
             last_data: None,
             any_parity: None,
+            coding: None,
         };
         set.store(first.fragment(), &first.0.path);
         set
@@ -118,7 +121,7 @@ impl PartialSet {
 
     /// The shape and parity range, once a parity fragment has come.
     pub fn coding(&self) -> Option<Coding> {
-        self.any_parity()?.coding()
+        self.coding
     }
 
     /// The data fragment with the highest position. No other can carry the end marker.
@@ -214,6 +217,7 @@ impl PartialSet {
             self.last_data = self.last_data.max(Some(position));
         } else {
             self.any_parity.get_or_insert(position);
+            self.coding = fragment.coding();
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Scratch memory for recovery, to be reused. It allocates on first use, 165 KB at most.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Workspace {
     /// Rebuilt fragments by position, at their wire offsets.
     buffers: Vec<[u8; PARITY_BYTES]>,
@@ -27,6 +27,7 @@ pub struct Workspace {
 }
 
 /// What it takes to finish the rebuilt fragments of the last recovery.
+#[derive(Clone)]
 struct Recovered {
     plan: SetPlan,
     signature: Signature,

@@ -8,6 +8,7 @@ use keelway_reassembly::{
     Command, Event, MemoryLimits, Now, Record, Report, Sequencer, Store, Window,
 };
 
+use crate::step::Pace;
 use crate::{Checkpoint, Mark, decode_record};
 
 /// No range is released from the oldest quarter of a full log.
@@ -36,7 +37,7 @@ impl LedgerError {
 pub struct LedgerSettings {
     /// The chain version and the log's sizes.
     pub log: Options,
-    /// The same limits as the owners have.
+    /// The same limits as the owner has.
     pub memory: MemoryLimits,
     /// A fresh random number that names this run in cursors.
     pub mark: u64,
@@ -52,9 +53,9 @@ pub struct Logged {
 }
 
 /// The log, and the records appended since [`Ledger::commit`] last returned any.
-struct Journal {
+pub(crate) struct Journal {
     log: Log,
-    appended: Vec<Logged>,
+    pub appended: Vec<Logged>,
 }
 
 impl Store for Journal {
@@ -71,16 +72,17 @@ impl Store for Journal {
 
 /// The sequencer and its log. Nothing is durable, or visible to readers, before [`Ledger::commit`].
 pub struct Ledger {
-    sequencer: Sequencer,
-    journal: Journal,
+    pub(crate) sequencer: Sequencer,
+    pub(crate) journal: Journal,
     marks: Vec<Mark>,
     commit_bytes: usize,
-    is_retrying: bool,
+    pub(crate) is_retrying: bool,
+    pub(crate) pace: Pace,
 }
 
 impl Ledger {
     /// Opens a log, new or old, and appends this run's mark, and `restart` if the last run did not
-    /// stop cleanly. Give the owners [`Ledger::take_commands`] before any packet, and
+    /// stop cleanly. Give the owner [`Ledger::take_commands`] before any packet, and
     /// [`Ledger::commit`] before serving any consumer.
     pub fn open(
         disk: Arc<dyn Disk>,
@@ -96,6 +98,7 @@ impl Ledger {
             marks,
             commit_bytes: largest_commit_bytes(settings.log),
             is_retrying: false,
+            pace: Pace::default(),
         };
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
@@ -112,7 +115,7 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Takes one report from an owner.
+    /// Takes one report from the owner.
     pub fn apply(&mut self, report: Report, now: Now) {
         self.sequencer.apply(report, now, &mut self.journal);
     }
@@ -133,12 +136,12 @@ impl Ledger {
         self.sequencer.announce(event, now, &mut self.journal);
     }
 
-    /// Marks a clean stop, after the owners' last reports. Commit, and then do nothing more.
+    /// Marks a clean stop, after the owner's last reports. Commit, and then do nothing more.
     pub fn stop(&mut self) {
         self.journal.append(Record::Stopped, Bytes::new());
     }
 
-    /// What the owners must be told, in order.
+    /// What the owner must be told, in order.
     pub fn take_commands(&mut self) -> Vec<Command> {
         self.sequencer.take_commands()
     }

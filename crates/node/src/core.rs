@@ -1,30 +1,29 @@
 //! The state that a node's threads share. No lock here is held across I/O that can block.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Instant, SystemTime};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use keelway_api::Feed;
 use keelway_fragment::{PublicKey, Schedule, peek_key};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
-use keelway_reassembly::{
-    Command, Counters, MemoryBudget, Now, Origin, Outcome, Router, Window, WindowTracker,
-};
+use keelway_reassembly::{Counters, Now, Origin, Outcome, Shared, Window, WindowTracker};
 use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::inbox::{Inbox, Parcel};
-use crate::ledger_queue::LedgerQueue;
+use crate::ledger_thread::Job;
 use crate::monitor::History;
-use crate::owner_thread::Traffic;
-use crate::udp::{BATCH, Port};
+use crate::udp::Port;
+use crate::wake::{Channel, EventFd, Unparker};
+use crate::worker_thread::Submission;
 use crate::{NodeError, Settings};
 
-/// Batches from the host and from repair that may wait for the owners: 5 MB at most.
-pub const MOST_PARCELS: usize = 32;
+/// Fragments from the host or from repair that a worker takes between two reads of the sockets.
+const SUBMISSION_FRAGMENTS: usize = 256;
+const ROOM_RETRY: Duration = Duration::from_millis(10);
 
 pub struct Core {
     pub settings: Settings,
@@ -36,13 +35,17 @@ pub struct Core {
     pub schedule_change: Mutex<()>,
 
     pub port: Port,
-    pub router: Router,
-    pub inboxes: Vec<Inbox>,
-    pub parcel_room: Arc<Semaphore>,
-    pub memory: Arc<MemoryBudget>,
-    pub traffic: Vec<Mutex<Traffic>>,
+    pub last_datagram_unix_ms: AtomicU64,
+    pub shared: Arc<Shared>,
+    pub submissions: Channel<Submission>,
+    pub first_worker: EventFd,
+    /// Until when the first worker sleeps, in monotonic time. 0 while it is awake or only naps.
+    pub sleeps_until_us: AtomicU64,
+    pub further_workers: Vec<Unparker>,
+    pub workers_have_ended: AtomicBool,
 
-    pub reports: LedgerQueue,
+    pub ledger_thread: Unparker,
+    pub jobs: Channel<Job>,
     pub reader: LogReader,
     pub archive: Archive,
     pub history: Mutex<History>,
@@ -104,6 +107,10 @@ impl Ending {
         self.changed.wait_while(&mut self.failure.lock(), |_| !self.requested.load(SeqCst));
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.lock().is_some()
+    }
+
     pub fn take_result(&self) -> Result<(), NodeError> {
         self.failure.lock().take().map_or(Ok(()), Err)
     }
@@ -141,7 +148,13 @@ impl Core {
     /// Queues a job for the ledger thread, and does not wait for it.
     pub fn on_ledger(self: &Arc<Self>, job: impl FnOnce(&Self, &mut Ledger) + Send + 'static) {
         let core = self.clone();
-        self.reports.push_job(Box::new(move |ledger| job(&core, ledger)));
+        self.push_job(Box::new(move |ledger| job(&core, ledger)));
+    }
+
+    /// The job is dropped if the ledger's thread has ended.
+    fn push_job(&self, job: Job) {
+        let _ = self.jobs.sender.try_send(job);
+        self.ledger_thread.unpark();
     }
 
     pub fn schedule(&self) -> Arc<Schedule> {
@@ -150,61 +163,48 @@ impl Core {
 
     /// Every packet so far, under exactly one outcome.
     pub fn counters(&self) -> Counters {
-        let mut total = Counters::default();
-        self.traffic.iter().for_each(|traffic| total += traffic.lock().counters);
-        total[Outcome::SocketDrop] = self.port.drops();
-        total
+        let (drops, mut owner) = (self.port.drops(), self.shared.owner());
+        owner.counters[Outcome::SocketDrop] = drops.max(owner.counters[Outcome::SocketDrop]);
+        owner.counters
     }
 
-    /// Gives fragments to their owners, waiting for room. Resolves once the owners have worked on
-    /// all of them, or have stopped.
+    /// Gives fragments to a worker, waiting while their slot is over its share of the reports'
+    /// queue. Resolves once all of them are settled, or the node has stopped.
     pub async fn feed(&self, fragments: Vec<Bytes>, origin: Origin) {
-        let received_unix = self.now().unix;
+        let (received_unix, mut commits) = (self.now().unix, self.commits.subscribe());
         let (done, mut all_done) = mpsc::channel(1);
-        let mut shares = vec![Vec::new(); self.inboxes.len()];
-        let post = async |owner: usize, fragments| {
-            if let Ok(room) = self.parcel_room.clone().acquire_owned().await {
-                let parcel =
-                    Parcel { fragments, origin, received_unix, _room: room, _done: done.clone() };
-                self.inboxes[owner].post_parcel(parcel);
+        for part in fragments.chunks(SUBMISSION_FRAGMENTS) {
+            let slot = peek_key(&part[0]).map_or(0, |key| key.slot);
+            while !self.is_stopping() && !self.shared.owner().has_room(slot) {
+                // Reports that log nothing, and a stop, bring no commit.
+                let _ = tokio::time::timeout(ROOM_RETRY, commits.changed()).await;
             }
-        };
-        for fragment in fragments {
-            let owner = peek_key(&fragment).map_or(0, |key| self.router.owner_of(key));
-            shares[owner].push(fragment);
-            if shares[owner].len() == BATCH {
-                post(owner, std::mem::take(&mut shares[owner])).await;
-            }
-        }
-        for (owner, share) in shares.into_iter().enumerate() {
-            if !share.is_empty() {
-                post(owner, share).await;
-            }
+            let part =
+                Submission { fragments: part.to_vec(), origin, received_unix, _done: done.clone() };
+            let _ = self.submissions.sender.send(part).await;
+            self.first_worker.notify();
         }
         drop(done);
         all_done.recv().await;
     }
 
-    /// Runs `job` on the ledger thread, once all that owners have reported so far is durable.
-    /// `None` if the node stops first.
+    /// Runs `job` on the ledger thread, once all that the owner has reported so far is durable, or
+    /// sooner behind a long backlog. `None` if the node stops first.
     pub async fn with_ledger<R: Send + 'static>(
         &self,
         job: impl FnOnce(&mut Ledger) -> R + Send + 'static,
     ) -> Option<R> {
         let (answer, answered) = oneshot::channel();
-        self.reports.push_job(Box::new(move |ledger| drop(answer.send(job(ledger)))));
+        self.push_job(Box::new(move |ledger| drop(answer.send(job(ledger)))));
         answered.await.ok()
     }
 
-    pub fn send_command(&self, command: Command) {
-        match command.key() {
-            Some(key) => self.inboxes[self.router.owner_of(key)].post_command(command),
-            None => self.inboxes.iter().for_each(|inbox| inbox.post_command(command.clone())),
+    /// Wakes the first worker if another thread has given the owner work before it would wake.
+    pub fn wake_for_deadline(&self) {
+        let deadline = self.shared.owner().next_deadline();
+        if deadline.is_some_and(|due| due.as_micros() < self.sleeps_until_us.load(SeqCst).into()) {
+            self.first_worker.notify();
         }
-    }
-
-    pub fn wake_owners(&self) {
-        self.inboxes.iter().for_each(Inbox::ring);
     }
 
     pub fn change_readiness(&self, change: impl FnOnce(&mut Readiness)) {
@@ -213,13 +213,14 @@ impl Core {
         self.feed.set_readiness(readiness.may_serve());
     }
 
-    /// Has the owners stop, which the other threads then follow. Only the first failure is kept.
+    /// Has the workers stop, which the other threads then follow. Only the first failure is kept.
     pub fn request_stop(&self, failure: Option<NodeError>) {
         let mut first_failure = self.ending.failure.lock();
         *first_failure = first_failure.take().or(failure);
         self.ending.requested.store(true, SeqCst);
         self.ending.changed.notify_all();
-        self.wake_owners();
+        self.first_worker.notify();
+        self.further_workers.iter().for_each(Unparker::unpark);
     }
 
     pub fn is_stopping(&self) -> bool {

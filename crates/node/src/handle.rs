@@ -63,7 +63,8 @@ impl NodeHandle {
 
     /// Waits until all that the node has made of the packets counted so far is durable.
     pub async fn flush(&self) -> Result<(), Refusal> {
-        self.core.with_ledger(|_| ()).await.ok_or(Refusal::Stopping)
+        while !self.core.with_ledger(|ledger| ledger.is_idle()).await.ok_or(Refusal::Stopping)? {}
+        Ok(())
     }
 
     /// Gets one whole block by slot and id, from the log or from peers. No event comes of it.

@@ -1,156 +1,151 @@
-//! The one thread that sequences and logs.
-//!
-//! It commits whenever it has no more reports. Those that arrive during a sync share the next one,
-//! so groups grow with the load and with a slow disk, and no timer adds latency.
+//! The one thread that sequences and logs. It takes a [step](Ledger::step) whenever there is work.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
-use keelway_ledger::{Ledger, LedgerError};
-use keelway_reassembly::{Outcome, SLOT_DURATION};
+use keelway_ledger::{Ledger, LedgerError, Stepped};
+use keelway_reassembly::SLOT_DURATION;
 use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
-use crate::ledger_queue::Work;
 
-const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+/// A job waits for the reports that came before it, but no longer than this for one slot's backlog.
+const JOB_PATIENCE: Duration = Duration::from_millis(50);
+
+/// Runs on the ledger thread, just after a commit.
+pub type Job = Box<dyn FnOnce(&mut Ledger) + Send>;
 
 pub struct LedgerThread {
     core: Arc<Core>,
     ledger: Ledger,
     summaries: SummaryWriter,
-    /// The size of the reports applied since the last commit.
-    applied_bytes: usize,
-    next_tick: Duration,
-    next_overload_event: Duration,
-    /// Socket drops and packets turned away that `overload` events have told of.
-    reported_losses: [u64; 2],
 }
 
 impl LedgerThread {
-    /// Gives the owners what earlier runs knew, and logs this start unless the disk is full.
+    /// Gives the owner what earlier runs knew, and logs this start unless the disk is full.
     pub fn new(
         core: Arc<Core>,
         ledger: Ledger,
         summaries: SummaryWriter,
     ) -> Result<Self, LedgerError> {
-        let (applied_bytes, next_tick, next_overload_event, reported_losses) = Default::default();
-        let mut this = Self {
-            core,
-            ledger,
-            summaries,
-            applied_bytes,
-            next_tick,
-            next_overload_event,
-            reported_losses,
-        };
-        this.send_commands();
-        match this.try_commit() {
+        let mut this = Self { core, ledger, summaries };
+        match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
         }
     }
 
-    /// Runs until the queue is closed, then marks a clean stop.
+    /// Runs until the workers have ended. Unless a thread has failed, it then marks a clean stop.
     pub fn run(mut self) -> Result<(), LedgerError> {
-        let mut work = Work::default();
-        while !work.closed {
-            let patience = self.next_tick.saturating_sub(self.core.now().monotonic);
-            let patience = if self.ledger.has_pending() { Duration::ZERO } else { patience };
-            self.core.reports.take(&mut work, patience);
-            let mut now = self.core.now();
-            for report in work.reports.drain(..) {
-                self.applied_bytes += report.bytes();
-                self.ledger.apply(report, now);
-                if self.ledger.commit_is_due() {
-                    self.commit()?;
-                    now = self.core.now();
-                }
+        let core = self.core.clone();
+        core.ledger_thread.register();
+        let (mut jobs, mut last_idle, mut last_count) =
+            (Vec::new(), Instant::now(), Instant::now());
+        while !core.workers_have_ended.load(SeqCst) {
+            jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
+            if last_count.elapsed() > SLOT_DURATION / 2 {
+                // For the next `overload` event. It takes a system call for each socket.
+                core.counters();
+                last_count = Instant::now();
             }
-            if now.monotonic >= self.next_tick {
-                self.tick()?;
-            }
-            self.commit()?;
-            work.jobs.drain(..).for_each(|job| job(&mut self.ledger));
-            self.commit()?;
-        }
-        self.report_overload();
-        self.ledger.stop();
-        self.commit()
-    }
-
-    fn tick(&mut self) -> Result<(), LedgerError> {
-        let (window, now) = (self.core.window_after(&self.ledger), self.core.now());
-        self.ledger.tick(window, now);
-        self.report_overload();
-        self.next_tick = now.monotonic + SLOT_DURATION;
-        self.commit()?;
-        self.core.feed.expire_below(window.expire_below.min(window.first));
-        Ok(())
-    }
-
-    fn report_overload(&mut self) {
-        let (counters, now) = (self.core.counters(), self.core.now());
-        let losses = [counters[Outcome::SocketDrop], counters[Outcome::TurnedAway]];
-        if losses != self.reported_losses && now.monotonic >= self.next_overload_event {
-            let [dropped, turned_away] = std::mem::replace(&mut self.reported_losses, losses);
-            self.ledger.note_overload(losses[0] - dropped, losses[1] - turned_away, now);
-            self.next_overload_event = now.monotonic + OVERLOAD_EVENT_GAP;
-        }
-    }
-
-    /// Waits out a full disk, unless the node is stopping. Meanwhile the queue fills, and the owners
-    /// turn packets away.
-    fn commit(&mut self) -> Result<(), LedgerError> {
-        loop {
-            match self.try_commit() {
+            match self.step() {
+                // Meanwhile the reports' queue fills, and the workers turn packets away.
                 Err(error) if error.is_disk_full() => {
-                    if self.core.reports.closes_within(FULL_DISK_RETRY) {
-                        return self.try_commit();
-                    }
+                    std::thread::sleep(FULL_DISK_RETRY);
+                    continue;
                 }
-                outcome => return outcome,
+                outcome => outcome?,
+            }
+            if self.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE {
+                jobs.drain(..).for_each(|job: Job| job(&mut self.ledger));
+                last_idle = Instant::now();
+            }
+            core.wake_for_deadline();
+            if self.ledger.is_idle() {
+                std::thread::park_timeout(
+                    self.ledger.next_step().saturating_sub(core.now().monotonic),
+                );
+                last_idle = Instant::now();
             }
         }
+        jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
+        if core.ending.has_failed() { Ok(()) } else { self.stop_cleanly(jobs) }
     }
 
-    fn try_commit(&mut self) -> Result<(), LedgerError> {
-        if self.ledger.has_pending() {
-            let before = self.core.now();
-            let logged = self.ledger.commit(before);
-            let now = self.core.now();
-            let logged =
-                logged.inspect_err(|error| self.core.history.lock().note_failure(error))?;
-            let sync_time = now.monotonic - before.monotonic;
-            let commit =
-                self.core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
-            if commit.has_mark {
-                self.core.change_readiness(|readiness| readiness.mark_is_logged = true);
-            }
-            if commit.has_events {
-                self.core.feed.committed();
-            }
-            self.summaries.note_commit();
-            self.core.commits.send_replace(());
+    fn stop_cleanly(&mut self, jobs: Vec<Job>) -> Result<(), LedgerError> {
+        self.core.shared.shut_down();
+        jobs.into_iter().for_each(|job| job(&mut self.ledger));
+        self.core.counters();
+        self.ledger.report_overload(&self.core.shared, self.core.now());
+        self.step()?;
+        while !self.ledger.is_idle() {
+            self.step()?;
         }
-        if self.core.reports.release(std::mem::take(&mut self.applied_bytes)) {
-            self.core.wake_owners();
-        }
-        self.send_commands();
+        self.ledger.stop();
+        let logged = self.ledger.commit(self.core.now())?;
+        self.announce(Stepped { logged, sync_time: Duration::ZERO, ticked: None });
         Ok(())
     }
 
-    fn send_commands(&mut self) {
-        self.ledger.take_commands().into_iter().for_each(|command| self.core.send_command(command));
+    fn step(&mut self) -> Result<(), LedgerError> {
+        let core = &self.core;
+        let stepped =
+            self.ledger.step(&core.shared, |ledger| core.window_after(ledger), || core.now());
+        let stepped = stepped.inspect_err(|error| core.history.lock().note_failure(error))?;
+        if let Some(window) = stepped.ticked {
+            core.feed.expire_below(window.expire_below.min(window.first));
+        }
+        self.announce(stepped);
+        Ok(())
+    }
+
+    fn announce(&mut self, Stepped { logged, sync_time, .. }: Stepped) {
+        if logged.is_empty() {
+            return;
+        }
+        let core = &self.core;
+        let commit = core.history.lock().note_commit(&logged, &self.ledger, sync_time, core.now());
+        if commit.has_mark {
+            core.change_readiness(|readiness| readiness.mark_is_logged = true);
+        }
+        if commit.has_events {
+            core.feed.committed();
+        }
+        self.summaries.note_commit();
+        core.commits.send_replace(());
     }
 }
 
 /// However the thread ends, no one is left waiting for it.
 impl Drop for LedgerThread {
     fn drop(&mut self) {
-        self.core.reports.close();
-        self.core.reports.take(&mut Work::default(), Duration::ZERO);
+        self.core.jobs.close();
         self.core.feed.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::proto::Kind;
+    use crate::{Host, Node, NodeError, Schedule, Settings, Start};
+
+    #[tokio::test]
+    async fn the_start_after_any_threads_failure_logs_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || {
+            let (listen, data_dir) = ("127.0.0.1:0".parse().unwrap(), folder.path().into());
+            let host = Host { schedule: Some(Schedule::from_leaders([])), ..Host::default() };
+            Node::start_with(Settings { listen, data_dir, ..Settings::default() }, host).unwrap()
+        };
+        let node = start();
+        node.core.request_stop(Some(NodeError::Panic("kw-api".into())));
+        assert!(node.wait().is_err());
+        let node = start();
+        let mut events = node.subscribe(Start::Oldest).await.unwrap();
+        node.stop().unwrap();
+        let first = events.next_batch().await.unwrap().events.remove(0);
+        assert!(matches!(first.kind, Some(Kind::Restart(_))));
     }
 }

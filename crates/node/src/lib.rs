@@ -45,11 +45,11 @@
 //! # }
 //! ```
 //!
-//! Inside, each owner thread reads its own sockets and holds a share of the sets. One ledger thread
-//! orders and logs what they recover, and subscribers read the log.
+//! Inside, worker threads read the sockets, check packets and recover sets. One ledger thread
+//! orders and logs those, and subscribers read the log.
 //!
 //! ```text
-//! sockets ──► owner threads ──► ledger thread ──► log ──► subscribers, gRPC
+//! sockets ──► worker threads ──► ledger thread ──► log ──► subscribers, gRPC
 //! ```
 
 mod cluster;
@@ -57,22 +57,19 @@ mod core;
 mod error;
 mod fetch;
 mod handle;
-mod heap;
 mod history;
-mod inbox;
-mod ledger_queue;
 mod ledger_thread;
 mod monitor;
 mod node;
-mod owner_thread;
 mod reload;
 mod schedules;
 pub mod settings;
 mod udp;
+mod wake;
+mod worker_thread;
 
 pub use error::NodeError;
 pub use handle::NodeHandle;
-pub use heap::trim_heaps_near;
 pub use history::History;
 pub use keelway_api::{
     FetchedBlock, HistoryItem, MOST_FILES as MOST_API_FILES, NodeStatus, Refusal, Start,
@@ -84,4 +81,4 @@ pub use node::{Host, Node};
 pub use reload::SettingsSource;
 pub use schedules::load_schedule;
 pub use settings::{Settings, SettingsArgs, SettingsError};
-pub use udp::SOCKET_BUFFER_BYTES;
+pub use udp::{SOCKET_BUFFER_BYTES, use_one_heap};

@@ -1,10 +1,11 @@
 //! Starts a node's threads. A stop or a failure ends them in order, with no help from the host: the
-//! last owner closes the ledger's queue, and the ledger closes the feed, which ends the services.
+//! last worker lets the ledger finish, and the ledger closes the feed, which ends the services.
 
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread::JoinHandle;
 
 use keelway_api::{Feed, Server};
@@ -13,26 +14,27 @@ use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
 use keelway_log::{Disk, RealDisk};
 use keelway_peers::relay::Relay;
-use keelway_reassembly::{MemoryBudget, Owner, OwnerSettings, Router, WindowTracker};
+use keelway_reassembly::{Owner, Shared, WindowTracker, Worker};
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::cluster::Cluster;
-use crate::core::{Clock, Core, MOST_PARCELS, Readiness};
+use crate::core::{Clock, Core, Readiness};
 use crate::handle::ApiBackend;
-use crate::inbox::Inbox;
-use crate::ledger_queue::LedgerQueue;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
-use crate::owner_thread::OwnerThread;
 use crate::reload::{Reloads, SettingsSource};
 use crate::settings::MemoryPlan;
 use crate::udp::Port;
+use crate::wake::{Channel, EventFd};
+use crate::worker_thread::WorkerThread;
 use crate::{NodeError, NodeHandle, Settings, schedules};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
+/// Submissions that may wait for a worker, 2.5 MB in all.
+const MOST_SUBMISSIONS: usize = 8;
 
 /// What a host can give a node in place of files.
 #[derive(Clone, Default)]
@@ -90,9 +92,9 @@ impl Node {
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
             threads: Vec::new(),
         };
-        let reporters = Arc::new(Reporters(node.core.clone()));
+        let workers = Arc::new(Workers(node.core.clone()));
         node.start_ledger(ledger)?;
-        node.start_owners(plan, reporters)?;
+        node.start_workers(plan, workers)?;
         let services = serve(node.handle(), server, metrics);
         match serve_peers {
             Some((runtime, peers)) if is_small => node.spawn("kw-api".into(), move || {
@@ -108,7 +110,7 @@ impl Node {
         }
         tracing::info!(
             listen = %node.local_addr(),
-            owners = node.core.inboxes.len(),
+            workers = node.core.further_workers.len() + 1,
             cpu_path = CpuPath::active().name(),
             socket_buffer_bytes = node.core.port.buffer_bytes,
             tip = node.core.window().tip,
@@ -160,44 +162,41 @@ impl Node {
         self.spawn("kw-ledger".into(), move || Ok(thread.run()?))
     }
 
-    fn start_owners(
-        &mut self,
-        plan: MemoryPlan,
-        reporters: Arc<Reporters>,
-    ) -> Result<(), NodeError> {
-        let verifier = Verifier::new(plan.signature_table_bytes);
-        for index in 0..self.core.inboxes.len() {
-            let owner = Owner::new(OwnerSettings {
+    fn start_workers(&mut self, plan: MemoryPlan, alive: Arc<Workers>) -> Result<(), NodeError> {
+        let (core, relay) = (self.core.clone(), self.cluster.relay.clone());
+        core.shared.owner().relay_filter = relay.as_ref().map(Relay::filter);
+        let (verifier, chain) =
+            (Verifier::new(plan.signature_table_bytes), core.settings.chain_version);
+        let worker = Worker::new(
+            core.shared.clone(),
+            chain,
+            verifier.clone(),
+            core.schedule(),
+            core.window(),
+        );
+        for index in 0..=core.further_workers.len() {
+            let thread = WorkerThread {
+                core: core.clone(),
                 index,
-                chain_version: self.core.settings.chain_version,
-                seed: rand::random(),
-                memory: self.core.memory.clone(),
-                verifier: verifier.clone(),
-                schedule: self.core.schedule(),
-                window: self.core.window(),
-                relay: self.cluster.relay.as_ref().map(Relay::filter),
-            });
-            let thread =
-                OwnerThread::new(self.core.clone(), index, owner, self.cluster.relay.clone());
-            let reporters = reporters.clone();
-            self.spawn(format!("kw-owner-{index}"), move || {
-                let _until_the_last_report = reporters;
+                worker: worker.clone(),
+                relay: relay.clone(),
+            };
+            self.spawn_holding(format!("kw-worker-{index}"), alive.clone(), move || {
                 Ok(thread.run()?)
             })?;
         }
         self.prepare_tables(verifier)
     }
 
-    /// Without the window's tables, the first bogus keys stall the owners for tens of milliseconds.
-    /// A node with one owner is meant to be small, and keeps the 8 MiB until traffic calls for them.
+    /// Without the window's tables, the first bogus keys stall the workers for tens of milliseconds.
+    /// A node with one worker is meant to be small, and keeps the 8 MiB until traffic calls for them.
     fn prepare_tables(&mut self, verifier: Verifier) -> Result<(), NodeError> {
-        if self.core.inboxes.len() == 1 {
+        if self.core.further_workers.is_empty() {
             return Ok(());
         }
-        let (core, window, schedule) =
-            (self.core.clone(), self.core.window(), self.core.schedule());
+        let (window, schedule) = (self.core.window(), self.core.schedule());
         keelway_pool::spawn(keelway_pool::Queue::Upkeep, move || {
-            let slots = (window.first..=window.last).take_while(|_| !core.is_stopping());
+            let slots = window.first..=window.last;
             slots.filter_map(|slot| schedule.leader(slot)).for_each(|key| verifier.prepare(key));
         });
         Ok(())
@@ -209,6 +208,16 @@ impl Node {
         name: String,
         run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
     ) -> Result<(), NodeError> {
+        self.spawn_holding(name, (), run)
+    }
+
+    /// `guard` is dropped last, when any failure has been noted.
+    fn spawn_holding(
+        &mut self,
+        name: String,
+        guard: impl Send + 'static,
+        run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
+    ) -> Result<(), NodeError> {
         let core = self.core.clone();
         let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
             let outcome =
@@ -216,6 +225,7 @@ impl Node {
             if let Err(failure) = outcome {
                 core.request_stop(Some(failure));
             }
+            drop(guard);
         });
         self.threads.push(thread.map_err(NodeError::Thread)?);
         Ok(())
@@ -236,12 +246,13 @@ impl Drop for Node {
     }
 }
 
-/// Shared by the owner threads. The last one to end lets the ledger finish.
-struct Reporters(Arc<Core>);
+/// Shared by the worker threads. The last one to end lets the ledger finish.
+struct Workers(Arc<Core>);
 
-impl Drop for Reporters {
+impl Drop for Workers {
     fn drop(&mut self) {
-        self.0.reports.close();
+        self.0.workers_have_ended.store(true, SeqCst);
+        self.0.ledger_thread.unpark();
     }
 }
 
@@ -262,9 +273,8 @@ fn open(
     };
     // The rest of a small disk is left for fetched blocks and other programs.
     let limit = settings.log_limit.0.min(disk.size().unwrap_or(u64::MAX) / 8 * 7);
-    let owners = settings.owner_count();
-    let router = Router::new(rand::random(), owners);
-    let port = Port::bind(settings.listen, &router).map_err(|cause| NodeError::Bind {
+    let workers = settings.owner_count();
+    let port = Port::bind(settings.listen, workers).map_err(|cause| NodeError::Bind {
         setting: "listen",
         address: settings.listen,
         cause,
@@ -289,12 +299,15 @@ fn open(
         schedule: Mutex::new(Arc::new(schedule)),
         schedule_change: Mutex::new(()),
         port,
-        router,
-        inboxes: (0..owners).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
-        parcel_room: Arc::new(Semaphore::new(MOST_PARCELS)),
-        memory: Arc::new(MemoryBudget::new(plan.sets, owners)),
-        traffic: (0..owners).map(|_| Mutex::default()).collect(),
-        reports: LedgerQueue::new(plan.ledger_queue_bytes),
+        last_datagram_unix_ms: 0.into(),
+        shared: Shared::new(Owner::new(plan.sets)),
+        submissions: Channel::new(MOST_SUBMISSIONS),
+        first_worker: EventFd::new()?,
+        sleeps_until_us: 0.into(),
+        further_workers: (1..workers).map(|_| Default::default()).collect(),
+        workers_have_ended: false.into(),
+        ledger_thread: Default::default(),
+        jobs: Channel::new(Semaphore::MAX_PERMITS),
         history: Mutex::new(History::new(limit)),
         commits: watch::Sender::new(()),
         feed: Feed::new(reader.clone()),

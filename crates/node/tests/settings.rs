@@ -81,7 +81,7 @@ fn the_memory_plan_leaves_room_for_the_window() {
         + plan.sets.rows * keelway_reassembly::ROW_BYTES
         + 2 * plan.log_cache_bytes
         + plan.signature_table_bytes
-        + plan.ledger_queue_bytes;
+        + plan.sets.report_bytes;
     assert!(planned as u64 + Size::mib(48).0 < limit.0);
 }
 

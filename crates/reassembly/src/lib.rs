@@ -1,10 +1,10 @@
 //! Reassembly without I/O: packets and time go in, records for the log come out.
 //!
-//! A [`Router`] gives each set one [`Owner`], which authenticates, collects and recovers it. Owners
-//! send [`Report`]s to one [`Sequencer`], which checks sets against each other, puts them in order
-//! and appends [`Record`]s to a [`Store`]. It steers the owners with [`Command`]s.
+//! [`Worker`]s authenticate packets for one [`Owner`], which collects and recovers the sets. It sends
+//! [`Report`]s to one [`Sequencer`], which checks sets against each other, puts them in order and
+//! appends [`Record`]s to a [`Store`]. The sequencer steers the owner with [`Command`]s.
 //!
-//! Nothing here reads a clock, starts a thread or blocks, so a node, a replay, a benchmark and the
+//! Nothing here reads a clock, starts a thread or does I/O, so a node, a replay, a benchmark and the
 //! simulator all run the same code.
 
 mod claim;
@@ -17,26 +17,23 @@ mod outcome;
 mod owner;
 mod proof;
 mod record;
-mod route;
 mod sequencer;
 mod set_table;
 mod slot_set;
 mod tag;
 mod window;
+mod worker;
 
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::{FairQueue, is_at_tip};
 pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
-pub use memory::{MemoryBudget, MemoryLimits};
+pub use memory::MemoryLimits;
 pub use message::{Command, KnownSet, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
-pub use owner::{
-    Load, Origin, Output, Owner, OwnerSettings, Packet, RelayFilter, RelaySource, Relayed,
-};
+pub use owner::{Owner, RelayFilter, RelaySource, Relayed};
 pub use proof::{ProofError, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
-pub use route::Router;
 pub use sequencer::{
     IncompleteSet, MOST_ROWS_PER_SLOT, Missed, Overdue, ROW_BYTES, Sequencer, SequencerCounters,
     SequencerSnapshot, SlotNeeds, SlotStatus, Store,
@@ -46,3 +43,4 @@ pub use slot_set::SlotSet;
 pub use strum::VariantArray;
 pub use tag::Tag;
 pub use window::{HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};
+pub use worker::{Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};

@@ -1,4 +1,4 @@
-//! What owners and the sequencer tell each other.
+//! What the owner and the sequencer tell each other.
 
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ pub struct Witnessed {
     pub(crate) witnesses: Vec<FragmentBuf>,
 }
 
-/// From an owner to the sequencer. One owner's reports must arrive in order, and none may be lost.
+/// From the owner to the sequencer. One slot's reports must arrive in order, and none may be lost.
 #[derive(Clone, Debug)]
-#[expect(missing_docs, reason = "only owners make these, and only the sequencer reads them")]
+#[expect(missing_docs, reason = "only the owner makes these, and only the sequencer reads them")]
 pub enum Report {
     /// A set is new, or more is known of it. Under a second root, this is an equivocation.
     Claim { facts: Witnessed, held: Positions },
@@ -32,6 +32,16 @@ pub enum Report {
 }
 
 impl Report {
+    /// The slot that the report is about.
+    pub(crate) fn slot(&self) -> u64 {
+        match self {
+            Self::Claim { facts, .. } | Self::Failed { facts, .. } => facts.claim.key.slot,
+            Self::Stalled { key, .. } | Self::Dropped { key, .. } => key.slot,
+            Self::Recovered { set, .. } => set.key().slot,
+            Self::EndOfBatch => unreachable!("the ledger adds it to each batch"),
+        }
+    }
+
     /// About how much memory the report holds, for queues that are bounded in bytes.
     pub fn bytes(&self) -> usize {
         const FRAGMENT_BYTES: usize = 1280;
@@ -42,12 +52,14 @@ impl Report {
                     (facts.witnesses.len() + proof.len()) * FRAGMENT_BYTES
                 }
                 Self::Recovered { set, .. } => set.image().len(),
-                Self::Stalled { .. } | Self::EndOfBatch | Self::Dropped { .. } => 0,
+                // The sequencer still holds its witnesses, and will log them.
+                Self::Dropped { .. } => 2 * FRAGMENT_BYTES,
+                Self::Stalled { .. } | Self::EndOfBatch => 0,
             }
     }
 }
 
-/// From the sequencer, or another owner, to owners. [`Command::key`] says which.
+/// From the sequencer to the owner.
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "only this crate makes or reads them")]
 pub enum Command {
@@ -70,14 +82,4 @@ pub struct KnownSet {
     pub signature: Tag,
     /// It was recovered or has failed, and is never worked on again.
     pub finished: bool,
-}
-
-impl Command {
-    /// The set whose owner the command is for, or `None` if it is for all owners.
-    pub fn key(&self) -> Option<SetKey> {
-        match self {
-            Self::ParityHint { key, .. } => Some(*key),
-            Self::Close { .. } | Self::RestoreClosed(_) | Self::RestoreSets { .. } => None,
-        }
-    }
 }

@@ -46,7 +46,7 @@ impl Outcome {
     }
 }
 
-/// Running totals of one owner, or their sum. Index it with an [`Outcome`].
+/// Running totals. Index it with an [`Outcome`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     outcomes: [u64; Outcome::COUNT],
@@ -54,6 +54,10 @@ pub struct Counters {
     pub recoveries: u64,
     /// Shapes tried in vain for sets that have only data.
     pub failed_shape_tries: u64,
+    /// The chain version of the last packet that was made for another chain.
+    pub other_chain_version: Option<u16>,
+    /// The slot of the last packet that was outside the window.
+    pub outside_window_slot: Option<u64>,
 }
 
 impl Counters {
@@ -87,5 +91,7 @@ impl AddAssign for Counters {
         other.outcomes().for_each(|(outcome, count)| self[outcome] += count);
         self.recoveries += other.recoveries;
         self.failed_shape_tries += other.failed_shape_tries;
+        self.other_chain_version = other.other_chain_version.or(self.other_chain_version);
+        self.outside_window_slot = other.outside_window_slot.or(self.outside_window_slot);
     }
 }

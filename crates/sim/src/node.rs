@@ -60,6 +60,8 @@ pub(crate) struct Run {
     /// For each incomplete set of an open slot, `batches` when it was first seen.
     ages: BTreeMap<SetKey, u64>,
     unreported_drops: BTreeSet<SetKey>,
+    /// Sets that the host has submitted fragments of, which outlast all others.
+    hosts_sets: BTreeSet<SetKey>,
 }
 
 impl Node {
@@ -292,6 +294,7 @@ impl Node {
             batches: 0,
             ages: BTreeMap::new(),
             unreported_drops: BTreeSet::new(),
+            hosts_sets: BTreeSet::new(),
         });
         Ok(())
     }
@@ -421,9 +424,13 @@ impl Run {
 
     fn feed(&mut self, batch: &[Packet<'_>], now: Now, load: Load, at: &Moment<'_>) -> Result<()> {
         self.pipeline.ingest(batch, now, load);
+        let submitted = batch.iter().filter(|packet| packet.origin == Origin::Host);
+        self.hosts_sets
+            .extend(submitted.filter_map(|packet| keelway_fragment::peek_key(packet.bytes)));
         self.packets_fed += batch.len() as u64;
         ensure!(
-            self.pipeline.counters().packets() == self.packets_fed,
+            self.pipeline.counters().packets() + self.pipeline.shared.unverified() as u64
+                == self.packets_fed,
             "a packet has no outcome, or two"
         );
         let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.incomplete_bytes);
@@ -451,7 +458,8 @@ impl Run {
                 self.unreported_drops.insert(key);
             }
         }
-        let oldest_kept = ages.values().min().copied().unwrap_or(u64::MAX);
+        let kept = ages.iter().filter(|(key, _)| !self.hosts_sets.contains(key));
+        let oldest_kept = kept.map(|(_, age)| *age).min().unwrap_or(u64::MAX);
         ensure!(
             youngest_dropped.unwrap_or(0) <= oldest_kept,
             "a set was dropped before an older one"

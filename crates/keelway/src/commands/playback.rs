@@ -15,7 +15,8 @@ use keelway_node::{Settings, settings::MemoryPlan};
 use keelway_reassembly::{Counters, Load, MemoryLimits, Now, Origin, Packet, Window};
 
 /// No slot leaves the window, so far more is tracked than on a node. The log's limit bounds it.
-pub const MEMORY: MemoryLimits = MemoryLimits { incomplete_bytes: 1 << 30, rows: usize::MAX / 2 };
+pub const MEMORY: MemoryLimits =
+    MemoryLimits { incomplete_bytes: 1 << 30, report_bytes: 1 << 40, rows: usize::MAX / 2 };
 
 /// After a silence this long, all work in flight finishes before the next packet.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -40,7 +41,9 @@ impl<B: Books> Playback<B> {
             verifier: Verifier::new(MemoryPlan::new(&Settings::default())?.signature_table_bytes),
             relay: None,
         };
-        Ok(Self { pipeline: Pipeline::new(settings, books), now: Now::default() })
+        let pipeline = Pipeline::new(settings, books);
+        pipeline.shared.owner().admit_every_set();
+        Ok(Self { pipeline, now: Now::default() })
     }
 
     /// Takes the first few packets off the list and feeds them in.

@@ -40,6 +40,7 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    keelway_node::use_one_heap();
     let stderr = start_logging(args.log_format, args.log_level)?;
     let outcome = run_node(args.settings, &stderr);
     stderr.drain(PATIENCE);
@@ -53,7 +54,6 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
     let settings = source.load()?;
     limits::check(&settings)?;
-    keelway_node::trim_heaps_near(settings.memory_limit)?;
     let host = Host { settings: Some(Arc::new(move || source.load())), ..Host::default() };
     let node = Node::start_with(settings, host)?;
     notify(NotifyState::Ready);

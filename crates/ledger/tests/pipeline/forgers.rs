@@ -35,30 +35,61 @@ fn bogus_set_keys_leave_nothing_behind() {
     assert_eq!(rig.events(), []);
 }
 
+/// `count` packets under roots that nobody signed: `siblings` positions of each, `repeats` times over.
+fn bogus_groups(count: usize, siblings: usize, repeats: usize) -> Vec<Vec<u8>> {
+    let (model, mut rng) = (block(9, &[EVEN]).remove(0), rng(2));
+    let groups = std::iter::repeat_with(|| {
+        let scalar: [u8; 28] = rng.random();
+        let forge = |real: &Vec<u8>| [&real[..32], &scalar, &real[60..]].concat();
+        vec![model.fragments[..siblings].iter().map(forge).collect::<Vec<_>>(); repeats].concat()
+    });
+    groups.flatten().take(count).collect()
+}
+
 #[test]
-fn an_owner_that_is_behind_sheds_forgeries_and_keeps_honest_sets_from_the_same_address() {
-    for aimed in [false, true] {
+fn a_worker_that_is_behind_keeps_honest_sets_at_the_same_cost_whatever_the_forgeries() {
+    const FORGERIES: usize = 20_000;
+    for (siblings, repeats) in [(1, 1), (1, 40), (2, 1), (2, 32), (8, 1), (15, 1), (33, 1), (64, 1)]
+    {
+        // Each set has only the positions that it needs, and they come one by one.
         let sets = block(9, &[EVEN; 10]);
-        let mut packets = [everything(&sets), bogus(10_000, aimed)].concat();
-        packets.shuffle(&mut rng(3));
+        let honest = sets.iter().flat_map(|set| set.parity());
+        let forged = bogus_groups(FORGERIES, siblings, repeats);
+        let (lead_in, rest) = forged.split_at(FORGERIES / 2);
+        let mixed =
+            rest.chunks(30).zip(honest).flat_map(|(forged, one)| forged.iter().chain([one]));
+        let packets: Vec<_> = lead_in.iter().chain(mixed).chain(&forged[..640]).cloned().collect();
         let mut rig = Rig::new();
         rig.feed(&packets, Load::Behind);
         rig.assert_delivered(&sets);
         let counters = rig.pipeline.counters();
-        assert!(counters[Outcome::BadSignature] < 200, "{counters:?}");
-        assert_eq!(counters.packets(), packets.len() as u64);
+        let checks = counters[Outcome::BadSignature] as usize / (siblings * repeats);
+        assert!(checks <= packets.len() / 16, "{checks} checks for {siblings} siblings");
+        assert!(rig.pipeline.shared.unverified() <= 8192);
+        rig.send(&[]);
+        assert_eq!(rig.pipeline.counters().packets(), packets.len() as u64);
     }
 }
 
 #[test]
-fn a_saturated_node_finishes_begun_sets_and_opens_none() {
-    let sets = block(9, &[EVEN; 2]);
-    let mut rig = Rig::new();
-    rig.send(&sets[0].parity()[..1]);
-    rig.feed(&everything(&sets), Load::Saturated);
-    assert_eq!((rig.story(9), rig.pipeline.counters()[Outcome::TurnedAway]), ("r".into(), 64));
-    rig.send(&sets[1].fragments);
-    rig.assert_delivered(&sets);
+fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overflow() {
+    let others = vec![vec![0; 100]; 5];
+    let packets: Vec<_> =
+        bogus(10_000, false).into_iter().flat_map(|one| [&others[..], &[one]].concat()).collect();
+    for (load, turned_away) in [(Load::Behind, 0), (Load::Saturated, 10_000 - 8192)] {
+        let mut rig = Rig::new();
+        rig.feed(&packets, load);
+        assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
+    }
+}
+
+#[test]
+fn a_lone_packet_in_the_queue_is_checked_as_soon_as_its_siblings_have_passed() {
+    let (sets, mut rig) = (block(9, &[SMALL]), Rig::new());
+    rig.feed(&[&bogus(1_000, false), &sets[0].parity()[..1]].concat(), Load::Behind);
+    let packets: Vec<_> = sets[0].parity()[1..].iter().map(|bytes| from_network(bytes)).collect();
+    rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+    assert_eq!(rig.pipeline.counters().recoveries, 1);
 }
 
 /// No filter is approximate, so no flood of copies can hide a fragment or send one round again.

@@ -9,4 +9,5 @@ mod missed;
 mod restart;
 mod rig;
 mod room;
+mod shares;
 mod window;

@@ -2,26 +2,38 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Outcome, Packet};
+use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Packet};
 use rand::Rng;
 
 use crate::rig::*;
 
 const LIMIT_BYTES: usize = 2 << 20;
+/// At one set in this time, each is past its least life when it has to go.
+const SLOWLY: Duration = Duration::from_millis(10);
 
-fn tight(owners: usize) -> Setup {
+fn tight() -> Setup {
     let memory = MemoryLimits { incomplete_bytes: LIMIT_BYTES, ..MemoryLimits::default() };
-    Setup { owners, memory, relay: Some(Arc::new(|_, _| true)), ..Setup::default() }
+    Setup { memory, relay: Some(Arc::new(|_, _| true)), ..Setup::default() }
+}
+
+/// Sends all but one of the positions that each set needs.
+fn send_slowly(rig: &mut Rig, sets: &[Set]) {
+    for set in sets {
+        rig.send(&set.parity()[..31]);
+        rig.pass(SLOWLY);
+    }
 }
 
 #[test]
-fn the_oldest_sets_of_all_owners_go_first_whatever_their_slots() {
-    let mut rig = Rig::with(tight(5));
+fn the_oldest_sets_go_first_whatever_their_slots() {
+    let mut rig = Rig::with(tight());
     let mut arrived = Vec::new();
     for slot in [30, 10, 20] {
         for set in block(slot, &[EVEN; 40]).iter().rev() {
             rig.send(&set.parity()[..31]);
+            rig.pass(SLOWLY);
             arrived.push((slot, set.plan.key.index));
             assert!(rig.pipeline.held_bytes() <= LIMIT_BYTES);
         }
@@ -37,15 +49,16 @@ fn the_oldest_sets_of_all_owners_go_first_whatever_their_slots() {
 #[test]
 fn a_dropped_set_keeps_its_root_and_what_it_relayed_and_can_still_complete() {
     let sets = block(9, &[EVEN; 100]);
-    let mut rig = Rig::with(tight(2));
-    sets.iter().for_each(|set| rig.send(&set.parity()[..31]));
+    let mut rig = Rig::with(tight());
+    send_slowly(&mut rig, &sets);
     assert!(rig.drops(DropReason::Pressure).contains(&(9, 0)));
+    rig.pass(SLOWLY * 30);
     sets.iter().for_each(|set| rig.send(set.parity()));
     rig.assert_delivered(&sets);
     assert_eq!(rig.pipeline.take_relayed().len(), 100 * 64);
 
     let others = block(20, &[EVEN; 100]);
-    others.iter().for_each(|set| rig.send(&set.parity()[..31]));
+    send_slowly(&mut rig, &others);
     rig.send(&others[0].edited(|_| {}).fragments);
     assert_eq!(rig.proven_conflicts().len(), 1);
     assert!(!rig.story(20).contains('r'));
@@ -70,31 +83,19 @@ fn reordered_chains_leave_no_backlog() {
 }
 
 #[test]
-fn open_sets_can_not_fill_the_queue_of_a_stalled_log_without_bound() {
-    let sets = block(9, &[EVEN; 200]);
-    let mut rig = Rig::with(tight(1));
-    sets.iter().for_each(|set| rig.feed(&set.parity()[..1], Load::Normal));
-    assert_eq!(rig.drops(DropReason::Pressure), []);
-    sets.iter().for_each(|set| rig.feed(set.parity(), Load::Saturated));
-    let recovered_bytes = rig.pipeline.counters().recoveries as usize * sets[0].payload.len();
-    assert!((1..LIMIT_BYTES / 4).contains(&recovered_bytes), "{recovered_bytes} bytes queued");
-    sets.iter().for_each(|set| rig.send(set.parity()));
-    rig.assert_delivered(&sets);
-}
-
-#[test]
-fn the_hosts_own_block_gets_in_while_a_slow_owner_keeps_memory_full() {
-    let mut rig = Rig::with(tight(2));
-    let (flood, own) = (block(20, &[EVEN; 200]), block(9, &[EVEN; 20]));
-    flood[..20].iter().for_each(|set| rig.send(&set.parity()[..1]));
-    // Within one call, the second owner drops nothing until the first has had all of its share.
-    let hostile = flood.iter().flat_map(|set| &set.parity()[..31]).map(|it| (it, Origin::Repair));
-    let submitted = own.iter().flat_map(|set| &set.fragments).map(|it| (it, Origin::Host));
-    let packets: Vec<_> = (hostile.chain(submitted))
-        .map(|(bytes, origin)| Packet { bytes, origin, received_unix: rig.now.unix })
-        .collect();
-    rig.pipeline.ingest(&packets, rig.now, Load::Normal);
-    rig.send(&[]);
-    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+fn the_hosts_own_sets_outlast_any_flood() {
+    let (own, mut rig) = (block(9, &[EVEN; 10]), Rig::with(tight()));
+    // The first set's fragments are copies of what the network brought.
+    rig.send(&own[0].parity()[..20]);
+    let submit = |rig: &mut Rig, positions: std::ops::Range<usize>| {
+        let fragments = own.iter().flat_map(|set| &set.parity()[positions.clone()]);
+        let packets = fragments.map(|bytes| Packet { origin: Origin::Host, ..from_network(bytes) });
+        rig.pipeline.ingest(&packets.collect::<Vec<_>>(), rig.now, Load::Saturated);
+        rig.commit();
+    };
+    submit(&mut rig, 0..20);
+    send_slowly(&mut rig, &block(20, &[EVEN; 100]));
+    assert!(rig.drops(DropReason::Pressure).len() > 50);
+    submit(&mut rig, 20..32);
     rig.assert_delivered(&own);
 }

@@ -84,6 +84,11 @@ pub fn everything(sets: &[Set]) -> Vec<Vec<u8>> {
     sets.iter().flat_map(|set| set.fragments.clone()).collect()
 }
 
+pub fn from_network(bytes: &[u8]) -> Packet<'_> {
+    let origin = Origin::Network(SocketAddr::from(([127, 0, 0, 1], 9)));
+    Packet { bytes, origin, received_unix: Duration::ZERO }
+}
+
 #[derive(Clone)]
 pub struct Setup {
     pub owners: usize,
@@ -164,10 +169,9 @@ impl Rig {
 
     /// Feeds packets and commits, without letting any time pass.
     pub fn feed(&mut self, packets: &[Vec<u8>], load: Load) {
-        let origin = Origin::Network(SocketAddr::from(([127, 0, 0, 1], 9)));
         for batch in packets.chunks(64) {
             let batch: Vec<_> = (batch.iter())
-                .map(|bytes| Packet { bytes, origin, received_unix: self.now.unix })
+                .map(|bytes| Packet { received_unix: self.now.unix, ..from_network(bytes) })
                 .collect();
             self.pipeline.ingest(&batch, self.now, load);
             self.commit();

@@ -18,7 +18,7 @@ fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
 }
 
 fn setup(rows: usize) -> Setup {
-    let memory = MemoryLimits { incomplete_bytes: 8 << 20, rows };
+    let memory = MemoryLimits { incomplete_bytes: 8 << 20, rows, ..MemoryLimits::default() };
     Setup { window: at(TIP), memory, log_bytes: 4 << 30, ..Setup::default() }
 }
 

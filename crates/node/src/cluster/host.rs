@@ -48,7 +48,7 @@ impl Host for PeerHost {
                 )
             })
             .await?;
-        view.congested = self.core.reports.fullness() > CONGESTED_FULLNESS
+        view.congested = self.core.shared.owner().fullness() > CONGESTED_FULLNESS
             || asked_at.elapsed() > CONGESTED_WAIT;
         if !self.log.refresh_from_memory() {
             let log = self.log.clone();

@@ -13,14 +13,14 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
 
 use crate::NodeHandle;
-use crate::heap::resident_bytes;
 
 pub fn render(node: &NodeHandle) -> String {
     let history = node.core.history.lock().clone();
+    let queued_bytes = node.core.shared.owner().report_bytes() as u64;
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Snapshot {
         status: node.status(),
-        queued_bytes: node.core.reports.unlogged_bytes() as u64,
+        queued_bytes,
         log_latency: history.log_latency,
         range_latency: history.range_latency,
         delivery_latency: node.core.feed.delivery_latency(),
@@ -210,4 +210,10 @@ impl Page<'_> {
 
 fn full_name(name: &str) -> String {
     format!("keelway_{name}")
+}
+
+fn resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
 }

@@ -1,6 +1,7 @@
 //! The node's state in the API's terms. Nothing here touches the disk.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use keelway_api::{NodeStatus, proto};
 use keelway_kernels::CpuPath;
@@ -9,10 +10,8 @@ use crate::core::Core;
 
 pub fn of(core: &Core) -> NodeStatus {
     let (now, counters, history) = (core.now(), core.counters(), core.history.lock().clone());
-    let traffic: Vec<_> = core.traffic.iter().map(|traffic| *traffic.lock()).collect();
-    let last_datagram = traffic.iter().filter_map(|seen| seen.last_datagram_unix).max();
-    let other_chain = traffic.iter().filter_map(|seen| seen.other_chain_version).max();
-    let outside_window = traffic.iter().filter_map(|seen| seen.outside_window_slot).max();
+    let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
+    let incomplete_bytes = core.shared.owner().incomplete_bytes();
     let readiness = core.readiness.lock().verdict();
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
@@ -36,10 +35,10 @@ pub fn of(core: &Core) -> NodeStatus {
         drops: owned(history.drops),
         last_block_slot: history.last_block_slot,
         last_block_unix_ms: history.last_block_unix_ms,
-        last_packet_unix_ms: last_datagram.map(|time| time.as_millis() as u64),
-        other_chain_version: other_chain.map(|(_, version)| version.into()),
-        outside_window_slot: outside_window.map(|(_, slot)| slot),
-        memory_bytes: core.memory.held_bytes() as u64,
+        last_packet_unix_ms: (last_datagram > 0).then_some(last_datagram),
+        other_chain_version: counters.other_chain_version.map(Into::into),
+        outside_window_slot: counters.outside_window_slot,
+        memory_bytes: incomplete_bytes as u64,
         memory_limit_bytes: core.settings.memory_limit.0,
         socket_buffer_bytes: core.port.buffer_bytes.into(),
         log: Some(history.log),

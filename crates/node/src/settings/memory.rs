@@ -1,16 +1,15 @@
 //! Splits the memory limit among everything that can grow. Each part is a ceiling, not an
 //! allocation: a quiet node holds almost none of it.
 
-use keelway_reassembly::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES};
+use keelway_reassembly::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES, UNVERIFIED_BYTES};
 use keelway_stream::archive::ARCHIVE_BYTES;
 
 use super::{Settings, SettingsError, Size};
-use crate::owner_thread::PUT_OFF_BYTES;
 
 const MIB: usize = 1 << 20;
 /// Code, stacks, the API, the schedule, the log's write buffer and fragments from the host.
 const PROGRAM_BYTES: usize = 28 * MIB;
-/// An owner's receive buffers and its scratch space for recovery.
+/// A worker's receive buffers and its scratch space.
 const OWNER_BYTES: usize = 3 * MIB;
 /// Fragments that wait to be relayed or forwarded.
 const RELAY_BYTES: usize = 20_000_000;
@@ -34,8 +33,6 @@ pub struct MemoryPlan {
     pub sets: MemoryLimits,
     /// Precomputed multiples of leaders' keys. Past this, checks are slower.
     pub signature_table_bytes: usize,
-    /// Recovered sets that are not durable yet. A slot past its share has its packets turned away.
-    pub ledger_queue_bytes: usize,
     /// Each of the log's two caches. Past this, consumers read from the disk.
     pub log_cache_bytes: usize,
 }
@@ -53,7 +50,7 @@ fn least_bytes(settings: &Settings, owners: usize) -> usize {
     };
     let parts = [INCOMPLETE_BYTES, LEDGER_QUEUE_BYTES, LOG_CACHES_BYTES, SLACK_BYTES];
     let parts = TABLE_LEAST_BYTES + parts.iter().map(|[least, _]| least).sum::<usize>();
-    PROGRAM_BYTES + PUT_OFF_BYTES + owners * OWNER_BYTES + rows + cluster + parts
+    PROGRAM_BYTES + UNVERIFIED_BYTES + owners * OWNER_BYTES + rows + cluster + parts
 }
 
 impl MemoryPlan {
@@ -74,14 +71,17 @@ impl MemoryPlan {
         };
         let tables = [TABLE_LEAST_BYTES, slots * SLOT_TABLE_BYTES];
         let parts = [tables, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, SLACK_BYTES, LOG_CACHES_BYTES];
-        let [signature_table_bytes, ledger_queue_bytes, incomplete, _, caches] =
+        let [signature_table_bytes, report_bytes, incomplete, _, caches] =
             parts.map(|[least, most]| {
                 let more = most.saturating_sub(least).min(free);
                 free -= more;
                 least + more
             });
-        let sets =
-            MemoryLimits { incomplete_bytes: incomplete + free, rows: slots * MOST_ROWS_PER_SLOT };
-        Ok(Self { sets, signature_table_bytes, ledger_queue_bytes, log_cache_bytes: caches / 2 })
+        let sets = MemoryLimits {
+            incomplete_bytes: incomplete + free,
+            report_bytes,
+            rows: slots * MOST_ROWS_PER_SLOT,
+        };
+        Ok(Self { sets, signature_table_bytes, log_cache_bytes: caches / 2 })
     }
 }

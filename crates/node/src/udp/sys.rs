@@ -7,66 +7,79 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use super::{Queue, SOCKETS_PER_OWNER};
+use keelway_reassembly::{Origin, Packet};
 
-/// Datagrams taken from a queue at once.
-pub const BATCH: usize = 128;
-const SHARE: usize = BATCH / SOCKETS_PER_OWNER;
-/// Bytes kept of a datagram. What follows a fragment never affects a verdict, so the rest is cut.
-pub const DATAGRAM_BYTES: usize = 1280;
-pub const BATCH_BYTES: usize = BATCH * DATAGRAM_BYTES;
+/// A batch ends once it has this many packets.
+const BATCH: usize = 256;
+const MESSAGES_PER_CALL: usize = 16;
+/// A message may be a whole GRO batch. The extra line keeps the buffers out of each other's cache sets.
+const MESSAGE_BYTES: usize = (64 << 10) + 1280;
+/// Bytes kept of a datagram: more than a fragment and a relay's permit. The rest never affects a verdict.
+pub const DATAGRAM_BYTES: usize = 1344;
 
-/// The only control message that the socket is asked for.
-#[repr(C)]
-struct Timestamp {
-    header: libc::cmsghdr,
-    time: libc::timespec,
-}
-
-/// What the kernel writes about a datagram, besides its bytes.
+/// What the kernel writes about a message, besides its bytes.
 struct Envelope {
     buffer: libc::iovec,
     /// Large enough for either family.
     source: libc::sockaddr_in6,
-    timestamp: Timestamp,
+    /// Room for a receive time and a segment size.
+    control: [u64; 8],
 }
 
-/// One received datagram.
-pub struct Datagram<'a> {
-    pub bytes: &'a [u8],
-    pub source: SocketAddr,
-    /// The kernel's receive time.
-    pub received_unix: Option<Duration>,
-}
-
-/// Buffers for `recvmmsg`, holding the datagrams of the last call.
+/// The packets of the last [`Batch::receive`]. Only the pages that they touch take memory.
 pub struct Batch {
+    /// The packets end to end, and for each its length, source and receive time.
     bytes: Vec<u8>,
-    envelopes: Vec<Envelope>,
-    headers: Vec<libc::mmsghdr>,
-    len: usize,
+    packets: Vec<(usize, SocketAddr, Option<Duration>)>,
+    /// What `recvmmsg` writes to.
+    messages: Vec<u8>,
+    envelopes: [Envelope; MESSAGES_PER_CALL],
+    headers: [libc::mmsghdr; MESSAGES_PER_CALL],
+    next_socket: usize,
 }
 
 impl Batch {
     pub fn new() -> Self {
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
-        let (envelopes, headers) =
-            (0..BATCH).map(|_| unsafe { zeroed::<(Envelope, libc::mmsghdr)>() }).unzip();
-        Self { bytes: vec![0; BATCH_BYTES], envelopes, headers, len: 0 }
+        let (envelopes, headers) = unsafe { zeroed() };
+        let messages = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
+        let bytes = Vec::with_capacity(BATCH * DATAGRAM_BYTES + messages.len());
+        Self { bytes, packets: Vec::new(), messages, envelopes, headers, next_socket: 0 }
     }
 
-    /// Replaces the batch by an equal share from each socket, without waiting. Returns whether any
-    /// may hold more.
-    pub fn receive(&mut self, queue: &Queue) -> io::Result<bool> {
-        self.len = 0;
-        queue.0.iter().try_fold(false, |more, socket| Ok(more | (self.add_share(socket)? == SHARE)))
+    /// Replaces the batch by what the sockets hold, taking from each in turn and without waiting.
+    /// Returns whether they may hold more.
+    pub fn receive(&mut self, sockets: &[UdpSocket]) -> io::Result<bool> {
+        self.bytes.clear();
+        self.packets.clear();
+        let mut emptied = 0;
+        while emptied < sockets.len() && self.packets.len() < BATCH {
+            self.next_socket = (self.next_socket + 1) % sockets.len();
+            let count = self.read(&sockets[self.next_socket])?;
+            (0..count).for_each(|message| self.unpack(message));
+            emptied = if count == MESSAGES_PER_CALL { 0 } else { emptied + 1 };
+        }
+        Ok(emptied < sockets.len())
     }
 
-    fn add_share(&mut self, socket: &UdpSocket) -> io::Result<usize> {
-        let headers = &mut self.headers[self.len..][..SHARE];
-        let buffers = self.bytes.chunks_exact_mut(DATAGRAM_BYTES).skip(self.len);
+    /// The packets in the order of arrival. One that the kernel did not stamp came `now`.
+    pub fn packets(&self, now: Duration) -> Vec<Packet<'_>> {
+        let mut rest = &self.bytes[..];
+        let mut packets: Vec<_> = (self.packets.iter())
+            .map(|&(len, source, time)| Packet {
+                bytes: rest.split_off(..len).expect("a packet's bytes were kept"),
+                origin: Origin::Network(source),
+                received_unix: time.unwrap_or(now),
+            })
+            .collect();
+        packets.sort_by_key(|packet| packet.received_unix);
+        packets
+    }
+
+    fn read(&mut self, socket: &UdpSocket) -> io::Result<usize> {
+        let buffers = self.messages.chunks_exact_mut(MESSAGE_BYTES);
         for ((header, envelope), buffer) in
-            headers.iter_mut().zip(&mut self.envelopes[self.len..]).zip(buffers)
+            self.headers.iter_mut().zip(&mut self.envelopes).zip(buffers)
         {
             envelope.buffer.iov_base = buffer.as_mut_ptr().cast();
             envelope.buffer.iov_len = buffer.len();
@@ -74,42 +87,52 @@ impl Batch {
             header.msg_iov = &raw mut envelope.buffer;
             header.msg_iovlen = 1;
             header.msg_name = (&raw mut envelope.source).cast();
-            header.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
-            header.msg_control = (&raw mut envelope.timestamp).cast();
-            header.msg_controllen = size_of::<Timestamp>() as _;
+            header.msg_namelen = size_of_val(&envelope.source) as _;
+            header.msg_control = (&raw mut envelope.control).cast();
+            header.msg_controllen = size_of_val(&envelope.control) as _;
         }
-        let (fd, headers) = (socket.as_raw_fd(), headers.as_mut_ptr());
-        // SAFETY: there are SHARE headers, and each points at buffers of the stated sizes that
+        let (fd, headers, most) =
+            (socket.as_raw_fd(), self.headers.as_mut_ptr(), MESSAGES_PER_CALL);
+        // SAFETY: there are `most` headers, and each points at buffers of the stated sizes that
         // `self` owns and that nothing else uses during the call.
         let count = unsafe {
-            libc::recvmmsg(fd, headers, SHARE as _, libc::MSG_DONTWAIT as _, std::ptr::null_mut())
+            libc::recvmmsg(fd, headers, most as _, libc::MSG_DONTWAIT as _, std::ptr::null_mut())
         };
-        let count = match usize::try_from(count).map_err(|_| io::Error::last_os_error()) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            count => count?,
-        };
-        self.len += count;
-        Ok(count)
+        match usize::try_from(count).map_err(|_| io::Error::last_os_error()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+            count => count,
+        }
     }
 
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Datagram<'_>> {
-        let buffers = self.bytes.chunks_exact(DATAGRAM_BYTES);
-        let parts = self.headers[..self.len].iter().zip(&self.envelopes).zip(buffers);
-        parts.map(|((header, envelope), buffer)| {
-            let Timestamp { header: control, time } = &envelope.timestamp;
-            let stamped =
-                header.msg_hdr.msg_controllen != 0 && control.cmsg_type == libc::SCM_TIMESTAMPNS;
-            Datagram {
-                bytes: &buffer[..header.msg_len as usize],
-                source: source_address(&envelope.source),
-                received_unix: stamped
-                    .then(|| Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec as u32)),
+    /// Cuts a message that was just read into its datagrams, and keeps them.
+    fn unpack(&mut self, message: usize) {
+        let header = &self.headers[message];
+        let mut rest = &self.messages[message * MESSAGE_BYTES..][..header.msg_len as usize];
+        let (mut time, mut segment_bytes) = (None, rest.len());
+        // SAFETY: the header still points at its envelope, in which the kernel has just written
+        // `msg_controllen` bytes of control messages. Each holds the type that its name stands for.
+        unsafe {
+            let mut control = libc::CMSG_FIRSTHDR(&header.msg_hdr);
+            while let Some(&libc::cmsghdr { cmsg_level, cmsg_type, .. }) = control.as_ref() {
+                let data = libc::CMSG_DATA(control);
+                if (cmsg_level, cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) {
+                    let stamp = data.cast::<libc::timespec>().read_unaligned();
+                    time = Some(Duration::new(stamp.tv_sec.max(0) as u64, stamp.tv_nsec as u32));
+                } else if (cmsg_level, cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO) {
+                    segment_bytes = data.cast::<libc::c_int>().read_unaligned().max(1) as usize;
+                }
+                control = libc::CMSG_NXTHDR(&header.msg_hdr, control);
             }
-        })
+        }
+        let source = source_address(&self.envelopes[message].source);
+        // An empty datagram is a packet too.
+        for _ in 0..rest.len().div_ceil(segment_bytes.max(1)).max(1) {
+            let datagram;
+            (datagram, rest) = rest.split_at(segment_bytes.min(rest.len()));
+            let kept = &datagram[..datagram.len().min(DATAGRAM_BYTES)];
+            self.bytes.extend_from_slice(kept);
+            self.packets.push((kept.len(), source, time));
+        }
     }
 }
 
@@ -145,20 +168,40 @@ pub fn queue_state(socket: &UdpSocket) -> io::Result<QueueState> {
     })
 }
 
-pub fn enable_timestamps(socket: &UdpSocket) -> io::Result<()> {
-    set_option(socket, libc::SO_TIMESTAMPNS, &1)
+/// Asks for receive times, and for GRO batches whole. A kernel without GRO cuts them itself.
+pub fn enable_control_messages(socket: &UdpSocket) -> io::Result<()> {
+    let _ = set_option(socket, libc::SOL_UDP, libc::UDP_GRO, &1);
+    set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
 }
 
-/// Has `program` pick the socket for each datagram, in the group that `socket` belongs to.
-pub fn attach_steering(socket: &UdpSocket, program: &[libc::sock_filter]) -> io::Result<()> {
-    let program = libc::sock_fprog { len: program.len() as _, filter: program.as_ptr().cast_mut() };
-    set_option(socket, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+/// Has a classic BPF program pick a random one of a `SO_REUSEPORT` group's sockets for each datagram.
+pub fn spread_at_random(group: &[UdpSocket]) -> io::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_K, BPF_LD, BPF_MOD, BPF_RET, BPF_W};
+    let mut steps = [
+        (BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32),
+        (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32),
+        (BPF_RET | BPF_A, 0),
+    ]
+    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_mut_ptr() };
+    set_option(&group[0], libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
-fn set_option<T>(socket: &UdpSocket, name: libc::c_int, value: &T) -> io::Result<()> {
+fn set_option<T>(socket: &UdpSocket, level: i32, name: i32, value: &T) -> io::Result<()> {
     let (fd, value) = (socket.as_raw_fd(), std::ptr::from_ref(value).cast());
     // SAFETY: `value` points at a live `T` of the stated size, which the kernel only reads.
-    check(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, name, value, size_of::<T>() as _) })
+    check(unsafe { libc::setsockopt(fd, level, name, value, size_of::<T>() as _) })
+}
+
+/// glibc gives each thread a heap of its own, which keeps the pages of its own peak. Peaks come at
+/// different times, so together they can pass a limit that the memory in use never reaches. This
+/// gives all threads one heap. Call it before any is started, in a process that is only a node.
+pub fn use_one_heap() {
+    // SAFETY: it only sets a parameter of the allocator.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
 }
 
 fn check(status: libc::c_int) -> io::Result<()> {

@@ -32,9 +32,8 @@ async fn a_set_sent_from_16_threads_to_16_owners_is_recovered_once() {
     assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
 }
 
-/// The kernel steers a segmented train by its first datagram, so the rest reach the wrong thread.
 #[tokio::test]
-async fn packets_on_the_wrong_socket_still_reach_their_owner() {
+async fn a_segmented_batch_of_mixed_sets_is_taken_whole() {
     let rig = Rig::new(16);
     let (node, block) = (rig.start(), rig.block(TIP, 32));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -1,150 +1,248 @@
 //! From authentic fragments to a verdict on their set.
 
-use keelway_fragment::{Authentic, FragmentBuf, Hashed, Offer, Positions, SetKey, WholeSet};
+use std::time::Duration;
 
-use super::intake::Arrival;
-use super::sets::State;
-use super::{Origin, Output, Owner, RelaySource, Relayed};
-use crate::{Claim, Outcome, Report, Witnessed};
+use keelway_fragment::{
+    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, Shape,
+    WholeSet, Workspace,
+};
+
+use super::sets::{Incomplete, State};
+use super::{Owner, RelaySource, Relayed};
+use crate::worker::Receipt;
+use crate::{Claim, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag, Witnessed};
+
+/// A set with more parity than this for each data fragment waits for its slot's turn to be recovered.
+const PARITY_PAID_BY_A_PACKET: u8 = 2;
+/// About 0.15 ms, for which a worker reads no packet.
+const DEFERRED_LEAVES_PER_STEP: usize = 256;
+
+/// What it takes to settle the packets that carry one set key and one signature.
+pub(crate) enum Standing<'a> {
+    /// Nothing.
+    Settled(Outcome),
+    /// This incomplete set has the same signature, so each packet's proof alone decides.
+    Known(&'a PartialSet),
+    /// A signature check.
+    Unverified,
+}
 
 impl Owner {
-    pub(super) fn take_member(
-        &mut self,
-        arrival: Arrival<'_>,
-        hashed: Hashed<'_>,
-        out: &mut Output,
-    ) -> Outcome {
-        // An earlier fragment of this round may have failed the set.
-        let Some(set) = self.sets.collecting(arrival.fragment.key()) else {
-            return Outcome::Duplicate;
+    pub(crate) fn standing(&self, fragment: Fragment<'_>, origin: Origin) -> Standing<'_> {
+        let (key, signature) = (fragment.key(), fragment.signature());
+        let set = self.sets.partial(key).filter(|set| set.signature() == signature);
+        let is_finished = match set {
+            // Its recovery will rebuild, check and relay all other positions.
+            Some(set) => set.is_recoverable(),
+            None => match self.sets.slots.get(&key.slot).and_then(|it| it.rows.get(key.index)) {
+                Some(row) => {
+                    row.state != State::Unfinished
+                        && row.signature == SignatureTag::from(signature).tag()
+                }
+                None if self.is_closed(key.slot) => return Standing::Settled(Outcome::SlotClosed),
+                None => false,
+            },
         };
-        let offer = set.partial.offer(hashed);
-        self.settle_offer(arrival, offer, out)
+        match set {
+            _ if is_finished => Standing::Settled(Outcome::Duplicate),
+            _ if self.turns_away(key, origin) => Standing::Settled(Outcome::TurnedAway),
+            Some(set) => Standing::Known(set),
+            None => Standing::Unverified,
+        }
     }
 
-    pub(super) fn take_authentic(
+    /// Whether a slot takes no new set. The sequencer closes it at the first one past the limit.
+    fn is_closed(&self, slot: u64) -> bool {
+        match self.sets.slots.get(&slot) {
+            Some(slot) => slot.rows.len() > MAX_SETS_PER_SLOT,
+            None => self.closed.contains(slot),
+        }
+    }
+
+    /// The host and repair can wait instead, and do.
+    fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
+        let has_memory = || self.sets.may_open_in(key.slot) || self.sets.is_incomplete(key);
+        origin.is_network() && !(self.has_room(key.slot) && has_memory())
+    }
+
+    /// Takes a fragment that had [`Standing::Known`].
+    pub(crate) fn take_hashed(&mut self, hashed: Hashed<'_>, receipt: Receipt) -> Outcome {
+        let fragment = hashed.fragment();
+        match self.sets.incomplete(fragment.key()) {
+            Some(set) if !set.partial.is_recoverable() => {
+                let offer = set.partial.offer(hashed);
+                self.settle_offer(fragment, receipt, offer)
+            }
+            Some(_) => Outcome::Duplicate,
+            None => match self.sets.row(fragment.key()) {
+                Some(row) if row.state != State::Unfinished => Outcome::Duplicate,
+                // Another worker has dropped the set meanwhile.
+                Some(_) => Outcome::TurnedAway,
+                None => Outcome::SlotClosed,
+            },
+        }
+    }
+
+    pub(crate) fn take_authentic(
         &mut self,
-        arrival: Arrival<'_>,
+        authentic: Authentic,
+        receipt: Receipt,
+        now: Duration,
+    ) -> Outcome {
+        match self.offer_authentic(authentic, receipt.origin, now) {
+            Ok(offer) => self.settle_offer(authentic.fragment(), receipt, offer),
+            Err(outcome) => outcome,
+        }
+    }
+
+    fn offer_authentic(
+        &mut self,
         authentic: Authentic<'_>,
-        out: &mut Output,
-    ) -> Outcome {
-        let key = arrival.fragment.key();
-        let Some(tracked) = self.sets.get_mut(key) else {
-            self.sets.open(authentic);
-            return self.settle_offer(arrival, Offer::Added, out);
-        };
-        if tracked.root != crate::Tag::of(authentic.root()) {
-            if !std::mem::replace(&mut tracked.rival_reported, true) {
-                self.report_rival(authentic, out);
-            }
-            return Outcome::Conflicting;
+        origin: Origin,
+        now: Duration,
+    ) -> Result<Offer, Outcome> {
+        let (key, root) = (authentic.fragment().key(), authentic.root());
+        if let Some(set) = self.sets.incomplete(key).filter(|set| set.partial.root() == root) {
+            let has_enough = set.partial.is_recoverable();
+            return Ok(if has_enough { Offer::Duplicate } else { set.partial.add(authentic) });
         }
-        let offer = match &mut tracked.state {
-            State::Finished => Offer::Duplicate,
-            State::Collecting(set) => set.partial.add(authentic),
-            State::Dropped(_) => {
-                self.sets.open(authentic);
-                Offer::Added
+        let is_closed = self.is_closed(key.slot);
+        match self.sets.row(key) {
+            None if is_closed => return Err(Outcome::SlotClosed),
+            Some(row) if row.root != Tag::of(root) => {
+                let state = row.state;
+                if !std::mem::replace(&mut row.rival_reported, true) {
+                    self.report_rival(authentic, state);
+                }
+                return Err(Outcome::Conflicting);
             }
-        };
-        self.settle_offer(arrival, offer, out)
+            Some(row) if row.state != State::Unfinished => return Ok(Offer::Duplicate),
+            _ => {}
+        }
+        if self.turns_away(key, origin) || self.sets.is_incomplete(key) {
+            return Err(Outcome::TurnedAway);
+        }
+        self.sets.open(authentic, now);
+        Ok(Offer::Added)
     }
 
-    /// The sequencer must hear of the version that this owner keeps before it hears of the rival.
-    fn report_rival(&mut self, rival: Authentic<'_>, out: &mut Output) {
+    /// The sequencer must first hear of the version that the owner keeps.
+    fn report_rival(&mut self, rival: Authentic<'_>, state: State) {
         let fragment = rival.fragment();
-        if let Some(set) = self.sets.collecting(fragment.key()) {
-            set.report_claim(out);
-        }
         let claim = Claim::of_fragment(fragment, *rival.root());
+        self.claims.extend(self.sets.incomplete(claim.key).and_then(|set| set.new_claim()));
         let facts = Witnessed { claim, witnesses: vec![fragment.to_buf()] };
-        self.verdicts.push(Report::Claim { facts, held: Positions::default() });
+        let report = Report::Claim { facts, held: Positions::default() };
+        match state {
+            State::Recovering => self.rivals_of_recovering.push((claim.key, report)),
+            State::Unfinished | State::Finished => self.verdicts.push(report),
+        }
     }
 
-    fn settle_offer(&mut self, arrival: Arrival<'_>, offer: Offer, out: &mut Output) -> Outcome {
+    fn settle_offer(&mut self, fragment: Fragment<'_>, receipt: Receipt, offer: Offer) -> Outcome {
+        if receipt.origin == Origin::Host {
+            self.sets.keep_for_host(fragment.key());
+        }
         match offer {
             Offer::Added => {
-                self.note_added(arrival, out);
+                self.note_added(fragment, receipt);
                 Outcome::Accepted
             }
             Offer::Duplicate => Outcome::Duplicate,
             Offer::NotProven => Outcome::BadProof,
             Offer::Inconsistent(proof) => {
-                self.fail(arrival.fragment.key(), proof);
+                let set = self.sets.take(fragment.key(), State::Finished).expect("it was offered");
+                self.verdicts.push(Report::Failed { facts: set.facts(), proof });
                 Outcome::Conflicting
             }
         }
     }
 
-    fn note_added(&mut self, Arrival { fragment, packet }: Arrival<'_>, out: &mut Output) {
+    fn note_added(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
         let (key, position) = (fragment.key(), fragment.position());
-        let Some(set) = self.sets.collecting(key) else { return };
+        let set = self.sets.incomplete(key).expect("a fragment was added to it");
         if !std::mem::replace(&mut set.touched, true) {
             self.touched.push(key);
         }
-        set.repaired += u8::from(packet.origin == Origin::Repair);
-        // Positions past the k-th must not make the set look younger than it is.
-        if set
-            .partial
-            .coding()
-            .is_none_or(|coding| set.partial.held().len() <= coding.shape.k.into())
+        set.repaired += u8::from(receipt.origin == Origin::Repair);
+        set.received_unix = set.received_unix.max(receipt.received_unix);
+        let shape = set.partial.is_recoverable().then(|| set.partial.coding()).flatten();
+        if let Some(wanted) = &self.relay_filter
+            && let Some(slot) = self.sets.slots.get_mut(&key.slot)
+            && slot.mark_relayed(fragment.is_data(), fragment.index())
+            && wanted(key, position)
         {
-            set.received_unix = set.received_unix.max(packet.received_unix);
+            let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(receipt.origin));
+            self.relayed.push(Relayed { key, position, bytes, source });
         }
-        if let Some(wanted) = &self.relay
-            && !set.relayed.contains(position)
-        {
-            set.relayed.insert(position);
-            if wanted(key, position) {
-                let source = RelaySource::Arrived(packet.origin);
-                out.relay.push(Relayed { key, position, bytes: fragment.bytes().to_vec(), source });
-            }
+        match shape.map(|coding| coding.shape) {
+            Some(Shape { k, m }) if m <= k * PARITY_PAID_BY_A_PACKET => self.recoverable.push(key),
+            Some(shape) => self.deferred.push(key.slot, shape.total(), (key.index, shape.total())),
+            None => {}
         }
     }
 
-    /// Recovers each set that this batch has brought to k positions.
-    pub(super) fn recover_touched(&mut self, out: &mut Output) {
-        for place in 0..self.touched.len() {
-            let key = self.touched[place];
-            let Some(set) = self.sets.collecting(key).filter(|set| set.partial.is_recoverable())
-            else {
-                continue;
-            };
-            match set.partial.recover(&mut self.workspace) {
-                Ok(whole) => self.succeed(whole, out),
-                Err(proof) => {
-                    self.counters.recoveries += 1;
-                    self.fail(key, proof);
-                }
-            }
+    /// Hands out the sets to recover now: the cheap ones, and a fair share of the deferred ones.
+    /// Each must come back to [`Owner::finish_recovery`].
+    #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
+    pub(crate) fn take_recoverable(&mut self) -> Vec<Box<Incomplete>> {
+        let mut leaves = 0;
+        while leaves < DEFERRED_LEAVES_PER_STEP
+            && self.may_report()
+            && let Some((slot, (index, cost))) = self.deferred.pop()
+        {
+            self.recoverable.push(SetKey { slot, index });
+            leaves += cost;
         }
+        let take = |key| {
+            // It may have been dropped and opened again since.
+            self.sets.partial(key).filter(|set| set.is_recoverable())?;
+            self.sets.take(key, State::Recovering)
+        };
+        self.recoverable.drain(..).filter_map(take).collect()
     }
 
-    /// Finishes a set whose fragments the workspace has just rebuilt.
-    pub(super) fn succeed(&mut self, whole: WholeSet, out: &mut Output) {
-        let key = whole.key();
-        let Some(set) = self.sets.finish(key) else { return };
+    /// Takes the verdict on a set, whose fragments `workspace` has just rebuilt if it is good.
+    pub(crate) fn finish_recovery(
+        &mut self,
+        set: &Incomplete,
+        verdict: Result<WholeSet, Vec<FragmentBuf>>,
+        workspace: &mut Workspace,
+    ) {
+        let key = set.partial.key();
         self.counters.recoveries += 1;
-        if let Some(wanted) = &self.relay {
-            let shape = whole.coding().shape;
-            let source = RelaySource::Recovered { repaired: set.repaired > 0 };
-            for position in 0..shape.k + shape.m {
-                if !set.relayed.contains(position)
+        if let Some(row) = self.sets.row(key) {
+            row.state = State::Finished;
+        }
+        let Incomplete { repaired, received_unix, .. } = *set;
+        let report = match verdict {
+            Ok(set) => {
+                self.relay_rebuilt(&set, repaired > 0, workspace);
+                Report::Recovered { set, repaired, received_unix }
+            }
+            Err(proof) => Report::Failed { facts: set.facts(), proof },
+        };
+        let rivals = self.rivals_of_recovering.extract_if(.., |(of, _)| *of == key);
+        self.verdicts.extend([report].into_iter().chain(rivals.map(|(_, rival)| rival)));
+    }
+
+    fn relay_rebuilt(&mut self, whole: &WholeSet, repaired: bool, workspace: &mut Workspace) {
+        let (key, coding) = (whole.key(), whole.coding());
+        if let Some(wanted) = &self.relay_filter
+            && let Some(slot) = self.sets.slots.get_mut(&key.slot)
+        {
+            let source = RelaySource::Recovered { repaired };
+            let data = (key.index..whole.end()).map(|index| (true, index));
+            let parity = (coding.first_parity..coding.parity_end()).map(|index| (false, index));
+            for (position, (is_data, index)) in (0..).zip(data.chain(parity)) {
+                if slot.mark_relayed(is_data, index)
                     && wanted(key, position)
-                    && let Some(fragment) = self.workspace.fragment(position)
+                    && let Some(fragment) = workspace.fragment(position)
                 {
                     let bytes = fragment.bytes().to_vec();
-                    out.relay.push(Relayed { key, position, bytes, source });
+                    self.relayed.push(Relayed { key, position, bytes, source });
                 }
             }
-        }
-        let (repaired, received_unix) = (set.repaired, set.received_unix);
-        self.verdicts.push(Report::Recovered { set: whole, repaired, received_unix });
-    }
-
-    fn fail(&mut self, key: SetKey, proof: Vec<FragmentBuf>) {
-        if let Some(set) = self.sets.finish(key) {
-            self.verdicts.push(Report::Failed { facts: set.facts(), proof });
         }
     }
 }

@@ -1,46 +1,72 @@
-//! The sets that one owner tracks, and their share of the memory budget.
+//! One row for every set, the fragments of the incomplete ones, and the bound on their memory.
+//!
+//! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
+//! make every set die young in that way. So while even the oldest is young, a slot that holds more
+//! than its share opens no further set.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{Authentic, Coding, PartialSet, Positions, SetKey};
+use keelway_fragment::{Authentic, Coding, PartialSet, Pool, Positions, SetKey};
 
-use super::Output;
-use crate::{Claim, MemoryBudget, Report, SignatureTag, Tag, Witnessed};
+use crate::{
+    Claim, KnownSet, MAX_SETS_PER_SLOT, Report, SetTable, SignatureTag, Tag, Witnessed, is_at_tip,
+};
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (2,560), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
 const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
+/// Full load delays packets by up to 100 ms.
+const LEAST_LIFE: Duration = Duration::from_millis(150);
+/// A slot at the tip has a share of at least this part of the limit.
+const TIP_SHARE_ONE_IN: usize = 16;
+/// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
+const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
-/// One set, from its first authentic fragment until its slot is closed or parked.
-pub(super) struct Tracked {
+/// All that is kept of a set that is finished or dropped, until its slot is closed.
+pub(super) struct Row {
     pub root: Tag,
     pub signature: Tag,
+    pub state: State,
     /// One rival version is proof enough. Further ones are only counted.
     pub rival_reported: bool,
-    pub state: State,
 }
 
-impl Tracked {
-    pub fn new(root: Tag, signature: Tag, state: State) -> Self {
-        Self { root, signature, rival_reported: false, state }
-    }
-}
-
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
-    Collecting(Box<Collecting>),
-    /// Let go for memory, with the positions already relayed. It can still be completed.
-    /// Not boxed: small blocks that last would split up the memory that fragments leave free.
-    Dropped(Positions),
+    /// Incomplete, or dropped.
+    Unfinished,
+    /// A worker has its fragments.
+    Recovering,
     /// Recovered or failed. Either way it is never worked on again.
     Finished,
 }
 
-pub(super) struct Collecting {
+const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
+
+#[derive(Default)]
+pub(super) struct Slot {
+    pub rows: SetTable<Row>,
+    /// The parity indices and the data indices that have been offered to the relay.
+    relayed: [FixedBitSet; 2],
+    incomplete_bytes: usize,
+    /// How often a set was opened, those that had been dropped included.
+    openings: usize,
+}
+
+impl Slot {
+    /// Says whether the index is new. Overlapping sets share their bits, which bounds a slot's relaying.
+    pub fn mark_relayed(&mut self, is_data: bool, index: u32) -> bool {
+        let relayed = &mut self.relayed[usize::from(is_data)];
+        relayed.grow((index as usize + 1).next_power_of_two());
+        !relayed.put(index as usize)
+    }
+}
+
+pub(crate) struct Incomplete {
     pub partial: PartialSet,
-    pub relayed: Positions,
     pub repaired: u8,
     /// When the packet that counts as the set's latest was received.
     pub received_unix: Duration,
@@ -51,11 +77,15 @@ pub(super) struct Collecting {
     /// Codings still to try against the root, likeliest last.
     pub untried: Vec<Coding>,
     reported: Option<Claim>,
-    ticket: u64,
+    age: Age,
+    from_host: bool,
     charged_bytes: usize,
 }
 
-impl Collecting {
+/// When a set was opened, and how many were before it.
+type Age = (Duration, u64);
+
+impl Incomplete {
     /// The widest data fragment and any parity fragment show all that is known of a set.
     pub fn facts(&self) -> Witnessed {
         let fragments = self.partial.last_data().into_iter().chain(self.partial.any_parity());
@@ -70,68 +100,87 @@ impl Collecting {
             .expect("a set opens with a fragment")
     }
 
-    /// Tells the sequencer, if there is anything new.
-    pub fn report_claim(&mut self, out: &mut Output) {
+    /// What the sequencer has not yet been told.
+    pub fn new_claim(&mut self) -> Option<Report> {
         let claim = Some(self.claim());
-        if std::mem::replace(&mut self.reported, claim) != claim {
-            out.reports.push(Report::Claim { facts: self.facts(), held: self.partial.held() });
-        }
+        (std::mem::replace(&mut self.reported, claim) != claim)
+            .then(|| Report::Claim { facts: self.facts(), held: self.partial.held() })
     }
 }
 
+#[derive(Default)]
 pub(super) struct Sets {
-    owner: usize,
-    memory: Arc<MemoryBudget>,
-    slots: HashMap<u64, HashMap<u32, Tracked>>,
-    /// The incomplete sets, oldest first.
-    by_ticket: BTreeMap<u64, SetKey>,
+    pub slots: HashMap<u64, Slot>,
+    pub tip: u64,
+    pub least_life: Duration,
+    incomplete: HashMap<SetKey, Box<Incomplete>>,
+    /// The incomplete sets, oldest first, and their bytes: others' sets, then the host's own.
+    by_age: [BTreeMap<Age, SetKey>; 2],
+    bytes: [usize; 2],
+    /// How many slots have an incomplete set.
+    holders: usize,
+    opened: u64,
+    limit_bytes: usize,
+    pool: Pool,
 }
 
 impl Sets {
-    pub fn new(owner: usize, memory: Arc<MemoryBudget>) -> Self {
-        let (slots, by_ticket) = Default::default();
-        Self { owner, memory, slots, by_ticket }
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, least_life: LEAST_LIFE, ..Self::default() }
     }
 
-    pub fn memory(&self) -> &MemoryBudget {
-        &self.memory
+    pub fn bytes(&self) -> usize {
+        self.bytes[0] + self.bytes[1]
     }
 
-    pub fn incomplete(&self) -> usize {
-        self.by_ticket.len()
+    pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
+        self.slots.get_mut(&key.slot)?.rows.get_mut(key.index)
     }
 
-    pub fn get(&self, key: SetKey) -> Option<&Tracked> {
-        self.slots.get(&key.slot)?.get(&key.index)
+    pub fn is_incomplete(&self, key: SetKey) -> bool {
+        self.incomplete.contains_key(&key)
     }
 
-    pub fn get_mut(&mut self, key: SetKey) -> Option<&mut Tracked> {
-        self.slots.get_mut(&key.slot)?.get_mut(&key.index)
+    pub fn partial(&self, key: SetKey) -> Option<&PartialSet> {
+        self.incomplete.get(&key).map(|set| &set.partial)
     }
 
-    pub fn collecting(&mut self, key: SetKey) -> Option<&mut Collecting> {
-        match &mut self.get_mut(key)?.state {
-            State::Collecting(set) => Some(set),
-            State::Dropped(_) | State::Finished => None,
+    pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
+        self.incomplete.get_mut(&key).map(Box::as_mut)
+    }
+
+    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>) {
+        let rows = &mut self.slots.entry(slot).or_default().rows;
+        for (index, &KnownSet { root, signature, finished }) in sets.from(0) {
+            let state = if finished { State::Finished } else { State::Unfinished };
+            rows.insert(index, Row { root, signature, state, rival_reported: false });
         }
     }
 
-    pub fn insert(&mut self, key: SetKey, tracked: Tracked) {
-        self.slots.entry(key.slot).or_default().insert(key.index, tracked);
+    /// Whether the slot is within its share of memory, or there is no need to share.
+    pub fn may_open_in(&self, slot: u64) -> bool {
+        let Some(state) = self.slots.get(&slot).filter(|_| !self.least_life.is_zero()) else {
+            return true;
+        };
+        let at_tip = usize::from(is_at_tip(slot, self.tip)) * self.limit_bytes / TIP_SHARE_ONE_IN;
+        let has_share =
+            || state.incomplete_bytes < at_tip.max(self.short_from_bytes() / self.holders);
+        state.openings < MOST_OPENINGS && (self.bytes() <= self.short_from_bytes() || has_share())
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
-    pub fn open(&mut self, first: Authentic<'_>) {
-        let key = first.fragment().key();
-        let ticket = self.memory.draw_ticket();
-        self.by_ticket.insert(ticket, key);
-        let relayed = match self.get(key) {
-            Some(Tracked { state: State::Dropped(relayed), .. }) => *relayed,
-            _ => Positions::default(),
-        };
-        let state = State::Collecting(Box::new(Collecting {
-            partial: PartialSet::new(first),
-            relayed,
+    pub fn open(&mut self, first: Authentic<'_>, now: Duration) {
+        let (key, age) = (first.fragment().key(), (now, self.opened));
+        self.opened += 1;
+        self.by_age[0].insert(age, key);
+        let (root, signature) =
+            (Tag::of(first.root()), SignatureTag::from(first.fragment().signature()).tag());
+        let row = Row { root, signature, state: State::Unfinished, rival_reported: false };
+        let slot = self.slots.entry(key.slot).or_default();
+        slot.rows.insert(key.index, row);
+        slot.openings += 1;
+        let set = Incomplete {
+            partial: PartialSet::in_pool(first, self.pool.clone()),
             repaired: 0,
             received_unix: Duration::ZERO,
             last_added: Duration::ZERO,
@@ -140,68 +189,83 @@ impl Sets {
             parity_hint: None,
             untried: Vec::new(),
             reported: None,
-            ticket,
+            age,
+            from_host: false,
             charged_bytes: 0,
-        }));
-        self.insert(
-            key,
-            Tracked::new(
-                Tag::of(first.root()),
-                SignatureTag::from(first.fragment().signature()).tag(),
-                state,
-            ),
-        );
+        };
+        self.incomplete.insert(key, Box::new(set));
     }
 
-    /// Brings the budget up to date with what an incomplete set holds.
+    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
+    pub fn keep_for_host(&mut self, key: SetKey) {
+        let Some(set) = self.incomplete.get_mut(&key).filter(|set| !set.from_host) else { return };
+        set.from_host = true;
+        self.by_age[0].remove(&set.age);
+        self.by_age[1].insert(set.age, key);
+        self.bytes = [self.bytes[0] - set.charged_bytes, self.bytes[1] + set.charged_bytes];
+    }
+
+    /// Brings the accounts up to date with what an incomplete set holds.
     pub fn recharge(&mut self, key: SetKey) {
-        let Some(set) = self.collecting(key) else { return };
+        let Some(set) = self.incomplete(key) else { return };
         let after = set.partial.heap_bytes() + INCOMPLETE_OVERHEAD_BYTES;
-        let before = std::mem::replace(&mut set.charged_bytes, after);
-        self.memory.recharge(before, after);
+        let (before, from_host) = (std::mem::replace(&mut set.charged_bytes, after), set.from_host);
+        self.charge(key.slot, from_host, before, after);
     }
 
     /// Ends a set's collection for good, and hands over what it had.
-    pub fn finish(&mut self, key: SetKey) -> Option<Box<Collecting>> {
-        self.stop_collecting(key, |_| State::Finished)
-    }
-
-    /// Drops the oldest incomplete set if its ticket is below `ticket`, and says what it held.
-    pub fn drop_oldest_below(&mut self, ticket: u64) -> Option<(SetKey, Positions)> {
-        let (_, &key) = self.by_ticket.first_key_value().filter(|(oldest, _)| **oldest < ticket)?;
-        let set = self.stop_collecting(key, |set| State::Dropped(set.relayed))?;
-        Some((key, set.partial.held()))
-    }
-
-    pub fn publish_oldest(&self) {
-        self.memory.publish_oldest(self.owner, self.by_ticket.keys().next().copied());
-    }
-
-    pub fn forget_slot(&mut self, slot: u64) {
-        let Some(sets) = self.slots.remove(&slot) else { return };
-        for tracked in sets.into_values() {
-            if let State::Collecting(set) = tracked.state {
-                self.release(&set);
-            }
-        }
-        self.publish_oldest();
-    }
-
-    fn stop_collecting(
-        &mut self,
-        key: SetKey,
-        next: impl FnOnce(&Collecting) -> State,
-    ) -> Option<Box<Collecting>> {
-        let next = next(self.collecting(key)?);
-        let State::Collecting(set) = std::mem::replace(&mut self.get_mut(key)?.state, next) else {
-            return None;
-        };
-        self.release(&set);
+    pub fn take(&mut self, key: SetKey, state: State) -> Option<Box<Incomplete>> {
+        let set = self.remove(key)?;
+        self.row(key).expect("an incomplete set has a row").state = state;
         Some(set)
     }
 
-    fn release(&mut self, set: &Collecting) {
-        self.by_ticket.remove(&set.ticket);
-        self.memory.recharge(set.charged_bytes, 0);
+    /// Whether the oldest incomplete set has to go.
+    pub fn must_drop(&self, now: Duration) -> bool {
+        let is_old = |&(opened, _): &Age| opened + self.least_life <= now;
+        self.bytes() > self.limit_bytes
+            || (self.bytes() > self.short_from_bytes()
+                && self.next_to_drop().is_some_and(|(age, _)| is_old(age)))
+    }
+
+    /// Drops the oldest incomplete set, and says what it held. It can still be completed.
+    pub fn drop_oldest(&mut self) -> Option<(SetKey, Positions)> {
+        let (_, &key) = self.next_to_drop()?;
+        Some((key, self.remove(key)?.partial.held()))
+    }
+
+    pub fn forget_slot(&mut self, slot: u64) {
+        let rows = self.slots.get(&slot).into_iter().flat_map(|it| it.rows.from(0));
+        let unfinished: Vec<_> =
+            rows.filter(|(_, row)| row.state == State::Unfinished).map(|(at, _)| at).collect();
+        unfinished.into_iter().for_each(|index| _ = self.remove(SetKey { slot, index }));
+        self.slots.remove(&slot);
+    }
+
+    /// The rest is kept for slots that are within their share.
+    fn short_from_bytes(&self) -> usize {
+        self.limit_bytes / 8 * 7
+    }
+
+    /// The host's sets go only if they alone fill half of the memory.
+    fn next_to_drop(&self) -> Option<(&Age, &SetKey)> {
+        let is_hosts_turn = self.bytes[1] > self.limit_bytes / 2 || self.by_age[0].is_empty();
+        self.by_age[usize::from(is_hosts_turn)].first_key_value()
+    }
+
+    fn remove(&mut self, key: SetKey) -> Option<Box<Incomplete>> {
+        let set = self.incomplete.remove(&key)?;
+        self.by_age[usize::from(set.from_host)].remove(&set.age);
+        self.charge(key.slot, set.from_host, set.charged_bytes, 0);
+        Some(set)
+    }
+
+    fn charge(&mut self, slot: u64, from_host: bool, before: usize, after: usize) {
+        let held = &mut self.slots.entry(slot).or_default().incomplete_bytes;
+        self.holders -= usize::from(*held > 0);
+        for bytes in [&mut *held, &mut self.bytes[usize::from(from_host)]] {
+            *bytes = *bytes - before + after;
+        }
+        self.holders += usize::from(*held > 0);
     }
 }

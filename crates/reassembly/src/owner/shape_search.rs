@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use keelway_fragment::{Coding, SetKey, Shape, candidate_shapes};
 
-use super::{Output, Owner};
-use crate::Command;
+use super::Owner;
+use super::sets::State;
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a tenth of a core, and all a third.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(3);
@@ -92,7 +92,7 @@ impl SearchQueue {
 
 impl Owner {
     pub(super) fn hint_parity(&mut self, key: SetKey, first_parity: u32) {
-        let Some(set) = self.sets.collecting(key) else { return };
+        let Some(set) = self.sets.incomplete(key) else { return };
         // A set that is still arriving starts its search when it goes quiet.
         if set.parity_hint.replace(first_parity) != Some(first_parity) && !set.timer_armed {
             self.begin_search(key);
@@ -100,21 +100,21 @@ impl Owner {
     }
 
     pub(super) fn begin_search(&mut self, key: SetKey) {
-        if self.sets.collecting(key).is_some_and(|set| set.partial.data_prefix().is_some()) {
+        if self.sets.incomplete(key).is_some_and(|set| set.partial.data_prefix().is_some()) {
             self.searches.push(key, Depth::Fresh);
         }
     }
 
-    pub(super) fn search_shapes(&mut self, now: Duration, out: &mut Output) {
+    pub(super) fn search_shapes(&mut self, now: Duration) {
         for _ in 0..TURNS_PER_TICK {
             let Some((key, depth)) = self.searches.pop_due(now) else { break };
-            self.take_turn(key, depth, now, out);
+            self.take_turn(key, depth, now);
         }
     }
 
-    fn take_turn(&mut self, key: SetKey, depth: Depth, now: Duration, out: &mut Output) {
+    fn take_turn(&mut self, key: SetKey, depth: Depth, now: Duration) {
         // A set that has grown since will come back when it goes quiet again.
-        let Some(set) = self.sets.collecting(key).filter(|set| !set.timer_armed) else { return };
+        let Some(set) = self.sets.incomplete(key).filter(|set| !set.timer_armed) else { return };
         let (Some(k), Some(last)) = (set.partial.data_prefix(), set.partial.last_data()) else {
             return;
         };
@@ -134,9 +134,13 @@ impl Owner {
                     let (index, first_parity) = (whole.end(), coding.parity_end());
                     if first_parity != index && !whole.ends_block() {
                         let key = SetKey { index, ..key };
-                        out.commands.push(Command::ParityHint { key, first_parity });
+                        self.hint_parity(key, first_parity);
                     }
-                    return self.succeed(whole, out);
+                    let set = self.sets.take(key, State::Recovering).expect("it was just tried");
+                    let mut workspace = std::mem::take(&mut self.workspace);
+                    self.finish_recovery(&set, Ok(whole), &mut workspace);
+                    self.workspace = workspace;
+                    return;
                 }
                 Err(leaves) => {
                     self.counters.failed_shape_tries += 1;

@@ -1,0 +1,133 @@
+//! The ledger's loop, one step at a time.
+//!
+//! A step commits whatever reports have come. Those that arrive during its sync share the next one,
+//! so commits grow with the load and with a slow disk, and no timer adds latency.
+
+use std::time::Duration;
+
+use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, Window};
+
+use crate::{Ledger, LedgerError, Logged};
+
+const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
+/// A step takes about this much of a backlog, so that one slot's does not hold up the next commit.
+const LEAST_STEP_BYTES: usize = 1 << 20;
+/// After a slow sync it takes more: twice what full load brings meanwhile.
+const STEP_BYTES_PER_SYNC_US: usize = 200;
+
+/// What takes the owner's reports: a [`Ledger`], or [`Unlogged`](crate::Unlogged).
+pub trait Books {
+    /// Takes one report.
+    fn apply(&mut self, report: Report, now: Now);
+
+    /// What the owner must be told.
+    fn take_commands(&mut self) -> Vec<Command>;
+
+    /// Applies the owner's reports in their fair order, while `wants_more` than so many bytes, and
+    /// gives it the commands that come of them. Returns whether no report was left.
+    fn exchange(
+        &mut self,
+        shared: &Shared,
+        now: Now,
+        wants_more: impl Fn(&Self, usize) -> bool,
+    ) -> bool {
+        let (mut bytes, mut is_drained) = (0, false);
+        while !is_drained && wants_more(self, bytes) {
+            let reports = shared.owner().next_reports();
+            is_drained = reports.is_none();
+            for report in reports.into_iter().flatten().chain([Report::EndOfBatch]) {
+                bytes += report.bytes();
+                self.apply(report, now);
+            }
+        }
+        self.take_commands().into_iter().for_each(|command| shared.owner().command(command));
+        is_drained
+    }
+}
+
+impl Books for Ledger {
+    fn apply(&mut self, report: Report, now: Now) {
+        self.apply(report, now);
+    }
+
+    fn take_commands(&mut self) -> Vec<Command> {
+        self.take_commands()
+    }
+}
+
+/// What [`Ledger::step`] remembers.
+#[derive(Default)]
+pub(crate) struct Pace {
+    next_tick: Duration,
+    next_overload_event: Duration,
+    /// Socket drops and packets turned away that `overload` events have told of.
+    reported_losses: [u64; 2],
+    last_sync_time: Duration,
+    is_drained: bool,
+}
+
+/// What one step made durable.
+#[derive(Debug)]
+pub struct Stepped {
+    /// The new records. With none, there was no sync.
+    pub logged: Vec<Logged>,
+    /// How long the commit took.
+    pub sync_time: Duration,
+    /// The window, if the step also ticked.
+    pub ticked: Option<Window>,
+}
+
+impl Ledger {
+    /// Applies reports, ticks with `window` once a slot, and commits. Call it when the owner has reports, and by
+    /// [`Ledger::next_step`]. Errors are those of [`Ledger::commit`].
+    pub fn step(
+        &mut self,
+        shared: &Shared,
+        window: impl FnOnce(&Self) -> Window,
+        clock: impl Fn() -> Now,
+    ) -> Result<Stepped, LedgerError> {
+        let now = clock();
+        let most = self.pace.last_sync_time.as_micros() as usize * STEP_BYTES_PER_SYNC_US;
+        self.sequencer.pace_backlog();
+        // A commit that has found the disk full is tried again as it is.
+        let is_retrying = self.is_retrying;
+        self.pace.is_drained = self.exchange(shared, now, |ledger, bytes| {
+            !is_retrying && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
+        });
+        let ticked = !is_retrying && now.monotonic >= self.pace.next_tick;
+        let window = ticked.then(|| window(self));
+        if let Some(window) = window {
+            self.tick(window, now);
+            self.report_overload(shared, now);
+            self.pace.next_tick = now.monotonic + SLOT_DURATION;
+        }
+        let before = clock();
+        let logged = self.commit(before)?;
+        let sync_time = clock().monotonic - before.monotonic;
+        self.pace.last_sync_time = sync_time;
+        self.exchange(shared, now, |_, _| false);
+        Ok(Stepped { logged, sync_time, ticked: window })
+    }
+
+    /// The monotonic time by which the next step is due, unless a new report comes first.
+    pub fn next_step(&self) -> Duration {
+        let due = self.sequencer.backlog_due().unwrap_or(Duration::MAX).min(self.pace.next_tick);
+        if self.is_idle() && self.journal.appended.is_empty() { due } else { Duration::ZERO }
+    }
+
+    /// Whether all that was reported before the last step is durable.
+    pub fn is_idle(&self) -> bool {
+        self.pace.is_drained && !self.is_retrying
+    }
+
+    /// Logs an `overload` event for the packets lost since the last, at most once a second.
+    pub fn report_overload(&mut self, shared: &Shared, now: Now) {
+        let counters = shared.owner().counters;
+        let losses = [counters[Outcome::SocketDrop], counters[Outcome::TurnedAway]];
+        if losses != self.pace.reported_losses && now.monotonic >= self.pace.next_overload_event {
+            let [dropped, turned_away] = std::mem::replace(&mut self.pace.reported_losses, losses);
+            self.note_overload(losses[0] - dropped, losses[1] - turned_away, now);
+            self.pace.next_overload_event = now.monotonic + OVERLOAD_EVENT_GAP;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What one slot can take from the others at the owner: memory, the reports' queue, CPU and relaying.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_fragment::{Fragment, Shape};
+use keelway_reassembly::{DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Outcome};
+
+use crate::rig::*;
+
+const WIDE: Shape = Shape { k: 1, m: 67 };
+
+fn rig_with(change: impl FnOnce(&mut MemoryLimits)) -> Rig {
+    let mut setup = Setup::default();
+    change(&mut setup.memory);
+    Rig::with(setup)
+}
+
+fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
+    sets.iter().map(|set| set.parity()[0].clone()).collect()
+}
+
+/// The worker alone, as while the ledger is in a sync.
+fn step(rig: &mut Rig, packets: &[Vec<u8>]) {
+    let packets: Vec<_> = packets.iter().map(|bytes| from_network(bytes)).collect();
+    rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+    while rig.pipeline.worker.check_unverified(rig.now) {}
+}
+
+#[test]
+fn a_flood_of_incomplete_sets_does_not_push_out_one_that_is_100_ms_late() {
+    let mut rig = rig_with(|limits| limits.incomplete_bytes = 2 << 20);
+    let (honest, flood) = (block(9, &[EVEN; 3]), first_parity(&block(20, &[SMALL; 2_000])));
+    for (set, flood) in honest.iter().zip(flood.chunks(700)) {
+        rig.feed(&set.parity()[..31], Load::Normal);
+        rig.feed(flood, Load::Normal);
+        rig.pass(Duration::from_millis(33));
+        assert!(rig.pipeline.held_bytes() <= 2 << 20);
+    }
+    honest.iter().for_each(|set| rig.feed(&set.parity()[31..], Load::Normal));
+    rig.assert_delivered(&honest);
+    rig.pass(Duration::from_millis(100));
+    rig.feed(&flood[1_900..], Load::Normal);
+    assert_eq!(rig.drops(DropReason::Pressure).first(), Some(&(20, 0)));
+}
+
+#[test]
+fn sets_that_are_dropped_and_sent_again_are_logged_a_bounded_number_of_times() {
+    let mut rig = rig_with(|limits| limits.incomplete_bytes = 2 << 20);
+    let flood = first_parity(&block(20, &[SMALL; 1_000]));
+    for part in flood.chunks(250).cycle().take(160) {
+        rig.feed(part, Load::Normal);
+        rig.pass(Duration::from_millis(200));
+    }
+    let drops = rig.drops(DropReason::Pressure).len();
+    assert!((MAX_SETS_PER_SLOT..=2 * MAX_SETS_PER_SLOT).contains(&drops), "{drops} drops");
+}
+
+#[test]
+fn a_slot_that_fills_its_share_of_a_stalled_logs_queue_holds_up_only_itself() {
+    let mut rig = rig_with(|limits| limits.report_bytes = 8 << 20);
+    let (honest, large) = (block(9, &[SMALL]), block(20, &[EVEN; 300]));
+    // Opened first, and filled once the log has stalled.
+    rig.feed(&first_parity(&large), Load::Normal);
+    large.iter().for_each(|set| step(&mut rig, set.parity()));
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    assert!(rig.pipeline.shared.owner().report_bytes() < 4 << 20);
+
+    step(&mut rig, &everything(&honest));
+    let stepped = rig.pipeline.books.step(&rig.pipeline.shared, |_| rig.setup.window, || rig.now);
+    rig.logged.extend(stepped.unwrap().logged);
+    rig.assert_delivered(&honest);
+    assert!(!rig.pipeline.books.is_idle(), "the commit took the other slot's whole backlog");
+    assert!(rig.events().iter().any(|event| matches!(event, Event::Overload { .. })));
+
+    large.iter().for_each(|set| rig.send(set.parity()));
+    rig.assert_delivered(&large);
+}
+
+#[test]
+fn sets_that_are_cheap_to_send_and_dear_to_recover_take_turns_by_slot() {
+    let (honest, dear, mut rig) = (block(9, &[WIDE; 2]), block(20, &[WIDE; 1_000]), Rig::new());
+    rig.feed(&first_parity(&dear), Load::Normal);
+    rig.feed(&first_parity(&honest), Load::Normal);
+    rig.assert_delivered(&honest);
+    assert!(rig.pipeline.counters().recoveries < 200);
+    rig.send(&[]);
+    rig.assert_delivered(&dear);
+}
+
+#[test]
+fn overlapping_sets_relay_each_index_once() {
+    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+    let overlap = |set: &Set| set.edited(|plan| plan.coding.first_parity = plan.key.index);
+    let sets: Vec<_> = block(9, &[WIDE; 100]).iter().map(overlap).collect();
+    rig.send(&first_parity(&sets));
+    let relayed = rig.pipeline.take_relayed();
+    let fragments = relayed.iter().map(|one| Fragment::parse(&one.bytes, CHAIN).unwrap());
+    let indices: HashSet<_> = fragments.map(|one| (one.is_data(), one.index())).collect();
+    assert_eq!((relayed.len(), indices.len()), (100 + 166, 100 + 166));
+}

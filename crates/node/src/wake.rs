@@ -1,0 +1,75 @@
+//! How the workers and the ledger's thread are woken, and how async callers hand them work.
+
+use std::io;
+use std::net::UdpSocket;
+use std::os::fd::OwnedFd;
+use std::sync::OnceLock;
+use std::thread::Thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use tokio::sync::mpsc;
+
+/// Wakes a thread that sleeps in [`std::thread::park`].
+#[derive(Default)]
+pub struct Unparker(OnceLock<Thread>);
+
+impl Unparker {
+    /// Names the calling thread as the one. It must look for work before it first parks.
+    pub fn register(&self) {
+        self.0.get_or_init(std::thread::current);
+    }
+
+    pub fn unpark(&self) {
+        self.0.get().inspect(|thread| thread.unpark());
+    }
+}
+
+/// Wakes a thread that also waits for sockets.
+pub struct EventFd(OwnedFd);
+
+impl EventFd {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    /// Ends the current wait, or else the next.
+    pub fn notify(&self) {
+        // It fails only if the counter overflows, and then the wait ends anyway.
+        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    /// Sleeps until a notification, a packet in one of the sockets, or the timeout.
+    pub fn wait(&self, sockets: &[UdpSocket], timeout: Option<Duration>) {
+        let mut sources = vec![PollFd::new(&self.0, PollFlags::IN)];
+        sources.extend(sockets.iter().map(|socket| PollFd::new(socket, PollFlags::IN)));
+        // An interrupted wait is only an early step.
+        let _ = poll(&mut sources, timeout.and_then(|time| time.try_into().ok()).as_ref());
+        if !sources[0].revents().is_empty() {
+            let _ = rustix::io::read(&self.0, &mut [0; 8]);
+        }
+    }
+}
+
+/// Both ends of a bounded channel from async callers to one of the node's threads.
+pub struct Channel<T> {
+    pub sender: mpsc::Sender<T>,
+    receiver: Mutex<mpsc::Receiver<T>>,
+}
+
+impl<T> Channel<T> {
+    pub fn new(capacity: usize) -> Self {
+        let (sender, receiver) = mpsc::channel(capacity);
+        Self { sender, receiver: Mutex::new(receiver) }
+    }
+
+    pub fn try_recv(&self) -> Option<T> {
+        self.receiver.lock().try_recv().ok()
+    }
+
+    /// Drops what waits and refuses more, so that no caller waits for a thread that has ended.
+    pub fn close(&self) {
+        *self.receiver.lock() = mpsc::channel(1).1;
+    }
+}

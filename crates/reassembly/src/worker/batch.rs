@@ -1,0 +1,225 @@
+//! Choosing which of a batch's packets are worth hashing now.
+//!
+//! Packets with one set key and one signature form a *group*, whose set is looked up once a round.
+//! A batch takes up to three rounds, so that one check turns the rest of a new set into packets whose
+//! proof alone decides, and no more of a set is hashed than its recovery needs. In the last round
+//! nothing waits, so forgeries can't starve a set.
+
+use std::time::Duration;
+
+use foldhash::{HashMap, HashMapExt};
+use keelway_fragment::{
+    Fragment, Malformed, PartialSet, Positions, PublicKey, climb, hash_leaves, offset,
+    prefetch_header,
+};
+
+use super::{Load, Origin, Packet, Receipt, Worker};
+use crate::Outcome;
+use crate::owner::Standing;
+
+const ROUNDS: usize = 3;
+/// So many groups of a batch may have one packet checked at once, in the hope that it is authentic.
+const CHECKS_AT_ONCE: usize = 16;
+
+/// A well-formed fragment in the window.
+#[derive(Clone, Copy)]
+struct Arrival<'a> {
+    fragment: Fragment<'a>,
+    receipt: Receipt,
+    group: usize,
+}
+
+/// What follows once a packet's leaf is hashed.
+#[derive(Clone, Copy)]
+enum Next {
+    /// Its set checks its proof.
+    Offer,
+    /// Its signature is checked at once.
+    Check(PublicKey),
+    /// It joins the queue of unverified packets.
+    Queue(PublicKey),
+}
+
+/// What one round does with a group.
+enum Plan<'a> {
+    Count(Outcome),
+    Offer(Needs<'a>),
+    CheckFirst(PublicKey),
+    Wait,
+    All(Next),
+}
+
+/// What an incomplete set lacks.
+struct Needs<'a> {
+    set: &'a PartialSet,
+    /// The positions held, and those picked in this round.
+    expected: Positions,
+    /// From a held or a picked parity fragment. A forged one only makes others wait a round.
+    k: Option<u8>,
+}
+
+impl Needs<'_> {
+    /// Says whether the fragment is probably needed, and if so counts on it.
+    fn include(&mut self, fragment: Fragment<'_>) -> bool {
+        let has_enough = self.k.is_some_and(|k| self.expected.len() >= k.into());
+        if has_enough || !self.expected.insert(fragment.position()) {
+            return false;
+        }
+        self.k = self.k.or(fragment.coding().map(|coding| coding.shape.k));
+        true
+    }
+}
+
+impl Worker {
+    pub(super) fn take_batch(&mut self, packets: &[Packet<'_>], now: Duration, load: Load) {
+        self.recent_packets += packets.len();
+        let (mut waiting, group_sizes) = self.group(packets);
+        for round in 1..=ROUNDS {
+            if waiting.is_empty() {
+                break;
+            }
+            let at_once = if round == 1 && load == Load::Normal { CHECKS_AT_ONCE } else { 0 };
+            let work = self.pick_round(&mut waiting, &group_sizes, at_once, round);
+            self.run_round(&work, now);
+        }
+    }
+
+    /// The packets that are admitted, and the size of each group.
+    fn group<'a>(&mut self, packets: &[Packet<'a>]) -> (Vec<Arrival<'a>>, Vec<usize>) {
+        packets.iter().for_each(|packet| prefetch_header(packet.bytes));
+        let (mut arrivals, mut sizes) = (Vec::with_capacity(packets.len()), Vec::new());
+        let (mut groups, mut last) = (HashMap::with_capacity(packets.len()), None);
+        for &Packet { bytes, origin, received_unix } in packets {
+            let fragment = match self.admit(bytes) {
+                Ok(fragment) => fragment,
+                Err(outcome) => {
+                    self.counters[outcome] += 1;
+                    continue;
+                }
+            };
+            let name = (fragment.key(), origin.is_network(), fragment.signature());
+            let group = match last {
+                Some((last_name, group)) if last_name == name => group,
+                _ => *groups.entry(name).or_insert_with(|| {
+                    sizes.push(0);
+                    sizes.len() - 1
+                }),
+            };
+            last = Some((name, group));
+            sizes[group] += 1;
+            arrivals.push(Arrival { fragment, receipt: Receipt { origin, received_unix }, group });
+        }
+        (arrivals, sizes)
+    }
+
+    /// The examples that it notes let the status tell a wrong setting or clock from an idle chain.
+    fn admit<'a>(&mut self, bytes: &'a [u8]) -> Result<Fragment<'a>, Outcome> {
+        let fragment = match Fragment::parse(bytes, self.chain_version) {
+            Ok(fragment) => fragment,
+            Err(Malformed::WrongChainVersion) => {
+                let field = bytes[offset::CHAIN_VERSION..].first_chunk();
+                self.counters.other_chain_version = field.copied().map(u16::from_le_bytes);
+                return Err(Outcome::WrongChainVersion);
+            }
+            Err(_) => return Err(Outcome::Malformed),
+        };
+        let slot = fragment.slot();
+        if (self.window.first..=self.window.last).contains(&slot) {
+            return Ok(fragment);
+        }
+        self.counters.outside_window_slot = Some(slot);
+        Err(if slot < self.window.first { Outcome::TooOld } else { Outcome::TooNew })
+    }
+
+    /// Settles what needs no hashing, takes out this round's work, and leaves the rest waiting.
+    fn pick_round<'a>(
+        &mut self,
+        waiting: &mut Vec<Arrival<'a>>,
+        group_sizes: &[usize],
+        mut checks_at_once: usize,
+        round: usize,
+    ) -> Vec<(Arrival<'a>, Next)> {
+        let mut work = Vec::with_capacity(waiting.len());
+        let owner = self.shared.owner();
+        let mut plans: Vec<_> = group_sizes.iter().map(|_| None).collect();
+        waiting.retain(
+            |arrival @ &Arrival { fragment, receipt: Receipt { origin, .. }, group }| {
+                let plan =
+                    plans[group].get_or_insert_with(|| match owner.standing(fragment, origin) {
+                        Standing::Settled(outcome) => Plan::Count(outcome),
+                        Standing::Known(set) => {
+                            let k = set.coding().map(|coding| coding.shape.k);
+                            Plan::Offer(Needs { set, expected: set.held(), k })
+                        }
+                        Standing::Unverified => match self.schedule.leader(fragment.slot()) {
+                            None => Plan::Count(Outcome::Unscheduled),
+                            Some(&leader) if !origin.is_network() && round == 1 => {
+                                Plan::CheckFirst(leader)
+                            }
+                            Some(&leader) if !origin.is_network() => Plan::All(Next::Check(leader)),
+                            Some(&leader) if group_sizes[group] > 1 && checks_at_once > 0 => {
+                                checks_at_once -= 1;
+                                Plan::CheckFirst(leader)
+                            }
+                            Some(&leader) => Plan::All(Next::Queue(leader)),
+                        },
+                    });
+                match plan {
+                    Plan::Count(outcome) => self.counters[*outcome] += 1,
+                    // The host's copy must reach the set, which is then kept for it.
+                    Plan::Offer(needs) if origin != Origin::Host && needs.set.holds(fragment) => {
+                        self.counters[Outcome::Duplicate] += 1;
+                    }
+                    Plan::Offer(needs) => match round == ROUNDS || needs.include(fragment) {
+                        true => work.push((*arrival, Next::Offer)),
+                        false => return true,
+                    },
+                    Plan::CheckFirst(leader) => {
+                        work.push((*arrival, Next::Check(*leader)));
+                        *plan = Plan::Wait;
+                    }
+                    Plan::Wait => return true,
+                    Plan::All(next) => work.push((*arrival, *next)),
+                }
+                false
+            },
+        );
+        work
+    }
+
+    fn run_round(&mut self, work: &[(Arrival<'_>, Next)], now: Duration) {
+        let fragments: Vec<_> = work.iter().map(|(arrival, _)| arrival.fragment).collect();
+        let mut hashed = Vec::with_capacity(work.len());
+        hash_leaves(&fragments, &mut hashed);
+
+        let (mut owner, mut unverified, mut leaves) = (None, Vec::new(), Vec::new());
+        for (&(Arrival { receipt, .. }, next), hashed) in work.iter().zip(hashed) {
+            if let Next::Offer = next {
+                let owner = owner.get_or_insert_with(|| self.shared.owner());
+                self.counters[owner.take_hashed(hashed, receipt)] += 1;
+            } else {
+                unverified.push((receipt, next));
+                leaves.push(hashed);
+            }
+        }
+        drop(owner);
+
+        let mut rooted = Vec::new();
+        climb(&leaves, &mut rooted);
+        let (mut queue, mut checks, mut receipts) = (None, Vec::new(), Vec::new());
+        for (rooted, (receipt, next)) in rooted.iter().zip(unverified) {
+            if let Next::Check(leader) = next {
+                checks.push((*rooted, leader));
+                receipts.push(receipt);
+            } else if let Next::Queue(leader) = next {
+                let queue = queue.get_or_insert_with(|| self.shared.queue());
+                self.counters[Outcome::TurnedAway] += queue.push(rooted, receipt, leader) as u64;
+                self.recently_queued += 1;
+            }
+        }
+        drop(queue);
+        if !checks.is_empty() {
+            self.check(&checks, &receipts, now);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! From raw packets to authentic fragments, at the least cost that settles each one.
+//!
+//! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
+//! packet under one [`Outcome`], or leaves it in the queue of unverified packets for any worker to
+//! check. It waits for nothing but the two locks.
+
+mod batch;
+mod unverified;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use keelway_fragment::{PublicKey, Rooted, Schedule, Verifier, Workspace, authenticate};
+
+pub use self::unverified::UNVERIFIED_BYTES;
+use self::unverified::{MOST_PACKETS, Unverified};
+use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
+
+/// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
+const BATCH: usize = 256;
+/// Signatures checked together.
+const FULL_CHECKS: usize = 64;
+/// However far behind, a worker makes one check for this many packets. So no flood can starve a set
+/// that shows as many positions.
+const PACKETS_PER_CHECK: usize = 16;
+/// Full load needs a check for one packet in six. More than one in this many is a flood.
+const FLOOD_ONE_IN: usize = 4;
+/// That share is taken over about this many packets, since honest ones come a set at a time.
+const RECENT_PACKETS: usize = 4096;
+
+/// Where a packet came from. It never affects a verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The fragment socket. The address may be spoofed.
+    Network(SocketAddr),
+    /// A peer's answer.
+    Repair,
+    /// The host validator.
+    Host,
+}
+
+impl Origin {
+    pub(crate) fn is_network(self) -> bool {
+        matches!(self, Self::Network(_))
+    }
+}
+
+/// One datagram, not yet trusted in any way.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<'a> {
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+    /// Where it came from.
+    pub origin: Origin,
+    /// When it arrived, since 1970.
+    pub received_unix: Duration,
+}
+
+/// All of a [`Packet`] but its fragment.
+#[derive(Clone, Copy)]
+pub(crate) struct Receipt {
+    pub origin: Origin,
+    pub received_unix: Duration,
+}
+
+/// How well the node is keeping up with its sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Load {
+    /// Packets are read about as they come.
+    Normal,
+    /// Packets are queueing, after a stall or in a flood. Only a flood's are turned away.
+    Behind,
+    /// The sockets will soon overflow: turn away unverified packets, whatever the cause.
+    Saturated,
+}
+
+/// What a node's workers and its ledger share.
+///
+/// The locks are the standard library's: `parking_lot`'s yield the CPU when contended, which costs
+/// a whole time slice on a busy machine. A panic stops the node, so poisoning tells nothing new.
+pub struct Shared {
+    owner: Mutex<Owner>,
+    unverified: Mutex<Unverified>,
+}
+
+impl Shared {
+    /// Shares `owner`, and an empty queue of unverified packets.
+    pub fn new(owner: Owner) -> Arc<Self> {
+        Arc::new(Self { owner: Mutex::new(owner), unverified: Mutex::default() })
+    }
+
+    /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
+    pub fn owner(&self) -> MutexGuard<'_, Owner> {
+        self.owner.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Packets that wait for [`Worker::check_unverified`], and are not counted yet.
+    pub fn unverified(&self) -> usize {
+        self.queue().len()
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Unverified> {
+        self.unverified.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
+    /// drops every incomplete set.
+    pub fn shut_down(&self) {
+        let unverified = std::mem::take(&mut *self.queue()).len();
+        let mut owner = self.owner();
+        owner.counters[Outcome::TurnedAway] += unverified as u64;
+        owner.shut_down();
+    }
+}
+
+/// What one thread needs to work on packets. Clones share the owner and the signature tables.
+///
+/// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`], and
+/// [`Worker::check_unverified`] while there is neither.
+#[derive(Clone)]
+pub struct Worker {
+    /// The slots that are admitted. Keep it up to date.
+    pub window: Window,
+    /// The leaders. Keep it up to date.
+    pub schedule: Arc<Schedule>,
+    /// Fragments to pass on. Steps append to it, and the caller drains it.
+    pub relayed: Vec<Relayed>,
+    shared: Arc<Shared>,
+    chain_version: u16,
+    verifier: Verifier,
+    workspace: Workspace,
+    /// Not yet added to the owner's.
+    counters: Counters,
+    recent_packets: usize,
+    recently_queued: usize,
+}
+
+impl Worker {
+    /// A worker for `shared`, which refuses the packets of any other chain.
+    pub fn new(
+        shared: Arc<Shared>,
+        chain_version: u16,
+        verifier: Verifier,
+        schedule: Arc<Schedule>,
+        window: Window,
+    ) -> Self {
+        let (relayed, workspace, counters, recent_packets, recently_queued) = Default::default();
+        Self {
+            window,
+            schedule,
+            relayed,
+            shared,
+            chain_version,
+            verifier,
+            workspace,
+            counters,
+            recent_packets,
+            recently_queued,
+        }
+    }
+
+    /// Takes packets, in any number, and does the owner's work that is due. Those from the host and
+    /// from repair are all settled on return.
+    pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
+        let now = now.monotonic;
+        for batch in packets.chunks(BATCH) {
+            self.take_batch(batch, now, load);
+            self.check_next(batch.len().div_ceil(PACKETS_PER_CHECK), false, now);
+            if self.recent_packets > RECENT_PACKETS {
+                self.recent_packets /= 2;
+                self.recently_queued /= 2;
+            }
+            // After a stall there is time to check every packet, and an overflow would report `overload`.
+            let is_flood = self.recently_queued * FLOOD_ONE_IN > self.recent_packets;
+            while !is_flood
+                && load != Load::Saturated
+                && self.shared.unverified() > MOST_PACKETS / 2
+            {
+                self.check_next(FULL_CHECKS, true, now);
+            }
+            self.finish_batch(now);
+        }
+        if packets.is_empty() {
+            self.finish_batch(now);
+        }
+    }
+
+    /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
+    pub fn check_unverified(&mut self, now: Now) -> bool {
+        let checked = self.check_next(FULL_CHECKS, true, now.monotonic);
+        if checked {
+            self.finish_batch(now.monotonic);
+        }
+        checked
+    }
+
+    fn check_next(&mut self, most: usize, lone_too: bool, now: Duration) -> bool {
+        let groups = self.shared.queue().take(most, lone_too);
+        if groups.is_empty() {
+            return false;
+        }
+        let packets = groups.iter().flat_map(|group| &group.packets);
+        let (checks, receipts): (Vec<_>, Vec<_>) =
+            packets.map(|(buffer, receipt, leader)| ((buffer.view(), *leader), *receipt)).unzip();
+        self.check(&checks, &receipts, now);
+        self.shared.queue().recycle(groups);
+        true
+    }
+
+    /// Checks signatures, and gives the owner the fragments that pass.
+    fn check(&mut self, checks: &[(Rooted<'_>, PublicKey)], receipts: &[Receipt], now: Duration) {
+        let mut verdicts = Vec::with_capacity(checks.len());
+        authenticate(checks, &mut self.verifier, &mut verdicts);
+        let (mut owner, mut last_root) = (None, None);
+        for ((verdict, receipt), (rooted, _)) in verdicts.into_iter().zip(receipts).zip(checks) {
+            let Some(authentic) = verdict else {
+                self.counters[Outcome::BadSignature] += 1;
+                continue;
+            };
+            let owner = owner.get_or_insert_with(|| self.shared.owner());
+            self.counters[owner.take_authentic(authentic, *receipt, now)] += 1;
+            if last_root.replace(rooted.root()) != Some(rooted.root()) {
+                self.shared.queue().note_passed(rooted);
+            }
+        }
+    }
+
+    /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
+    fn finish_batch(&mut self, now: Duration) {
+        let mut owner = self.shared.owner();
+        owner.set_tip(self.window.tip);
+        for set in owner.take_recoverable() {
+            drop(owner);
+            let verdict = set.partial.recover(&mut self.workspace);
+            owner = self.shared.owner();
+            owner.finish_recovery(&set, verdict, &mut self.workspace);
+        }
+        owner.finish_batch(now);
+        owner.counters += std::mem::take(&mut self.counters);
+        self.relayed.append(&mut owner.relayed);
+    }
+}

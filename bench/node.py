@@ -3,7 +3,7 @@
 
     bench/node.py full:60 flood:10 'full:6 --scale 2'
 
-Each argument is CASE:SECONDS, then any further flags. Times are in milliseconds.
+Each argument is CASE:SECONDS, then any further flags, which win over those of the case. Times are in milliseconds.
 """
 
 import argparse
@@ -112,11 +112,12 @@ def describe(report: dict[str, Any], tables: Path) -> str:
     return "|".join(parts + [f"{name} {report[name]}" for name in extras if report[name]])
 
 
-def measure(keelway: str, request: str) -> str:
+def measure(keelway: str, request: str, common: str) -> str:
     case, *flags = request.split()
     name, seconds = case.split(":")
     with tempfile.TemporaryDirectory() as tables:
-        command = [keelway, "testnet", *CASES[name].split(), "--seconds", seconds, *flags]
+        command = [keelway, "testnet", *CASES[name].split(), "--seconds", seconds]
+        command += [*common.split(), *flags]
         result = subprocess.run(
             [*command, "--json", "--csv", tables], capture_output=True, text=True, check=False
         )
@@ -135,7 +136,7 @@ def main() -> None:
     if not args.no_header:
         print(HEADER)
     for request in args.requests:
-        print(request, measure(args.keelway, f"{request} {args.flags}"), flush=True)
+        print(request, measure(args.keelway, request, args.flags), flush=True)
 
 
 if __name__ == "__main__":

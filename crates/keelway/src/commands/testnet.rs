@@ -18,7 +18,7 @@ use keelway_testnet::{capture, local, unix_now};
 const INTERRUPTED: u8 = 130;
 
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true)]
+#[command(args_conflicts_with_subcommands = true, args_override_self = true)]
 pub struct Args {
     #[command(subcommand)]
     step: Option<Step>,

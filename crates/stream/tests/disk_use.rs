@@ -46,6 +46,8 @@ struct Meter {
     /// Read, and not freed yet.
     held_bytes: AtomicUsize,
     seconds: AtomicU64,
+    /// Reads hang while this is held.
+    gate: parking_lot::Mutex<()>,
 }
 
 struct Metered<T>(T, Arc<Meter>);
@@ -90,6 +92,7 @@ impl DiskFile for Metered<Arc<dyn DiskFile>> {
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let bytes = self.0.read(offset, len)?;
         self.1.read_bytes.fetch_add(bytes.len(), Relaxed);
+        drop(self.1.gate.lock());
         self.1.held_bytes.fetch_add(bytes.len(), Relaxed);
         Ok(Bytes::from_owner(Buffer(bytes, self.1.clone())))
     }
@@ -193,4 +196,21 @@ fn stalled_consumers_share_one_budget_and_lose_it_but_no_event() {
     wait_until_held(&meter, 0..=0);
     let rest_bytes: usize = std::iter::from_fn(|| poll(&mut stalled[0])).sum();
     assert_eq!(first_bytes[0] + rest_bytes, all_bytes);
+}
+
+#[test]
+fn a_read_that_hangs_holds_up_no_look_up_in_memory() {
+    let (log, meter) = interleaved_log();
+    let (archive, hang) = (Archive::new(log.reader()), meter.gate.lock());
+    let (slow, read_before) = (archive.clone(), meter.read_bytes.load(Relaxed));
+    let refreshing = std::thread::spawn(move || slow.refresh().unwrap());
+    while meter.read_bytes.load(Relaxed) == read_before {
+        std::thread::yield_now();
+    }
+    let (quick, (answer, answered)) = (archive.clone(), std::sync::mpsc::channel());
+    std::thread::spawn(move || answer.send((quick.refresh_from_memory(), quick.holdings(1))));
+    assert_eq!(answered.recv_timeout(Duration::from_secs(20)), Ok((false, None)));
+    drop(hang);
+    refreshing.join().unwrap();
+    assert!(archive.refresh_from_memory() && archive.holdings(1).is_some());
 }

@@ -87,3 +87,6 @@ impl Slots {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

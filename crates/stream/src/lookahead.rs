@@ -61,7 +61,9 @@ impl Lookahead {
                     }
                     self.records.push_back((position, record));
                 }
-                Ok(record @ Record::Started { .. }) => self.records.push_back((position, record)),
+                Ok(record @ (Record::Started { .. } | Record::Floor { .. })) => {
+                    self.records.push_back((position, record))
+                }
                 Ok(_) => {}
                 Err(error) => {
                     self.next = position;

@@ -228,6 +228,7 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {
                 return Ok(Choice::Skip);
             };
+            cursor.note_ended([slots.clone()]);
             cursor.owe_from(*slots.start());
             gap(&slots)
         }

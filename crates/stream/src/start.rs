@@ -197,7 +197,8 @@ impl Head {
         let segment = log.segments().end - 1;
         let Checkpoint { marks, sequencer: before } = Checkpoint::read(log, segment)?;
         let open = before.open.runs().flatten().collect();
-        let (next_seq, final_below, ended) = (before.next_seq, 0, Vec::new());
+        let (next_seq, final_below, ended) =
+            (before.next_seq, before.missed.final_below, Vec::new());
         let mut head = Self { segment, marks, next_seq, before, open, ended, final_below };
         scan(log, segment, |record| {
             head.note(record);
@@ -209,6 +210,7 @@ impl Head {
     fn note(&mut self, record: Record) {
         match record {
             Record::Started { mark } => self.marks.push(Mark { mark, first_seq: self.next_seq }),
+            Record::Floor { final_below, .. } => self.final_below = final_below,
             Record::Event { seq, event, .. } => {
                 self.next_seq = seq + 1;
                 match event {

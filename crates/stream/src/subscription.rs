@@ -40,8 +40,9 @@ pub struct Subscription {
     /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
-    /// The log will give no slot below this.
+    /// The log will give no slot below this. Records before `floor_as_of` are out of date.
     floor: u64,
+    floor_as_of: Position,
     if_too_old: IfTooOld,
     gives_cursors: bool,
 }
@@ -73,6 +74,7 @@ impl Subscription {
 
     /// As [`open`](Self::open), with a choice of what happens when trimming overtakes the consumer.
     pub fn open_with(log: LogReader, start: &Start, if_too_old: IfTooOld) -> Result<Self, Refusal> {
+        let floor_as_of = log.end();
         let (Place { cursor, position, log_changed }, floor) =
             locate(&log, start, if_too_old).map_err(|fault| fault.into_refusal(&log))?;
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
@@ -83,6 +85,7 @@ impl Subscription {
             greeting,
             expired_below_slot: 0,
             floor,
+            floor_as_of,
             if_too_old,
             gives_cursors: true,
         })
@@ -195,6 +198,9 @@ impl Subscription {
     ) -> Result<(), Fault> {
         match record {
             Record::Started { mark } => self.cursor.mark = mark,
+            Record::Floor { final_below, .. } if position >= self.floor_as_of => {
+                self.floor = final_below
+            }
             Record::Event { seq, .. } if seq != self.cursor.next_seq => {
                 return Err(log.damaged(position).into());
             }

@@ -208,7 +208,9 @@ fn a_read_that_hangs_holds_up_no_look_up_in_memory() {
         std::thread::yield_now();
     }
     let (quick, (answer, answered)) = (archive.clone(), std::sync::mpsc::channel());
-    std::thread::spawn(move || answer.send((quick.refresh_from_memory(), quick.holdings(1))));
+    std::thread::spawn(move || {
+        answer.send((quick.refresh_from_memory(), quick.holdings(1))).is_ok()
+    });
     assert_eq!(answered.recv_timeout(Duration::from_secs(20)), Ok((false, None)));
     drop(hang);
     refreshing.join().unwrap();

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use keelway_api::proto::{MemberStatus, PeerStatus};
 use keelway_fragment::Signer;
-use keelway_peers::draft::Draft;
 use keelway_peers::local::LocalLog;
 use keelway_peers::net::{Directory, Endpoint, Membership, Parts, Service};
 use keelway_peers::repair::Readiness;
@@ -115,11 +114,19 @@ impl Member {
         }
     }
 
-    pub async fn fetch(&self, draft: Arc<Draft>) {
-        // A set of tasks, so that a caller who gives up ends the fetch.
+    /// Runs a job of the service on the peers' own runtime. `None` if that has stopped.
+    pub async fn run<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        job: impl FnOnce(Arc<Service<PeerHost>>) -> F,
+    ) -> Option<F::Output> {
+        // A set of tasks, so that a caller who gives up ends the job.
         let mut task = tokio::task::JoinSet::new();
-        task.spawn_on(self.service.clone().fetch(draft), &self.runtime);
-        task.join_next().await;
+        task.spawn_on(job(self.service.clone()), &self.runtime);
+        task.join_next().await?.ok()
+    }
+
+    pub fn peers_to_ask(&self) -> Vec<keelway_fragment::PublicKey> {
+        self.service.peers_to_ask(None)
     }
 
     pub fn status(&self) -> PeerStatus {

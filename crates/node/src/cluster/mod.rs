@@ -5,14 +5,16 @@ mod member;
 mod relay;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_api::proto::{MemberStatus, NodeStatus};
-use keelway_fragment::{Signer, peek_key};
+use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_peers::Counters;
 use keelway_peers::draft::Draft;
+use keelway_peers::history::{Listing, Scope};
 use keelway_peers::net::Role;
 use keelway_peers::relay::{Relay, Routes};
 use keelway_reassembly::Origin;
@@ -108,25 +110,21 @@ impl Cluster {
         }
     }
 
-    /// Adds to `draft` what peers have of it.
-    pub async fn fetch(&self, draft: Arc<Draft>) {
+    /// Adds to `draft` what the peers in `scope` have of it.
+    pub async fn fetch(&self, draft: Arc<Draft>, scope: Scope) {
         if let Some(member) = &self.member {
-            member.fetch(draft).await;
+            member.run(|service| service.fetch(draft, scope)).await;
         }
     }
 
     /// The other members, likeliest to answer first.
-    pub fn peers_to_ask(&self) -> Vec<keelway_fragment::PublicKey> {
-        Vec::new()
+    pub fn peers_to_ask(&self) -> Vec<PublicKey> {
+        self.member.as_ref().map(Member::peers_to_ask).unwrap_or_default()
     }
 
     /// The first blocks that a peer holds of these slots.
-    pub async fn list_blocks(
-        &self,
-        _: keelway_fragment::PublicKey,
-        _: std::ops::Range<u64>,
-    ) -> Option<keelway_peers::history::Listing> {
-        None
+    pub async fn list_blocks(&self, peer: PublicKey, slots: Range<u64>) -> Option<Listing> {
+        self.member.as_ref()?.run(|service| service.list_blocks(peer, slots)).await?
     }
 
     fn set_routes(&self) {

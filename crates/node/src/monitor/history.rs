@@ -79,6 +79,8 @@ impl History {
                     commit.has_events = true;
                     self.note_event(event, now);
                 }
+                // It can mean a gap for a consumer.
+                Record::Floor { .. } => commit.has_events = true,
                 _ => {}
             }
         }

@@ -1,4 +1,4 @@
-//! Fetches what a block lacks from whichever peers have it.
+//! Fetches what a block lacks from whichever peers have it, and asks peers which blocks they have.
 //!
 //! Several peers are tried at once, and each may add the next sets. One that is overtaken stands by
 //! and steps in if progress slows, so a slow or lying peer costs little and the block is sent about
@@ -6,26 +6,30 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keelway_fragment::{PARITY_BYTES, Root};
+use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Host, Receiver, Sender, Service};
+use super::{Host, Service};
 use crate::counters::Counter;
 use crate::draft::Draft;
 use crate::fetch::proven_sets;
-use crate::message::{Answer, Call, MAX_REQUEST_INDICES, Reply, Request};
+use crate::history::{Listing, Scope};
+use crate::message::{Answer, Call, MAX_REQUEST_INDICES, Request};
 use crate::repair::{Leaders, PATIENCE};
 
 const PEERS_AT_ONCE: usize = 8;
+/// Of the peers that say that they hold a block, one gets this long alone. A small block then comes once.
+const HEAD_START: Duration = Duration::from_millis(250);
 /// A fetch that adds no set for this long gives up, even if some peers are still untried.
 const SEARCH_TIME: Duration = Duration::from_secs(20);
 /// No fetch takes longer, however slowly a sole holder trickles.
@@ -41,6 +45,8 @@ const LEAST_INDICES: u32 = 32;
 const OWN_INDICES: u32 = 128;
 /// An answer's last set may reach this far beyond the indices asked for.
 const OVERSHOOT: u32 = keelway_fragment::MAX_SHARDS as u32 - 1;
+/// Twice what a full page takes.
+const LARGEST_LISTING_BYTES: usize = 32 << 10;
 
 struct Search<'a, H> {
     service: &'a Service<H>,
@@ -74,17 +80,64 @@ fn may_be_the_links_fault(error: &io::Error) -> bool {
     matches!(error.kind(), TimedOut | UnexpectedEof | ConnectionReset | BrokenPipe)
 }
 
-pub(super) async fn fetch<H: Host>(service: &Service<H>, draft: &Arc<Draft>) {
-    let spare_indices = Semaphore::new((MAX_REQUEST_INDICES - OWN_INDICES) as usize);
-    let _ = timeout(TOTAL_TIME, Search { service, draft, spare_indices }.run()).await;
+impl<H: Host> Service<H> {
+    /// Adds to `draft` what the peers in `scope` have, until it wants no more or the search is given up.
+    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, scope: Scope) {
+        let _turn = self.fetches.acquire().await;
+        let spare_indices = Semaphore::new((MAX_REQUEST_INDICES - OWN_INDICES) as usize);
+        let search = Search { service: &self, draft: &draft, spare_indices };
+        let _ = timeout(TOTAL_TIME, search.run(scope)).await;
+    }
+
+    /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.
+    pub async fn list_blocks(
+        self: Arc<Self>,
+        peer: PublicKey,
+        slots: Range<u64>,
+    ) -> Option<Listing> {
+        let mut lease = self.lease(peer).await.ok()?;
+        let call = Call { id: 0, request: Request::Blocks { slots: vec![slots] } };
+        let exchange = async {
+            let (sender, receiver) = &mut lease.link;
+            self.count(Counter::SentBytes, sender.send(&call).await.ok()?);
+            receiver.next_size().await.ok().filter(|&bytes| bytes <= LARGEST_LISTING_BYTES)?;
+            receiver.receive().await.ok()
+        };
+        let (reply, bytes) = timeout(PATIENCE, exchange).await.ok()??;
+        lease.give_back();
+        self.count(Counter::ReceivedBytes, bytes);
+        let Answer::Blocks { held, listed_below, .. } = reply.answer else { return None };
+        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
+        Some(Listing { blocks: blocks.collect(), next: listed_below })
+    }
+
+    /// Every other peer: partners, then the `preferred` one, then the rest in random order.
+    pub fn peers_to_ask(&self, preferred: Option<PublicKey>) -> Vec<PublicKey> {
+        let mut peers: Vec<_> = self.list().peers().iter().map(|peer| peer.identity).collect();
+        peers.retain(|peer| *peer != self.parts.directory.identity());
+        peers.shuffle(&mut rand::rng());
+        let partners = self.partners.lock();
+        peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != preferred));
+        peers
+    }
 }
 
 impl<H: Host> Search<'_, H> {
-    async fn run(&self) {
-        let (mut waiting, mut visits) = (self.candidates(), FuturesUnordered::new());
+    async fn run(&self, scope: Scope) {
+        let (peers, mut at_once) = match scope {
+            Scope::Everyone => (self.service.peers_to_ask(self.leader()), PEERS_AT_ONCE),
+            Scope::Holders(mut holders) => {
+                holders.shuffle(&mut rand::rng());
+                (holders, 1)
+            }
+        };
+        let (not_before, indices) = (Instant::now(), LEAST_INDICES);
+        let candidate = |peer| Candidate { peer, tried_for: None, not_before, indices };
+        let mut waiting: VecDeque<_> = peers.into_iter().map(candidate).collect();
+        let mut visits = FuturesUnordered::new();
         let (mut progress, mut deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
         while let Some(root) = progress.wanted {
-            while visits.len() < PEERS_AT_ONCE
+            while visits.len() < at_once
                 && let Some(next) = waiting.iter().position(|one| one.tried_for != Some(root))
             {
                 visits.extend(waiting.remove(next).map(|candidate| self.visit(candidate)));
@@ -95,25 +148,13 @@ impl<H: Host> Search<'_, H> {
                     (progress, deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
                 }
                 () = sleep_until(deadline) => return,
+                () = sleep_until(not_before + HEAD_START), if at_once == 1 => at_once = PEERS_AT_ONCE,
                 visited = visits.next() => match visited {
                     Some(candidate) => waiting.push_back(candidate),
                     None => return,
                 },
             }
         }
-    }
-
-    /// Every other peer: partners, then the slot's leader, then the rest in random order.
-    fn candidates(&self) -> VecDeque<Candidate> {
-        let service = self.service;
-        let mut peers: Vec<_> = service.list().peers().iter().map(|peer| peer.identity).collect();
-        peers.retain(|peer| *peer != service.parts.directory.identity());
-        peers.shuffle(&mut rand::rng());
-        let (partners, leader) = (service.partners.lock(), self.leader());
-        peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != leader));
-        let (not_before, indices) = (Instant::now(), LEAST_INDICES);
-        let candidate = |peer| Candidate { peer, tried_for: None, not_before, indices };
-        peers.into_iter().map(candidate).collect()
     }
 
     fn leader(&self) -> Option<PublicKey> {
@@ -135,13 +176,12 @@ impl<H: Host> Search<'_, H> {
     /// Asks one peer until it has no more, fails or must make way.
     async fn draw_from(&self, candidate: &mut Candidate) -> io::Result<()> {
         let Candidate { peer, tried_for, indices, .. } = candidate;
-        let mut link = timeout(PATIENCE, self.service.connect(*peer)).await??;
         loop {
             let (turn_end, found_before) = (Instant::now() + TURN, self.draft.progress().indices);
             let mut given = 0;
             while Instant::now() < turn_end {
                 let Some(root) = self.draft.progress().wanted else { return Ok(()) };
-                let gain = self.ask(&mut link, root, *indices).await?;
+                let gain = self.ask(*peer, root, *indices).await?;
                 if gain.proven == 0 {
                     *tried_for = Some(root);
                     return Ok(());
@@ -160,12 +200,9 @@ impl<H: Host> Search<'_, H> {
     }
 
     /// Asks for `indices` back from `root`, or as many as there is room for.
-    async fn ask(
-        &self,
-        (sender, receiver): &mut (Sender<Call>, Receiver<Reply>),
-        root: Root,
-        indices: u32,
-    ) -> io::Result<Gain> {
+    async fn ask(&self, peer: PublicKey, root: Root, indices: u32) -> io::Result<Gain> {
+        let mut lease = self.service.lease(peer).await?;
+        let (sender, receiver) = &mut lease.link;
         let own = indices.min(OWN_INDICES);
         let extra = (indices - own).min(self.spare_indices.available_permits() as u32);
         let _room = self.spare_indices.acquire_many(extra).await;
@@ -181,6 +218,7 @@ impl<H: Host> Search<'_, H> {
             io::Result::Ok((receiver.receive().await?, room))
         };
         let ((reply, bytes), _room_for_excess) = timeout(PATIENCE, exchange).await??;
+        lease.give_back();
         self.service.count(Counter::ReceivedBytes, bytes);
         let is_quick = asked_at.elapsed() < PATIENCE / 4;
 
@@ -194,7 +232,7 @@ impl<H: Host> Search<'_, H> {
             let added = if sets.is_empty() { 0 } else { draft.add(&sets) };
             Gain { proven, added, is_quick_and_full: is_quick && proven >= indices }
         };
-        Ok(spawn_blocking(add).await?)
+        Ok(keelway_pool::run(Queue::Host, add).await)
     }
 
     async fn stand_by(&self, turn_end: Instant) {

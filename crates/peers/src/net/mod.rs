@@ -5,6 +5,7 @@ mod directory;
 mod driver;
 mod fetcher;
 mod greeter;
+mod links;
 mod permits;
 mod server;
 mod tls;
@@ -24,7 +25,6 @@ use self::greeter::Greeter;
 pub use self::greeter::Greeting;
 pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};
 use crate::counters::{Counter, Counters};
-use crate::draft::Draft;
 use crate::list::PeerList;
 use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
@@ -73,6 +73,7 @@ pub struct Service<H> {
     /// Peers known to answer, which a fetch tries first.
     partners: Mutex<Vec<PublicKey>>,
     fetches: Semaphore,
+    links: links::Links,
 }
 
 impl<H: Host> Service<H> {
@@ -86,6 +87,7 @@ impl<H: Host> Service<H> {
             started: Instant::now(),
             partners: Mutex::default(),
             fetches,
+            links: links::Links::new(),
         })
     }
 
@@ -96,12 +98,6 @@ impl<H: Host> Service<H> {
             () = self.greeter.run() => {}
             () = driver::repair(self.clone()) => {}
         }
-    }
-
-    /// Adds to `draft` what peers have, until it wants no more or the search is given up.
-    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>) {
-        let _turn = self.fetches.acquire().await;
-        fetcher::fetch(&self, &draft).await;
     }
 
     /// How many partners have answered and are still connected.

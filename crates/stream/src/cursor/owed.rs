@@ -166,5 +166,5 @@ impl Cursor {
 pub(crate) fn finished_runs(
     before: &SequencerSnapshot,
 ) -> impl Iterator<Item = RangeInclusive<u64>> {
-    before.closed.runs().chain(before.ended.runs())
+    before.closed.runs().chain(before.ended.runs()).chain(before.missed.gaps.runs())
 }

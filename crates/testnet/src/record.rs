@@ -27,6 +27,11 @@ pub(crate) enum Record {
         ready_us: u64,
         sets_topped_up: usize,
     },
+    /// The leader's node did not take the whole slot.
+    NotLed {
+        slot: u64,
+        at_us: u64,
+    },
     /// One sending thread is done. It sent `packets` to each node.
     Offered {
         packets: f64,

@@ -11,13 +11,16 @@ use crate::run::Run;
 use crate::traffic::Lie;
 
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A rare version makes a node call most of its peers. All nodes at once would make millions of calls.
+const ASKERS_IN_A_LARGE_CLUSTER: usize = 4;
 
 /// Fetches the versions of the run's last split block, if it has one. A spare can ask only its
 /// primary, so it is not expected to find them.
 pub(crate) async fn both_versions(run: Arc<Run>, node: usize) {
     let chain = &run.plan.chain;
     let split = chain.slots.clone().rfind(|&slot| chain.lie(slot) == Some(Lie::Split));
-    let split = split.filter(|_| run.plan.last_spare() != Some(node));
+    let asks = run.plan.honest <= 64 || node < ASKERS_IN_A_LARGE_CLUSTER;
+    let split = split.filter(|_| asks && run.plan.last_spare() != Some(node));
     let Some(known) = split.and_then(|slot| run.slot(slot)) else { return };
     let (slot, signed, client) = (known.plan.slot, known.signed(chain), run.client(node));
     let fetch = async |last_set: usize| {

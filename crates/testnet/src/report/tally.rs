@@ -24,6 +24,8 @@ pub struct Tally {
     pub(super) nodes: Vec<NodeTally>,
     /// When each slot that was sent in full became ready.
     pub(super) led: BTreeMap<u64, u64>,
+    /// When each other slot was given up.
+    not_led: BTreeMap<u64, u64>,
     /// Slots that some node completed.
     completed: BTreeSet<u64>,
     pub(super) sets_topped_up: usize,
@@ -102,6 +104,7 @@ impl Tally {
             bare_syncs: Histogram::default(),
             plan,
             led: BTreeMap::new(),
+            not_led: BTreeMap::new(),
             completed: BTreeSet::new(),
             sets_topped_up: 0,
             offered: 0.0,
@@ -149,6 +152,7 @@ impl Tally {
                 self.led.entry(slot).and_modify(|us| *us = ready_us.min(*us)).or_insert(ready_us);
                 self.sets_topped_up += sets_topped_up;
             }
+            Record::NotLed { slot, at_us } => _ = self.not_led.insert(slot, at_us),
             Record::Offered { packets, elapsed_us, worst_lag_us } => {
                 self.offered += packets;
                 self.offered_per_s += packets * 1e6 / elapsed_us as f64;
@@ -219,11 +223,20 @@ impl Tally {
                 || (disturbance.kind == Some(FaultKind::KillAll) && !self.is_proven_sent(slot));
             nobody_heard && self.was_sent_during(slot, disturbance)
         };
-        let was_sent = self.plan.is_local()
+        let was_sent = (self.plan.is_local() && !self.ran_into_a_fault(slot))
             || (self.led.contains_key(&slot) && !self.died_with_its_leader(slot))
             || (self.plan.chain.is_honest(slot) && self.completed.contains(&slot));
         node.blocks.contains_key(&slot) && self.plan.chain.is_honest(slot)
             || was_sent && slot >= node.from_slot && !node.disturbances.iter().any(missed)
+    }
+
+    /// Whether a late sender found the leader's node down, by a fault that the plan had put after the slot.
+    fn ran_into_a_fault(&self, slot: u64) -> bool {
+        let leader = self.plan.chain.leader_node(slot).and_then(|node| self.nodes.get(node));
+        leader.zip(self.not_led.get(&slot)).is_some_and(|(leader, at_us)| {
+            let down_us = |it: &Disturbance| it.span_us.start..it.span_us.end + FAULT_MARGIN_US;
+            leader.disturbances.iter().any(|it| down_us(it).contains(at_us))
+        })
     }
 
     /// Whether no node had the slot, and a fault hit its leader's node while it was sent.

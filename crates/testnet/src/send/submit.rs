@@ -16,7 +16,7 @@ use crate::traffic::{SLOT, SignedBlock};
 /// Keeps a request of the largest sets under 4 MB.
 const SETS_PER_REQUEST: usize = 16;
 
-/// A slot whose node is down is skipped, as on a real chain, and gets no record.
+/// A slot whose node is down is skipped, as on a real chain.
 pub(super) async fn submit(
     run: Arc<Run>,
     node: usize,
@@ -60,5 +60,7 @@ pub(super) async fn submit(
             elapsed_us: 1,
             worst_lag_us: micros(worst_lag),
         });
+    } else {
+        run.record(Record::NotLed { slot: block.plan.slot, at_us: run.clock.now_us() });
     }
 }

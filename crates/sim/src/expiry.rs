@@ -4,37 +4,49 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keelway_reassembly::SLOT_DURATION;
+use keelway_reassembly::{Now, SLOT_DURATION, WindowSettings};
 
 /// The tips that one run has been shown, by its wall clock or its host.
 pub(crate) struct Expiry {
-    behind: u32,
+    window: WindowSettings,
     started: Duration,
     /// For each slot, the monotonic time at which it was last the tip.
     last_current: BTreeMap<u64, Duration>,
+    /// The host's last tip in this run, and when it set it.
+    host: Option<(u64, Duration)>,
     now: Duration,
     tip: u64,
 }
 
 impl Expiry {
-    pub fn new(behind: u32, now: Duration) -> Self {
-        Self { behind, started: now, last_current: BTreeMap::new(), now, tip: 0 }
+    pub fn new(window: WindowSettings, now: Duration) -> Self {
+        Self { window, started: now, last_current: BTreeMap::new(), host: None, now, tip: 0 }
     }
 
-    pub fn note_tip(&mut self, tip: u64, now: Duration) {
-        (self.tip, self.now) = (tip, now);
-        self.last_current.insert(tip, now);
+    pub fn note_host(&mut self, tip: u64, now: Duration) {
+        self.host = Some((tip, now));
+    }
+
+    /// A node whose host is silent may go by what leaders have signed, and they may be early.
+    pub fn read_clock(&mut self, now: Now, true_tip: u64) {
+        let by_clock = (now.unix.as_millis() / SLOT_DURATION.as_millis()) as u64;
+        self.tip = match self.host {
+            Some((tip, set_at)) if now.monotonic <= set_at + SLOT_DURATION => tip,
+            Some(_) => true_tip + u64::from(self.window.ahead),
+            // An earlier run's host may have set the tip.
+            None => by_clock.max(true_tip),
+        };
+        self.now = now.monotonic;
+        self.last_current.insert(self.tip, now.monotonic);
     }
 
     /// A slot must be behind the window, and have been past for a window's length of monotonic time.
     pub fn check(&self, slot: u64) -> Result<()> {
-        ensure!(slot + u64::from(self.behind) < self.tip, "slot {slot} expired in the window");
+        let behind = self.window.behind;
+        ensure!(slot + u64::from(behind) < self.tip, "slot {slot} expired in the window");
         let not_past = self.last_current.range(..=slot).map(|(_, &at)| at);
         let past_for = self.now - not_past.max().unwrap_or(self.started);
-        ensure!(
-            past_for >= SLOT_DURATION * self.behind,
-            "slot {slot} expired after only {past_for:?}"
-        );
+        ensure!(past_for >= SLOT_DURATION * behind, "slot {slot} expired after only {past_for:?}");
         Ok(())
     }
 }

@@ -118,7 +118,7 @@ impl History {
             }
             Event::Gap { .. } => tally.note("gap"),
             Event::Restart => tally.note("restart"),
-            Event::Overload { .. } => {}
+            Event::Overload { .. } => tally.note("overload"),
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 mod cluster;
 mod conduct;
 mod consumer;
+mod drops;
 mod expiry;
 mod faults;
 mod history;
@@ -15,6 +16,7 @@ mod member;
 mod network;
 mod node;
 mod outage;
+mod run;
 mod scenario;
 pub mod search;
 mod senders;

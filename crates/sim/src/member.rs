@@ -25,6 +25,9 @@ use crate::scenario::CHAIN_VERSION;
 use crate::wiretap::Wiretap;
 use crate::world::Moment;
 
+/// A node whose ledger takes this long to give repair its view is congested.
+const CONGESTED_WAIT: Duration = Duration::from_millis(500);
+
 pub(crate) struct Member {
     index: usize,
     list: Arc<PeerList>,
@@ -34,6 +37,7 @@ pub(crate) struct Member {
     links: BTreeMap<PublicKey, Link>,
     actions: Vec<Action>,
     due: Duration,
+    ledger_idle_at: Duration,
     /// For the ledger.
     pub given_up: Vec<u64>,
     relayed: BTreeSet<(SetKey, u8)>,
@@ -53,6 +57,7 @@ impl Member {
             links: BTreeMap::new(),
             actions: Vec::new(),
             due: at.now,
+            ledger_idle_at: at.now,
             given_up: Vec::new(),
             relayed: BTreeSet::new(),
             last_served: Vec::new(),
@@ -128,7 +133,7 @@ impl Member {
         Ok(())
     }
 
-    /// As in a real node, the view is taken only when all is committed.
+    /// Call it in each step in which the ledger has committed all that it had.
     pub fn repair(
         &mut self,
         pipeline: &Pipeline,
@@ -138,8 +143,10 @@ impl Member {
     ) -> Result<()> {
         let (sequencer, was_ready) = (pipeline.books.sequencer(), self.is_ready());
         self.wiretap.keep_to(window);
-        if !pipeline.books.has_pending() && (has_news || at.now >= self.due) {
+        let waited = at.now - std::mem::replace(&mut self.ledger_idle_at, at.now);
+        if has_news || at.now >= self.due {
             let mut view = View::of(sequencer, window, &at.truth.schedule, at.scenario.log_bytes);
+            view.congested = waited > CONGESTED_WAIT;
             self.log.refresh();
             self.log.complete(&mut view);
             self.due = self.repairer.step(&view, &chain(at), at.now, &mut self.actions);

@@ -1,36 +1,33 @@
 //! One simulated machine: a disk, the production pipeline while it runs, and its consumers.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use keelway_fragment::{Schedule, SetKey, Verifier};
-use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSettings};
+use keelway_fragment::SetKey;
+use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 use keelway_log::{LogError, SimDisk, Snapshot};
 use keelway_peers::PeerList;
 use keelway_reassembly::{
-    DropReason, Event, Load, Now, Origin, Packet, Record, SLOT_DURATION, SlotStatus, TipSource,
-    Window, WindowTracker,
+    AbandonReason, DropReason, Event, Load, Now, Origin, Record, SlotStatus, TipSource, Window,
+    WindowTracker,
 };
 use keelway_stream::Start;
 use rand::Rng;
 
 use crate::consumer::{Consumer, Surroundings};
-use crate::expiry::Expiry;
 use crate::faults::Ailments;
 use crate::history::History;
-use crate::host::Word;
 use crate::member::Member;
 use crate::network::Delivery;
-use crate::scenario::CHAIN_VERSION;
-use crate::world::{Moment, STEP};
+use crate::run::Run;
+use crate::world::Moment;
 
-const KEY_TABLE_BYTES: usize = 32 << 20;
-const LARGEST_BATCH: usize = 96;
 /// A restart takes about this many writes and syncs, its first commit included.
 const RESTART_STEPS: u64 = 8;
+/// In the storm, the ledger gets no turn after one batch in this many.
+const LEDGER_LATE_ONE_IN: u32 = 4;
 
 pub(crate) struct Node {
     pub index: usize,
@@ -43,25 +40,6 @@ pub(crate) struct Node {
     pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
     largest_commit_bytes: u64,
-}
-
-/// What dies with the process.
-pub(crate) struct Run {
-    pub pipeline: Pipeline,
-    pub member: Option<Member>,
-    tracker: WindowTracker,
-    expiry: Expiry,
-    next_host_word: Duration,
-    pub window: Window,
-    /// Consumers are served from the run's first commit on.
-    has_committed: bool,
-    packets_fed: u64,
-    batches: u64,
-    /// For each incomplete set of an open slot, `batches` when it was first seen.
-    ages: BTreeMap<SetKey, u64>,
-    unreported_drops: BTreeSet<SetKey>,
-    /// Sets that the host has submitted fragments of, which outlast all others.
-    hosts_sets: BTreeSet<SetKey>,
 }
 
 impl Node {
@@ -117,45 +95,38 @@ impl Node {
 
     fn work(&mut self, at: &mut Moment<'_>) -> Result<()> {
         let (now, is_awake) = (self.clock(at), self.is_awake(at.now));
-        let datagrams = self.take_deliveries(at)?;
+        let arrived = self.take_deliveries(at)?;
         let Some(run) = self.run.as_mut().filter(|_| is_awake) else { return Ok(()) };
-        if at.now >= run.next_host_word {
-            run.next_host_word = at.now + SLOT_DURATION / 2;
-            run.hear_host(at.scenario.host.word(self.index, at));
-        }
-        run.move_window(now, &at.truth.schedule)?;
-        // Timers fire when they are due, which is often between two steps.
-        let mut then = Now { monotonic: at.now.saturating_sub(STEP), ..now };
-        run.run_timers(&mut then, at.now)?;
-
-        let packets: Vec<_> = (datagrams.iter())
-            .map(|(bytes, origin)| Packet { bytes, origin: *origin, received_unix: now.unix })
-            .collect();
-        let mut rest = &packets[..];
-        while let Some(run) = &mut self.run
-            && let Some(batch) =
-                rest.split_off(..at.rng.random_range(1..=LARGEST_BATCH).min(rest.len()))
-        {
-            let disk_is_stuck = at.now < self.ailments.slow_until.max(self.ailments.full_until);
-            let load = match disk_is_stuck && run.pipeline.books.commit_is_due() {
-                true => Load::Saturated,
-                false if at.now < self.ailments.behind_until => Load::Behind,
+        run.begin_step(self.index, now, at);
+        let mut datagrams = run.submit(arrived);
+        let is_stormy = at.scenario.tip(at.now) < at.scenario.storm_ends;
+        let (mut has_news, mut is_logged) = (false, false);
+        while let Some(run) = &mut self.run {
+            let load = match at.now < self.ailments.behind_until {
+                true if at.rng.random() => Load::Saturated,
+                true => Load::Behind,
                 false => Load::Normal,
             };
-            run.feed(batch, now, load, at)?;
+            has_news |= run.has_input(&datagrams) || run.ledger_is_due(now);
+            run.feed(&mut datagrams, now, load, at)?;
+            if is_stormy && run.has_input(&datagrams) && at.rng.random_ratio(1, LEDGER_LATE_ONE_IN)
+            {
+                continue;
+            }
             // Consumers look before the commit too, when they must find nothing new.
             self.serve_consumers(at)?;
-            if at.now >= self.ailments.slow_until {
-                self.commit(at)?;
-            }
-            if rest.is_empty() {
+            is_logged = at.now >= self.ailments.slow_until && self.log_all(at)?;
+            if !self.run.as_ref().is_some_and(|run| run.has_input(&datagrams)) {
                 break;
             }
         }
         self.serve_consumers(at)?;
         if let Some(Run { member: Some(member), pipeline, window, .. }) = &mut self.run {
             member.relay(pipeline, window.tip, at)?;
-            member.repair(pipeline, *window, !packets.is_empty(), at)?;
+            // As in a real node, repair waits for the ledger's thread to take its view.
+            if is_logged {
+                member.repair(pipeline, *window, has_news, at)?;
+            }
         }
         Ok(())
     }
@@ -222,10 +193,15 @@ impl Node {
         let now = self.clock(at);
         self.make_room_if_due(at.now);
         if let Some(run) = &mut self.run {
-            run.pipeline.shut_down(now);
+            run.pipeline.shared.shut_down();
             ensure!(run.pipeline.held_bytes() == 0, "a clean stop left sets unreported");
+        }
+        if self.log_all(at)?
+            && let Some(run) = &mut self.run
+        {
             run.pipeline.books.stop();
-            self.commit(at)?;
+            let committed = run.pipeline.books.commit(now);
+            self.note_commit(committed, at)?;
         }
         self.kill(until);
         Ok(())
@@ -263,71 +239,82 @@ impl Node {
             Ok(ledger) => ledger,
             Err(error) => return self.fail(error, at).context("opening the log"),
         };
-        ensure!(ledger.sequencer().counters().abandoned == 0, "a slot expired at a start");
-        tracker.follow(ledger.sequencer(), &at.truth.schedule, now);
-        let window = tracker.window(now);
+        // A crash may have come between a trim and the closing of its slots.
+        let is_trimmed = ledger.log().reader().segments().start > 0;
+        ensure!(
+            is_trimmed || ledger.sequencer().counters().abandoned == 0,
+            "a slot expired at a start"
+        );
         self.history.catch_up(&ledger.log().reader(), at.tally)?;
         let join = |list| Member::new(self.index, list, ledger.log().reader(), at);
         let member = self.peers.clone().map(join);
-        let settings = PipelineSettings {
-            chain_version: CHAIN_VERSION,
-            schedule: at.truth.schedule.clone(),
-            window,
-            owners: scenario.owners,
-            seed: at.rng.random(),
-            memory: scenario.memory,
-            verifier: Verifier::new(if scenario.is_measured { KEY_TABLE_BYTES } else { 0 }),
-            relay: match &member {
-                Some(member) => Some(member.relay_filter(at)),
-                None => scenario.is_measured.then(|| Arc::new(|_, _| true) as _),
-            },
-        };
-        self.run = Some(Run {
-            pipeline: Pipeline::new(settings, ledger),
-            member,
-            tracker,
-            expiry: Expiry::new(scenario.window.behind, at.now),
-            next_host_word: at.now,
-            window,
-            has_committed: false,
-            packets_fed: 0,
-            batches: 0,
-            ages: BTreeMap::new(),
-            unreported_drops: BTreeSet::new(),
-            hosts_sets: BTreeSet::new(),
-        });
+        self.run = Some(Run::new(ledger, tracker, member, now, at));
         Ok(())
     }
 
-    fn commit(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        let now = self.clock(at);
-        let Some(run) = &mut self.run else { return Ok(()) };
-        let pending_bytes = run.pipeline.books.log().pending_bytes() as u64;
-        self.largest_commit_bytes = self.largest_commit_bytes.max(pending_bytes);
-        let durable = match run.pipeline.books.commit(now) {
+    /// Steps the ledger until it is idle. Returns false if the disk is full or the node has stopped.
+    fn log_all(&mut self, at: &mut Moment<'_>) -> Result<bool> {
+        let (now, mut has_stepped) = (self.clock(at), false);
+        while let Some(run) = self.run.as_mut().filter(|run| run.ledger_is_due(now)) {
+            let before = run.pipeline.books.log().reader().end();
+            let stepped = run.step_ledger(now, &at.truth.schedule);
+            let after = run.pipeline.books.log().reader().end();
+            let from = if after.segment() == before.segment() { before.offset() } else { 0 };
+            self.largest_commit_bytes =
+                self.largest_commit_bytes.max((after.offset() - from).into());
+            if !self.note_commit(stepped, at)? {
+                return Ok(false);
+            }
+            has_stepped = true;
+        }
+        let Some(run) = &mut self.run else { return Ok(false) };
+        if has_stepped && !at.scenario.is_measured {
+            run.drops.check(run.pipeline.books.sequencer())?;
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the commit succeeded.
+    fn note_commit(
+        &mut self,
+        committed: Result<Vec<Logged>, LedgerError>,
+        at: &mut Moment<'_>,
+    ) -> Result<bool> {
+        let Some(run) = &mut self.run else { return Ok(false) };
+        let durable = match committed {
             Ok(durable) => durable,
             Err(error) if error.is_disk_full() && at.now < self.ailments.full_until => {
                 at.tally.note("commit stalled by a full disk");
-                return Ok(());
+                run.was_stalled = true;
+                return Ok(false);
             }
-            Err(error) => return self.fail(error, at).context("committing"),
+            Err(error) => return self.fail(error, at).context("committing").map(|()| false),
         };
-        run.has_committed = true;
-        for logged in durable {
-            self.history.note(logged.position, logged.record, at.tally)?;
-            if let Record::Event { event, .. } = logged.record
-                && let Event::Drop { slot, set, reason: DropReason::Pressure, .. } = event
-            {
-                run.unreported_drops.remove(&SetKey { slot, index: set });
+        // Trimming expires slots too, and a stalled commit was made at an earlier time.
+        let is_by_window = !std::mem::take(&mut run.was_stalled)
+            && run.pipeline.books.log().reader().segments().start == 0;
+        for Logged { position, record } in durable {
+            self.history.note(position, record, at.tally)?;
+            match record {
+                Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
+                    run.drops
+                        .note_drop(SetKey { slot, index: set }, reason == DropReason::Pressure);
+                }
+                Record::Event {
+                    event: Event::Abandoned { slot, reason: AbandonReason::Expired },
+                    ..
+                } if is_by_window => {
+                    run.expiry.check(slot)?;
+                }
+                _ => {}
             }
         }
-        ensure!(run.unreported_drops.is_empty(), "unreported drops: {:?}", run.unreported_drops);
         let (used, limit) = (self.disk.used_bytes(), at.scenario.log_bytes);
         ensure!(
             used <= limit + 2 * self.largest_commit_bytes,
             "the log takes {used} of {limit} bytes"
         );
-        Ok(())
+        Ok(true)
     }
 
     /// An error stops the node. It is a violation unless a fault explains it.
@@ -368,7 +355,7 @@ impl Node {
         let mut surroundings = Surroundings {
             truth: at.truth,
             history: &mut self.history,
-            expire_below: run.window.expire_below,
+            expire_below: run.expire_below,
             tip,
             first_unsent: tip + u64::from(at.scenario.window.ahead) + 1,
             tally: at.tally,
@@ -376,95 +363,5 @@ impl Node {
         let mut awake =
             self.consumers.iter_mut().filter(|consumer| at.now >= consumer.stalled_until);
         awake.try_for_each(|consumer| consumer.read(&log, &mut surroundings, at.rng))
-    }
-}
-
-impl Run {
-    fn is_ready(&self) -> bool {
-        self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
-    }
-
-    fn hear_host(&mut self, word: Word) {
-        if let Some(tip) = word.tip {
-            self.tracker.set_source(TipSource::Host { tip });
-        }
-        if word.root.is_some() {
-            self.tracker.set_root(word.root);
-        }
-    }
-
-    fn move_window(&mut self, now: Now, schedule: &Schedule) -> Result<()> {
-        self.tracker.follow(self.pipeline.books.sequencer(), schedule, now);
-        self.tracker
-            .hold_for_repair(self.member.as_ref().and_then(|it| it.repairer.fetching_from()));
-        self.window = self.tracker.window(now);
-        self.expiry.note_tip(self.window.tip, now.monotonic);
-        self.pipeline.set_window(self.window);
-        let books = &mut self.pipeline.books;
-        let were_open = books.sequencer().needs(Window::EVERYTHING);
-        books.tick(self.window, now);
-        if let Some(member) = &mut self.member {
-            books.give_up(&std::mem::take(&mut member.given_up), self.window, now);
-        }
-        for open in were_open {
-            if books.sequencer().status(open.slot) != SlotStatus::Open {
-                self.expiry.check(open.slot)?;
-            }
-        }
-        self.pipeline.pass_commands();
-        Ok(())
-    }
-
-    fn run_timers(&mut self, now: &mut Now, until: Duration) -> Result<()> {
-        while self.pipeline.next_deadline().is_some_and(|due| due <= until) {
-            self.pipeline.run_next_timer(now);
-        }
-        Ok(())
-    }
-
-    fn feed(&mut self, batch: &[Packet<'_>], now: Now, load: Load, at: &Moment<'_>) -> Result<()> {
-        self.pipeline.ingest(batch, now, load);
-        let submitted = batch.iter().filter(|packet| packet.origin == Origin::Host);
-        self.hosts_sets
-            .extend(submitted.filter_map(|packet| keelway_fragment::peek_key(packet.bytes)));
-        self.packets_fed += batch.len() as u64;
-        ensure!(
-            self.pipeline.counters().packets() + self.pipeline.shared.unverified() as u64
-                == self.packets_fed,
-            "a packet has no outcome, or two"
-        );
-        let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.incomplete_bytes);
-        ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");
-        if !at.scenario.is_measured {
-            self.check_drop_order()?;
-        }
-        self.run_timers(&mut { now }, Duration::ZERO)
-    }
-
-    /// A set whose positions are gone was dropped, and no set that is kept may be older.
-    fn check_drop_order(&mut self) -> Result<()> {
-        self.batches += 1;
-        let (mut ages, mut youngest_dropped) = (BTreeMap::new(), None);
-        let sequencer = self.pipeline.books.sequencer();
-        for needs in sequencer.needs(Window::EVERYTHING) {
-            for set in needs.incomplete.iter().filter(|set| !set.held.is_empty()) {
-                let key = SetKey { slot: needs.slot, index: set.index };
-                ages.insert(key, self.ages.get(&key).copied().unwrap_or(self.batches));
-            }
-        }
-        for (&key, &age) in &self.ages {
-            if sequencer.status(key.slot) == SlotStatus::Open && sequencer.is_let_go(key) {
-                youngest_dropped = youngest_dropped.max(Some(age));
-                self.unreported_drops.insert(key);
-            }
-        }
-        let kept = ages.iter().filter(|(key, _)| !self.hosts_sets.contains(key));
-        let oldest_kept = kept.map(|(_, age)| *age).min().unwrap_or(u64::MAX);
-        ensure!(
-            youngest_dropped.unwrap_or(0) <= oldest_kept,
-            "a set was dropped before an older one"
-        );
-        self.ages = ages;
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use keelway_reassembly::{SLOT_DURATION, VariantArray};
+use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray};
 use keelway_testnet::traffic::Chain;
 use rand::Rng;
 
@@ -87,7 +87,7 @@ impl Outage {
             });
             scenario.starved_sets = 0.0;
             scenario.weather.longest_delay_us = scenario.weather.longest_delay_us.min(100_000);
-            scenario.memory.incomplete_bytes = 64 << 20;
+            scenario.memory = MemoryLimits::default();
         }
         scenario.outage = Some(outage);
     }

@@ -57,7 +57,7 @@ pub struct Scenario {
     pub(crate) weather: Weather,
     /// The share of sets of which too little arrives at first.
     pub(crate) starved_sets: f64,
-    pub(crate) owners: usize,
+    pub(crate) workers: usize,
     pub(crate) window: WindowSettings,
     pub(crate) memory: MemoryLimits,
     pub(crate) log_bytes: u64,
@@ -99,12 +99,16 @@ impl Scenario {
                 ..Weather::FULL
             },
             starved_sets: pick(rng, &[0.0, 0.1, 0.6]),
-            owners: pick(rng, &[1, 2, 5, 16]),
+            workers: pick(rng, &[1, 1, 2, 5]),
             window: WindowSettings {
                 behind: pick(rng, &[4, 10, 40]),
                 ahead: rng.random_range(1..5),
             },
-            memory: MemoryLimits { incomplete_bytes, ..MemoryLimits::default() },
+            memory: MemoryLimits {
+                incomplete_bytes,
+                report_bytes: pick(rng, &[128 << 10, 32 << 20]),
+                ..MemoryLimits::default()
+            },
             log_bytes: pick(rng, &[768 << 10, 2 << 20, 64 << 20]),
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
@@ -139,7 +143,7 @@ impl Scenario {
             is_measured: false,
             weather: Weather::CALM,
             starved_sets: 0.0,
-            owners: 1,
+            workers: 1,
             window: WindowSettings::default(),
             memory: MemoryLimits::default(),
             log_bytes: 16 << 30,

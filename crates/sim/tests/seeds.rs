@@ -22,6 +22,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "disk rolled back",
         "drop: pressure",
         "flood from an upcoming leader",
+        "overload",
         "partition of 30 s",
         "peer list reloaded",
         "power lost at a restart",

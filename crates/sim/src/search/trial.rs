@@ -261,8 +261,8 @@ impl Watch {
         }
         // What the allocator gets back is what the node really held, whatever its own accounts say.
         drop((self.subscription, run.member.take()));
-        let (incomplete, pipeline) = (run.pipeline.held_bytes() as u64, run.pipeline);
-        let freed = allocation_counter::measure(|| drop(pipeline)).bytes_current.unsigned_abs();
+        let incomplete = run.pipeline.held_bytes() as u64;
+        let freed = allocation_counter::measure(|| drop(run)).bytes_current.unsigned_abs();
         costs.raise(Cost::MemoryBytes, freed);
         costs.raise(Cost::OtherMemoryBytes, freed.saturating_sub(incomplete));
         Ok(())

@@ -1,0 +1,210 @@
+//! One run of a node's process: the production workers and ledger, stepped in a seeded order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use keelway_fragment::{Schedule, Verifier, peek_key};
+use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
+use keelway_reassembly::{
+    Load, Now, Origin, Packet, SLOT_DURATION, TipSource, Window, WindowTracker, Worker,
+};
+use rand::Rng;
+
+use crate::drops::DropOrder;
+use crate::expiry::Expiry;
+use crate::member::Member;
+use crate::scenario::CHAIN_VERSION;
+use crate::world::{Moment, STEP};
+
+const KEY_TABLE_BYTES: usize = 32 << 20;
+const LARGEST_BATCH: usize = 96;
+
+/// What dies with the process.
+pub(crate) struct Run {
+    pub pipeline: Pipeline,
+    workers: Vec<Worker>,
+    pub member: Option<Member>,
+    tracker: WindowTracker,
+    pub window: Window,
+    /// What consumers were told at the last tick.
+    pub expire_below: u64,
+    pub expiry: Expiry,
+    pub drops: DropOrder,
+    next_host_word: Duration,
+    /// The host has changed its tip or root, which is logged at once.
+    owes_tick: bool,
+    /// Fragments from the host and from repair, which wait for room instead of being turned away.
+    submitted: VecDeque<(Bytes, Origin)>,
+    /// Consumers are served from the run's first commit on.
+    has_committed: bool,
+    /// Its last commit found the disk full.
+    pub was_stalled: bool,
+    packets_fed: u64,
+}
+
+impl Run {
+    pub fn new(
+        ledger: Ledger,
+        mut tracker: WindowTracker,
+        member: Option<Member>,
+        now: Now,
+        at: &Moment<'_>,
+    ) -> Self {
+        let scenario = at.scenario;
+        tracker.follow(ledger.sequencer(), &at.truth.schedule, now);
+        let window = tracker.window(now);
+        let settings = PipelineSettings {
+            chain_version: CHAIN_VERSION,
+            schedule: at.truth.schedule.clone(),
+            window,
+            owners: 1,
+            seed: 0,
+            memory: scenario.memory,
+            verifier: Verifier::new(if scenario.is_measured { KEY_TABLE_BYTES } else { 0 }),
+            relay: match &member {
+                Some(member) => Some(member.relay_filter(at)),
+                None => scenario.is_measured.then(|| Arc::new(|_, _| true) as _),
+            },
+        };
+        let pipeline = Pipeline::new(settings, ledger);
+        Self {
+            workers: vec![pipeline.worker.clone(); scenario.workers],
+            pipeline,
+            member,
+            tracker,
+            window,
+            expire_below: 0,
+            expiry: Expiry::new(scenario.window, at.now),
+            drops: DropOrder::default(),
+            next_host_word: at.now,
+            owes_tick: false,
+            submitted: VecDeque::new(),
+            has_committed: false,
+            was_stalled: false,
+            packets_fed: 0,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
+    }
+
+    /// Hears the host and repair, and runs the owner's timers that fell due since the last step.
+    pub fn begin_step(&mut self, node: usize, now: Now, at: &mut Moment<'_>) {
+        if at.now >= self.next_host_word {
+            self.next_host_word = at.now + SLOT_DURATION / 2;
+            let (word, before) = (at.scenario.host.word(node, at), self.tracker.host());
+            if let Some(tip) = word.tip {
+                self.tracker.set_source(TipSource::Host { tip });
+                self.expiry.note_host(tip, at.now);
+            }
+            if word.root.is_some() {
+                self.tracker.set_root(word.root);
+            }
+            self.owes_tick |= self.tracker.host() != before;
+        }
+        self.expiry.read_clock(now, at.scenario.tip(at.now));
+        let fetching_from = self.member.as_ref().and_then(|it| it.repairer.fetching_from());
+        self.tracker.hold_for_repair(fetching_from);
+        self.window = self.tracker.window(now);
+        self.workers.iter_mut().for_each(|worker| worker.window = self.window);
+        self.run_timers(Now { monotonic: at.now.saturating_sub(STEP), ..now }, at.now);
+    }
+
+    /// Keeps the fragments of the host and of repair for [`Self::feed`], and returns the datagrams.
+    pub fn submit(&mut self, arrived: Vec<(Bytes, Origin)>) -> VecDeque<(Bytes, Origin)> {
+        let (datagrams, submitted): (VecDeque<_>, VecDeque<_>) =
+            arrived.into_iter().partition(|(_, origin)| matches!(origin, Origin::Network(_)));
+        self.submitted.extend(submitted);
+        datagrams
+    }
+
+    /// Whether [`Self::feed`] has anything to take.
+    pub fn has_input(&self, datagrams: &VecDeque<(Bytes, Origin)>) -> bool {
+        !datagrams.is_empty() || self.next_submission_has_room()
+    }
+
+    fn next_submission_has_room(&self) -> bool {
+        self.submitted.front().is_some_and(|(bytes, _)| {
+            self.pipeline.shared.owner().has_room(peek_key(bytes).map_or(0, |key| key.slot))
+        })
+    }
+
+    /// One worker takes one batch. A node that is behind has no time left for unverified packets.
+    pub fn feed(
+        &mut self,
+        datagrams: &mut VecDeque<(Bytes, Origin)>,
+        now: Now,
+        load: Load,
+        at: &mut Moment<'_>,
+    ) -> Result<()> {
+        let is_submission =
+            self.next_submission_has_room() && (datagrams.is_empty() || at.rng.random());
+        let source = if is_submission { &mut self.submitted } else { datagrams };
+        let count = at.rng.random_range(1..=LARGEST_BATCH).min(source.len());
+        let batch: Vec<_> = source.drain(..count).collect();
+        let packets: Vec<_> = (batch.iter())
+            .map(|(bytes, origin)| Packet { bytes, origin: *origin, received_unix: now.unix })
+            .collect();
+        self.drops.note_packets(&packets);
+        self.packets_fed += packets.len() as u64;
+
+        let [first, second] = [(); 2].map(|()| at.rng.random_range(0..self.workers.len()));
+        self.workers[first].step(&packets, now, load);
+        while load == Load::Normal && self.workers[second].check_unverified(now) {}
+        self.run_timers(now, Duration::ZERO);
+
+        let (counted, waiting) =
+            (self.pipeline.counters().packets(), self.pipeline.shared.unverified());
+        ensure!(counted + waiting as u64 == self.packets_fed, "a packet has no outcome, or two");
+        let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.incomplete_bytes);
+        ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");
+        Ok(())
+    }
+
+    fn run_timers(&mut self, mut now: Now, until: Duration) {
+        let shared = &self.pipeline.shared;
+        while let Some(due) = { shared.owner().next_deadline() }.filter(|&due| due <= until) {
+            now.monotonic = now.monotonic.max(due);
+            self.workers[0].step(&[], now, Load::Normal);
+        }
+        let relayed = &mut self.pipeline.worker.relayed;
+        self.workers.iter_mut().for_each(|worker| relayed.append(&mut worker.relayed));
+    }
+
+    /// Whether the ledger's thread would be awake.
+    pub fn ledger_is_due(&self, now: Now) -> bool {
+        self.owes_tick
+            || self.member.as_ref().is_some_and(|member| !member.given_up.is_empty())
+            || self.pipeline.shared.owner().report_bytes() > 0
+            || self.pipeline.books.next_step() <= now.monotonic
+    }
+
+    /// One step of the ledger, after the jobs that wait for it.
+    pub fn step_ledger(
+        &mut self,
+        now: Now,
+        schedule: &Schedule,
+    ) -> Result<Vec<Logged>, LedgerError> {
+        let Self { pipeline: Pipeline { books, shared, .. }, tracker, .. } = self;
+        let mut window_after = |ledger: &Ledger| {
+            tracker.follow(ledger.sequencer(), schedule, now);
+            tracker.window(now)
+        };
+        if books.is_idle() && std::mem::take(&mut self.owes_tick) {
+            books.tick(window_after(books), now);
+        }
+        if let Some(member) = self.member.as_mut().filter(|_| books.is_idle()) {
+            books.give_up(&std::mem::take(&mut member.given_up), self.window, now);
+        }
+        let stepped = books.step(shared, window_after, || now)?;
+        if let Some(window) = stepped.ticked {
+            self.expire_below = window.expire_below.min(window.first);
+        }
+        self.has_committed |= !stepped.logged.is_empty();
+        Ok(stepped.logged)
+    }
+}

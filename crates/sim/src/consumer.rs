@@ -34,6 +34,8 @@ pub(crate) struct Surroundings<'a> {
     pub tip: u64,
     /// The first slot of which no leader has sent anything yet.
     pub first_unsent: u64,
+    pub node: usize,
+    pub now: Duration,
     pub tally: &'a mut Tally,
 }
 
@@ -150,6 +152,9 @@ impl Consumer {
 
     fn take(&mut self, event: &Event, at: &mut Surroundings<'_>) -> Result<()> {
         let kind = event.kind.as_ref().context("no kind")?;
+        if event.seq == 0 || matches!(kind, Kind::Gap(_)) {
+            crate::trace(at.node, at.now, format_args!("a consumer got {kind:?}"));
+        }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
         self.rules.note_tip(at.tip);
         let restart = Some(Kind::Restart(Default::default()));

@@ -52,6 +52,7 @@ impl Node {
         at.tally.note(format_args!("fault: {fault:?}"));
         let slots = pick(at.rng, &[0.1, 1.0, 3.0, 12.0]);
         let until = at.now + SLOT_DURATION.mul_f64(slots * at.rng.random::<f64>());
+        crate::trace(self.index, at.now, format_args!("{fault:?} for {:?}", until - at.now));
         match fault {
             Fault::Stop => self.stop(until, at)?,
             Fault::Kill => self.kill(until),

@@ -27,7 +27,11 @@ mod wiretap;
 mod world;
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{LazyLock, Once};
+use std::time::Duration;
+
+use keelway_reassembly::SLOT_DURATION;
 
 pub use cluster::Cluster;
 pub use conduct::Conduct;
@@ -56,6 +60,15 @@ fn naming_panics<T>(replay: String, run: impl FnOnce() -> T) -> T {
     let outcome = run();
     REPLAY.set(None);
     outcome
+}
+
+/// Whether runs print each fault, start, record and consumer's event to standard error.
+pub static TRACES: AtomicBool = AtomicBool::new(false);
+
+fn trace(node: usize, now: Duration, what: std::fmt::Arguments<'_>) {
+    if TRACES.load(Relaxed) {
+        eprintln!("{:.3} node {node}: {what}", now.div_duration_f64(SLOT_DURATION));
+    }
 }
 
 /// Whether gaps, holes, outages and hosts are judged. The node does not pass those checks yet.

@@ -15,10 +15,14 @@ struct Args {
     /// How many seeds
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// Print what happens, with times in slots. Use it with one seed
+    #[arg(long)]
+    trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first, seeds } = Args::parse();
+    let Args { first, seeds, trace } = Args::parse();
+    keelway_sim::TRACES.store(trace, std::sync::atomic::Ordering::Relaxed);
     if seeds == 1 {
         println!("{:#?}", Scenario::new(first));
     }

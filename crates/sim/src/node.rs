@@ -294,6 +294,10 @@ impl Node {
         let is_by_window = !std::mem::take(&mut run.was_stalled)
             && run.pipeline.books.log().reader().segments().start == 0;
         for Logged { position, record } in durable {
+            if !matches!(record, Record::Set(_) | Record::Event { event: Event::Range { .. }, .. })
+            {
+                crate::trace(self.index, at.now, format_args!("logged {record:?}"));
+            }
             self.history.note(position, record, at.tally)?;
             match record {
                 Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
@@ -357,6 +361,8 @@ impl Node {
             history: &mut self.history,
             expire_below: run.expire_below,
             tip,
+            node: self.index,
+            now: at.now,
             first_unsent: tip + u64::from(at.scenario.window.ahead) + 1,
             tally: at.tally,
         };

@@ -157,7 +157,10 @@ fn a_link_outlasts_the_trimming_of_its_block() {
     rig.crash_and_start();
     let window = rig.setup.window;
     let overdue = rig.pipeline.books.sequencer().overdue(window);
-    assert_eq!((overdue, gaps(&rig)), (vec![Overdue { slot: 1_009, is_missed: true }], vec![]));
+    assert_eq!(
+        (overdue, gaps(&rig)),
+        (vec![Overdue { slot: 1_009, gaps_from: Some(1_001) }], vec![])
+    );
     rig.pipeline.books.give_up(&[1_009], window, rig.now);
     rig.commit();
     assert_eq!(gaps(&rig), [(1_001, 1_010)]);

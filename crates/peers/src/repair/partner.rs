@@ -195,7 +195,10 @@ impl Partner {
         let mut lowest = None;
         for met in self.requests.extract_if(.., is_done) {
             lowest = Some(lowest.map_or(met.slot, |lowest: u64| lowest.min(met.slot)));
-            (self.has_delivered, self.stale_offers) = (true, 0);
+            // Later than that, it may have come from another.
+            if now < met.reserved_until() {
+                (self.has_delivered, self.stale_offers) = (true, 0);
+            }
             let took = now.saturating_sub(met.sent_at);
             if took < QUICK {
                 self.allowance = (self.allowance + met.indices()).min(MAX_ALLOWANCE);

@@ -151,7 +151,7 @@ impl Repairer {
         }
         for &(slot, nudge) in &due {
             if nudge != Nudge::Nearest
-                && let Some(leader) = self.leader_to_ask(slot, leaders)
+                && let Some(leader) = leaders.leader(slot).filter(|it| self.is_to_ask(it))
                 && let Some(at) = self.add_leader(leader, now)
             {
                 self.poll(at, &slots, view, now, out);
@@ -162,11 +162,10 @@ impl Repairer {
 
     /// When too little got into the tree, only the leader's node has the block. A few nodes ask it,
     /// and the rest get it from those.
-    pub(super) fn leader_to_ask(&mut self, slot: u64, leaders: &impl Leaders) -> Option<PublicKey> {
+    pub(super) fn is_to_ask(&mut self, leader: &PublicKey) -> bool {
         let Roster { me, list, .. } = &self.roster;
         let chance = (LEADER_POLLERS / list.peers().len() as f64).min(1.0);
-        let leader = leaders.leader(slot).filter(|it| it != me && list.index_of(it).is_some());
-        leader.filter(|_| self.rng.random_bool(chance))
+        leader != me && list.index_of(leader).is_some() && self.rng.random_bool(chance)
     }
 
     pub(super) fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {

@@ -68,6 +68,11 @@ impl Roster {
         record.faults = record.faults.saturating_add(1);
     }
 
+    /// Makes every peer available, and keeps the count of its faults.
+    pub fn clear_bench(&mut self) {
+        self.records.values_mut().for_each(|record| record.benched_until = Duration::ZERO);
+    }
+
     pub fn forgive(&mut self, peer: &PublicKey) {
         self.records.remove(peer);
     }

@@ -3,9 +3,10 @@
 //! Giving up is final, and waiting costs only time. So only answers that were asked for after the
 //! slot fell due count, and a node that may be on the small side of a partition waits long.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keelway_reassembly::Overdue;
 use keelway_signature::PublicKey;
 
 use super::{Action, Leaders, Repairer, View};
@@ -13,7 +14,8 @@ use super::{Action, Leaders, Repairer, View};
 /// This many peers whose logs reach back that far must lack a missed slot, or an open one.
 const WITNESSES_OF_MISSED: usize = 32;
 const WITNESSES_OF_OPEN: usize = 3;
-const MOST_LEADERS: usize = 4;
+/// The leaders of this many of the slots at stake may be asked as well.
+const SLOTS_FOR_LEADERS: usize = 256;
 /// With too few of those, every peer is asked. Those that fail are tried again for this long.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The slot's leader, or a peer that is catching up, may well have it.
@@ -27,7 +29,7 @@ pub(super) struct Search {
     slots: Vec<u64>,
     witnesses_needed: usize,
     /// Leaders of the slots, which this node is among the few to ask.
-    leaders: Vec<PublicKey>,
+    leaders: BTreeSet<PublicKey>,
     pub started_at: Duration,
     retrying_since: Duration,
     /// Peers that lack the first slot, with the lowest slot that each may yet give.
@@ -96,28 +98,35 @@ impl Repairer {
         out: &mut Vec<Action>,
     ) {
         self.known_held.retain(|&slot| view.slot(slot).is_some_and(|mine| !mine.is_seen()));
-        let held = self.known_held.range(..view.past.gap_below).map(|&slot| (slot, true));
-        let overdue = view.past.overdue.iter().map(|overdue| (overdue.slot, overdue.is_missed));
-        let mut overdue: Vec<_> = overdue.chain(held).collect();
+        let held = self.known_held.range(..view.past.gap_below);
+        let held = held.map(|&slot| Overdue { slot, gaps_from: Some(slot) });
+        let mut overdue: Vec<_> = view.past.overdue.iter().copied().chain(held).collect();
         overdue.sort_unstable();
         // What a proven partner offers will come, and its links will tell of what lies below.
         let proven = self.partners.iter().filter(|partner| partner.has_delivered);
         let coming_from =
             proven.filter_map(|partner| partner.lowest_slot()).min().unwrap_or(u64::MAX);
 
+        let is_missed = |it: &&Overdue| it.gaps_from.is_some();
         if self.fill.is_spent && self.catch_up.is_none() {
-            let missed =
-                overdue.iter().filter(|&&(slot, is_missed)| is_missed && slot < coming_from);
-            self.give_up(missed.map(|&(slot, _)| slot).collect(), out);
+            let missed = overdue.iter().filter(is_missed).map(|it| it.slot);
+            self.give_up(missed.filter(|&slot| slot < coming_from).collect(), out);
         }
-        self.search.take_if(|search| overdue.iter().all(|&(slot, _)| slot != search.slots[0]));
-        if self.search.is_none() && overdue.first().is_some_and(|&(slot, _)| slot < coming_from) {
-            let is_missed = overdue.iter().any(|&(_, is_missed)| is_missed);
-            let leaders = overdue.iter().filter_map(|&(slot, _)| self.leader_to_ask(slot, leaders));
+        self.search.take_if(|search| overdue.iter().all(|it| it.slot != search.slots[0]));
+        if self.search.is_none() && overdue.first().is_some_and(|it| it.slot < coming_from) {
+            let at_stake =
+                overdue.iter().flat_map(|it| (it.gaps_from.unwrap_or(it.slot)..=it.slot).rev());
+            let at_stake = at_stake.filter(|&slot| view.slot(slot).is_some_and(|mine| !mine.ended));
+            let leaders = at_stake.take(SLOTS_FOR_LEADERS).filter_map(|slot| leaders.leader(slot));
+            let leaders: BTreeSet<_> = leaders.collect();
+            self.roster.clear_bench();
             self.search = Some(Search {
-                leaders: leaders.take(MOST_LEADERS).collect(),
-                slots: overdue.iter().map(|&(slot, _)| slot).collect(),
-                witnesses_needed: if is_missed { WITNESSES_OF_MISSED } else { WITNESSES_OF_OPEN },
+                slots: overdue.iter().map(|it| it.slot).collect(),
+                witnesses_needed: match overdue.iter().find(is_missed) {
+                    Some(_) => WITNESSES_OF_MISSED,
+                    None => WITNESSES_OF_OPEN,
+                },
+                leaders: leaders.into_iter().filter(|leader| self.is_to_ask(leader)).collect(),
                 started_at: now,
                 retrying_since: now,
                 answered: BTreeMap::new(),
@@ -157,11 +166,15 @@ impl Repairer {
             let slots = search.slots.iter().copied().take_while(|&slot| slot < bound).collect();
             self.search = None;
             self.give_up(slots, out);
-        } else if let Some(&leader) = search.leaders.iter().find(|it| !search.has_answer_of(it))
-            && let Some(at) = self.add_leader(leader, now)
-            && !self.partners[at].has_answered()
-        {
-            self.poll(at, &view.polled, view, now, out);
+            return;
+        }
+        let leaders = search.leaders.iter().filter(|leader| !search.has_answer_of(leader));
+        for leader in leaders.copied().collect::<Vec<_>>() {
+            if let Some(at) = self.add_leader(leader, now)
+                && !self.partners[at].has_answered()
+            {
+                self.poll(at, &view.polled, view, now, out);
+            }
         }
     }
 

@@ -152,8 +152,8 @@ impl Repairer {
     }
 
     pub(super) fn keep_to_fill_limit(&mut self, view: &View, now: Duration) {
-        let is_settled =
-            self.known_held.is_empty() && !view.past.overdue.iter().any(|it| it.is_missed);
+        let is_settled = self.known_held.is_empty()
+            && !view.past.overdue.iter().any(|it| it.gaps_from.is_some());
         if is_settled && now >= self.fill.progress_at + FILL_PAUSE {
             (self.fill.bytes_before, self.fill.is_spent) = (view.past.filled_bytes, false);
         }

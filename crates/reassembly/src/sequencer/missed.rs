@@ -82,8 +82,8 @@ impl Missed {
 pub struct Overdue {
     /// The slot.
     pub slot: u64,
-    /// Whether a `gap` would come of it, and not only an `abandoned`.
-    pub is_missed: bool,
+    /// Where the gaps would start that come of it. `None` if it would only be abandoned.
+    pub gaps_from: Option<u64>,
 }
 
 impl Sequencer {
@@ -99,11 +99,13 @@ impl Sequencer {
 
     /// The lowest slots that have left the window while missed or open, in order.
     pub fn overdue(&self, window: Window) -> Vec<Overdue> {
-        let missed = self.due_ancestors(window).filter(|&slot| !self.holes_under(slot).is_empty());
+        let missed = self.due_ancestors(window).filter_map(|slot| {
+            Some(Overdue { slot, gaps_from: Some(self.holes_under(slot).last()?.start) })
+        });
         let open = self.slots.range(..window.expire_below).filter(|(_, it)| is_open(it));
-        let mut overdue: Vec<_> = (missed.map(|slot| Overdue { slot, is_missed: true }))
+        let mut overdue: Vec<_> = missed
             .take(MOST_OVERDUE)
-            .chain(open.map(|(&slot, _)| Overdue { slot, is_missed: false }).take(MOST_OVERDUE))
+            .chain(open.map(|(&slot, _)| Overdue { slot, gaps_from: None }).take(MOST_OVERDUE))
             .collect();
         overdue.sort_unstable();
         overdue
@@ -222,7 +224,11 @@ impl Sequencer {
                 }
                 return;
             }
-            let parent = incomplete.and_then(Slot::parent_slot).filter(|&parent| parent < slot);
+            let has_one_parent = |it: &&Slot| !it.conflicts.contains(&ConflictKind::Parent);
+            let parent = incomplete
+                .filter(has_one_parent)
+                .and_then(Slot::parent_slot)
+                .filter(|&parent| parent < slot);
             self.missed.ancestors.insert(slot, parent.map_or(Link::Unknown, |_| Link::Doubtful));
             let Some(parent) = parent else { return };
             slot = parent;

@@ -1,6 +1,7 @@
 //! Holds one run's calls, and the replies to them, against the promises of repair and catching up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use keelway_fragment::PublicKey;
@@ -22,10 +23,15 @@ pub(crate) struct Wiretap {
     /// The complete blocks that each peer offered at its first answer, and has not taken back.
     first_offers: BTreeMap<PublicKey, BTreeSet<u64>>,
     given_up: BTreeSet<PublicKey>,
+    /// The slots of each peer's last poll.
+    polled: BTreeMap<PublicKey, Range<u64>>,
 }
 
 impl Wiretap {
     pub fn note_call(&mut self, peer: PublicKey, call: &Call) -> Result<()> {
+        if let Request::Holdings { first_slot, fingerprints, .. } = &call.request {
+            self.polled.insert(peer, *first_slot..first_slot + fingerprints.len() as u64);
+        }
         if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
             self.unmet.entry(peer).or_default().insert(call.id, slot);
             let letdowns = self.letdowns.get(&(slot, peer)).copied().unwrap_or(0);
@@ -42,15 +48,20 @@ impl Wiretap {
         {
             unmet.remove(&reply.id);
         }
+        let polled = self.polled.get(&peer).cloned().unwrap_or_default();
         let blocks = match &reply.answer {
-            Answer::Holdings(held) => {
-                held.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot).collect()
-            }
+            Answer::Holdings(held) => held
+                .iter()
+                .filter(|(slot, held)| polled.contains(slot) && held.id.is_some())
+                .map(|(slot, _)| *slot)
+                .collect(),
             Answer::CatchingUp if !is_for_request => BTreeSet::new(),
             _ => return,
         };
         (self.first_offers.entry(peer))
-            .and_modify(|first| first.retain(|slot| blocks.contains(slot)))
+            .and_modify(|first| {
+                first.retain(|slot| blocks.contains(slot) || !polled.contains(slot))
+            })
             .or_insert(blocks);
     }
 

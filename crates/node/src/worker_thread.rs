@@ -114,7 +114,7 @@ impl WorkerThread {
         let sockets_hold_more = batch.receive(&core.port.sockets)?;
         (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
         let now = core.now();
-        let packets = batch.packets(now.unix);
+        let mut packets = batch.packets(now.unix);
         let mut load = Load::Normal;
         if let Some((first, last)) = packets.first().zip(packets.last()) {
             core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
@@ -123,6 +123,9 @@ impl WorkerThread {
                 load = load_of(core.port.fullness()?, delay);
                 self.wake_next_if(load > Load::Normal || delay > HELP_AFTER);
             }
+        }
+        if let Some(relay) = &self.relay {
+            self.worker.count_probes(relay.inspect(&mut packets, core.settings.chain_version));
         }
         self.worker.step(&packets, now, load);
         self.publish();
@@ -156,7 +159,7 @@ impl WorkerThread {
             self.core.ledger_thread.unpark();
         }
         if let Some(relay) = &self.relay {
-            relay.pass_on(self.index, &mut self.worker.relayed);
+            relay.pass_on(&mut self.worker.relayed);
         }
     }
 }

@@ -46,6 +46,7 @@ fn set(slot: u64, index: u32) -> Vec<Relayed> {
         position,
         bytes: vec![position; if position < 32 { DATA_BYTES } else { PARITY_BYTES }],
         source: RelaySource::Recovered { repaired: false },
+        permit: None,
     };
     (0..64).map(fragment).collect()
 }
@@ -74,7 +75,7 @@ fn wait_until(what: &str, mut is_done: impl FnMut() -> bool) {
 /// Passes sets on, and checks that each reaches `socket` whole before the next starts.
 fn expect_sets(relay: &Relay, socket: &UdpSocket, sets: u32) {
     for index in 0..sets {
-        relay.pass_on(0, &mut set(TIP, index));
+        relay.pass_on(&mut set(TIP, index));
         let mut received: Vec<_> = (0..64).map(|_| receive(socket)).collect();
         received.sort();
         assert!(received.iter().zip(set(TIP, index)).all(|(got, sent)| got[..] == sent.bytes[..]));
@@ -154,7 +155,7 @@ fn what_a_full_uplink_drops_is_counted() {
         tc qdisc add dev out root tbf rate 8kbit burst 100k limit 100k";
     if is_in_namespace(slow) {
         let (relay, counters) = forwarding(&[on_link(2)]);
-        (0..20).for_each(|index| relay.pass_on(0, &mut set(TIP, index)));
+        (0..20).for_each(|index| relay.pass_on(&mut set(TIP, index)));
         let count = |counter| counters.get(counter);
         let lost = || count(Counter::RelayErrors) + count(Counter::RelayDropped);
         wait_until("all is counted", || count(Counter::RelayPackets) + lost() == 20 * 64);
@@ -168,7 +169,7 @@ fn a_slower_uplink_holds_the_relay_back_and_loses_nothing() {
         tc qdisc add dev out root tbf rate 200mbit burst 100k limit 2m";
     if is_in_namespace(slow) {
         let (relay, counters) = forwarding(&[on_link(2)]);
-        (0..100).for_each(|index| relay.pass_on(0, &mut set(TIP, index)));
+        (0..100).for_each(|index| relay.pass_on(&mut set(TIP, index)));
         let count = |counter| counters.get(counter);
         let lost = || count(Counter::RelayErrors) + count(Counter::RelayDropped);
         wait_until("all is counted", || count(Counter::RelayPackets) + lost() == 100 * 64);
@@ -184,7 +185,7 @@ fn a_multicast_group_is_reached_across_routers() {
         socket.join_multicast_v4(&[239, 1, 1, 1].into(), &[10, 9, 0, 1].into()).unwrap();
         setsockopt(&socket, sockopt::Ipv4RecvTtl, &true).unwrap();
         let (relay, _) = forwarding(&[group]);
-        relay.pass_on(0, &mut set(TIP, 0));
+        relay.pass_on(&mut set(TIP, 0));
         let (fd, mut control) = (std::os::fd::AsRawFd::as_raw_fd(&socket), vec![0; 64]);
         let message = recvmsg::<()>(fd, &mut [], Some(&mut control), MsgFlags::empty()).unwrap();
         assert_eq!(message.cmsgs().unwrap().next(), Some(ControlMessageOwned::Ipv4Ttl(64)));
@@ -198,7 +199,7 @@ fn a_slot_that_floods_the_queue_takes_no_room_from_the_tip() {
     let mut fragments: Vec<_> = (0..400).flat_map(|index| set(TIP - 20, index)).collect();
     fragments.iter_mut().for_each(|fragment| fragment.bytes = vec![0; PARITY_BYTES]);
     fragments.extend(set(TIP, 0).into_iter().take(32));
-    relay.pass_on(0, &mut fragments);
+    relay.pass_on(&mut fragments);
     assert!((0..32).all(|position| receive(&socket) == [position; DATA_BYTES]));
     assert!(counters.get(Counter::RelayDropped) > 0);
 }

@@ -34,6 +34,8 @@ pub enum Outcome {
     TurnedAway,
     /// Dropped by the kernel before the node could read it.
     SocketDrop,
+    /// A leader asking whether this node is alive, or a member's answer.
+    Probe,
 }
 
 impl Outcome {

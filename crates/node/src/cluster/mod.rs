@@ -136,7 +136,7 @@ impl Cluster {
         let member = placement.as_ref().map(|it| (it.list.clone(), it.signer.public()));
         let routes = Routes::new(member, addresses);
         let routes = match placement.filter(|it| it.role != Role::Spare) {
-            Some(_) => routes,
+            Some(placement) => routes.with_signer(placement.signer),
             None => routes.without_duty(),
         };
         self.relay.iter().for_each(|relay| relay.set_routes(routes.clone()));

@@ -13,6 +13,8 @@ const PROGRAM_BYTES: usize = 28 * MIB;
 const OWNER_BYTES: usize = 3 * MIB;
 /// Fragments that wait to be relayed or forwarded.
 const RELAY_BYTES: usize = 20_000_000;
+/// A leader's fragments, until their relays are seen to pass them on.
+const ECHO_BYTES: usize = 20_000_000;
 /// Serving peers, and their answers.
 const REPAIR_BYTES: usize = 40_000_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
@@ -44,7 +46,7 @@ fn window_slots(settings: &Settings) -> usize {
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
     let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES + ARCHIVE_BYTES;
     let cluster = match (&settings.peers, &settings.forward_to[..]) {
-        (Some(_), _) => RELAY_BYTES + REPAIR_BYTES,
+        (Some(_), _) => RELAY_BYTES + ECHO_BYTES + REPAIR_BYTES,
         (None, []) => 0,
         (None, _) => RELAY_BYTES,
     };

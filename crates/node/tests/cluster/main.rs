@@ -5,6 +5,7 @@ mod hostile;
 mod moves;
 mod promises;
 mod rig;
+mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -33,10 +33,6 @@ pub fn batching_wait(members: usize) -> Duration {
     Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
 }
 
-fn permit(fragment: &Relayed) -> Option<&keelway_signature::Signature> {
-    fragment.bytes.get(PARITY_BYTES..)?.try_into().ok()
-}
-
 pub(super) struct Dispatcher<S> {
     pub shared: Arc<Shared>,
     pub slots: S,
@@ -48,7 +44,7 @@ pub(super) struct Dispatcher<S> {
 impl<S: Slots> Dispatcher<S> {
     pub fn run(mut self) {
         let (mut routes, mut probe_at) = (self.shared.routes.load_full(), Duration::ZERO);
-        while self.shared.wait(routes.signer.is_some().then_some(probe_at)) {
+        while self.shared.wait(routes.signer.is_some().then(|| self.next_call(probe_at))) {
             let latest = self.shared.routes.load_full();
             if !Arc::ptr_eq(&latest, &std::mem::replace(&mut routes, latest.clone())) {
                 self.permits = Permits::default();
@@ -58,11 +54,29 @@ impl<S: Slots> Dispatcher<S> {
                 probe_at = now + self.probe(&routes, tip, now);
             }
             let fragments = self.take(&routes, tip, now);
-            let round = Arc::new(self.plan(&routes, &fragments, tip));
+            let overdue = self.shared.echoes.lock().due(now);
+            let round = Arc::new(self.plan(&routes, &fragments, &overdue, tip));
+            self.await_echoes(&routes, fragments, now);
             for helper in self.helpers.iter().take(round.cost() / COST_PER_THREAD) {
                 let _ = helper.try_send(round.clone());
             }
             self.shared.send(&round, &mut self.outlet);
+        }
+    }
+
+    /// Echoes are judged a few sets at a time, and not with a wake-up for each.
+    fn next_call(&self, probe_at: Duration) -> Duration {
+        let judge_at = self.shared.echoes.lock().next_deadline().map(|at| at + PROBE_INTERVAL);
+        judge_at.map_or(probe_at, |judge_at| judge_at.min(probe_at))
+    }
+
+    fn await_echoes(&self, routes: &Routes, mut fragments: Vec<Relayed>, now: Duration) {
+        fragments.retain(|it| {
+            self.shared.is_own(it.key.slot) && routes.members(it.key.slot) > FEW_MEMBERS
+        });
+        let mut echoes = self.shared.echoes.lock();
+        for it in fragments {
+            echoes.on_sent(it.key, it.position, it.bytes.len() < PARITY_BYTES, it, now);
         }
     }
 
@@ -105,7 +119,7 @@ impl<S: Slots> Dispatcher<S> {
                 continue;
             }
             let id = fragment_id(fragment.key, fragment.position);
-            copies_left -= u64::from(permit(&fragment).is_some() || routes.relays(id));
+            copies_left -= u64::from(fragment.permit.is_some() || routes.relays(id));
             fragments.push(fragment);
         }
         if queue.fragments.is_empty() {
@@ -114,11 +128,23 @@ impl<S: Slots> Dispatcher<S> {
         fragments
     }
 
-    fn plan(&mut self, routes: &Routes, fragments: &[Relayed], tip: u64) -> Round {
+    fn plan(
+        &mut self,
+        routes: &Routes,
+        fragments: &[Relayed],
+        overdue: &[Relayed],
+        tip: u64,
+    ) -> Round {
         let mut hops = BTreeMap::<_, Vec<_>>::new();
         for fragment in fragments.iter().filter(|fragment| is_fresh(fragment, tip)) {
             if let Some(hop) = self.hop(routes, fragment) {
                 hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
+            }
+        }
+        for fragment in overdue.iter().filter(|it| self.key_for(routes, it.key.slot).is_some()) {
+            let id = fragment_id(fragment.key, fragment.position);
+            for hop in routes.second_hops(id, &|peer| self.is_dead(peer)) {
+                hops.entry((hop, id.slot)).or_default().push(fragment);
             }
         }
         let mut round = Round::default();
@@ -153,15 +179,18 @@ impl<S: Slots> Dispatcher<S> {
         round
     }
 
+    fn is_dead(&self, peer: &PublicKey) -> bool {
+        self.shared.liveness.lock().is_dead(peer, self.shared.now())
+    }
+
     fn hop(&mut self, routes: &Routes, fragment: &Relayed) -> Option<Hop> {
         let id = fragment_id(fragment.key, fragment.position);
         if self.shared.is_own(id.slot) {
-            let now = self.shared.now();
-            let is_dead = |peer: &PublicKey| self.shared.liveness.lock().is_dead(peer, now);
+            let is_dead = |peer: &PublicKey| self.is_dead(peer);
             return routes.first_hop(id, self.key_for(routes, id.slot).map(|_| &is_dead as _));
         }
         let is_named = |permits: &mut Permits| {
-            let permit = permit(fragment).filter(|_| routes.may_substitute(id))?;
+            let permit = fragment.permit.as_ref().filter(|_| routes.may_substitute(id))?;
             let (me, leader) = (routes.own_entry()?.identity, self.slots.leader(id.slot)?);
             Some(permits.check(id, &me, &leader, permit))
         };

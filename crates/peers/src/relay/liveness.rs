@@ -26,11 +26,6 @@ const PROBE_BYTES: usize = 64;
 const QUESTION: &[u8; 8] = b"keelway?";
 const ANSWER: &[u8; 8] = b"keelway!";
 
-/// Whether a datagram is a probe or the answer to one.
-pub fn is_probe(datagram: &[u8]) -> bool {
-    Probe::parse(datagram).is_some()
-}
-
 /// A question or its answer. An answer goes to the asker's listed address and is no longer than
 /// the question, so probes can't be used to flood anyone.
 #[derive(Clone, Copy, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]

@@ -19,16 +19,18 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use keelway_reassembly::{FairQueue, RelayFilter, Relayed};
+use keelway_fragment::{Fragment, SetKey};
+use keelway_reassembly::{FairQueue, Packet, RelayFilter, Relayed};
 use keelway_signature::PublicKey;
 use parking_lot::{Condvar, Mutex};
 
 use self::dispatch::Dispatcher;
 pub use self::dispatch::{LONGEST_ROUND, MAX_WAIT, batching_wait};
 pub use self::echoes::{ECHO_WAIT, Echoes};
-pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe, is_probe};
+pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe};
 use self::outlet::Outlet;
 use self::round::Round;
+use self::route::fragment_id;
 pub use self::route::{Hop, Routes};
 use crate::counters::{Counter, Counters};
 use crate::duty::WIRE_BYTES;
@@ -63,6 +65,7 @@ struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
     liveness: Mutex<Liveness>,
+    echoes: Mutex<Echoes<Relayed>>,
     /// When the listed upload will have carried all that was sent.
     uplink_free_at: Mutex<Duration>,
     started: Instant,
@@ -80,6 +83,11 @@ impl Shared {
 
     fn is_own(&self, slot: u64) -> bool {
         self.own_slot(slot).load(Relaxed) == slot
+    }
+
+    fn wants(&self, key: SetKey, position: u8) -> bool {
+        let routes = self.routes.load();
+        routes.wants(key, position) || routes.list.is_some() && self.is_own(key.slot)
     }
 
     /// Waits for a change, a due round or `deadline`. Returns whether the relay is still open.
@@ -146,6 +154,7 @@ impl Relay {
             queue: Mutex::new(Queue { fragments, due_at: None, is_closed: false }),
             changed: Condvar::new(),
             liveness: Mutex::default(),
+            echoes: Mutex::default(),
             uplink_free_at: Mutex::default(),
             started: Instant::now(),
             counters: counters.clone(),
@@ -168,16 +177,19 @@ impl Relay {
     /// Tells owners which fragments to hand over. It follows reloads.
     pub fn filter(&self) -> RelayFilter {
         let shared = self.0.shared.clone();
-        Arc::new(move |key, position| {
-            let routes = shared.routes.load();
-            routes.wants(key, position) || routes.list.is_some() && shared.is_own(key.slot)
-        })
+        Arc::new(move |key, position| shared.wants(key, position))
     }
 
     /// Takes all of `fragments`. Never waits.
-    pub fn pass_on(&self, _owner: usize, fragments: &mut Vec<Relayed>) {
+    pub fn pass_on(&self, fragments: &mut Vec<Relayed>) {
+        let shared = &self.0.shared;
+        fragments.retain(|it| {
+            it.permit.is_none()
+                || shared.wants(it.key, it.position)
+                || shared.routes.load().may_substitute(fragment_id(it.key, it.position))
+        });
         let Some(slot) = fragments.first().map(|first| first.key.slot) else { return };
-        let (shared, now) = (&self.0.shared, self.0.shared.now());
+        let now = shared.now();
         let members = if shared.is_own(slot) { 0 } else { shared.routes.load().members(slot) };
         let due_at = now + batching_wait(members);
         let mut queue = shared.queue.lock();
@@ -193,9 +205,21 @@ impl Relay {
         }
     }
 
-    /// Takes a datagram that [`is_probe`]. Never waits.
-    pub fn on_probe(&self, datagram: &[u8]) {
-        let Some(probe) = Probe::parse(datagram) else { return };
+    /// Sees what came from the network before the owner does. It notes the echoes of the node's own
+    /// fragments, takes out the probes, and returns how many there were. Never waits.
+    pub fn inspect(&self, packets: &mut Vec<Packet>, chain_version: u16) -> usize {
+        let (shared, before) = (&self.0.shared, packets.len());
+        packets.retain(|it| Probe::parse(it.bytes).map(|probe| self.on_probe(probe)).is_none());
+        let mut echoes = shared.echoes.lock();
+        if echoes.next_deadline().is_some() {
+            let fragments =
+                packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());
+            fragments.for_each(|fragment| echoes.on_echo(fragment.key(), fragment.position()));
+        }
+        before - packets.len()
+    }
+
+    fn on_probe(&self, probe: Probe) {
         let routes = self.0.shared.routes.load();
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
             return self.0.shared.liveness.lock().on_answer(&probe);

@@ -170,10 +170,10 @@ impl Owner {
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
             && slot.mark_relayed(fragment.is_data(), fragment.index())
-            && wanted(key, position)
+            && (receipt.permit.is_some() || wanted(key, position))
         {
             let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(receipt.origin));
-            self.relayed.push(Relayed { key, position, bytes, source });
+            self.relayed.push(Relayed { key, position, bytes, source, permit: receipt.permit });
         }
         match shape.map(|coding| coding.shape) {
             Some(Shape { k, m }) if m <= k * PARITY_PAID_BY_A_PACKET => self.recoverable.push(key),
@@ -240,7 +240,7 @@ impl Owner {
                     && let Some(fragment) = workspace.fragment(position)
                 {
                     let bytes = fragment.bytes().to_vec();
-                    self.relayed.push(Relayed { key, position, bytes, source });
+                    self.relayed.push(Relayed { key, position, bytes, source, permit: None });
                 }
             }
         }

@@ -50,6 +50,9 @@ pub struct Relayed {
     pub bytes: Vec<u8>,
     /// How it came.
     pub source: RelaySource,
+    /// The bytes after it, if they could be the leader's signature that names this node a
+    /// substitute relay. They are unchecked, and the [`RelayFilter`] was not asked.
+    pub permit: Option<keelway_fragment::Signature>,
 }
 
 /// Every set of a node. See the [crate] docs.

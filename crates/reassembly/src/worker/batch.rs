@@ -107,7 +107,12 @@ impl Worker {
             };
             last = Some((name, group));
             sizes[group] += 1;
-            arrivals.push(Arrival { fragment, receipt: Receipt { origin, received_unix }, group });
+            let permit = bytes[fragment.bytes().len()..].try_into().ok();
+            arrivals.push(Arrival {
+                fragment,
+                receipt: Receipt { origin, permit, received_unix },
+                group,
+            });
         }
         (arrivals, sizes)
     }

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use keelway_fragment::{PublicKey, Rooted, Schedule, Verifier, Workspace, authenticate};
+use keelway_fragment::{PublicKey, Rooted, Schedule, Signature, Verifier, Workspace, authenticate};
 
 pub use self::unverified::UNVERIFIED_BYTES;
 use self::unverified::{MOST_PACKETS, Unverified};
@@ -61,6 +61,7 @@ pub struct Packet<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Receipt {
     pub origin: Origin,
+    pub permit: Option<Signature>,
     pub received_unix: Duration,
 }
 
@@ -184,6 +185,11 @@ impl Worker {
         if packets.is_empty() {
             self.finish_batch(now);
         }
+    }
+
+    /// Counts datagrams that the caller took for the relay. The next step adds them to the totals.
+    pub fn count_probes(&mut self, probes: usize) {
+        self.counters[Outcome::Probe] += probes as u64;
     }
 
     /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.

@@ -40,6 +40,8 @@ const CALLS_PER_CONNECTION: u32 = crate::MOST_CALLS as u32;
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// What is kept for a stream whose reader has stalled, besides one batch.
 const STREAM_BUFFER_BYTES: usize = 128 << 10;
+/// What a connection can make the node read before any call has looked at it.
+const RECEIVE_WINDOW_BYTES: u32 = 128 << 10;
 
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
@@ -111,6 +113,7 @@ async fn serve_connections(
         });
         let connection = http2::Builder::new(TokioExecutor::new())
             .max_concurrent_streams(CALLS_PER_CONNECTION)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_send_buf_size(STREAM_BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), answer);
         let connection = open.watch(connection);

@@ -92,8 +92,7 @@ impl LedgerThread {
     fn step(&mut self) -> Result<(), LedgerError> {
         let core = &self.core;
         let stepped =
-            self.ledger.step(&core.shared, |ledger| core.window_after(ledger), || core.now());
-        let stepped = stepped.inspect_err(|error| core.history.lock().note_failure(error))?;
+            self.ledger.step(&core.shared, |ledger| core.window_after(ledger), || core.now())?;
         if let Some(window) = stepped.ticked {
             core.feed.expire_below(window.expire_below.min(window.first));
         }

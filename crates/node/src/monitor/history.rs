@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::{Latencies, proto::LogStatus};
-use keelway_ledger::{Ledger, LedgerError, Logged};
+use keelway_ledger::{Ledger, Logged};
 use keelway_reassembly::{
     AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray,
 };
@@ -52,10 +52,6 @@ impl History {
         }
     }
 
-    pub fn note_failure(&mut self, error: &LedgerError) {
-        self.log.disk_stalled = error.is_disk_full();
-    }
-
     pub fn note_commit(
         &mut self,
         logged: &[Logged],
@@ -64,7 +60,6 @@ impl History {
         now: Now,
     ) -> Commit {
         self.sync_latency.record(sync_time);
-        self.log.disk_stalled = false;
         self.log.bytes = ledger.log().reserved_bytes();
         self.log.next_seq = ledger.sequencer().next_seq();
         let mut commit = Commit::default();

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use keelway_api::{NodeStatus, proto};
 use keelway_kernels::CpuPath;
+use keelway_log::Stall;
 
 use crate::core::Core;
 
@@ -13,6 +14,8 @@ pub fn of(core: &Core) -> NodeStatus {
     let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
     let readiness = core.readiness.lock().verdict();
+    let stall = core.reader.stall();
+    let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),
@@ -41,9 +44,13 @@ pub fn of(core: &Core) -> NodeStatus {
         memory_bytes: incomplete_bytes as u64,
         memory_limit_bytes: core.settings.memory_limit.0,
         socket_buffer_bytes: core.port.buffer_bytes.into(),
-        log: Some(history.log),
+        log: Some(proto::LogStatus { disk_stalled, write_hangs, ..history.log }),
+        stall_reason: stall.map(|stall| stall.to_string()).unwrap_or_default(),
         log_latency: Some(history.log_latency.quantiles()),
         sync_latency: Some(history.sync_latency.quantiles()),
+        delivery_latency: Some(core.feed.delivery_latency().quantiles()),
+        consumers: core.feed.consumers(history.log.next_seq),
+        lost_log_lines: super::LOST_LOG_LINES.load(Relaxed),
         subscribers: core.feed.subscribers() as u32,
         ..NodeStatus::default()
     }

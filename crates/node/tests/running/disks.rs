@@ -89,3 +89,22 @@ fn the_limit_is_lowered_to_a_small_disk() {
     assert_eq!(status.log.unwrap().limit_bytes, 7 << 20);
     assert!(disk.used_bytes() < 7 << 20);
 }
+
+#[tokio::test]
+async fn a_write_that_hangs_fails_the_health_check_and_names_the_disk() {
+    let (mut rig, started) = (Rig::new(2), std::time::Instant::now());
+    let disk = rig.disk.insert(SimDisk::new(1).with_threads(move || started.elapsed())).clone();
+    let (node, block) = (rig.start(), rig.block(TIP, 1));
+    disk.hang(true);
+    let hung_from = started.elapsed();
+    rig.send(&node, &block.fragments());
+    let status = wait_for(&node, |status| status.log.unwrap().write_hangs);
+    let (waited, health) = (started.elapsed() - hung_from, node.health());
+    disk.hang(false);
+    assert!(waited.as_millis() > 1900 && status.log.unwrap().disk_stalled);
+    for why in [health.unwrap_err(), status.stall_reason] {
+        assert!(why.contains("the disk that holds simulated has hung"), "{why}");
+    }
+    assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
+    assert_eq!(node.health(), Ok(()));
+}

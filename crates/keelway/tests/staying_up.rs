@@ -190,7 +190,7 @@ async fn a_small_member_takes_six_threads_at_its_start_and_no_other_later() {
     let folder = folder.path();
     let members = [4, 5].map(|number| {
         let key = Keypair::from_seed([number; 32]);
-        key.write_new(&folder.join(format!("{number}.json"))).unwrap();
+        key.write_new(folder.join(format!("{number}.json"))).unwrap();
         Peer::new(key.public(), own_address(number), 1)
     });
     PeerList::new(members.into()).unwrap().write_file(&folder.join("peers.txt")).unwrap();

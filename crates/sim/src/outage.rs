@@ -143,6 +143,7 @@ impl Outage {
         self.is_gentle
             && match self.kind {
                 OutageKind::SilentHost | OutageKind::Halt if all.len() == 1 => true,
+                OutageKind::Wipe if all.len() == 1 => slot > self.slots.end,
                 _ if all.len() == 1 => is_clear_of_it,
                 // An empty disk is filled back to the host's root, or else for the window.
                 OutageKind::Wipe if self.hits(node) && scenario.host.root_lag.is_some() => {

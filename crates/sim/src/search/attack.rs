@@ -18,7 +18,8 @@ use crate::scenario::{CHAIN_VERSION, pick};
 const MOST_PACKETS: usize = 350_000;
 /// An attack is cut off after this long.
 const MOST_SECONDS: usize = 4;
-const FORGED_PACKETS: usize = 20_000;
+/// They last past the start of the next slot.
+const FORGED_PACKETS: usize = 60_000;
 const DATA_INDICES: u32 = 65_536;
 const PARITY_INDICES: u32 = 131_072;
 
@@ -135,6 +136,8 @@ pub(super) struct Forged {
     /// Whether the keys are those of real sets.
     takes_real_keys: bool,
     pub has_fresh_addresses: bool,
+    /// Whether they come faster than the node can check them.
+    pub saturates: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -302,8 +305,9 @@ impl Forged {
         is_shuffled: false,
         takes_real_keys: false,
         has_fresh_addresses: false,
+        saturates: false,
     };
-    pub const PACKETS_PER_S: usize = 500_000;
+    pub const PACKETS_PER_S: usize = 125_000;
 
     fn draw(rng: &mut impl Rng) -> Self {
         Self {
@@ -312,16 +316,17 @@ impl Forged {
             is_shuffled: rng.random(),
             takes_real_keys: rng.random(),
             has_fresh_addresses: rng.random(),
+            saturates: rng.random(),
         }
     }
 
-    /// Groups spread over the window around `tip`, or else aimed at the block of `tip`.
+    /// Groups spread over the window around `tip`, or else aimed at the next block.
     pub fn packets(&self, tip: u64) -> Vec<(usize, Bytes)> {
         let mut forger = Forger::new(Seed(tip), CHAIN_VERSION, 0, 1);
         let (mut packets, mut group) = (Vec::new(), Vec::new());
         while packets.len() < FORGED_PACKETS {
             let key = match self.takes_real_keys {
-                true => SetKey { slot: tip, index: 0 },
+                true => SetKey { slot: tip + 1, index: 0 },
                 false => forger.fresh_key(tip - 140..=tip + 16, SetIndices::Unused),
             };
             forger.siblings(

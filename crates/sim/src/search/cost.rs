@@ -11,9 +11,9 @@ pub enum Cost {
     /// A node's CPU time while the slot is sent, its consumer's reads included.
     #[strum(to_string = "CPU, ms")]
     CpuMs,
-    /// The same for each packet, of attacks with at least 10,000.
-    #[strum(to_string = "CPU for each signed packet, ns")]
-    CpuNsPerPacket,
+    /// The same against the time of sending, or one slot's length if that is longer.
+    #[strum(to_string = "CPU, % of a core")]
+    CpuPercent,
     /// The same for each forgery.
     #[strum(to_string = "CPU for each forgery, ns")]
     CpuNsPerForgery,
@@ -32,7 +32,7 @@ pub enum Cost {
     /// The heap that the core and the log hold after the last packet.
     #[strum(to_string = "memory, bytes")]
     MemoryBytes,
-    /// The same, less what is counted against the limit for incomplete sets.
+    /// The same, less the most that was counted against the limit for incomplete sets. Their buffers are kept for reuse.
     #[strum(to_string = "memory beside incomplete sets, bytes")]
     OtherMemoryBytes,
     /// Taken from peers by one node, which may have been down during the attack.
@@ -54,7 +54,7 @@ impl Cost {
     /// no bound, because it depends on the machine.
     pub fn bound(self) -> Option<u64> {
         Some(match self {
-            Self::CpuMs | Self::CpuNsPerPacket | Self::CpuNsPerForgery => return None,
+            Self::CpuMs | Self::CpuPercent | Self::CpuNsPerForgery => return None,
             // No more is read than may be logged.
             Self::LogBytes | Self::ReadBytes => 200_000_000,
             Self::Relayed | Self::Repaired => 196_608,

@@ -31,7 +31,6 @@ const CLUSTER_NODES: usize = 3;
 /// The node of a cluster that is down during the attack.
 const LATE_NODE: usize = 2;
 const KNOWN_ADDRESSES: usize = 300;
-const LEAST_PACKETS_FOR_MEAN: u64 = 10_000;
 
 /// What is sent, whoever made it.
 struct Traffic {
@@ -40,6 +39,7 @@ struct Traffic {
     packets_per_s: usize,
     addresses: usize,
     audience: Audience,
+    saturates: bool,
 }
 
 /// One node's consumer and meters.
@@ -51,6 +51,7 @@ struct Watch {
     cpu: Duration,
     events: u64,
     relayed: u64,
+    most_incomplete_bytes: usize,
     tally: Tally,
     proven: BTreeSet<String>,
 }
@@ -79,7 +80,17 @@ fn signed_attack(signed: &Signed) -> Result<Costs> {
     let plan = signed.plan(slot);
     let packets = signed.sign(&plan, &scenario.chain.leader(slot));
     let (packets_per_s, audience) = (signed.packets_per_s, signed.audience);
-    run(&scenario, Traffic { plan, packets, packets_per_s, addresses: KNOWN_ADDRESSES, audience })
+    run(
+        &scenario,
+        Traffic {
+            plan,
+            packets,
+            packets_per_s,
+            addresses: KNOWN_ADDRESSES,
+            audience,
+            saturates: false,
+        },
+    )
 }
 
 /// An honest block at full load, for scale.
@@ -94,6 +105,7 @@ pub(super) fn honest_block() -> Result<Costs> {
         packets_per_s: 188_000,
         addresses: KNOWN_ADDRESSES,
         audience: Audience::Lone,
+        saturates: false,
     };
     run(&scenario, traffic)
 }
@@ -104,11 +116,13 @@ pub(super) fn forgeries(forged: &Forged) -> Result<Costs> {
         packets: forged.packets(ATTACK_BEGINS),
         packets_per_s: Forged::PACKETS_PER_S,
         addresses: if forged.has_fresh_addresses { usize::MAX } else { KNOWN_ADDRESSES },
+        saturates: forged.saturates,
         audience: Audience::Lone,
     };
+    let count = traffic.packets.len() as u64;
     let mut costs = run(&scenario(0, Audience::Lone, 128), traffic)?;
     ensure!(costs[Cost::Relayed] == 0, "a forgery was relayed");
-    costs[Cost::CpuNsPerForgery] = std::mem::take(&mut costs[Cost::CpuNsPerPacket]);
+    costs[Cost::CpuNsPerForgery] = costs[Cost::CpuMs] * 1_000_000 / count;
     Ok(costs)
 }
 
@@ -117,8 +131,11 @@ fn run(scenario: &Scenario, traffic: Traffic) -> Result<Costs> {
     let (mut nodes, mut network) = build_nodes(scenario, rng)?;
     nodes.iter_mut().for_each(|node| node.consumers.clear());
     let mut watches: Vec<Watch> = nodes.iter().map(|_| Watch::default()).collect();
-    let count = traffic.packets.len() as u64;
+    let saturates = traffic.saturates;
     let (plan, sent_by) = send(traffic, scenario.start_of(ATTACK_BEGINS), &mut network);
+    if saturates {
+        nodes[0].ailments.behind_until = sent_by;
+    }
     let at = &mut Moment {
         now: scenario.start_of(FIRST_SLOT),
         is_winding_down: false,
@@ -158,9 +175,8 @@ fn run(scenario: &Scenario, traffic: Traffic) -> Result<Costs> {
                 watch.cpu = Duration::ZERO;
             } else if at.now <= sent_by + 2 * STEP {
                 costs.raise(Cost::CpuMs, watch.cpu.as_millis() as u64);
-                if is_lone && count >= LEAST_PACKETS_FOR_MEAN {
-                    costs.raise(Cost::CpuNsPerPacket, watch.cpu.as_nanos() as u64 / count);
-                }
+                let time = (sent_by - scenario.start_of(ATTACK_BEGINS)).max(SLOT_DURATION);
+                costs.raise(Cost::CpuPercent, (100.0 * watch.cpu.div_duration_f64(time)) as u64);
             }
         }
         at.now += STEP;
@@ -208,6 +224,7 @@ impl Watch {
             self.subscription = None;
             return Ok(());
         };
+        self.most_incomplete_bytes = self.most_incomplete_bytes.max(run.pipeline.held_bytes());
         let relayed = run.pipeline.take_relayed().into_iter();
         self.relayed +=
             relayed.filter(|one| !at.scenario.chain.is_honest(one.key.slot)).count() as u64;
@@ -261,10 +278,10 @@ impl Watch {
         }
         // What the allocator gets back is what the node really held, whatever its own accounts say.
         drop((self.subscription, run.member.take()));
-        let incomplete = run.pipeline.held_bytes() as u64;
         let freed = allocation_counter::measure(|| drop(run)).bytes_current.unsigned_abs();
         costs.raise(Cost::MemoryBytes, freed);
-        costs.raise(Cost::OtherMemoryBytes, freed.saturating_sub(incomplete));
+        costs
+            .raise(Cost::OtherMemoryBytes, freed.saturating_sub(self.most_incomplete_bytes as u64));
         Ok(())
     }
 }

@@ -153,7 +153,15 @@ impl Member {
         }
         self.act(at)?;
         if self.is_ready() && !was_ready {
-            self.wiretap.check_caught_up(self.list.peers().len() - 1, sequencer)?;
+            let is_logged = |slot| {
+                let last = at.truth.blocks.get(&slot).and_then(|block| block.plan.sets.last());
+                let held = self.log.holdings(slot..slot + 1).pop().map(|(_, held)| held.ranges);
+                sequencer.has_backlog()
+                    && held
+                        .zip(last)
+                        .is_some_and(|(held, last)| held.first() == Some(&(0..last.end())))
+            };
+            self.wiretap.check_caught_up(self.list.peers().len() - 1, sequencer, is_logged)?;
         }
         Ok(())
     }

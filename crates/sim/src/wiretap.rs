@@ -90,10 +90,18 @@ impl Wiretap {
     }
 
     /// A node that turns ready has the blocks of three peers, or of all that it has not given up on.
-    pub fn check_caught_up(&self, others: usize, sequencer: &Sequencer) -> Result<()> {
+    /// A block's events may still be waiting for their turn once all of its sets are durable.
+    pub fn check_caught_up(
+        &self,
+        others: usize,
+        sequencer: &Sequencer,
+        is_logged: impl Fn(u64) -> bool,
+    ) -> Result<()> {
         ensure!(!self.first_offers.is_empty(), "ready, though no peer has answered");
-        let has_ended =
-            |&slot: &u64| !matches!(sequencer.status(slot), SlotStatus::Unseen | SlotStatus::Open);
+        let has_ended = |&slot: &u64| {
+            !matches!(sequencer.status(slot), SlotStatus::Unseen | SlotStatus::Open)
+                || is_logged(slot)
+        };
         let matched = self.first_offers.iter().filter(|(_, first)| first.iter().all(has_ended));
         let matched: BTreeSet<_> = matched.map(|(&peer, _)| peer).collect();
         ensure!(

@@ -1,0 +1,38 @@
+//! Attacks that once took a node past a bound. `cargo run --release -p keelway-sim --bin search` looks for new ones.
+
+use keelway_sim::search::{Cost, Finding};
+
+/// `least` shows that the attack still presses on its cost.
+fn assert_within_bounds(recipe: &str, cost: Cost, least: u64) {
+    let finding = Finding::new(recipe.parse().unwrap());
+    let attack = finding.describe();
+    let costs = finding.costs.unwrap_or_else(|error| panic!("{error:#}: {attack}"));
+    let excesses: Vec<_> = costs.excesses().map(|cost| (cost, costs[cost])).collect();
+    assert_eq!(excesses, [], "{attack}");
+    assert!(costs[cost] >= least, "{cost} is only {}: {attack}", costs[cost]);
+}
+
+#[test]
+fn sets_that_are_dropped_again_and_again() {
+    assert_within_bounds("38", Cost::Events, 16_384);
+}
+
+#[test]
+fn large_overlapping_sets_in_an_abandoned_slot() {
+    assert_within_bounds("36.68", Cost::Relayed, 65_536);
+}
+
+#[test]
+fn wide_sets_without_their_parity() {
+    assert_within_bounds("51", Cost::Relayed, 131_072);
+}
+
+#[test]
+fn a_conflict_in_every_set() {
+    assert_within_bounds("26", Cost::Events, 10_000);
+}
+
+#[test]
+fn a_flood_while_the_host_submits_its_block() {
+    assert_within_bounds("27", Cost::MemoryBytes, 14 << 20);
+}

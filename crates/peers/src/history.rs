@@ -9,12 +9,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 use tokio::time::Instant;
 
-/// Peers that are asked to list at one time.
-const PEERS_AT_ONCE: usize = 8;
+/// Peers whose listings are followed from the start.
+const FIRST_FOLLOWED: usize = 8;
+/// Peers that are asked at one time in the search for one that can fill a hole.
+const PEERS_AT_ONCE: usize = 64;
 /// Peers whose listings are followed. Each may be a page ahead.
 const MOST_FOLLOWED: usize = 16;
 /// A search for a peer that can fill a hole gives up after this long.
@@ -132,7 +135,7 @@ impl<S: Sources> History<S> {
         let source = |(number, peer)| Source {
             peer,
             next: slots.start,
-            is_followed: number <= PEERS_AT_ONCE,
+            is_followed: number <= FIRST_FOLLOWED,
             waste: Duration::ZERO,
         };
         let sources = peers.enumerate().map(source).collect();
@@ -257,8 +260,14 @@ impl<S: Sources> History<S> {
             }
             let ends = [self.slots.end, self.slots.end.saturating_add(NEAR_SLOTS)];
             let rest = |next| next..ends.into_iter().find(|&end| next < end).unwrap_or(u64::MAX);
-            for (number, blocks) in self.list(&behind, rest).await {
-                self.want(number, blocks);
+            let asks = behind.into_iter().map(|number| {
+                let Source { peer, next, .. } = self.sources[number];
+                ask(&self.store, number, peer, rest(next))
+            });
+            for answer in join_all(asks).await {
+                let number = answer.source;
+                let blocks = self.sources[number].take_in(answer);
+                self.want(number, blocks.unwrap_or_default());
             }
         }
     }
@@ -268,20 +277,26 @@ impl<S: Sources> History<S> {
         let may_hold = |source: &Source| {
             !source.is_followed && source.next < hole.end && source.waste < MOST_WASTE
         };
-        let (deadline, mut is_found) = (Instant::now() + SEARCH_TIME, false);
-        for batch in self.sources_where(may_hold).chunks(PEERS_AT_ONCE) {
-            for (number, blocks) in self.list(batch, |next| next.max(hole.start)..hole.end).await {
-                if self.sources[number].next < hole.end || !blocks.is_empty() {
-                    self.follow(number);
-                    self.want(number, blocks);
-                    is_found = true;
-                }
-            }
-            if is_found || Instant::now() >= deadline {
-                break;
+        let asks = self.sources_where(may_hold).into_iter().map(|number| {
+            let Source { peer, next, .. } = self.sources[number];
+            (number, peer, next.max(hole.start)..hole.end)
+        });
+        let (store, deadline) = (&self.store, Instant::now() + SEARCH_TIME);
+        let mut answers = stream::iter(asks.collect::<Vec<_>>())
+            .map(|(number, peer, slots)| ask(store, number, peer, slots))
+            .buffer_unordered(PEERS_AT_ONCE);
+        while let Some(answer) = answers.next().await.filter(|_| Instant::now() < deadline) {
+            let number = answer.source;
+            let source = &mut self.sources[number];
+            let blocks = source.take_in(answer);
+            if let Some(blocks) = blocks.filter(|it| !it.is_empty() || source.next < hole.end) {
+                drop(answers);
+                self.follow(number);
+                self.want(number, blocks);
+                return true;
             }
         }
-        is_found
+        false
     }
 
     /// Takes the place of the peer that is least use just now, if too many are followed.
@@ -304,42 +319,43 @@ impl<S: Sources> History<S> {
             self.wanted.entry(name).or_default().holders.push(holder);
         }
     }
+}
 
-    /// Asks these sources at once, and returns the blocks of those that answer. `slots` says what
-    /// to ask of a source that has listed so far.
-    async fn list(
-        &mut self,
-        numbers: &[usize],
-        slots: impl Fn(u64) -> Range<u64>,
-    ) -> Vec<(usize, Vec<BlockName>)> {
-        let began = Instant::now();
-        let ask = |&number: &usize| {
-            let slots = slots(self.sources[number].next);
-            let listing = self.store.list(self.sources[number].peer, slots.clone());
-            async move { (number, slots, listing.await, began.elapsed()) }
-        };
-        let answers = join_all(numbers.iter().map(ask)).await;
-        let mut listed = Vec::new();
-        for (number, slots, listing, time) in answers {
-            let source = &mut self.sources[number];
-            let Some(Listing { mut blocks, next }) = listing.filter(|it| it.next > slots.start)
-            else {
-                source.charge(time);
-                source.is_followed = false;
-                continue;
-            };
-            source.next = next.min(slots.end);
-            blocks.retain(|(slot, _)| (slots.start..source.next).contains(slot));
-            if next < slots.end && blocks.len() < LEAST_USEFUL_PAGE {
-                source.charge(time);
-            }
-            listed.push((number, blocks));
-        }
-        listed
-    }
+/// What came of asking a source to list.
+struct Answer {
+    source: usize,
+    slots: Range<u64>,
+    listing: Option<Listing>,
+    time: Duration,
+}
+
+async fn ask(
+    store: &impl Sources,
+    source: usize,
+    peer: Option<PublicKey>,
+    slots: Range<u64>,
+) -> Answer {
+    let began = Instant::now();
+    let listing = store.list(peer, slots.clone()).await;
+    Answer { source, slots, listing, time: began.elapsed() }
 }
 
 impl Source {
+    /// Returns the blocks that it lists, or `None` if the answer is of no use.
+    fn take_in(&mut self, Answer { slots, listing, time, .. }: Answer) -> Option<Vec<BlockName>> {
+        let Some(Listing { mut blocks, next }) = listing.filter(|it| it.next > slots.start) else {
+            self.charge(time);
+            self.is_followed = false;
+            return None;
+        };
+        self.next = next.min(slots.end);
+        blocks.retain(|(slot, _)| (slots.start..self.next).contains(slot));
+        if next < slots.end && blocks.len() < LEAST_USEFUL_PAGE {
+            self.charge(time);
+        }
+        Some(blocks)
+    }
+
     /// Counts time that a peer cost for nothing.
     fn charge(&mut self, time: Duration) {
         if self.peer.is_some() {

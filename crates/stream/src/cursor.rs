@@ -309,6 +309,20 @@ mod tests {
     }
 
     #[test]
+    fn a_cursor_of_version_0_2_0_is_owed_every_hole_once_its_log_is_gone() {
+        let mut old = Cursor::new(7);
+        old.note_ended([10..=12, 15..=16, 18..=20]);
+        let mut bytes = postcard::to_extend(&old, Vec::new()).unwrap();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let mut cursor = Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes)).unwrap();
+        cursor.leave_log();
+        cursor.note_floor(20);
+        assert_eq!(cursor.next_loss(), Some(Loss::Gap(13..=14)));
+        cursor.close_slots(13..=14);
+        assert_eq!(cursor.next_loss(), Some(Loss::Gap(17..=17)));
+    }
+
+    #[test]
     fn size_does_not_grow_with_history() {
         assert!(worn_cursor(100_000).to_string().len() < 1000);
     }

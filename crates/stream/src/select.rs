@@ -50,11 +50,7 @@ pub(crate) fn select(
     Ok(match choice {
         Choice::Skip => None,
         Choice::Give(kind) => {
-            if let Kind::Range(proto::Range { slot, .. })
-            | Kind::Abandoned(proto::Abandoned { slot, .. }) = kind
-            {
-                cursor.owe_from(slot);
-            }
+            note_links(cursor, &kind);
             Some(proto::Event { seq, unix_us, cursor: String::new(), kind: Some(kind) })
         }
         Choice::Abandon { slot, reason } => Some(abandon(cursor, slot, reason)),
@@ -91,7 +87,21 @@ fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
     unnumbered(cursor, Kind::Abandoned(abandoned))
 }
 
-fn unnumbered(cursor: &Cursor, kind: Kind) -> proto::Event {
+/// Notes what an event that the consumer gets says of the slots that it is owed.
+fn note_links(cursor: &mut Cursor, kind: &Kind) {
+    match kind {
+        Kind::Range(range) => cursor.owe_from(range.slot),
+        Kind::Block(block) if *block.parent_id != Root::default() => {
+            cursor.note_parent(block.parent_slot);
+        }
+        Kind::Abandoned(abandoned) => cursor.note_unknown_parent(abandoned.slot),
+        Kind::Gap(gap) => cursor.note_unknown_parent(gap.first_slot),
+        _ => {}
+    }
+}
+
+fn unnumbered(cursor: &mut Cursor, kind: Kind) -> proto::Event {
+    note_links(cursor, &kind);
     proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
 }
 
@@ -184,9 +194,6 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                 Some(at) if at.is_before(end) => return Ok(Choice::Abandon { slot, reason: LOST }),
                 Some(_) => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
             }
-            if parent_id != Root::default() {
-                cursor.note_parent(parent_slot);
-            }
             Kind::Block(proto::Block {
                 slot,
                 id: bytes_of(id),
@@ -229,7 +236,6 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                 return Ok(Choice::Skip);
             };
             cursor.note_ended([slots.clone()]);
-            cursor.owe_from(*slots.start());
             gap(&slots)
         }
     }))

@@ -28,6 +28,8 @@ use crate::message::{Answer, Call, MAX_REQUEST_INDICES, Request};
 use crate::repair::{Leaders, PATIENCE};
 
 const PEERS_AT_ONCE: usize = 8;
+/// Each peer that lacks the next set makes room for two, up to this. So 2,500 distant ones take 16 s.
+const MOST_PEERS_AT_ONCE: usize = 64;
 /// Of the peers that say that they hold a block, one gets this long alone. A small block then comes once.
 const HEAD_START: Duration = Duration::from_millis(250);
 /// A fetch that adds no set for this long gives up, even if some peers are still untried.
@@ -143,17 +145,22 @@ impl<H: Host> Search<'_, H> {
                 visits.extend(waiting.remove(next).map(|candidate| self.visit(candidate)));
             }
             tokio::select! {
-                biased;
-                () = self.draft.moved_on_from(progress) => {
-                    (progress, deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
-                }
-                () = sleep_until(deadline) => return,
-                () = sleep_until(not_before + HEAD_START), if at_once == 1 => at_once = PEERS_AT_ONCE,
-                visited = visits.next() => match visited {
-                    Some(candidate) => waiting.push_back(candidate),
-                    None => return,
-                },
+                           biased;
+                           () = self.draft.moved_on_from(progress) => {
+                               (progress, deadline) = (self.draft.progress(), Instant::now() + SEARCH_TIME);
+                               at_once = at_once.min(PEERS_AT_ONCE);
+                           }
+                           () = sleep_until(deadline) => return,
+                           () = sleep_until(not_before + HEAD_START), if at_once < PEERS_AT_ONCE => at_once = PEERS_AT_ONCE,
+                           visited = visits.next() => match visited {
+                               Some(candidate) => {
+            at_once += usize::from(candidate.tried_for == Some(root));
+            at_once = at_once.min(MOST_PEERS_AT_ONCE);
+            waiting.push_back(candidate);
             }
+                               None => return,
+                           },
+                       }
         }
     }
 
@@ -213,7 +220,7 @@ impl<H: Host> Search<'_, H> {
             self.service.count(Counter::SentBytes, sender.send(&call).await?);
             // Even a set of one index is shorter, as an image, than a parity fragment.
             let needed = receiver.next_size().await?.div_ceil(PARITY_BYTES) as u32;
-            let excess = needed.saturating_sub(OWN_INDICES + extra + OVERSHOOT);
+            let excess = needed.saturating_sub(indices + OVERSHOOT);
             let room = self.spare_indices.try_acquire_many(excess).map_err(io::Error::other)?;
             io::Result::Ok((receiver.receive().await?, room))
         };

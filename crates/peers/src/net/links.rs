@@ -16,7 +16,9 @@ use crate::message::{Call, Reply};
 use crate::repair::PATIENCE;
 
 /// Connections that are in use or idle.
-const MOST_LINKS: usize = 24;
+const MOST_LINKS: usize = 96;
+/// Those that a history follows, and those of one fetch.
+const MOST_IDLE: usize = 24;
 /// The peer may well have closed an older one.
 const LONGEST_IDLE: Duration = Duration::from_secs(5);
 
@@ -57,7 +59,7 @@ impl Links {
         let mut idle = self.idle.lock();
         idle.retain(|(_, since, _)| since.elapsed() < LONGEST_IDLE);
         let found = idle.iter().rposition(|(to, ..)| *to == peer).and_then(|at| idle.remove(at));
-        let excess = idle.len().saturating_sub(self.all.available_permits());
+        let excess = idle.len().saturating_sub(self.all.available_permits().min(MOST_IDLE));
         idle.drain(..excess);
         found.map(|(.., link)| link)
     }

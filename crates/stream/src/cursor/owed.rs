@@ -14,13 +14,15 @@ use crate::runs::{self, Runs};
 
 /// A third of a default window's leaders could name 56. The log answers each with a block or a gap.
 const MOST_MISSING_PARENTS: usize = 128;
+/// A log that has given no block and no gap for a missing parent in two hours takes it for skipped.
+const LONGEST_WAIT_SLOTS: u64 = 18_000;
 
 /// The part of a cursor that version 0.2.0 did not write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Owed {
     /// The consumer's start slot, or the lowest that it was given since.
     from_slot: Option<u64>,
-    /// Slots that one of its blocks names as its parent, and that have not ended for it.
+    /// Slots that have not ended for it, and are or may be the parent of one that has.
     #[serde(with = "runs")]
     pub(super) missing_parents: Runs,
     /// Slots that the log will not give. It is yet to be told of those that have not ended for it.
@@ -70,9 +72,19 @@ impl Cursor {
             self.owed.missing_parents.insert(slot..=slot);
         }
         let missing = &mut self.owed.missing_parents;
-        if let Some(highest) = missing.last().filter(|_| missing.len() > MOST_MISSING_PARENTS) {
-            missing.remove(highest.clone());
+        while let Some(lowest) = missing.first().cloned()
+            && (missing.len() > MOST_MISSING_PARENTS
+                || slot.saturating_sub(*lowest.end()) > LONGEST_WAIT_SLOTS)
+        {
+            missing.remove(lowest);
         }
+    }
+
+    /// Notes that slots from this one on ended without a block, so nothing shows that a hole just
+    /// below them was skipped.
+    pub(crate) fn note_unknown_parent(&mut self, slot: u64) {
+        self.owe_from(slot);
+        self.note_parent(slot.saturating_sub(1));
     }
 
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across

@@ -1,6 +1,7 @@
 //! Subscriptions over logs that the production pipeline wrote.
 
 mod changed_log;
+mod gaps;
 mod no_skips;
 mod rereading;
 mod rig;

@@ -30,9 +30,13 @@ pub struct TestBlock {
 
 /// A block with one set of `k` data fragments for each `(k, filling)`. Equal prefixes give equal sets.
 pub fn block_of(slot: u64, sets: &[(u8, u8)]) -> TestBlock {
-    // Parents are in no test, so that no block is held against another.
+    // Slot 0 is in no test, so that no block is held against another.
+    child_of((0, [9; 32]), slot, sets)
+}
+
+pub fn child_of((parent, parent_id): (u64, [u8; 32]), slot: u64, sets: &[(u8, u8)]) -> TestBlock {
     let plan =
-        BlockPlan { chain_version: CHAIN, slot, parent_offset: slot as u16, parent_id: [9; 32] };
+        BlockPlan { chain_version: CHAIN, slot, parent_offset: (slot - parent) as u16, parent_id };
     let (mut encoder, leader) = (BlockEncoder::new(plan), leader());
     let mut block = TestBlock { sets: Vec::new(), bytes: Vec::new() };
     for (nth, &(k, filling)) in sets.iter().enumerate() {
@@ -135,7 +139,10 @@ impl TestNode {
     }
 
     pub fn expire_below(&mut self, slot: u64) {
-        let window = Window { expire_below: slot, ..Window::EVERYTHING };
+        self.tick(Window { expire_below: slot, ..Window::EVERYTHING });
+    }
+
+    pub fn tick(&mut self, window: Window) {
         self.pipeline.as_mut().unwrap().books.tick(window, self.now);
         self.commit();
     }

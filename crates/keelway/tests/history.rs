@@ -1,0 +1,221 @@
+//! `keelway history` and `keelway tail --fill` on a new node, whose peer has the old blocks.
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_client::{Client, Event, Events, Kind, Refusal, Start};
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+use support::member::{Node, own_address, until};
+use support::{keelway, leader};
+
+const WINDOW: &str = "--window-behind 20";
+const TIP: u64 = 500;
+
+/// Blocks of three sets, each the child of the one before.
+struct Chain(BTreeMap<u64, (Vec<u8>, Vec<EncodedSet>)>);
+
+impl Chain {
+    fn signed_by(leader: &Keypair, slots: impl IntoIterator<Item = u64>) -> Self {
+        let (mut parent, shape) = ((0, [0; 32]), Shape { k: 8, m: 8 });
+        let link = |slot: u64| {
+            let (parent_offset, parent_id) = ((slot - parent.0) as u16, parent.1);
+            let plan = BlockPlan { chain_version: 7, slot, parent_offset, parent_id };
+            let bytes: Vec<u8> = (0..20_000).map(|at| (at * slot % 251) as u8).collect();
+            let sets: Vec<_> = BlockEncoder::new(plan).finish(leader, shape, &bytes).collect();
+            parent = (slot, sets[sets.len() - 1].root);
+            (slot, (bytes, sets))
+        };
+        Self(slots.into_iter().map(link).collect())
+    }
+
+    /// Hands a node these blocks, moving its tip along, and waits for each.
+    async fn lead(&self, client: &Client, slots: impl IntoIterator<Item = u64>) {
+        let mut events = client.subscribe(Start::Live);
+        events.next_batch().await.unwrap();
+        for (slot, (_, sets)) in slots.into_iter().filter_map(|slot| self.0.get_key_value(&slot)) {
+            client.set_tip(Some(*slot)).await.unwrap();
+            submit(client, sets).await;
+            events_through(&mut events, *slot).await;
+        }
+    }
+}
+
+async fn submit(client: &Client, sets: &[EncodedSet]) {
+    let fragments = sets.iter().flat_map(|set| set.fragments.clone()).map(Bytes::from);
+    client.submit_fragments(&fragments.collect::<Vec<_>>()).await.unwrap();
+}
+
+async fn next(events: &mut Events) -> Event {
+    tokio::time::timeout(Duration::from_secs(60), events.next()).await.unwrap().unwrap()
+}
+
+/// The ranges, blocks, gaps and verdicts up to this slot's block.
+async fn events_through(events: &mut Events, slot: u64) -> Vec<Event> {
+    let mut all: Vec<Event> = Vec::new();
+    while !all.last().is_some_and(|it| matches!(&it.kind, Some(Kind::Block(b)) if b.slot == slot)) {
+        all.extend(
+            Some(next(events).await)
+                .filter(|it| it.kind != Some(Kind::Restart(Default::default()))),
+        );
+    }
+    all
+}
+
+/// The events without what differs from one log to another.
+fn contents(events: &[Event]) -> Vec<Kind> {
+    let mut kinds: Vec<_> = events.iter().filter_map(|event| event.kind.clone()).collect();
+    for kind in &mut kinds {
+        if let Kind::Range(range) = kind {
+            range.ready_unix_us = 0;
+        }
+    }
+    kinds
+}
+
+struct Pair {
+    folder: tempfile::TempDir,
+    old: Node,
+    new: Node,
+}
+
+/// Node `old` is filled alone, under its own schedule. Then `new` joins it, long after those slots.
+async fn pair(
+    address: u8,
+    old_leader: &Keypair,
+    fill: impl AsyncFnOnce(&Client),
+    more: &str,
+) -> Pair {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path();
+    let write_schedule = |leader: &Keypair| {
+        let leaders = (0..=TIP).map(|slot| (slot, leader.public()));
+        Schedule::from_leaders(leaders).write_file(path.join("schedule.json")).unwrap();
+    };
+    write_schedule(old_leader);
+    let addresses = [own_address(address), own_address(address + 1)];
+    fill(&Node::start(path, "old", addresses[0], 1, WINDOW).await.client).await;
+
+    write_schedule(&leader());
+    let mut list = String::new();
+    for (name, address) in ["old", "new"].iter().zip(addresses) {
+        let key = Keypair::generate();
+        key.write_new(&path.join(format!("{name}.json"))).unwrap();
+        list += &format!("{} {address} 1\n", key.public());
+    }
+    std::fs::write(path.join("peers"), list).unwrap();
+    let flags = |name| format!("{WINDOW} --peers peers --identity {name}.json");
+    let old = Node::start(path, "old", addresses[0], TIP, &flags("old")).await;
+    let new =
+        Node::start(path, "new", addresses[1], TIP, &format!("{} {more}", flags("new"))).await;
+    for node in [&old, &new] {
+        until(async || node.client.status().await.unwrap().ready).await;
+    }
+    Pair { folder, old, new }
+}
+
+/// The exit code and lines of `keelway history` on the new node.
+fn history(folder: &Path, words: &str) -> (i32, Vec<Value>) {
+    let words = format!("history {words} --data-dir new --json");
+    let output = keelway(folder, words.split(' ')).output().unwrap();
+    let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    (output.status.code().unwrap(), lines.map(Result::unwrap).collect())
+}
+
+#[tokio::test]
+async fn history_gives_a_new_node_its_peers_old_blocks_and_names_what_is_missing() {
+    let chain = Chain::signed_by(&leader(), (1..=100).filter(|slot| slot % 10 != 5));
+    let fill = async |old: &Client| chain.lead(old, (1..=79).chain(90..=100)).await;
+    let Pair { folder, new, old: _old } = pair(1, &leader(), fill, "").await;
+    let (folder, events_before) =
+        (folder.path(), new.client.status().await.unwrap().log.unwrap().next_seq);
+
+    let (code, lines) = history(folder, "3 75 --out blocks");
+    assert_eq!((code, lines.len()), (0, chain.0.range(3..=75).count()));
+    for (line, (slot, (bytes, _))) in lines.iter().zip(chain.0.range(3..)) {
+        assert_eq!((&line["event"], &line["slot"]), (&"block".into(), &(*slot).into()));
+        assert_eq!(line["sha256"], hex::encode(Sha256::digest(bytes)));
+        assert!(std::fs::read(folder.join(format!("blocks/{slot}.block"))).unwrap() == *bytes);
+    }
+
+    let (code, lines) = history(folder, "79 90");
+    let [before, gap, after] = &lines[..] else { panic!("{lines:?}") };
+    assert_eq!((code, &before["slot"], &after["slot"]), (1, &79.into(), &90.into()));
+    assert_eq!(
+        (&gap["event"], &gap["first_slot"], &gap["last_slot"]),
+        (&"gap".into(), &80.into(), &89.into())
+    );
+    assert_eq!((&gap["id"], &gap["reason"]), (&after["parent_id"], &"not_found".into()));
+    assert_eq!(history(folder, "9999 10000").1[0]["reason"], "unscheduled");
+    assert_eq!(history(folder, "5 4"), (2, Vec::new()));
+    assert_eq!(new.client.status().await.unwrap().log.unwrap().next_seq, events_before);
+}
+
+#[tokio::test]
+async fn a_peers_blocks_that_the_scheduled_leader_did_not_sign_are_never_given() {
+    let impostor = Keypair::from_seed([2; 32]);
+    let chain = Chain::signed_by(&impostor, 1..=5);
+    let pair = pair(3, &impostor, async |old: &Client| chain.lead(old, 1..=5).await, "").await;
+    let (code, lines) = history(pair.folder.path(), "1 4");
+    assert_eq!((code, lines.len(), &lines[0]["event"]), (1, 1, &"gap".into()));
+    assert!(pair.old.client.history(1, 4).await.unwrap().next().await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_client_that_fills_gaps_gets_the_events_of_the_old_log_from_any_cursor() {
+    let chain = Chain::signed_by(&leader(), (1..=6).chain(9..=12));
+    let mut expected = Vec::new();
+    let fill = async |old: &Client| {
+        chain.lead(old, 1..=12).await;
+        expected = events_through(&mut old.subscribe(Start::Oldest), 12).await;
+    };
+    let pair = pair(5, &leader(), fill, "").await;
+    let client = &pair.new.client;
+    let mut plain = client.subscribe(Start::Slot(1));
+    let Some(Kind::Gap(gap)) = next(&mut plain).await.kind else { panic!() };
+    assert!(gap.first_slot == 1 && gap.last_slot > 12, "{gap:?}");
+
+    let filled = events_through(&mut client.subscribe(Start::Slot(1)).fill_gaps(), 12).await;
+    assert!(contents(&filled) == contents(&expected));
+    // The first cursors are the fill's own. The others are another node's, and mostly in mid-block.
+    for events in [&filled, &expected] {
+        for (seen, event) in (1..).zip(&events[..events.len() - 1]).step_by(3) {
+            let mut resumed = client.subscribe(Start::Cursor(event.cursor.clone())).fill_gaps();
+            assert!(
+                contents(&events_through(&mut resumed, 12).await) == contents(&expected[seen..]),
+                "{seen}"
+            );
+        }
+    }
+    let mut rest =
+        client.subscribe(Start::Cursor(filled[filled.len() - 1].cursor.clone())).fill_gaps();
+    assert!(matches!(next(&mut rest).await.kind, Some(Kind::Gap(rest)) if rest.first_slot == 13));
+    let changed = Start::Cursor(filled[0].cursor.replacen(".1.", ".2.", 1));
+    let refused = client.subscribe(changed).next().await;
+    assert!(matches!(refused, Err(keelway_client::Error::Refused(Refusal::BadCursor(_)))));
+}
+
+#[tokio::test]
+async fn a_client_that_fills_gaps_gets_what_its_node_has_trimmed() {
+    let chain = Chain::signed_by(&leader(), TIP - 120..=TIP);
+    let pair = pair(7, &leader(), async |_: &Client| {}, "--log-limit 1MiB").await;
+    let (old, new) = (&pair.old.client, &pair.new.client);
+    for slot in TIP - 120..=TIP {
+        for client in [old, new] {
+            client.set_tip(Some(slot)).await.unwrap();
+        }
+        submit(old, &chain.0[&slot].1).await;
+        until(async || new.status().await.unwrap().last_block_slot == Some(slot)).await;
+    }
+    let start = || Start::Slot(TIP - 120);
+    let refused = new.subscribe(start()).next().await;
+    assert!(matches!(refused, Err(keelway_client::Error::Refused(Refusal::TooOld { .. }))));
+    let expected = events_through(&mut old.subscribe(start()), TIP).await;
+    let filled = events_through(&mut new.subscribe(start()).fill_gaps(), TIP).await;
+    assert!(contents(&filled) == contents(&expected));
+}

@@ -1,0 +1,159 @@
+//! Each consumer's own gaps: for the slots that it is owed and that its log will never give.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use keelway_log::SimDisk;
+use keelway_reassembly::Window;
+use keelway_stream::{Start, Subscription};
+
+use crate::rig::*;
+
+/// Blocks of two sets, each the child of the one before.
+struct Chain(BTreeMap<u64, TestBlock>);
+
+impl Chain {
+    fn of(slots: impl IntoIterator<Item = u64>) -> Self {
+        let mut parent = (0, [0; 32]);
+        let link = |slot| {
+            let block = child_of(parent, slot, &[(1, 0); 2]);
+            parent = (slot, block.sets[1].root);
+            (slot, block)
+        };
+        Self(slots.into_iter().map(link).collect())
+    }
+
+    fn send(&self, node: &mut TestNode, slots: RangeInclusive<u64>) {
+        self.0.range(slots).for_each(|(_, block)| node.send(&block.sets));
+    }
+
+    /// A new log that has these slots, and has given up on all before them.
+    fn after_a_wipe(&self, node: &mut TestNode, slots: RangeInclusive<u64>) {
+        node.restart(SimDisk::wipe);
+        self.send(node, slots.clone());
+        give_up_below(node, *slots.start());
+    }
+}
+
+fn give_up_below(node: &mut TestNode, first: u64) {
+    node.tick(Window { first, gap_below: first, ..Window::EVERYTHING });
+}
+
+/// Resumes from its cursor after every event.
+fn step_through(consumer: &mut Consumer, node: &TestNode) {
+    while let Some(event) = node.read(&consumer.start).unwrap().first() {
+        consumer.take(event);
+    }
+}
+
+fn with_slots(chain: &Chain, slots: &[RangeInclusive<u64>]) -> (TestNode, Consumer) {
+    let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+    slots.iter().for_each(|slots| chain.send(&mut node, slots.clone()));
+    consumer.catch_up(&node);
+    (node, consumer)
+}
+
+#[test]
+fn a_wiped_log_names_what_it_skips_and_that_is_final() {
+    let chain = Chain::of(1..40);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=9]);
+    node.send(&chain.0[&12].sets[..1]);
+    consumer.catch_up(&node);
+    chain.after_a_wipe(&mut node, 30..=35);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [10..=11, 13..=29]);
+    assert_eq!(consumer.ended[&12], Err("lost".into()));
+
+    // The same log after all, and then another that has every slot.
+    chain.send(&mut node, 25..=26);
+    step_through(&mut consumer, &node);
+    chain.after_a_wipe(&mut node, 1..=39);
+    step_through(&mut consumer, &node);
+    assert!(consumer.ended.into_keys().eq((1..=9).chain([12]).chain(30..=39)));
+}
+
+#[test]
+fn a_start_slot_older_than_the_log_gets_a_gap_first_and_no_other_start_gets_one() {
+    let (chain, mut node) = (Chain::of(1..40), TestNode::new(ROOMY_BYTES));
+    chain.after_a_wipe(&mut node, 30..=35);
+    let gaps_from = |start| {
+        let mut consumer = Consumer { start, ..Consumer::default() };
+        node.read(&consumer.start).unwrap().iter().take(1).for_each(|first| consumer.take(first));
+        let gaps = consumer.gaps.clone();
+        consumer.catch_up(&node);
+        assert_eq!(gaps, consumer.gaps);
+        gaps
+    };
+    assert_eq!([Start::Slot(0), Start::Slot(29)].map(gaps_from), [[0..=29], [29..=29]]);
+    assert_eq!([Start::Slot(30), Start::Oldest, Start::Live].map(gaps_from), [[], [], []]);
+}
+
+#[test]
+fn an_open_subscription_gets_its_gap_when_the_log_gives_up_and_no_sooner() {
+    let (chain, mut node) = (Chain::of(1..40), TestNode::new(ROOMY_BYTES));
+    let mut consumer = Consumer::default();
+    let mut subscription = Subscription::open(node.log(), &Start::Slot(20)).unwrap();
+    let mut gaps = || {
+        drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+        consumer.gaps.clone()
+    };
+    chain.send(&mut node, 30..=35);
+    assert_eq!(gaps(), []);
+    chain.send(&mut node, 27..=29);
+    give_up_below(&mut node, 27);
+    assert_eq!(gaps(), [20..=26]);
+}
+
+#[test]
+fn skipped_slots_are_no_gap_while_the_chain_is_whole() {
+    let chain = Chain::of((1..40).filter(|slot| slot % 4 != 0));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=30]);
+    chain.after_a_wipe(&mut node, 27..=39);
+    step_through(&mut consumer, &node);
+    assert_eq!((consumer.gaps.len(), consumer.ended.len()), (0, chain.0.len()));
+}
+
+#[test]
+fn a_slot_that_the_old_log_still_waited_for_is_named_however_many_holes_came_since() {
+    let chain = Chain::of((1..600).step_by(2));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=9, 21..=501]);
+    chain.after_a_wipe(&mut node, 502..=511);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [10..=19]);
+}
+
+#[test]
+fn a_hole_below_an_abandoned_slot_is_named() {
+    let chain = Chain::of(1..20);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 8..=12]);
+    node.send(&chain.0[&7].sets[1..]);
+    node.tick(Window { expire_below: 8, ..Window::EVERYTHING });
+    consumer.catch_up(&node);
+    assert!(consumer.gaps.is_empty() && consumer.ended[&7].is_err());
+    chain.after_a_wipe(&mut node, 11..=15);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [5..=6]);
+}
+
+#[test]
+fn a_rolled_back_logs_gap_leaves_out_what_the_consumer_has() {
+    let chain = Chain::of(1..40);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=5]);
+    let copy = node.disk.snapshot();
+    [6..=10, 14..=15].into_iter().for_each(|slots| chain.send(&mut node, slots));
+    node.send(&chain.0[&20].sets[..1]);
+    consumer.catch_up(&node);
+
+    node.restart(|disk| disk.rollback(&copy));
+    chain.send(&mut node, 30..=31);
+    give_up_below(&mut node, 30);
+    let mut newcomer = Consumer::default();
+    newcomer.catch_up(&node);
+    step_through(&mut consumer, &node);
+    assert_eq!(newcomer.gaps, [6..=29]);
+    assert_eq!(consumer.gaps, [11..=13, 16..=19, 21..=29]);
+
+    chain.after_a_wipe(&mut node, 1..=32);
+    newcomer.catch_up(&node);
+    assert!(newcomer.ended.into_keys().eq((1..=5).chain(30..=32)));
+}

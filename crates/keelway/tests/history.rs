@@ -105,7 +105,7 @@ async fn pair(
     let mut list = String::new();
     for (name, address) in ["old", "new"].iter().zip(addresses) {
         let key = Keypair::generate();
-        key.write_new(&path.join(format!("{name}.json"))).unwrap();
+        key.write_new(path.join(format!("{name}.json"))).unwrap();
         list += &format!("{} {address} 1\n", key.public());
     }
     std::fs::write(path.join("peers"), list).unwrap();

@@ -68,11 +68,13 @@ fn every_held_slot_is_listed_whatever_the_order_of_logging_and_the_holes_forgott
     let mut bare = BareLog::new();
     let late = 1000..1100;
     let early = (0..2000).filter(|slot| !late.contains(slot));
-    // So many holes that checkpoints forget the oldest, and with them the wide one.
+    // So many holes that checkpoints forget some.
     let logged: Vec<u64> =
         early.chain(late.clone()).chain((FAR..FAR + 10_000).step_by(2)).collect();
     logged.chunks(50).for_each(|slots| bare.add_segment(slots.iter().copied()));
-    assert!(bare.state.sequencer.closed.contains(FAR / 2));
+    // Version 0.2.0 forgot the oldest, however wide.
+    bare.state.sequencer.closed.insert_run(2000..FAR);
+    bare.add_segment([]);
 
     let (archive, mut expected) = (Archive::new(bare.log.reader()), logged);
     expected.sort_unstable();

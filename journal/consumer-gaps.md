@@ -29,7 +29,7 @@ A cursor's holes are skipped slots or missed ones, and it could not tell which.
 - So a consumer whose chain is whole across the floor gets no gap, and one whose chain is broken gets all its holes up to the break.
 
 The first version took "broken" from blocks' parents alone. The simulator failed it in seeds 13, 137 and 190: the hole lay just under an abandoned
-slot, whose parent is unknown. Now an `abandoned` or a `gap` also marks the slot below it. Of seeds 0 to 299, nine had silent holes before that and three after.
+slot, whose parent is unknown. Now an `abandoned` or a `gap` also marks the slot below it. Of seeds 0 to 299, ten had silent holes before that and three after.
 One of those three was traced, and its hole was above the floor, where the log answers.
 
 A hole with a missing parent is never forgotten to keep the cursor small. Otherwise an outage that is still being filled would count as delivered

@@ -18,6 +18,9 @@ const FAULT_MARGIN_US: u64 = 1_000_000;
 /// A node is live if it lacks no block whose slot ended longer ago than this.
 const LIVE_LAG_US: u64 = 200_000;
 
+/// A default window, less 4 s for the nodes to find each other again.
+const SLOTS_TO_COMPARE: u64 = 140;
+
 /// Everything recorded about a test so far.
 pub struct Tally {
     pub(super) plan: Plan,
@@ -258,10 +261,15 @@ impl Tally {
             && micros(start) < disturbance.span_us.end + FAULT_MARGIN_US
     }
 
-    /// One version of a split block goes only to the even nodes, and the other to the odd ones.
+    /// One version of a split block goes only to the even nodes, and the other to the odd ones. Across a
+    /// partition the halves compare them later, if the slot is still in the window.
     fn half_was_down(&self, slot: u64) -> bool {
+        let expires_us = micros(self.plan.slot_start(slot + SLOTS_TO_COMPARE));
+        let hides = |it: &&Disturbance| {
+            it.kind != Some(FaultKind::Partition) || it.span_us.end > expires_us
+        };
         let was_down = |node: &NodeTally| {
-            (node.disturbances.iter().filter(|it| it.kind != Some(FaultKind::Partition)))
+            (node.disturbances.iter().filter(hides))
                 .any(|disturbance| self.was_sent_during(slot, disturbance))
         };
         (0..2).any(|first| self.nodes.iter().skip(first).step_by(2).all(was_down))

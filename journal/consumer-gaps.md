@@ -32,6 +32,9 @@ The first version took "broken" from blocks' parents alone. The simulator failed
 slot, whose parent is unknown. Now an `abandoned` or a `gap` also marks the slot below it. Of seeds 0 to 299, ten had silent holes before that and three after.
 One of those three was traced, and its hole was above the floor, where the log answers.
 
+Seeds 2819, 3819 and 3921 showed one more: a parent above the new log's floor, whose child only the old log had. The new log has no reason to name it, so the
+subscription does, once it has left the window.
+
 A hole with a missing parent is never forgotten to keep the cursor small. Otherwise an outage that is still being filled would count as delivered
 after 95 newer holes. The parts are bounded at 128 marks and two hours.
 

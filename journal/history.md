@@ -48,12 +48,14 @@ restart, had a 256 MiB limit, and read one epoch's schedule.
 | Log | From exec to a consumer's first batch, 5 runs | Peak memory |
 | --- | --- | --- |
 | 1,000,000 slots of one small set, 1.1 GB | 0.23 to 0.37 s | 31 MiB; 95 MiB after a history of 100,000 slots |
-| 1,000,000 files, as 33 TB would have | 0.90 to 1.60 s | 20 to 21 MiB |
+| 1,000,000 files, as 33 TB would have | 0.72 to 0.90 s | 20 to 21 MiB |
 
 One old slot took 20 ms at the median and 53 ms at most, in 200 tries. The history of 100,000 slots took 196 s, with the bench at low priority; one of 30,000 slots had taken 18 s.
 
 The number of slots never mattered, since checkpoints are bounded. The number of files did: a start took a `stat`, a string and a map entry for each. That version was not timed.
 It now reads only names, and measures the older files in the background. Until then they count as empty, which can only delay trimming. Guessing their size could trim too much,
 and a stored list of sizes would be one more thing to keep right across a crash. Larger segments would slow every restart, which reads the newest one whole.
+
+The first runs of that case were wrong. Its sparse files had full size, and a node keeps its log within its disk, so it was trimming them between restarts.
 
 What is left is reading the folder. A cold cache was not timed, and will be slower.

@@ -7,7 +7,7 @@
 //!
 //! `slots` has a node log that many small blocks, with one slot in twenty skipped: about 1 GB in DIR.
 //! `segments` makes the folder of a log that has as many files, which at full load is 33 TB. Only its
-//! first and last are real, and the rest are sparse, so it times the start alone.
+//! first and last are real, and the rest are small and sparse, so it times the start alone.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -30,7 +30,8 @@ const RESTARTS: usize = 5;
 const LOOK_UPS: usize = 200;
 const SLOTS_PER_SUBMISSION: usize = 128;
 const EPOCH_SLOTS: u64 = 432_000;
-const FULL_SEGMENT_BYTES: u64 = 32 << 20;
+/// A node keeps its log within its disk, and would trim files of full size.
+const STAND_IN_BYTES: u64 = 8 << 10;
 
 fn leader() -> Keypair {
     Keypair::from_seed([1; 32])
@@ -161,7 +162,7 @@ fn make_segments(folder: &Path, count: u64) -> Result<()> {
     let mut log = Log::open(Arc::new(disk.clone()), options)?;
     let checkpoint = Bytes::from(borsh::to_vec(&Checkpoint::default())?);
     for segment in 0..count {
-        File::create(folder.join(format!("{segment:010}.segment")))?.set_len(FULL_SEGMENT_BYTES)?;
+        File::create(folder.join(format!("{segment:010}.segment")))?.set_len(STAND_IN_BYTES)?;
         log.start_segment(checkpoint.clone());
         log.append(&Record::Stopped.encode(), Bytes::new());
         log.commit()?;

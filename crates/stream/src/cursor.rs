@@ -226,7 +226,7 @@ impl Cursor {
     /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.
     pub(crate) fn leave_log(&mut self) {
         self.closed.extend(std::mem::take(&mut self.ended));
-        self.suspect_holes_without_links();
+        self.orphan_missing_parents();
         runs::fill_lowest_holes(&mut self.closed, &self.owed.missing_parents);
         for position in self.open.values_mut() {
             position.orphaned = true;

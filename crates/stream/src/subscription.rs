@@ -167,6 +167,7 @@ impl Subscription {
             }
             match self.lookahead.refill(log, &self.cursor) {
                 Ok(true) => {}
+                Ok(false) if self.cursor.expire_orphaned_parents(self.expired_below_slot) => {}
                 Ok(false) => {
                     self.abandon_expired_orphans(batch);
                     return Ok(true);

@@ -25,6 +25,9 @@ pub(crate) struct Owed {
     /// Slots that have not ended for it, and are or may be the parent of one that has.
     #[serde(with = "runs")]
     pub(super) missing_parents: Runs,
+    /// Those of them that an earlier log named. This one may never see their children.
+    #[serde(with = "runs")]
+    orphaned_parents: Runs,
     /// Slots that the log will not give. It is yet to be told of those that have not ended for it.
     #[serde(with = "runs")]
     unavailable: Runs,
@@ -56,14 +59,31 @@ impl Cursor {
         self.owed.lacks_parent_links = true;
     }
 
-    /// For a change of log, after which nobody else knows what such a cursor was waiting for.
-    pub(super) fn suspect_holes_without_links(&mut self) {
+    /// For a change of log, after which only the cursor knows what the consumer is waiting for.
+    pub(super) fn orphan_missing_parents(&mut self) {
         if std::mem::take(&mut self.owed.lacks_parent_links)
             && let (Some(first), Some(newest)) = (self.owed.from_slot, self.closed.last())
         {
             let holes = self.holes_in(first..=*newest.end());
             self.owed.missing_parents.extend(holes.last().map(|hole| *hole.end()..=*hole.end()));
         }
+        self.owed.orphaned_parents = self.owed.missing_parents.clone();
+    }
+
+    /// Gives up on the orphaned parents that the log no longer takes, and on the holes below them.
+    /// Returns whether there is anything to tell.
+    pub(crate) fn expire_orphaned_parents(&mut self, below: u64) -> bool {
+        let Some(last) = below.checked_sub(1) else { return false };
+        let Owed { from_slot, missing_parents, orphaned_parents, unavailable, .. } = &mut self.owed;
+        if orphaned_parents.overlaps(&(0..=last)) {
+            let still_missing = orphaned_parents.intersection(missing_parents);
+            let expired = still_missing.filter(|run| *run.start() <= last);
+            let highest = expired.map(|run| last.min(*run.end())).max();
+            let slots = from_slot.zip(highest).map(|(first, highest)| first..=highest);
+            unavailable.extend(slots.filter(|slots| !slots.is_empty()));
+            orphaned_parents.remove(0..=last);
+        }
+        self.next_loss().is_some()
     }
 
     /// Notes the parent of a block that the consumer was given.

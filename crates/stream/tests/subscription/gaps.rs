@@ -157,3 +157,16 @@ fn a_rolled_back_logs_gap_leaves_out_what_the_consumer_has() {
     newcomer.catch_up(&node);
     assert!(newcomer.ended.into_keys().eq((1..=5).chain(30..=32)));
 }
+
+#[test]
+fn a_parent_that_only_the_old_log_named_is_a_gap_once_it_leaves_the_window() {
+    let chain = Chain::of(1..20);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 7..=7]);
+    chain.after_a_wipe(&mut node, 3..=4);
+    let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+    subscription.expire_below(6);
+    assert_eq!(drain(&mut subscription).unwrap(), []);
+    subscription.expire_below(7);
+    drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    assert_eq!(consumer.gaps, [5..=6]);
+}

@@ -6,7 +6,7 @@
 //! A missed block's own parent is unknown, and a liar's slot or a fork may lie above it. So its gap
 //! takes in every unseen slot down to the next long run of seen ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::time::Duration;
@@ -60,8 +60,9 @@ pub struct Missed {
     pub gaps: SlotSet,
     /// Slots that a delivered block descends from, and that have no undisputed block here.
     ancestors: BTreeMap<u64, Link>,
-    /// The latest slots that were abandoned or had a conflict.
-    unsound: BTreeSet<u64>,
+    /// The latest slots that were abandoned or had a conflict, each with its parent if that is known.
+    /// A descendant's block may come only after they are closed.
+    unsound: BTreeMap<u64, Option<u64>>,
     host: HostSlots,
     host_unix_us: u64,
 }
@@ -179,6 +180,10 @@ impl Sequencer {
             Record::Host { slots, unix_us } => {
                 (self.missed.host, self.missed.host_unix_us) = (slots, unix_us);
             }
+            Record::Closed { slot } if self.slots.contains_key(&slot) => {
+                let parent = self.sole_parent(slot);
+                self.missed.unsound.entry(slot).and_modify(|known| *known = parent);
+            }
             Record::GivenUp { start, end } => self.missed.gaps.insert_run(start..end),
             Record::Event { event, .. } if event.slot().is_some_and(|it| !self.is_closed(it)) => {
                 self.note_links_of_event(event);
@@ -202,7 +207,7 @@ impl Sequencer {
                 }
             }
             Event::Conflict { slot, .. } | Event::Abandoned { slot, .. } => {
-                self.missed.unsound.insert(slot);
+                self.missed.unsound.insert(slot, self.sole_parent(slot));
                 if self.missed.unsound.len() > MOST_UNSOUND {
                     self.missed.unsound.pop_first();
                 }
@@ -217,22 +222,23 @@ impl Sequencer {
     /// Follows the links from `slot` down to a block, or as far as they are known.
     fn name_ancestor(&mut self, mut slot: u64) {
         loop {
-            let incomplete = self.slots.get(&slot).filter(|it| it.ending != Ending::Complete);
-            if incomplete.is_none() && self.is_accounted(slot) {
-                if self.missed.unsound.contains(&slot) {
-                    self.missed.ancestors.entry(slot).or_insert(Link::Doubtful);
-                }
-                return;
-            }
-            let has_one_parent = |it: &&Slot| !it.conflicts.contains(&ConflictKind::Parent);
-            let parent = incomplete
-                .filter(has_one_parent)
-                .and_then(Slot::parent_slot)
-                .filter(|&parent| parent < slot);
+            let parent = match (self.slots.get(&slot), self.missed.unsound.get(&slot)) {
+                (Some(state), _) if state.ending != Ending::Complete => self.sole_parent(slot),
+                (_, Some(&parent)) => parent,
+                _ if self.is_accounted(slot) => return,
+                _ => None,
+            };
             self.missed.ancestors.insert(slot, parent.map_or(Link::Unknown, |_| Link::Doubtful));
             let Some(parent) = parent else { return };
             slot = parent;
         }
+    }
+
+    /// The parent that a tracked slot names, unless it names two.
+    fn sole_parent(&self, slot: u64) -> Option<u64> {
+        let state =
+            self.slots.get(&slot).filter(|it| !it.conflicts.contains(&ConflictKind::Parent));
+        state?.parent_slot().filter(|&parent| parent < slot)
     }
 
     fn due_ancestors(&self, window: Window) -> impl Iterator<Item = u64> {

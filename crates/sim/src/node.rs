@@ -193,6 +193,7 @@ impl Node {
         let now = self.clock(at);
         self.make_room_if_due(at.now);
         if let Some(run) = &mut self.run {
+            run.expiry.read_clock(now, at.scenario.tip(at.now));
             run.pipeline.shared.shut_down();
             ensure!(run.pipeline.held_bytes() == 0, "a clean stop left sets unreported");
         }

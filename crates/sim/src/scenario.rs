@@ -125,6 +125,7 @@ impl Scenario {
         }
         scenario.choose_leaders(rng);
         scenario.choose_parents(rng);
+        scenario.end_with_two_leaders();
         scenario
     }
 
@@ -164,6 +165,18 @@ impl Scenario {
         }
     }
 
+    /// A real chain goes on. One leader's last slots alone can't show a node that it has passed others.
+    fn end_with_two_leaders(&mut self) {
+        let blocks = self.calm_slots().filter(|&slot| self.chain.has_block(slot));
+        if let [.., before, last] =
+            blocks.map(|slot| (slot - FIRST_SLOT) as usize).collect::<Vec<_>>()[..]
+            && let Some(&leader) = self.chain.leaders.get(before)
+            && self.chain.leaders[last] == leader
+        {
+            self.chain.leaders[last] = usize::from(leader == 0);
+        }
+    }
+
     /// Each side of a long partition builds on its own blocks. In some runs leaders also skip slots,
     /// fork, and name parents that never were.
     fn choose_parents(&mut self, rng: &mut impl Rng) {
@@ -179,7 +192,7 @@ impl Scenario {
             let named = match self.chain.lie(slot) {
                 Some(lie) if lie.is_flood() => Some(FIRST_SLOT - 1),
                 Some(_) => Some(parent.unwrap_or(FIRST_SLOT - 1)),
-                None if rng.random_bool(odds) => None,
+                None if rng.random_bool(odds) && slot < self.calm_slots().start => None,
                 None if rng.random_bool(odds / 2.0) => Some(pick(rng, &empty)),
                 None => Some(parent.unwrap_or(FIRST_SLOT - 1)),
             };

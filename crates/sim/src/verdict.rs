@@ -89,6 +89,12 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
     Ok(())
 }
 
+/// Whether a slot has yet to end for the node or one of its consumers.
+pub(crate) fn is_waiting(node: &Node, at: &Moment<'_>) -> bool {
+    check_all_ended(node).is_err()
+        || (crate::judges_gaps() && check_no_silent_hole(node, at).is_err())
+}
+
 /// Each consumer can tell every missed slot from a skipped one.
 pub(crate) fn check_no_silent_hole(node: &Node, at: &Moment<'_>) -> Result<()> {
     for (number, consumer) in node.consumers.iter().enumerate() {

@@ -22,7 +22,7 @@ use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
 use crate::verdict::{
     check_all_ended, check_calm, check_delivered, check_fetches, check_no_silent_hole,
-    check_outage_is_filled,
+    check_outage_is_filled, is_waiting,
 };
 use crate::{Scenario, Tally, senders};
 
@@ -32,6 +32,8 @@ const STEPS_PER_SLOT: u32 = 16;
 const REPAIR_SLOTS: u64 = 50;
 /// Time for two slow answers: 4.8 s.
 const DAWDLER_SLOTS: u32 = 12;
+/// A member may wait this long for peers that are gone before it gives up on what it has missed.
+const LONGEST_SEARCH: Duration = Duration::from_secs(180);
 /// One fault in this many hits every node at once.
 const COMMON_FAULT_ONE_IN: u32 = 10;
 const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
@@ -130,6 +132,12 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 
     at.is_winding_down = true;
     for _ in 0..2 * scenario.window.behind + 2 {
+        step(&mut nodes, at, SLOT_DURATION)?;
+    }
+    let patience_ends = at.now + LONGEST_SEARCH;
+    while at.now < patience_ends && nodes.len() > 1 && nodes.iter().any(|node| is_waiting(node, at))
+    {
+        at.tally.note("slot of waiting for a search of peers");
         step(&mut nodes, at, SLOT_DURATION)?;
     }
     for node in nodes.iter().filter(|_| crate::judges_gaps()) {

@@ -157,14 +157,7 @@ impl Consumer {
         }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
         self.rules.note_tip(at.tip);
-        let restart = Some(Kind::Restart(Default::default()));
-        let stand_in = Event { seq: event.seq, kind: restart, ..Event::default() };
-        let is_unjudged = matches!(kind, Kind::Gap(_)) && !crate::judges_gaps();
-        if is_unjudged && event.seq == 0 {
-            return Ok(());
-        }
-        let judged = if is_unjudged { &stand_in } else { event };
-        let set = self.rules.check(&at.truth.chain, judged, block.map(|block| &block.plan));
+        let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;
         if event.seq > 0 {
             at.history.check_unchanged(event)?;

@@ -27,8 +27,8 @@ mod wiretap;
 mod world;
 
 use std::cell::RefCell;
+use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{LazyLock, Once};
 use std::time::Duration;
 
 use keelway_reassembly::SLOT_DURATION;
@@ -69,10 +69,4 @@ fn trace(node: usize, now: Duration, what: std::fmt::Arguments<'_>) {
     if TRACES.load(Relaxed) {
         eprintln!("{:.3} node {node}: {what}", now.div_duration_f64(SLOT_DURATION));
     }
-}
-
-/// Whether gaps, holes, outages and hosts are judged. The node does not pass those checks yet.
-fn judges_gaps() -> bool {
-    static ON: LazyLock<bool> = LazyLock::new(|| std::env::var_os("KEELWAY_SIM_GAPS").is_some());
-    *ON
 }

@@ -113,7 +113,7 @@ impl Scenario {
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
         };
-        if rng.random_ratio(1, OUTAGE_ONE_IN) && crate::judges_gaps() {
+        if rng.random_ratio(1, OUTAGE_ONE_IN) {
             if rng.random() {
                 scenario.add_peers(rng.random_range(2..7), rng);
             }

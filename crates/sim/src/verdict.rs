@@ -91,8 +91,7 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
 
 /// Whether a slot has yet to end for the node or one of its consumers.
 pub(crate) fn is_waiting(node: &Node, at: &Moment<'_>) -> bool {
-    check_all_ended(node).is_err()
-        || (crate::judges_gaps() && check_no_silent_hole(node, at).is_err())
+    check_all_ended(node).is_err() || check_no_silent_hole(node, at).is_err()
 }
 
 /// Each consumer can tell every missed slot from a skipped one.

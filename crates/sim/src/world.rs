@@ -140,7 +140,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         at.tally.note("slot of waiting for a search of peers");
         step(&mut nodes, at, SLOT_DURATION)?;
     }
-    for node in nodes.iter().filter(|_| crate::judges_gaps()) {
+    for node in &nodes {
         (check_no_silent_hole(node, at).and_then(|()| check_outage_is_filled(node, &nodes, at)))
             .with_context(|| format!("node {}", node.index))?;
     }
@@ -190,8 +190,7 @@ fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {
 
 /// Two honest nodes exchange their newest consumers.
 fn move_consumer(nodes: &mut [Node], from: usize, at: &mut Moment<'_>) {
-    if crate::judges_gaps()
-        && at.scenario.conduct.get(from + 1) == Some(&Conduct::Honest)
+    if at.scenario.conduct.get(from + 1) == Some(&Conduct::Honest)
         && let [one, next, ..] = &mut nodes[from..]
         && let (Some(one), Some(next)) = (one.consumers.last_mut(), next.consumers.last_mut())
     {

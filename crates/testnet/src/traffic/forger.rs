@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey, offset};
 use rand::{Rng, seq::IndexedRandom};
@@ -18,7 +19,13 @@ const NODE_BYTES: usize = 20;
 const PROOF_BYTES: usize = HEIGHT as usize * NODE_BYTES;
 const ROOT_BYTES: usize = 32;
 const HEADER_END: usize = 89;
-const NONCE_POINTS: u64 = 1024;
+
+/// The first halves of real signatures: canonical points of the prime-order group.
+static NONCE_POINTS: LazyLock<Vec<[u8; 32]>> = LazyLock::new(|| {
+    let signer = Seed(0).leader(u64::MAX);
+    let signatures = (0..1024).map(|number| signer.sign(&Seed(0).derive("nonce", number)));
+    signatures.map(|signature| std::array::from_fn(|index| signature[index])).collect()
+});
 
 /// Which set indices bogus keys have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,8 +45,6 @@ fn merkle_node(prefix: &[u8], bytes: &[u8]) -> [u8; NODE_BYTES] {
 pub struct Forger {
     rng: ChaCha8Rng,
     chain_version: u16,
-    /// The first halves of real signatures: canonical points of the prime-order group.
-    nonce_points: Vec<[u8; 32]>,
     keys_made: BTreeMap<u64, u32>,
     lane: u32,
     lanes: u32,
@@ -48,15 +53,11 @@ pub struct Forger {
 impl Forger {
     /// One of `lanes` forgers that never make each other's keys.
     pub fn new(seed: Seed, chain_version: u16, lane: u32, lanes: u32) -> Self {
-        let signer = seed.leader(u64::MAX - u64::from(lane));
-        let nonce_point = |n: u64| {
-            let signature = signer.sign(&seed.derive("nonce", n));
-            std::array::from_fn(|index| signature[index])
-        };
+        // Now, and not while a sender keeps to its rate.
+        LazyLock::force(&NONCE_POINTS);
         Self {
             rng: seed.rng("forger", lane.into()),
             chain_version,
-            nonce_points: (0..NONCE_POINTS).map(nonce_point).collect(),
             keys_made: BTreeMap::new(),
             lane,
             lanes,
@@ -175,7 +176,7 @@ impl Forger {
     }
 
     fn sign_falsely(&mut self, out: &mut [u8]) {
-        out[..32].copy_from_slice(self.nonce_points.choose(&mut self.rng).expect("not empty"));
+        out[..32].copy_from_slice(NONCE_POINTS.choose(&mut self.rng).expect("not empty"));
         self.rng.fill(&mut out[32..64]);
         // Below 2^252, so a canonical scalar.
         out[63] &= 0x0f;

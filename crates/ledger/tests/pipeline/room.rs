@@ -1,9 +1,10 @@
 //! What one slot can cost the sequencer, whatever its leader signs.
 
 use keelway_fragment::Shape;
+use keelway_ledger::{Pipeline, Unlogged};
 use keelway_reassembly::{
     ConflictKind, DropReason, Event, Load, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits,
-    Origin, Outcome, Packet, Record, SlotStatus, Window,
+    Now, ROW_BYTES, SLOT_DURATION, Origin, Outcome, Packet, Record, SlotStatus, Window,
 };
 
 use crate::rig::*;
@@ -161,4 +162,66 @@ fn of_too_many_held_slots_the_ended_ones_go_first_and_then_the_largest() {
     rig.move_window(rig.setup.window);
     assert_eq!([2, 4, 6, 8].map(|slot| rig.story(slot)), ["", "A", "", "rB"]);
     assert_eq!(rig.pipeline.books.sequencer().status(8), SlotStatus::Closed);
+}
+
+#[test]
+fn withheld_first_sets_release_no_faster_than_a_consumer_reads_and_leave_the_tip_its_burst() {
+    let mut rig = Rig::with(setup(usize::MAX / 2));
+    let [liar, honest] = [900, TIP].map(|slot| block(slot, &[EVEN; 500]));
+    [&liar, &honest].iter().for_each(|sets| rig.send(&everything(&sets[1..])));
+    let release = |rig: &mut Rig, packets: &[Vec<u8>]| {
+        let packets: Vec<_> = (packets.iter())
+            .map(|bytes| Packet { bytes, origin: Origin::Repair, received_unix: rig.now.unix })
+            .collect();
+        rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+        for _ in 0..10 {
+            let stepped = rig.pipeline.books.step(&rig.pipeline.shared, |_| at(TIP), || rig.now);
+            rig.logged.extend(stepped.unwrap().logged);
+        }
+    };
+    release(&mut rig, &liar[0].fragments);
+    assert!(rig.story(900).len() < 220, "{} ranges at once", rig.story(900).len());
+    release(&mut rig, &honest[0].fragments);
+    rig.assert_delivered(&honest);
+    while !rig.story(900).ends_with('B') {
+        assert!(rig.pipeline.books.next_step() > rig.now.monotonic, "it would spin");
+        rig.now.monotonic = rig.pipeline.books.next_step();
+        release(&mut rig, &[]);
+    }
+    assert!(rig.now.monotonic.as_millis() < 60);
+}
+
+#[test]
+fn the_largest_slots_take_no_more_of_the_heap_than_their_rows_count_for() {
+    let relay = Some(std::sync::Arc::new(|_, _| false) as _);
+    let setup = Setup { relay, ..setup(usize::MAX / 2) };
+    let mut pipeline = Pipeline::new(owner_settings(&setup, 1), Unlogged::new(CHAIN, setup.memory));
+    let sets = block(TIP, &[Shape { k: 4, m: 8 }; MAX_SETS_PER_SLOT]);
+    let mut now = Now::default();
+    let mut fill = |pipeline: &mut Pipeline<Unlogged>, slot, fragments| {
+        let moved = |set: &Set| set.edited(|plan| plan.key.slot = slot).parity()[..fragments].to_vec();
+        // Every other set is left out at first, so that most rows go in between others.
+        let order = sets[1..].iter().step_by(2).chain(sets.iter().step_by(2).skip(1));
+        let packets: Vec<_> = order.flat_map(moved).collect();
+        let packets: Vec<_> = (packets.iter())
+            .map(|bytes| Packet { bytes, origin: Origin::Repair, received_unix: now.unix })
+            .collect();
+        let before = pipeline.books.0.rows_in_use();
+        let heap = allocation_counter::measure(|| {
+            for batch in packets.chunks(64) {
+                pipeline.ingest(batch, now, Load::Normal);
+                now.monotonic += SLOT_DURATION;
+                pipeline.shut_down(now);
+            }
+        });
+        (heap.bytes_current as usize, pipeline.books.0.rows_in_use() - before)
+    };
+    // The first fills the pools and the verifier's tables.
+    fill(&mut pipeline, TIP - 2, 4);
+    for (slot, fragments) in [(TIP, 4), (TIP + 2, 1)] {
+        let (bytes, rows) = fill(&mut pipeline, slot, fragments);
+        assert!((MAX_SETS_PER_SLOT..=MOST_ROWS_PER_SLOT).contains(&rows), "{rows} rows");
+        assert!(bytes <= rows * ROW_BYTES, "{bytes} bytes in {rows} rows");
+        println!("{bytes} bytes in {rows} rows");
+    }
 }

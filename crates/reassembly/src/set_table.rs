@@ -6,7 +6,7 @@
 /// How many set indices share one sorted vector.
 const PAGE_INDICES: usize = 1024;
 /// A page grows by this many rows, which bounds the unused room.
-const GROWTH_ROWS: usize = 16;
+const GROWTH_ROWS: usize = 4;
 
 /// A map from set index to `R`. Give `R` an alignment of 1 or 2, or its rows are padded.
 #[derive(Clone, Debug)]
@@ -70,7 +70,7 @@ impl<R> SetTable<R> {
         let (page, Ok(place)) = self.locate(index) else { return };
         let rows = &mut self.pages[page];
         rows.remove(place);
-        if rows.capacity() - rows.len() > GROWTH_ROWS {
+        if rows.capacity() - rows.len() > 4 * GROWTH_ROWS {
             rows.shrink_to_fit();
         }
         self.len -= 1;

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Past this many dropped sets in a slot, a root under two names shows only when one is recovered.
-const MOST_DROPPED_ROOTS_PER_SLOT: usize = 256;
+pub(super) const MOST_DROPPED_ROOTS_PER_SLOT: usize = 256;
 
 impl Sequencer {
     /// Runs whenever more is known of some sets, and before anything of them is delivered.

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 
 use keelway_fragment::MAX_DATA_INDICES;
 
+use super::conflicts::MOST_DROPPED_ROOTS_PER_SLOT;
 use super::slot::{Ending, Slot};
 use super::{Sequencer, Turn};
 use crate::{AbandonReason, MAX_SETS_PER_SLOT, SetTable, Window};
@@ -18,18 +19,18 @@ pub const ROW_BYTES: usize = 48;
 const SLOT_ROWS: usize = 64;
 /// Its maps of parity and relayed indices, and the unused ends of its tables' pages, take a row's
 /// worth for this many indices.
-const INDICES_PER_ROW: usize = 64;
+const INDICES_PER_ROW: usize = 48;
 
 /// What the largest slot takes.
 pub const MOST_ROWS_PER_SLOT: usize =
-    MAX_SETS_PER_SLOT + SLOT_ROWS + MAX_DATA_INDICES as usize / INDICES_PER_ROW;
+    MAX_SETS_PER_SLOT + SLOT_ROWS + MOST_DROPPED_ROOTS_PER_SLOT + MAX_DATA_INDICES as usize / INDICES_PER_ROW;
 
 /// Ended slots that are only held leave this part of the rows free for the live ones to grow into.
 const FREE_ONE_IN: usize = 8;
 
 fn own_rows(slot: &Slot) -> usize {
     let last_index = slot.rows.before(MAX_DATA_INDICES).map_or(0, |(index, _)| index as usize);
-    SLOT_ROWS + slot.rows.len() + last_index / INDICES_PER_ROW
+    SLOT_ROWS + slot.rows.len() + slot.remnants.min(MOST_DROPPED_ROOTS_PER_SLOT) + last_index / INDICES_PER_ROW
 }
 
 impl Sequencer {

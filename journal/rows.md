@@ -24,12 +24,18 @@ Tags are 6 bytes of keyed SipHash. A leader can't search for a collision offline
 `Claim` became generic over its root type, so the rules between sets are still written once, for tags and for proofs.
 
 **The table.** A B-tree filled in order is about half empty, and one sorted vector moves 512 KB for each insert when sets come in reverse.
-`SetTable` is 64 sorted vectors of 1,024 indices each, which grow by 16 rows. That bounds both.
+`SetTable` is 64 sorted vectors of 1,024 indices each, which grow by 4 rows. That bounds both.
 
 **Parity ranges** had a second tree, in parity order. Now a slot has one bit for each parity index. A hit marks the row, and only the slot's first
 `parity_overlap`, which needs a proof, searches for the other set.
 
 **Relayed positions** were 17 bytes in each dropped set. One bit for each of a slot's 196,608 indices replaces them, and is also the relay's limit.
+
+**The plan.** A window of rows is 138 MiB. With the relay's and repair's 80 MB beside it, a member could not have started under 310 MiB. Squeezing the other parts would
+have slowed every small member for the sake of a window in which all leaders lie. So rows range from half a window to a whole one. Half is enough for a third of the
+leaders, which is as far as the promise of latency goes, and past it the largest slots expire.
+
+A test holds the real heap against the count: a largest slot takes 830 to 857 kB, and counts for 855 to 867.
 
 ## Evidence of dropped sets
 

@@ -83,6 +83,11 @@ fn the_memory_plan_leaves_room_for_the_window() {
         + plan.signature_table_bytes
         + plan.sets.report_bytes;
     assert!(planned as u64 + Size::mib(48).0 < limit.0);
+    let largest = keelway_reassembly::MOST_ROWS_PER_SLOT;
+    assert_eq!(plan.sets.rows, 167 * largest);
+    let member =
+        Settings { memory_limit: limit, peers: Some("peers".into()), ..Settings::default() };
+    assert!(MemoryPlan::new(&member).unwrap().sets.rows > 56 * largest + 111 * largest / 6);
 }
 
 #[test]

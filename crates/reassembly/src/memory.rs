@@ -9,8 +9,8 @@ pub struct MemoryLimits {
     pub incomplete_bytes: usize,
     /// For reports that wait for the sequencer. A slot past its share has its packets turned away.
     pub report_bytes: usize,
-    /// For what is kept of every set, in rows of [`ROW_BYTES`](crate::ROW_BYTES). It holds if it is at
-    /// least [`MOST_ROWS_PER_SLOT`] for each slot of the window.
+    /// For what is kept of every set, in rows of [`ROW_BYTES`](crate::ROW_BYTES). With less than
+    /// [`MOST_ROWS_PER_SLOT`] for each slot of the window, the largest may expire early.
     pub rows: usize,
 }
 

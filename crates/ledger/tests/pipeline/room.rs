@@ -4,7 +4,7 @@ use keelway_fragment::Shape;
 use keelway_ledger::{Pipeline, Unlogged};
 use keelway_reassembly::{
     ConflictKind, DropReason, Event, Load, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits,
-    Now, ROW_BYTES, SLOT_DURATION, Origin, Outcome, Packet, Record, SlotStatus, Window,
+    Now, Origin, Outcome, Packet, ROW_BYTES, Record, SLOT_DURATION, SlotStatus, Window,
 };
 
 use crate::rig::*;
@@ -129,13 +129,14 @@ fn a_jump_of_the_clock_ends_no_held_slot_while_there_are_rows_for_all() {
 
 #[test]
 fn a_peer_that_gets_only_the_logged_sets_of_a_slot_with_too_many_abandons_it_too() {
-    let (mut rig, sets) = (Rig::with(setup(0)), block(TIP, &[SINGLE; MAX_SETS_PER_SLOT + 100]));
+    let (mut rig, sets) =
+        (Rig::with(setup(usize::MAX / 2)), block(TIP, &[SINGLE; MAX_SETS_PER_SLOT + 100]));
     rig.send(&first_parity(&sets[1..]));
     let logged = rig.logged.iter().filter_map(|logged| match logged.record {
         Record::Set(set) => Some(sets[set.claim.key.index as usize].parity()[0].clone()),
         _ => None,
     });
-    let mut peer = Rig::with(setup(0));
+    let mut peer = Rig::with(setup(usize::MAX / 2));
     peer.send(&logged.collect::<Vec<_>>());
     assert_eq!([rig.story(TIP), peer.story(TIP)], ["A", "A"]);
 }
@@ -162,6 +163,16 @@ fn of_too_many_held_slots_the_ended_ones_go_first_and_then_the_largest() {
     rig.move_window(rig.setup.window);
     assert_eq!([2, 4, 6, 8].map(|slot| rig.story(slot)), ["", "A", "", "rB"]);
     assert_eq!(rig.pipeline.books.sequencer().status(8), SlotStatus::Closed);
+}
+
+#[test]
+fn a_window_that_outgrows_its_rows_loses_its_largest_slot() {
+    let mut rig = Rig::with(setup(1_200));
+    for (slot, sets) in [(900, 100), (902, 1_000), (TIP, 100)] {
+        rig.send(&first_parity(&block(slot, &vec![SINGLE; sets])[1..]));
+    }
+    rig.move_window(rig.setup.window);
+    assert_eq!([900, 902, TIP].map(|slot| rig.story(slot)), ["", "A", ""]);
 }
 
 #[test]
@@ -199,7 +210,8 @@ fn the_largest_slots_take_no_more_of_the_heap_than_their_rows_count_for() {
     let sets = block(TIP, &[Shape { k: 4, m: 8 }; MAX_SETS_PER_SLOT]);
     let mut now = Now::default();
     let mut fill = |pipeline: &mut Pipeline<Unlogged>, slot, fragments| {
-        let moved = |set: &Set| set.edited(|plan| plan.key.slot = slot).parity()[..fragments].to_vec();
+        let moved =
+            |set: &Set| set.edited(|plan| plan.key.slot = slot).parity()[..fragments].to_vec();
         // Every other set is left out at first, so that most rows go in between others.
         let order = sets[1..].iter().step_by(2).chain(sets.iter().step_by(2).skip(1));
         let packets: Vec<_> = order.flat_map(moved).collect();
@@ -222,6 +234,5 @@ fn the_largest_slots_take_no_more_of_the_heap_than_their_rows_count_for() {
         let (bytes, rows) = fill(&mut pipeline, slot, fragments);
         assert!((MAX_SETS_PER_SLOT..=MOST_ROWS_PER_SLOT).contains(&rows), "{rows} rows");
         assert!(bytes <= rows * ROW_BYTES, "{bytes} bytes in {rows} rows");
-        println!("{bytes} bytes in {rows} rows");
     }
 }

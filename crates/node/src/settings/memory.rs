@@ -19,10 +19,11 @@ const ECHO_BYTES: usize = 20_000_000;
 const REPAIR_BYTES: usize = 40_000_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: usize = 56 << 10;
+/// Rows that full load can add from one tick to the next.
+const ROWS_PER_TICK: usize = 128 << 10;
 
 /// The least that a node works with, and what full load has use for.
-const TABLE_LEAST_BYTES: usize = 2 * MIB;
-const INCOMPLETE_BYTES: [usize; 2] = [16 * MIB, 48 * MIB];
+const INCOMPLETE_BYTES: [usize; 2] = [14 * MIB, 48 * MIB];
 const LEDGER_QUEUE_BYTES: [usize; 2] = [8 * MIB, 32 * MIB];
 const LOG_CACHES_BYTES: [usize; 2] = [2 * MIB, 32 * MIB];
 /// Subscribers' batches, fetches, and freed memory that the allocator can't reuse yet.
@@ -43,16 +44,29 @@ fn window_slots(settings: &Settings) -> usize {
     settings.window_behind as usize + 1 + settings.window_ahead as usize
 }
 
+/// The parts that grow with the limit, in the order in which they are filled. The least for rows is
+/// enough while a third of the leaders lie, and the most is enough when all do.
+fn parts(settings: &Settings) -> [[usize; 2]; 5] {
+    let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES;
+    let rows = [rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES), rows];
+    [rows, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, SLACK_BYTES, LOG_CACHES_BYTES]
+}
+
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
-    let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES + ARCHIVE_BYTES;
     let cluster = match (&settings.peers, &settings.forward_to[..]) {
         (Some(_), _) => RELAY_BYTES + ECHO_BYTES + REPAIR_BYTES,
         (None, []) => 0,
         (None, _) => RELAY_BYTES,
     };
-    let parts = [INCOMPLETE_BYTES, LEDGER_QUEUE_BYTES, LOG_CACHES_BYTES, SLACK_BYTES];
-    let parts = TABLE_LEAST_BYTES + parts.iter().map(|[least, _]| least).sum::<usize>();
-    PROGRAM_BYTES + UNVERIFIED_BYTES + owners * OWNER_BYTES + rows + cluster + parts
+    let parts: usize = parts(settings).iter().map(|[least, _]| least).sum();
+    let tables = window_slots(settings) * SLOT_TABLE_BYTES;
+    PROGRAM_BYTES
+        + UNVERIFIED_BYTES
+        + ARCHIVE_BYTES
+        + owners * OWNER_BYTES
+        + tables
+        + cluster
+        + parts
 }
 
 impl MemoryPlan {
@@ -71,19 +85,17 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         };
-        let tables = [TABLE_LEAST_BYTES, slots * SLOT_TABLE_BYTES];
-        let parts = [tables, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, SLACK_BYTES, LOG_CACHES_BYTES];
-        let [signature_table_bytes, report_bytes, incomplete, _, caches] =
-            parts.map(|[least, most]| {
+        let [row_bytes, report_bytes, incomplete, _, caches] =
+            parts(settings).map(|[least, most]| {
                 let more = most.saturating_sub(least).min(free);
                 free -= more;
                 least + more
             });
-        let sets = MemoryLimits {
-            incomplete_bytes: incomplete + free,
-            report_bytes,
-            rows: slots * MOST_ROWS_PER_SLOT,
-        };
+        // A window that can outgrow its rows is cut back only at a tick.
+        let rows = row_bytes / ROW_BYTES;
+        let rows = if rows < slots * MOST_ROWS_PER_SLOT { rows - ROWS_PER_TICK } else { rows };
+        let sets = MemoryLimits { incomplete_bytes: incomplete + free, report_bytes, rows };
+        let signature_table_bytes = slots * SLOT_TABLE_BYTES;
         Ok(Self { sets, signature_table_bytes, log_cache_bytes: caches / 2 })
     }
 }

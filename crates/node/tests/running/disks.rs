@@ -16,7 +16,7 @@ fn rig_with_disk() -> (Rig, SimDisk) {
 #[tokio::test]
 async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itself() {
     let (mut rig, disk) = rig_with_disk();
-    rig.settings.memory_limit = Size::mib(240);
+    rig.settings.memory_limit = Size::mib(200);
     let queue_bytes = MemoryPlan::new(&rig.settings).unwrap().sets.report_bytes;
     let (node, block) = (rig.start(), rig.block(TIP, 2 * queue_bytes / 30_000));
     disk.set_capacity(Some(disk.used_bytes()));

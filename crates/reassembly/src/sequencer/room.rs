@@ -1,7 +1,7 @@
 //! Keeping the rows of all slots within their memory.
 //!
-//! There is room for a window of the largest slots, so no set of the window is ever refused. What a
-//! real window leaves free goes to slots that are held outside it, and to sets that wait to be delivered.
+//! A node usually has room for a window of the largest slots. What a real window leaves free goes to
+//! slots that are held outside it, and to sets that wait to be delivered.
 
 use std::cmp::Reverse;
 
@@ -22,15 +22,20 @@ const SLOT_ROWS: usize = 64;
 const INDICES_PER_ROW: usize = 48;
 
 /// What the largest slot takes.
-pub const MOST_ROWS_PER_SLOT: usize =
-    MAX_SETS_PER_SLOT + SLOT_ROWS + MOST_DROPPED_ROOTS_PER_SLOT + MAX_DATA_INDICES as usize / INDICES_PER_ROW;
+pub const MOST_ROWS_PER_SLOT: usize = MAX_SETS_PER_SLOT
+    + SLOT_ROWS
+    + MOST_DROPPED_ROOTS_PER_SLOT
+    + MAX_DATA_INDICES as usize / INDICES_PER_ROW;
 
 /// Ended slots that are only held leave this part of the rows free for the live ones to grow into.
 const FREE_ONE_IN: usize = 8;
 
 fn own_rows(slot: &Slot) -> usize {
     let last_index = slot.rows.before(MAX_DATA_INDICES).map_or(0, |(index, _)| index as usize);
-    SLOT_ROWS + slot.rows.len() + slot.remnants.min(MOST_DROPPED_ROOTS_PER_SLOT) + last_index / INDICES_PER_ROW
+    SLOT_ROWS
+        + slot.rows.len()
+        + slot.remnants.min(MOST_DROPPED_ROOTS_PER_SLOT)
+        + last_index / INDICES_PER_ROW
 }
 
 impl Sequencer {
@@ -39,23 +44,25 @@ impl Sequencer {
         self.slots.values().map(|slot| own_rows(slot) + slot.undelivered.len()).sum()
     }
 
-    /// Closes slots outside the window while memory is short: ended ones, oldest first, and if
-    /// that is not enough, open ones, largest first.
+    /// Closes slots while memory is short: held ones that have ended, oldest first, then open held
+    /// ones, and last the window's own, each largest first.
     pub(super) fn make_room(&mut self, window: Window, turn: &mut Turn<'_>) {
-        let (limit, mut used) = (self.limits.rows, self.rows_in_use());
-        if used <= limit - limit / FREE_ONE_IN {
+        let limit = self.limits.rows;
+        let mut used: usize = self.slots.values().map(own_rows).sum();
+        let wanted = self.rows_in_use() - used + limit / FREE_ONE_IN;
+        if used + wanted <= limit {
             return;
         }
-        let (mut open, ended): (Vec<_>, Vec<_>) = (self.slots.iter())
-            .filter(|(slot, _)| !window.is_regular(**slot))
-            .map(|(&slot, state)| (state.ending == Ending::Open, Reverse(own_rows(state)), slot))
-            .partition(|(is_open, ..)| *is_open);
-        open.sort_unstable();
-        let undelivered: usize = self.slots.values().map(|slot| slot.undelivered.len()).sum();
-        used -= undelivered;
-        for (is_open, Reverse(rows), slot) in ended.into_iter().chain(open) {
-            let wanted = if is_open { used } else { used + undelivered + limit / FREE_ONE_IN };
-            if wanted > limit {
+        let mut order: Vec<_> = (self.slots.iter())
+            .map(|(&slot, state)| {
+                let is_regular = window.is_regular(slot);
+                let is_needed = is_regular || state.ending == Ending::Open;
+                (is_needed.then_some((is_regular, Reverse(own_rows(state)))), slot, own_rows(state))
+            })
+            .collect();
+        order.sort_unstable();
+        for (rank, slot, rows) in order {
+            if used + if rank.is_none() { wanted } else { 0 } > limit {
                 used -= rows;
                 self.close(slot, AbandonReason::Expired, turn);
             }

@@ -108,7 +108,18 @@ fn lost_set(run: &Run) -> Value {
     let took = |&(set, node): &(usize, usize)| {
         blocks[set / run.sets][node].late_at(set) - spread.recovered_at(set, node)
     };
-    json!({"sets": lost.len(), "repaired_in_ms": percentiles(lost.iter().map(took).collect())})
+    // A near peer is one of the nearest twentieth.
+    let near_round_trip = |node| {
+        let both_ways = |peer| run.network.delay(node, peer) + run.network.delay(peer, node);
+        let mut times: Vec<f32> = (0..run.faulty.len()).map(both_ways).collect();
+        *times.select_nth_unstable_by(run.faulty.len() / 20, f32::total_cmp).1
+    };
+    let beyond = lost.iter().map(|pair| took(pair) - 2.0 * near_round_trip(pair.1));
+    json!({
+        "sets": lost.len(),
+        "repaired_in_ms": percentiles(lost.iter().map(took).collect()),
+        "beyond_two_near_round_trips_ms": percentiles(beyond.collect()),
+    })
 }
 
 fn duty_of(network: &Network, nodes: &[bool]) -> f64 {

@@ -146,6 +146,7 @@ pub struct Repairer {
     last_id: u64,
     polled_at: Duration,
     rotated_at: Duration,
+    rotations: u32,
     next_pick: Duration,
     counters: RepairCounters,
 }
@@ -171,6 +172,7 @@ impl Repairer {
             last_id: 0,
             polled_at: now,
             rotated_at: now,
+            rotations: 0,
             next_pick: now,
             counters: RepairCounters::default(),
         }
@@ -274,7 +276,7 @@ impl Repairer {
                 _ => return self.replace(at, Fault::Fruitless, "it sent a wrong answer", now, out),
             };
             partner.note_answer(reply.id, now);
-            partner.round_trip = partner.round_trip.min(now - poll.sent_at);
+            partner.note_round_trip(now - poll.sent_at);
             partner.set_offers(&poll.slots, offers);
             self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(poll.slots.start));
             return;

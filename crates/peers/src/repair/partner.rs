@@ -163,6 +163,11 @@ impl Partner {
         }
     }
 
+    /// Call before the answer is taken. The first poll also waits for TCP and TLS, a round trip each.
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = self.round_trip.min(if self.has_answered() { took } else { took / 3 });
+    }
+
     /// The data indices that it was asked for and that are not durable yet.
     pub fn open_indices(&self) -> u32 {
         self.requests.iter().map(OpenRequest::indices).sum()

@@ -14,6 +14,10 @@ use crate::message::{Call, Request};
 
 /// While catching up or searching, a node calls up to this many, to find the right peers sooner.
 const MAX_PARTNERS: usize = 16;
+/// After a start, a node tries up to this many partners at this pace, until one is near.
+const PARTNERS_TRIED: u32 = 64;
+const TRYING_PERIOD: Duration = Duration::from_millis(150);
+const NEAR: Duration = Duration::from_millis(10);
 /// About this many nodes poll the leader of a stalled slot at each nudge.
 const LEADER_POLLERS: f64 = 8.0;
 
@@ -24,19 +28,23 @@ impl Repairer {
         if self.catch_up.is_some() || self.roster.others() <= PARTNERS {
             return;
         }
+        let nearest = self.nearest(|_| true).map(|at| &self.partners[at]);
+        let is_trying =
+            self.rotations < PARTNERS_TRIED && nearest.is_some_and(|it| it.round_trip > NEAR);
+        let nearest = nearest.map(|partner| partner.identity);
+        let period = if is_trying { TRYING_PERIOD } else { period };
         let is_due = now >= self.rotated_at + period && self.partners.len() >= PARTNERS;
-        let nearest = self.nearest(|_| true).map(|at| self.partners[at].identity);
         let is_idle = |p: &Partner| {
             let has_had_its_turn = match &self.search {
                 Some(search) => search.has_tried(&p.identity),
-                None => now >= p.since + PATIENCE,
+                None => now >= p.since + PATIENCE || (is_trying && p.has_answered()),
             };
             p.requests.is_empty() && has_had_its_turn && Some(p.identity) != nearest
         };
         if (is_due || self.partners.len() > PARTNERS)
-            && let Some(at) = self.partners.iter().position(is_idle)
+            && let Some(at) = self.farthest_or_oldest(is_trying, is_idle)
         {
-            self.rotated_at = now;
+            (self.rotated_at, self.rotations) = (now, self.rotations.saturating_add(1));
             out.push(Action::HangUp(self.partners.remove(at).identity));
         }
     }
@@ -79,6 +87,20 @@ impl Repairer {
             self.polled_at = now;
             self.poll(at, &view.polled, view, now, out);
         }
+    }
+
+    fn farthest_or_oldest(
+        &self,
+        by_distance: bool,
+        suits: impl Fn(&Partner) -> bool,
+    ) -> Option<usize> {
+        let mut suitable = self.partners.iter().enumerate().filter(|(_, partner)| suits(partner));
+        let chosen = if by_distance {
+            suitable.max_by_key(|(_, it)| it.round_trip)
+        } else {
+            suitable.next()
+        };
+        chosen.map(|(at, _)| at)
     }
 
     fn nearest(&self, suits: impl Fn(&Partner) -> bool) -> Option<usize> {

@@ -85,6 +85,37 @@ fn a_wiped_node_is_ready_only_once_it_has_every_block_and_proof() {
     }
 }
 
+#[test]
+fn slots_full_of_holes_neither_hide_a_block_nor_hold_up_catching_up() {
+    let chain = Chain { lies: vec![Lie::Holes], lie_every: 2, ..chain(70, 2, 0) };
+    let honest: Vec<_> = chain.slots.clone().filter(|&slot| chain.is_honest(slot)).collect();
+    let mut cluster = ready_cluster(2, chain);
+    (SLOT..SLOT + 70).for_each(|slot| cluster.give(0, slot, WHOLE));
+    cluster.partition(1, secs(1));
+    cluster.run(secs(1));
+    cluster.wipe(1);
+    cluster.run(ONE_WAY);
+    let took = cluster.run_until(secs(2), Cluster::is_ready);
+    cluster.run(Duration::from_millis(1));
+    assert!(honest.iter().all(|&slot| cluster.has_block(1, slot)));
+    println!("ready beside 35 hostile slots in {took:?}");
+}
+
+#[test]
+fn a_lost_set_is_repaired_in_two_round_trips_and_50_ms_and_liars_add_under_400() {
+    for (seed, has_liars) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut cluster = ready_cluster(7, chain(1, 4, seed));
+        cluster.step = Duration::from_millis(1);
+        cluster.run(secs(1));
+        let liars = [(2, Conduct::Forges), (3, Conduct::Silent)].into_iter().filter(|_| has_liars);
+        liars.for_each(|(node, vice)| cluster.set_conduct(node, vice));
+        (0..7).filter(|&node| node != 1).for_each(|node| cluster.give(node, SLOT, WHOLE));
+        [0..1, 2..4].into_iter().for_each(|sets| cluster.give(1, SLOT, sets));
+        let extra = Duration::from_millis(if has_liars { 450 } else { 50 });
+        println!("repaired in {:?}", cluster.run_until(4 * ONE_WAY + extra, all_have(SLOT)));
+    }
+}
+
 /// At this rate, 30 s of full load come back within 20 s.
 #[test]
 fn full_blocks_are_asked_for_at_150_megabytes_a_second_and_once() {

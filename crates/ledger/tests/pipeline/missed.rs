@@ -1,9 +1,12 @@
 //! Gaps, on a node without peers: each missed ancestor is named, and no slot that may still come.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{Keypair, Schedule};
+use keelway_ledger::Logged;
+use keelway_log::{Log, Options, SimDisk};
 use keelway_reassembly::{
     Event, HostSlots, Now, Outcome, Overdue, Record, SLOT_DURATION, SlotSet, TipSource, Window,
     WindowSettings, WindowTracker,
@@ -126,11 +129,12 @@ fn a_false_parent_in_a_slot_that_nobody_builds_on_causes_no_gap() {
 
 #[test]
 fn links_lead_through_an_abandoned_slot() {
-    for (parent, expected) in [(1_000, vec![]), (1_003, vec![(1_001, 1_004)])] {
+    for (parent, expected) in [(1_003, vec![]), (1_001, vec![(1_001, 1_002)])] {
         let mut rig = rig_at(1_000);
         lead(&mut rig, 1_000..1_001);
-        rig.send(&child(&rig, 1_005, parent).data()[..1]);
-        send_child(&mut rig, 1_006, 1_005);
+        send_child(&mut rig, 1_003, 1_000);
+        rig.send(&child(&rig, 1_004, parent).data()[..1]);
+        send_child(&mut rig, 1_005, 1_004);
         rig.move_window(Window::around(1_300));
         assert_eq!(gaps(&rig), expected);
     }
@@ -243,4 +247,56 @@ fn thousands_of_closed_slots_ahead_shut_out_neither_live_slots_nor_an_outage() {
     assert!(
         closed.runs().count() <= 4_096 && (0..10_000).all(|n| closed.contains(100_000 + 2 * n))
     );
+}
+
+/// A log as version 0.2.0 left it: these slots are closed, and it has this gap.
+fn released_log(closed: impl Iterator<Item = u64>, gap: Range<u64>, tip: u64) -> Rig {
+    let mut rig = rig_at(tip);
+    rig.disk = SimDisk::new(2);
+    let mut log = Log::open(Arc::new(rig.disk.clone()), Options::new(CHAIN, 1 << 30)).unwrap();
+    let (marks, none) = (Vec::<(u64, u64)>::new(), SlotSet::default());
+    let checkpoint = (marks, 1u64, &none, &none, closed.collect::<SlotSet>(), None::<u64>, 0u64);
+    log.start_segment(borsh::to_vec(&checkpoint).unwrap().into());
+    let event = Event::Gap { start: gap.start, end: gap.end };
+    for record in [Record::Event { seq: 1, unix_us: 0, event }, Record::Stopped] {
+        let position = log.append(&record.encode(), Default::default());
+        rig.logged.push(Logged { position, record });
+    }
+    log.commit().unwrap();
+    drop(log);
+    rig.crash_and_start();
+    rig
+}
+
+#[test]
+fn a_released_versions_gap_over_the_future_shuts_out_no_slot_and_hides_no_gap() {
+    let mut rig = released_log(960..1_000, 1_000..2_350, 1_000);
+    lead(&mut rig, 1_000..1_040);
+    lead(&mut rig, 1_400..1_401);
+    rig.move_window(Window::around(1_600));
+    assert_eq!((rig.story(1_000), rig.story(1_400)), ("rB".into(), "rB".into()));
+    assert_eq!(gaps(&rig)[1..], [(1_040, 1_400)]);
+}
+
+#[test]
+fn a_released_versions_true_gap_stays_final() {
+    let mut rig = released_log((500..600).chain(900..1_000), 600..900, 1_000);
+    rig.move_window(Window { first: 0, ..Window::around(1_000) });
+    send_child(&mut rig, 700, 699);
+    send_child(&mut rig, 1_000, 899);
+    rig.move_window(Window::around(1_600));
+    assert_eq!((rig.story(700), gaps(&rig)), (String::new(), vec![(600, 900)]));
+    assert_eq!(rig.pipeline.books.sequencer().floor(), Some(500));
+}
+
+#[test]
+fn a_slot_with_two_parents_hides_neither() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    let sets = block_on(1_004, &[SMALL; 2], ID, 0);
+    rig.send(&sets[0].edited(|plan| plan.parent_offset = 4).fragments);
+    rig.send(&sets[1].fragments);
+    send_child(&mut rig, 1_005, 1_004);
+    rig.move_window(Window::around(1_300));
+    assert_eq!(gaps(&rig), [(1_001, 1_004)]);
 }

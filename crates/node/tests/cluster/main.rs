@@ -3,6 +3,7 @@
 mod fetch;
 mod hostile;
 mod moves;
+mod outages;
 mod promises;
 mod rig;
 mod substitutes;

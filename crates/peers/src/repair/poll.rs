@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::partner::{OpenPoll, PATIENCE, Partner, RESERVATION};
 use super::roster::Roster;
-use super::slot_plan::Nudge;
+use super::slot_plan::{NEW_PARTNERS, Nudge};
 use super::{Action, Leaders, PARTNERS, PICK_PAUSE, Repairer, View};
 use crate::message::{Call, Request};
 
@@ -161,7 +161,15 @@ impl Repairer {
         let (Some(first), Some(last)) = (due.first(), due.last()) else { return };
         let (slots, polls_before) = (first.0..last.0 + 1, self.counters.polls);
         let has = |wanted| due.iter().any(|&(_, nudge)| nudge == wanted);
-        if has(Nudge::All) {
+        let is_offered = |slot| self.partners.iter().any(|p| p.offers.contains_key(slot));
+        if due.iter().any(|(slot, nudge)| *nudge == Nudge::More && !is_offered(slot)) {
+            for _ in 0..NEW_PARTNERS.min((PARTNERS * 2).saturating_sub(self.partners.len())) {
+                let is_new = |peer: &_| self.partners.iter().all(|p| p.identity != *peer);
+                let peer = self.roster.pick(view.tip, now, &mut self.rng, is_new);
+                self.partners.extend(peer.map(|peer| Partner::new(peer, now)));
+            }
+        }
+        if has(Nudge::All) || has(Nudge::More) {
             (0..self.partners.len()).for_each(|at| self.poll(at, &slots, view, now, out));
         } else if has(Nudge::Nearest)
             && let Some(at) = self.nearest(|partner| partner.open_poll.is_none())
@@ -192,7 +200,7 @@ impl Repairer {
 
     pub(super) fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {
         if self.position(&leader).is_none()
-            && self.partners.len() < PARTNERS * 2
+            && self.partners.len() < MAX_PARTNERS
             && self.roster.is_available(&leader, now)
         {
             self.partners.push(Partner::new(leader, now));

@@ -12,6 +12,7 @@ const STALL: Duration = Duration::from_millis(20);
 const WAITS_MS: [u64; 11] = [20, 30, 50, 75, 100, 150, 300, 600, 1200, 2400, 4800];
 /// With no hole the leader may only be pausing, so after the first nudge this many are left out.
 const NUDGES_LEFT_OUT: usize = 4;
+pub(super) const NEW_PARTNERS: usize = 2;
 /// The most polls that one slot causes.
 pub const POLLS_PER_SLOT: u32 = 64;
 /// How often one peer may fail to give what it offered of one slot. The budget is for each peer,
@@ -26,6 +27,8 @@ pub(super) enum Nudge {
     Next,
     /// Every partner, since the nearest may withhold, and perhaps the slot's leader.
     All,
+    /// The same, and new partners too: there is a hole that none of these has offered to fill.
+    More,
 }
 
 #[derive(Debug)]
@@ -86,6 +89,7 @@ impl SlotPlan {
         let left = (POLLS_PER_SLOT - self.polls) as usize;
         let (nudge, polls) = match self.place() {
             0 => (Nudge::Nearest, 1),
+            2..=4 if partners + NEW_PARTNERS < left => (Nudge::More, partners + NEW_PARTNERS + 1),
             1..=5 if partners < left => (Nudge::All, partners + 1),
             _ if left > 1 => (Nudge::Next, 2),
             _ => (Nudge::Nearest, 1),

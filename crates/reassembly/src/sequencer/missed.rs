@@ -14,6 +14,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_fragment::Root;
+use rangemap::RangeSet;
 
 use super::slot::{Ending, Slot};
 use super::{Sequencer, Store, Turn};
@@ -25,6 +26,8 @@ use crate::{
 
 /// No one leader can sign this many slots in a row, and a fork seldom reaches across them.
 const ANCHOR_SLOTS: u64 = 32;
+/// More than three leaders' slots.
+const WIDE_HOLE_SLOTS: u64 = 13;
 /// Past this many ancestors, the lowest is given up on without waiting for peers.
 const MOST_ANCESTORS: usize = 4096;
 const MOST_UNSOUND: usize = 1024;
@@ -35,18 +38,9 @@ const MOST_OVERDUE: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Link {
     Unknown,
-    /// The slot names one here, but its child may have built on another version.
+    /// The slot names one here, but its child may have built on another version. That one's
+    /// parent is looked for in the hole right under the slot, and in wide ones.
     Doubtful,
-}
-
-impl Link {
-    /// Below a doubtful link, a hole of up to three leaders' slots counts as skipped.
-    fn narrowest_hole(self) -> u64 {
-        match self {
-            Self::Unknown => 1,
-            Self::Doubtful => 13,
-        }
-    }
 }
 
 /// Which slots the log accounts for, and what the host has set. It is part of each checkpoint.
@@ -123,11 +117,11 @@ impl Sequencer {
             {
                 self.close(slot, AbandonReason::Expired, turn);
             }
-            let is_missed = self.missed.ancestors.contains_key(&slot) || !self.is_accounted(slot);
-            if is_missed && slot < window.gap_below {
-                self.log_gaps(slot, turn);
-            }
         }
+        let is_missed =
+            |&slot: &u64| self.missed.ancestors.contains_key(&slot) || !self.is_accounted(slot);
+        let due = slots.iter().copied().filter(|&slot| slot < window.gap_below);
+        self.log_gaps(due.filter(is_missed).collect(), turn);
     }
 
     /// The slots with an authentic fragment.
@@ -159,9 +153,7 @@ impl Sequencer {
         let is_settled = |slot: &u64| {
             !self.slots.get(slot).is_some_and(is_open) && self.holes_under(*slot).is_empty()
         };
-        for slot in self.due_ancestors(window).filter(is_settled).collect::<Vec<_>>() {
-            self.log_gaps(slot, turn);
-        }
+        self.log_gaps(self.due_ancestors(window).filter(is_settled).collect(), turn);
 
         let excess = self.missed.ancestors.len().saturating_sub(MOST_ANCESTORS);
         let mut due: Vec<_> = self.missed.ancestors.keys().copied().take(excess).collect();
@@ -210,9 +202,6 @@ impl Sequencer {
                 self.missed.unsound.insert(slot, self.sole_parent(slot));
                 if self.missed.unsound.len() > MOST_UNSOUND {
                     self.missed.unsound.pop_first();
-                }
-                if self.slots.get(&slot).is_some_and(|state| state.ending == Ending::Complete) {
-                    self.name_ancestor(slot);
                 }
             }
             _ => {}
@@ -264,7 +253,8 @@ impl Sequencer {
             let below = tracked.max(self.closed.last_below(end));
             let below = below.max(self.missed.gaps.last_below(end));
             let start = below.map_or(0, |below| below + 1).max(floor);
-            if end - start >= link.narrowest_hole() {
+            let narrowest = if link == Link::Unknown || end == slot { 1 } else { WIDE_HOLE_SLOTS };
+            if end - start >= narrowest {
                 holes.push(start..end);
                 (end, run) = (start, 0);
             } else {
@@ -274,15 +264,16 @@ impl Sequencer {
         holes
     }
 
-    fn log_gaps(&mut self, slot: u64, turn: &mut Turn<'_>) {
-        let holes = self.holes_under(slot);
-        self.missed.ancestors.remove(&slot);
-        if let Some(lowest) = holes.last().filter(|hole| Some(hole.start) == self.missed.floor) {
+    /// Settles these ancestors, with a gap for each hole under them.
+    fn log_gaps(&mut self, slots: Vec<u64>, turn: &mut Turn<'_>) {
+        let holes: RangeSet<u64> = slots.iter().flat_map(|&slot| self.holes_under(slot)).collect();
+        slots.iter().for_each(|slot| _ = self.missed.ancestors.remove(slot));
+        if let Some(lowest) = holes.first().filter(|hole| Some(hole.start) == self.missed.floor) {
             // The host's root may lower the floor later.
             let under_floor = lowest.start.checked_sub(1);
             self.missed.ancestors.extend(under_floor.map(|slot| (slot, Link::Unknown)));
         }
-        for &Range { start, end } in holes.iter().rev() {
+        for &Range { start, end } in holes.iter() {
             self.append(Record::GivenUp { start, end }, Bytes::new(), turn);
             self.emit(Event::Gap { start, end }, Bytes::new(), turn);
         }

@@ -1,0 +1,208 @@
+//! Outages of several windows, the host's root, and readiness.
+
+use std::time::Duration;
+
+use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
+use keelway_node::proto::Kind;
+use keelway_node::settings::Size;
+use keelway_node::{Settings, Start};
+
+use crate::rig::{Block, CHAIN, Rig, TIP, delivered, events_until, key, read_until, until};
+
+/// Blocks of `sets` full sets, each on the one before. The first starts the chain.
+fn chain(slots: impl IntoIterator<Item = u64>, sets: usize) -> Vec<Block> {
+    let mut blocks: Vec<Block> = Vec::new();
+    for slot in slots {
+        let (parent, parent_id) =
+            blocks.last().map_or((slot - 1, [0; 32]), |it| (it.slot, it.id()));
+        let parent_offset = (slot - parent) as u16;
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id };
+        let bytes = vec![slot as u8; sets * Shape::STANDARD.capacity(false)];
+        let sets = BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &bytes).collect();
+        blocks.push(Block { slot, bytes, sets });
+    }
+    blocks
+}
+
+/// Gives a stopped node each block in its own slot. Of the last, it gets only so many sets.
+async fn live_through(rig: &Rig, node: usize, blocks: &[Block], last_sets: usize) {
+    let alone = rig.try_start(node, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    for (number, block) in (1..).zip(blocks) {
+        alone.set_tip(Some(block.slot));
+        let mut fragments = block.fragments();
+        if number == blocks.len() {
+            fragments.truncate(last_sets.saturating_mul(64));
+        }
+        alone.submit_fragments(fragments).await.unwrap();
+    }
+    alone.stop().unwrap();
+}
+
+/// Three nodes with a window of 20 slots, of which the last two hold `blocks`.
+async fn peers_with(blocks: &[Block]) -> Rig {
+    let mut rig = Rig::new(3);
+    rig.settings.window_behind = 20;
+    for node in 1..3 {
+        live_through(&rig, node, blocks, usize::MAX).await;
+        rig.start(node);
+    }
+    rig
+}
+
+/// Node 0's events, once each of `blocks` is delivered or in a gap, and the gaps among them.
+async fn settled(rig: &Rig, blocks: &[Block]) -> (Vec<Kind>, Vec<(u64, u64)>) {
+    rig.until_ready().await;
+    let mut subscriber = rig.nodes[&0].subscribe(Start::Oldest).await.unwrap();
+    let mut events = Vec::new();
+    for Block { slot, .. } in blocks {
+        let ends = |event: &Kind| match event {
+            Kind::Block(block) => block.slot == *slot,
+            Kind::Gap(gap) => (gap.first_slot..=gap.last_slot).contains(slot),
+            Kind::Abandoned(it) => panic!("{it:?}"),
+            _ => false,
+        };
+        if !events.iter().any(ends) {
+            let more = read_until(&mut subscriber, ends).await;
+            events.extend(more.unwrap_or_else(|| panic!("slot {slot} has no event")));
+        }
+    }
+    let gap =
+        |it: &Kind| if let Kind::Gap(it) = it { Some((it.first_slot, it.last_slot)) } else { None };
+    let gaps = events.iter().filter_map(gap).collect();
+    (events, gaps)
+}
+
+fn assert_delivered(events: &[Kind], blocks: &[Block]) {
+    for block in blocks {
+        assert!(delivered(events, block.slot) == block.bytes, "slot {} is wrong", block.slot);
+    }
+}
+
+#[tokio::test]
+async fn an_outage_is_filled_oldest_first_with_the_block_that_it_cut_short() {
+    let blocks = chain((700..=TIP).filter(|slot| slot % 7 != 3), 2);
+    let mut rig = peers_with(&blocks).await;
+    live_through(&rig, 0, &blocks[..10], 1).await;
+    rig.start(0);
+    let (events, gaps) = settled(&rig, &blocks).await;
+    assert_delivered(&events, &blocks);
+    assert_eq!(gaps, []);
+
+    let old = |it: &Kind| if let Kind::Block(it) = it { Some(it.slot) } else { None };
+    let order: Vec<_> = events.iter().filter_map(old).filter(|&slot| slot < TIP - 20).collect();
+    // Each of the two peers has up to 14 requests open.
+    let is_near_its_place =
+        |(place, slot)| blocks[..blocks.len().min(place + 29)].iter().any(|it| it.slot == slot);
+    assert!(order.iter().copied().enumerate().all(is_near_its_place), "{order:?}");
+}
+
+#[tokio::test]
+async fn only_what_no_peer_holds_is_a_gap() {
+    let blocks = chain(800..=TIP, 1);
+    let mut rig = peers_with(&blocks[100..]).await;
+    live_through(&rig, 0, &blocks[..40], usize::MAX).await;
+    rig.start(0);
+    let (events, gaps) = settled(&rig, &blocks).await;
+    assert_eq!(gaps, [(840, 899)]);
+    assert_delivered(&events, &blocks[100..]);
+}
+
+#[tokio::test]
+async fn an_outage_takes_at_most_half_of_the_log_and_the_rest_is_a_gap() {
+    let (blocks, log_bytes) = (chain(800..=TIP, 8), 32 << 20);
+    let mut rig = peers_with(&blocks).await;
+    rig.settings.log_limit = Size(log_bytes);
+    live_through(&rig, 0, &blocks[..1], usize::MAX).await;
+    rig.start(0);
+    let (events, gaps) = settled(&rig, &blocks).await;
+    let [(first, 979)] = gaps[..] else { panic!("{gaps:?}") };
+    let filled = &blocks[1..(first - 800) as usize];
+    assert_delivered(&events, filled);
+    let bytes = filled.iter().map(|block| block.bytes.len() as u64).sum::<u64>();
+    assert!((log_bytes * 2 / 5..=log_bytes / 2).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test]
+async fn an_empty_disk_is_filled_back_to_the_hosts_root_and_no_further() {
+    let blocks = chain(450..=TIP, 1);
+    let mut rig = peers_with(&blocks).await;
+    rig.start(0);
+    rig.until_ready().await;
+    rig.nodes[&0].set_root(Some(499));
+    until("all have come", || rig.nodes[&0].status().blocks >= 502).await;
+    let (events, gaps) = settled(&rig, &blocks[50..]).await;
+    assert_delivered(&events, &blocks[50..]);
+    assert_eq!((gaps, rig.blocks(0).await), (vec![], 502));
+}
+
+#[tokio::test]
+async fn forks_that_no_link_leads_to_are_fetched_from_the_side_that_has_them() {
+    let side = |own| chain((800..=TIP).filter(|slot| *slot == 800 || slot / 4 % 2 == own), 1);
+    let (left, right) = (side(0), side(1));
+    let mut rig = peers_with(&right).await;
+    live_through(&rig, 0, &left, usize::MAX).await;
+    rig.start(0);
+    let (events, gaps) = settled(&rig, &right).await;
+    assert_delivered(&events, &right);
+    assert_eq!(gaps, []);
+    until("they have its blocks", || rig.nodes[&1].status().blocks as usize == left.len() - 1)
+        .await;
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_no_peer_gives_up_on_nothing_and_is_not_ready_but_serves() {
+    let blocks = chain(940..=TIP, 1);
+    let mut rig = Rig::new(2);
+    rig.settings.window_behind = 5;
+    live_through(&rig, 0, &blocks[..1], usize::MAX).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig.stop(1);
+    rig.nodes[&0].submit_fragments(blocks[60].fragments()).await.unwrap();
+    until("it is cut off", || rig.nodes[&0].status().not_ready_reason.starts_with("cut off")).await;
+    assert!(rig.nodes[&0].readiness().is_err());
+    events_until(&rig.nodes[&0], crate::rig::is_block(TIP)).await;
+
+    live_through(&rig, 1, &blocks, usize::MAX).await;
+    rig.start(1);
+    let (events, gaps) = settled(&rig, &blocks).await;
+    assert_delivered(&events, &blocks);
+    assert_eq!(gaps, []);
+}
+
+#[tokio::test]
+async fn a_node_whose_window_is_behind_its_peers_is_not_ready() {
+    let blocks = chain(TIP - 50..=TIP, 1);
+    let mut rig = peers_with(&blocks).await;
+    rig.start(0);
+    rig.until_ready().await;
+    let ahead = Block::new(TIP + 40, 1, 0);
+    for node in 1..3 {
+        rig.nodes[&node].set_tip(Some(ahead.slot));
+        rig.nodes[&node].submit_fragments(ahead.fragments()).await.unwrap();
+    }
+    let node = &rig.nodes[&0];
+    until("it is behind", || {
+        node.set_tip(Some(TIP));
+        node.readiness().is_err_and(|why| why.starts_with("40 slots behind its peers"))
+    })
+    .await;
+    node.set_tip(Some(ahead.slot));
+    rig.until_ready().await;
+}
+
+#[tokio::test]
+async fn the_hosts_tip_and_root_hold_after_a_restart_and_its_silence_costs_no_block() {
+    let mut rig = Rig::new(1);
+    (rig.settings.peers, rig.settings.window_ahead) = (None, 2);
+    rig.start(0);
+    rig.nodes[&0].set_root(Some(TIP - 400));
+    rig.stop(0);
+    let node = rig.try_start(0, rig.settings.clone()).unwrap();
+    let window = node.status().window.unwrap();
+    assert_eq!((window.first, window.tip, window.root), (TIP - 400, TIP, Some(TIP - 400)));
+    for block in chain(TIP..TIP + 6, 1) {
+        node.submit_fragments(block.fragments()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(400)).await;
+    }
+}

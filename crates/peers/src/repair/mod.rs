@@ -329,6 +329,7 @@ impl Repairer {
         partner.requests.remove(open);
         partner.waiting_since = now;
         partner.forget(slot, None);
+        self.plans.entry(slot).and_modify(|plan| plan.note_failure(partner.identity));
         self.note_lost_offers(at, [slot]);
     }
 

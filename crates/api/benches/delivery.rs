@@ -152,7 +152,8 @@ fn cpu_seconds(task: &Path) -> f64 {
 fn server_cpu_seconds() -> f64 {
     let tasks = std::fs::read_dir("/proc/self/task").unwrap().map(|task| task.unwrap().path());
     let is_server = |task: &Path| {
-        std::fs::read_to_string(task.join("comm")).is_ok_and(|name| name == "server\n")
+        std::fs::read_to_string(task.join("comm"))
+            .is_ok_and(|name| name == "server\n" || name.starts_with("kw-pool"))
     };
     tasks.filter(|task| is_server(task)).map(|task| cpu_seconds(&task)).sum()
 }

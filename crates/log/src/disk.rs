@@ -1,17 +1,19 @@
 //! All that the log needs from the outside world: one flat folder, a clock and randomness.
 
 use std::io;
-use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+mod blocks;
 mod bulk;
 mod real;
 mod sim;
 
+pub use blocks::Blocks;
+pub(crate) use blocks::HUGE_PAGE_BYTES;
 pub(crate) use bulk::{BULK_READ_BYTES, memory_for_read};
 pub use real::RealDisk;
 pub use sim::{SimDisk, Snapshot};
@@ -72,62 +74,4 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Cuts the file to `len` bytes.
     fn truncate(&self, len: u64) -> io::Result<()>;
-}
-
-/// Whole blocks at a block-aligned address, as direct I/O needs them.
-#[derive(Default)]
-pub struct Blocks {
-    memory: Vec<u8>,
-    start: usize,
-    len: usize,
-}
-
-impl Blocks {
-    /// Enough zeroed blocks for `len` bytes.
-    pub fn zeroed(len: usize) -> Self {
-        let len = len.next_multiple_of(BLOCK_BYTES);
-        let memory = vec![0; len + BLOCK_BYTES];
-        let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        Self { memory, start, len }
-    }
-
-    /// `bytes`, padded with zeros.
-    pub fn holding(bytes: &[u8]) -> Self {
-        let mut blocks = Self::zeroed(bytes.len());
-        blocks[..bytes.len()].copy_from_slice(bytes);
-        blocks
-    }
-
-    /// Becomes enough blocks for `len` bytes, with any contents, in the same memory if it is enough.
-    pub(crate) fn reuse_for(&mut self, len: usize) {
-        let len = len.next_multiple_of(BLOCK_BYTES);
-        if len > self.capacity() {
-            *self = Self::zeroed(len.next_power_of_two());
-        }
-        self.len = len;
-    }
-
-    pub(crate) fn capacity(&self) -> usize {
-        self.memory.len().saturating_sub(BLOCK_BYTES)
-    }
-}
-
-impl Deref for Blocks {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.memory[self.start..][..self.len]
-    }
-}
-
-impl DerefMut for Blocks {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory[self.start..][..self.len]
-    }
-}
-
-impl AsRef<[u8]> for Blocks {
-    fn as_ref(&self) -> &[u8] {
-        self
-    }
 }

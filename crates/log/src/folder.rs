@@ -8,6 +8,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 
 use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
+use crate::priority::Priority;
 use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position};
 
 const IDENTITY: &str = "identity";
@@ -45,6 +46,7 @@ pub struct Folder {
     pub disk: Arc<dyn Disk>,
     pub chain_version: u16,
     pub secret: Secret,
+    pub priority: Arc<Priority>,
 }
 
 impl Folder {
@@ -65,7 +67,7 @@ impl Folder {
         match identity.filter(|identity| identity.magic == MAGIC) {
             None => Err(LogError::Damaged { file, offset: 0 }),
             Some(Identity { format_version: FORMAT_VERSION, chain_version, secret, .. }) => {
-                Ok(Self { disk, chain_version, secret })
+                Ok(Self { disk, chain_version, secret, priority: Arc::default() })
             }
             Some(other) => Err(LogError::WrongFormat {
                 file,
@@ -105,7 +107,7 @@ impl Folder {
             .and_then(|file| file.write_durably(0, &block))
             .and_then(|()| disk.rename(UNFINISHED_IDENTITY, IDENTITY))
             .map_err(failed(&*disk, "write", IDENTITY))?;
-        Ok(Self { disk, chain_version, secret })
+        Ok(Self { disk, chain_version, secret, priority: Arc::default() })
     }
 
     pub fn path(&self, segment: u64) -> PathBuf {

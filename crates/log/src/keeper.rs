@@ -174,7 +174,8 @@ impl Worker {
                 let spare = work.prepare(segment)?;
                 if fill && spare.size < work.segment_bytes {
                     let offset = spare.size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-                    self.filling = Some(Filling { spare, offset, zeros: Blocks::default() });
+                    let zeros = Blocks::of_huge_page(FILL_BYTES as usize).swap_remove(0);
+                    self.filling = Some(Filling { spare, offset, zeros });
                 }
                 Ok(())
             }
@@ -186,8 +187,9 @@ impl Worker {
         let (disk, mut outcome) = (&self.work.folder.disk, Ok(Duration::ZERO));
         if goes_on && *offset < self.work.segment_bytes {
             zeros.reuse_for(FILL_BYTES.min(self.work.segment_bytes - *offset) as usize);
-            let began = disk.now();
-            let Err(error) = file.write(*offset, zeros) else {
+            let write = || (disk.now(), file.write(*offset, zeros));
+            let (began, written) = self.work.folder.priority.bulk(zeros.len(), write);
+            let Err(error) = written else {
                 *offset += zeros.len() as u64;
                 self.filling = Some(filling);
                 return Ok(FILL_PAUSE.max((disk.now() - began) * FILL_PAUSE_PER_WRITE));

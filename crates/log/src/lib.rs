@@ -31,6 +31,7 @@ mod index;
 mod keeper;
 mod options;
 mod position;
+mod priority;
 mod read_ahead;
 mod reader;
 mod recovery;

@@ -39,6 +39,8 @@ pub struct Plan {
     started: VecDeque<(Hint, Arc<Span>)>,
     waiting: VecDeque<Hint>,
     last_used: Duration,
+    /// Keeps the disk's spare buffers for a reader that takes each blob as soon as it comes.
+    last_taken: Option<Arc<Span>>,
 }
 
 /// A record, and the blocks of its segment that should hold all of it.
@@ -85,7 +87,9 @@ impl Span {
     fn read(&self) -> &[Option<Bytes>] {
         self.blobs.get_or_init(|| {
             let file = self.folder.segment(self.positions[0].segment());
-            let read = file.and_then(|file| file.read(self.blocks.start as u32, self.blocks.len()));
+            let (start, len) = (self.blocks.start as u32, self.blocks.len());
+            let read =
+                file.and_then(|file| self.folder.priority.bulk(len, || file.read(start, len)));
             let (bytes, secret) = (read.unwrap_or_default(), self.folder.secret);
             let blob = |&position: &Position| {
                 let record = bytes.get(position.offset() as usize - self.blocks.start..)?;
@@ -135,6 +139,7 @@ impl ReadAhead {
         }
         let (_, span) =
             plan.started.pop_front_if(|(_, span)| can_wait || span.blobs.get().is_some())?;
+        plan.last_taken = Some(span.clone());
         drop(plan);
         span.read()[span.positions.binary_search(&position).ok()?].clone()
     }
@@ -147,6 +152,7 @@ impl ReadAhead {
         let now = self.folder.disk.now();
         for plan in self.plans.lock().iter().filter_map(Weak::upgrade) {
             if let Some(mut plan) = plan.try_lock().filter(|plan| now > plan.last_used + KEEP_FOR) {
+                plan.last_taken = None;
                 while let Some((hint, _)) = plan.started.pop_back() {
                     plan.waiting.push_front(hint);
                 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::disk::HUGE_PAGE_BYTES;
 use crate::folder::Folder;
 use crate::format::{COMMIT_HEAD_BYTES, Extent, MAX_META_BYTES, RECORD_HEAD_BYTES, encode_commit};
 use crate::index::Index;
@@ -254,7 +255,7 @@ impl Log {
             self.pending.iter(),
             &mut self.buffer,
         );
-        target.file.write_durably(start.offset(), &self.buffer)?;
+        self.folder.priority.commit(|| target.file.write_durably(start.offset(), &self.buffer))?;
 
         let end = target.file.at(start.offset() + self.buffer.len() as u32);
         let sealed_index = self.reader.publish(end, self.pending.iter());
@@ -293,6 +294,12 @@ impl Log {
         let now = self.folder.disk.now();
         let fill = now < newest.lap.0 + BUSY_PERIOD;
         newest.lap = (now, newest.end);
+        if fill
+            && self.buffer.capacity() != HUGE_PAGE_BYTES
+            && self.options.segment_bytes >= 8 << 20
+        {
+            self.buffer = Blocks::of_huge_page(HUGE_PAGE_BYTES).swap_remove(0);
+        }
         let plan = if fill { SparePlan::Filled } else { SparePlan::Named };
         // While a trim is due, the trimmed file will be the spare.
         if plan > self.spare && !self.is_over_limit() {

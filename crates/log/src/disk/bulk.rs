@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use super::Blocks;
 
 /// The length of a buffer, and of the longest read ahead.
-pub const BULK_READ_BYTES: usize = 128 << 10;
-const MOST_SPARES: usize = 16;
+pub const BULK_READ_BYTES: usize = 256 << 10;
+/// All that readers may hold ahead, since a huge page goes only with its last buffer.
+const MOST_SPARES: usize = 64;
 
-/// What a read of `len` bytes holds: a whole buffer, if it would fill more than half of one.
+/// What a read of `len` bytes holds: a whole buffer, if it would fill more than a quarter of one.
 pub fn memory_for_read(len: usize) -> usize {
-    if len > BULK_READ_BYTES / 2 { len.max(BULK_READ_BYTES) } else { len }
+    if len > BULK_READ_BYTES / 4 { len.max(BULK_READ_BYTES) } else { len }
 }
 
 type Spares = Mutex<Vec<Blocks>>;
@@ -34,8 +35,13 @@ impl BulkBuffers {
         let spares = shared.upgrade().unwrap_or_default();
         *shared = Arc::downgrade(&spares);
         drop(shared);
-        let spare = spares.lock().pop();
-        BulkBuffer { blocks: spare.unwrap_or_else(|| Blocks::zeroed(BULK_READ_BYTES)), spares }
+        let mut free = spares.lock();
+        if free.is_empty() {
+            *free = Blocks::of_huge_page(BULK_READ_BYTES);
+        }
+        let blocks = free.pop().expect("just refilled");
+        drop(free);
+        BulkBuffer { blocks, spares }
     }
 }
 

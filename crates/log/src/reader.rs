@@ -109,7 +109,7 @@ impl LogReader {
         let told_of_trims = access == Access::Write;
         Self {
             shared: Arc::new(Shared {
-                read_ahead: ReadAhead::new(folder.clone(), cache_bytes),
+                read_ahead: ReadAhead::new(folder.clone(), cache_bytes / 2),
                 folder,
                 cache_bytes,
                 told_of_trims,
@@ -375,7 +375,7 @@ impl LogReader {
                 durable.blobs.push((position, blob.clone()), blob.len(), now);
             }
         }
-        durable.blobs.shrink(self.shared.cache_bytes, self.shared.cache_bytes / 256, now);
+        durable.blobs.shrink(self.shared.cache_bytes / 2 * 3, self.shared.cache_bytes / 256, now);
         drop(durable);
         self.shared.read_ahead.take_back_from_stalled();
         sealed

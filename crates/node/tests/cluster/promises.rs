@@ -75,14 +75,15 @@ async fn the_hosts_fragments_are_checked_like_any_others() {
         forged.into()
     };
     let forged = block.fragments().into_iter().map(spoil).collect();
-    rig.nodes[&0].submit_fragments(forged).await.unwrap();
+    let refusal = rig.nodes[&0].submit_fragments(forged).await.unwrap_err();
+    assert_eq!(refusal.name(), "invalid");
     rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     rig.all_deliver(&block).await;
     let refused = |node| {
         let outcomes = rig.nodes[&node].status().outcomes;
         outcomes["bad_signature"] + outcomes["bad_proof"]
     };
-    assert_eq!((refused(0), refused(1)), (64, 0));
+    assert_eq!((refused(0), refused(1)), (0, 0));
 }
 
 #[tokio::test]

@@ -79,6 +79,8 @@ pub(crate) enum Record {
     /// One machine's CPU time in one interval.
     Machine {
         host: usize,
+        #[serde(default)]
+        at_us: u64,
         usage: MachineUsage,
     },
     /// What a member sent to the sampled addresses.

@@ -39,10 +39,13 @@ fn judge(records: &[Value]) -> anyhow::Result<Summary> {
 }
 
 fn judge_with(lie: &str, records: &[Value]) -> anyhow::Result<Summary> {
+    judge_in(Tally::new(plan(lie)), records)
+}
+
+fn judge_in(mut tally: Tally, records: &[Value]) -> anyhow::Result<Summary> {
     let dir = tempfile::tempdir()?;
     let lines: String = records.iter().map(|record| format!("{record}\n")).collect();
     std::fs::write(dir.path().join("host.jsonl"), lines + "{\"cut sho")?;
-    let mut tally = Tally::new(plan(lie));
     tally.read(dir.path())?;
     Ok(tally.summary())
 }
@@ -184,6 +187,17 @@ fn hostile_nodes_hold_their_share_of_the_stake_and_node_0_the_most() {
     let share = stakes[2250..].iter().sum::<u64>() as f64 / stakes.iter().sum::<u64>() as f64;
     assert!((0.09..0.11).contains(&share), "{share}");
     assert_eq!(stakes.iter().max(), stakes.first());
+}
+
+#[test]
+fn a_report_of_the_first_seconds_leaves_out_later_slots_and_faults() {
+    let mut records = perfect_records();
+    records.retain(|record| !record.to_string().contains("[1,1001,"));
+    let down = json!({"node": 1, "kind": "kill", "from_us": 500_000, "to_us": 600_000});
+    records.push(json!({"disturbed": down}));
+    let until = Tally::until(plan("chain"), std::time::Duration::from_millis(400));
+    let summary = judge_in(until, &records).unwrap();
+    assert_eq!((summary.passed, summary.blocks_expected, summary.faults), (true, 2, 0));
 }
 
 #[test]

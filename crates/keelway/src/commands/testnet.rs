@@ -111,6 +111,9 @@ struct ReportArgs {
     /// A fault from outside, in seconds from the first slot, on hosts such as 4,7-9 or on all; repeatable
     #[arg(long, value_name = "FROM..TO[:HOSTS]", value_parser = disturbance)]
     disturbed: Vec<(Range<Duration>, Vec<usize>)>,
+    /// Judge only the first seconds, such as the calm ones; the nodes' own counters still cover the whole run
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    until: Option<Duration>,
     #[command(flatten)]
     output: Output,
 }
@@ -142,7 +145,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Some(Step::Host(args)) => return play_part(args),
         Some(Step::Report(args)) => {
-            let mut tally = Tally::new(Plan::from_file(&args.plan)?);
+            let plan = Plan::from_file(&args.plan)?;
+            let mut tally = match args.until {
+                Some(time) => Tally::until(plan, time),
+                None => Tally::new(plan),
+            };
             args.records.iter().try_for_each(|path| tally.read(path))?;
             args.disturbed.into_iter().for_each(|(span, hosts)| tally.disturbed(span, &hosts));
             return give_verdict(&tally, &args.output);

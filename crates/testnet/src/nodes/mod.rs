@@ -140,7 +140,7 @@ impl<'a> Group<'a> {
             if let Some((host, usage)) = run.host.zip(self.machine.usage())
                 && now < run.plan.end() + SLOT
             {
-                run.record(Record::Machine { host, usage });
+                run.record(Record::Machine { host, at_us: micros(now), usage });
             }
             let intervals = (micros(now) / micros(run.plan.interval)) as u32 + 1;
             self.next_sample = run.plan.interval * intervals;

@@ -24,6 +24,8 @@ const SLOTS_TO_COMPARE: u64 = 140;
 /// Everything recorded about a test so far.
 pub struct Tally {
     pub(super) plan: Plan,
+    /// Faults and samples from then on are left out.
+    until_us: u64,
     pub(super) nodes: Vec<NodeTally>,
     /// When each slot that was sent in full became ready.
     pub(super) led: BTreeMap<u64, u64>,
@@ -106,6 +108,7 @@ impl Tally {
             duty: None,
             bare_syncs: Histogram::default(),
             plan,
+            until_us: NEVER,
             led: BTreeMap::new(),
             not_led: BTreeMap::new(),
             completed: BTreeSet::new(),
@@ -116,6 +119,12 @@ impl Tally {
             backlogs: Vec::new(),
             violations: Violations::default(),
         }
+    }
+
+    /// A tally of only the slots, faults and samples before `time`.
+    pub fn until(mut plan: Plan, time: Duration) -> Self {
+        plan.chain.slots.end = plan.chain.slots.end.min(plan.slot_at(time));
+        Self { until_us: micros(time), ..Self::new(plan) }
     }
 
     pub(crate) fn header(plan: &Plan) -> Record {
@@ -148,8 +157,11 @@ impl Tally {
 
     /// Gives `None` for a record of a node that the plan lacks.
     fn try_add(&mut self, record: Record) -> Option<()> {
-        let nodes = &mut self.nodes;
+        let (nodes, interval) = (&mut self.nodes, self.plan.interval);
         match record {
+            Record::Machine { at_us, .. } | Record::Disturbed { from_us: at_us, .. }
+                if at_us > self.until_us => {}
+            Record::Interval { number, .. } if micros(interval * number) >= self.until_us => {}
             Record::Test { .. } => {}
             Record::Led { slot, ready_us, sets_topped_up } => {
                 self.led.entry(slot).and_modify(|us| *us = ready_us.min(*us)).or_insert(ready_us);
@@ -186,7 +198,7 @@ impl Tally {
                 node.abandoned.insert(slot, reason);
             }
             Record::Gap(node, first, last) => nodes.get_mut(node)?.gaps.push(first..=last),
-            Record::Machine { host, usage } => self.machines.get_mut(host)?.add(usage),
+            Record::Machine { host, usage, .. } => self.machines.get_mut(host)?.add(usage),
             Record::TookOver { elapsed_us } => self.takeovers_us.push(elapsed_us),
             Record::Relayed(duty) => self.duty = Some(duty),
             Record::BareSyncs(times) => self.bare_syncs.merge(&times),
@@ -332,7 +344,10 @@ impl Tally {
     /// From the end of a disturbance until the node is live again: it has every block that began by
     /// then, the next, and all that came due while it got those.
     pub(super) fn catch_up_us(&self, node: &NodeTally, disturbance: &Disturbance) -> u64 {
-        let to_us = disturbance.span_us.end;
+        // One that ends during another lasts as long as that.
+        let around =
+            node.disturbances.iter().filter(|it| it.span_us.contains(&disturbance.span_us.end));
+        let to_us = around.map(|it| it.span_us.end).max().unwrap_or(disturbance.span_us.end);
         let (mut latest_us, mut has_next) = (to_us, false);
         for slot in self.blocks_owed(node) {
             let sent_us = micros(self.plan.slot_start(slot + 1));

@@ -8,6 +8,7 @@ mod feed;
 mod latency;
 mod progress;
 mod quota;
+mod ring;
 mod server;
 mod service;
 mod subscriber;

@@ -19,6 +19,7 @@
 mod events;
 mod fill;
 mod history;
+mod ring;
 
 use std::{
     io,

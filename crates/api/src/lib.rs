@@ -8,7 +8,6 @@ mod feed;
 mod latency;
 mod progress;
 mod quota;
-mod ring;
 mod server;
 mod service;
 mod subscriber;

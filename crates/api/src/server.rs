@@ -76,13 +76,6 @@ impl Server {
                 .add_service(reflection().build_v1().map_err(io::Error::other)?)
                 // The only version that some stock clients speak.
                 .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
-        if std::env::var_os("KEELWAY_RING").is_some() {
-            let listener = listen_privately(&self.path.with_extension("ring"))?;
-            tokio::spawn(crate::ring::serve(
-                tokio::net::UnixListener::from_std(listener)?,
-                feed.clone(),
-            ));
-        }
         let open = GracefulShutdown::new();
         tokio::select! {
             // Health is set before the first call is taken.

@@ -22,7 +22,6 @@ pub struct Events {
     stream: Option<Streaming<EventBatch>>,
     /// What [`Self::next`] has yet to give of a batch, and that batch's cursor.
     received: (VecDeque<Event>, String),
-    ring: Option<crate::ring::Ring>,
     fills_gaps: bool,
     fill: Option<Fill>,
     /// The rest of the batch that the gap being filled was in.
@@ -34,17 +33,7 @@ impl Events {
     pub(crate) fn new(client: Client, start: Start) -> Self {
         let on_wait = Box::new(|error: &Error| tracing::info!(%error, "waiting for the node"));
         let (stream, received, fills_gaps, fill, after_fill) = Default::default();
-        Self {
-            client,
-            resume: start,
-            stream,
-            ring: None,
-            received,
-            fills_gaps,
-            fill,
-            after_fill,
-            on_wait,
-        }
+        Self { client, resume: start, stream, received, fills_gaps, fill, after_fill, on_wait }
     }
 
     /// Fills each gap from the node's [history](Client::history), and so too what was trimmed, in place
@@ -135,20 +124,6 @@ impl Events {
     }
 
     async fn receive(&mut self) -> Result<EventBatch, Error> {
-        if self.stream.is_none()
-            && (self.ring.is_some() || std::env::var_os("KEELWAY_RING").is_some())
-        {
-            let broken = |error: std::io::Error| Error::Disconnected(error.to_string());
-            let ring = match &mut self.ring {
-                Some(ring) => ring,
-                None => {
-                    let opening =
-                        crate::ring::Ring::open(&self.client.socket, self.resume.clone().into());
-                    self.ring.insert(opening.await.map_err(broken)?)
-                }
-            };
-            return ring.next().await.map_err(broken).inspect_err(|_| self.ring = None);
-        }
         let stream = match &mut self.stream {
             Some(stream) => stream,
             None => {

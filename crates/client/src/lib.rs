@@ -19,7 +19,6 @@
 mod events;
 mod fill;
 mod history;
-mod ring;
 
 use std::{
     io,

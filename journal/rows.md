@@ -56,3 +56,15 @@ leader who sends slowly gets a 4 KiB commit for each. The most that the search f
 
 0.2.0 logged the sets of a parked slot without checking them. Ignoring `Parked` records would have delivered such a set unchecked, so a start checks
 the undelivered sets of every slot that was left parked. `a_log_with_parked_slots_opens_whole` reads a folder that 0.2.0's code wrote, with a lie in it.
+
+## The worst window, on a running node
+
+A lone node with a limit of 256 MiB got 16,384 sets of 1:1 in every slot. That took a testnet changed to allow `--lie-every 1`, and to
+finish the sets of `--lies tiny-sets` in every slot. Both runs were on a busy machine, and in the dev profile.
+
+| Run | Sets taken | Peak resident size |
+| --- | --- | --- |
+| 85 s, at high priority, no other packets | 97% | 209 MiB |
+| 74 s, short of CPU, with forgeries, so that the queues were full too | 73% | 234 MiB, and still rising |
+
+The window is 67 s long. A member, and a window that is filled while consumers and peers also use up their shares, were not measured.

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// No one leader can sign this many slots in a row, and a fork seldom reaches across them.
-const ANCHOR_SLOTS: u64 = 32;
+pub const ANCHOR_SLOTS: u64 = 32;
 /// More than three leaders' slots.
 const WIDE_HOLE_SLOTS: u64 = 13;
 /// Past this many ancestors, the lowest is given up on without waiting for peers.
@@ -245,7 +245,9 @@ impl Sequencer {
 
     /// The stretches of unseen slots that may hold `slot` and its ancestors, highest first.
     fn holes_under(&self, slot: u64) -> Vec<Range<u64>> {
-        let link = self.missed.ancestors.get(&slot).copied().unwrap_or(Link::Unknown);
+        // A link that was known only from unlogged fragments is lost with them at a crash.
+        let link = self.missed.ancestors.get(&slot).filter(|_| self.is_accounted(slot));
+        let link = link.copied().unwrap_or(Link::Unknown);
         let floor = self.missed.floor.unwrap_or(u64::MAX);
         let (mut holes, mut end, mut run) = (Vec::new(), slot + 1, 0);
         while end > floor && run < ANCHOR_SLOTS {

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
 use keelway_log::Position;
 
-pub use self::missed::{Missed, Overdue};
+pub use self::missed::{ANCHOR_SLOTS, Missed, Overdue};
 pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
 pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};

@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use keelway_reassembly::SequencerSnapshot;
+use keelway_reassembly::{ANCHOR_SLOTS, SequencerSnapshot};
 use serde::{Deserialize, Serialize};
 
 use super::Cursor;
@@ -100,11 +100,12 @@ impl Cursor {
         }
     }
 
-    /// Notes that slots from this one on ended without a block, so nothing shows that a hole just
-    /// below them was skipped.
+    /// Notes that slots from this one on ended without a block, so nothing shows that the next hole
+    /// below them was skipped. Blocks of another fork may lie in between.
     pub(crate) fn note_unknown_parent(&mut self, slot: u64) {
         self.owe_from(slot);
-        self.note_parent(slot.saturating_sub(1));
+        let near = self.holes_in(slot.saturating_sub(ANCHOR_SLOTS)..=slot.saturating_sub(1));
+        near.last().inspect(|hole| self.note_parent(*hole.end()));
     }
 
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across

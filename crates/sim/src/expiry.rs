@@ -14,13 +14,23 @@ pub(crate) struct Expiry {
     last_current: BTreeMap<u64, Duration>,
     /// The host's last tip in this run, and when it set it.
     host: Option<(u64, Duration)>,
+    /// Whether an earlier run's host may have set the tip.
+    may_have_host: bool,
     now: Duration,
     tip: u64,
 }
 
 impl Expiry {
-    pub fn new(window: WindowSettings, now: Duration) -> Self {
-        Self { window, started: now, last_current: BTreeMap::new(), host: None, now, tip: 0 }
+    pub fn new(window: WindowSettings, may_have_host: bool, now: Duration) -> Self {
+        Self {
+            window,
+            started: now,
+            last_current: BTreeMap::new(),
+            host: None,
+            may_have_host,
+            now,
+            tip: 0,
+        }
     }
 
     pub fn note_host(&mut self, tip: u64, now: Duration) {
@@ -33,8 +43,8 @@ impl Expiry {
         self.tip = match self.host {
             Some((tip, set_at)) if now.monotonic <= set_at + SLOT_DURATION => tip,
             Some(_) => true_tip + u64::from(self.window.ahead),
-            // An earlier run's host may have set the tip.
-            None => by_clock.max(true_tip),
+            None if self.may_have_host => by_clock.max(true_tip + u64::from(self.window.ahead)),
+            None => by_clock,
         };
         self.now = now.monotonic;
         self.last_current.insert(self.tip, now.monotonic);

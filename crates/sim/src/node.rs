@@ -1,5 +1,6 @@
 //! One simulated machine: a disk, the production pipeline while it runs, and its consumers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,10 @@ pub(crate) struct Node {
     /// The second one may stall.
     pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
+    /// The slot in which it first made anything durable.
+    pub first_logged_in: Option<u64>,
+    /// The blocks that it had while they were well within its window.
+    pub timely_blocks: BTreeSet<u64>,
     largest_commit_bytes: u64,
 }
 
@@ -55,6 +60,8 @@ impl Node {
             ailments: Ailments::default(),
             consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, lineage)).into(),
             run: None,
+            first_logged_in: None,
+            timely_blocks: BTreeSet::new(),
             largest_commit_bytes: 0,
         }
     }
@@ -294,6 +301,8 @@ impl Node {
         // Trimming expires slots too, and a stalled commit was made at an earlier time.
         let is_by_window = !std::mem::take(&mut run.was_stalled)
             && run.pipeline.books.log().reader().segments().start == 0;
+        let tip = at.scenario.tip(at.now);
+        self.first_logged_in.get_or_insert(tip);
         for Logged { position, record } in durable {
             if !matches!(record, Record::Set(_) | Record::Event { event: Event::Range { .. }, .. })
             {
@@ -301,6 +310,11 @@ impl Node {
             }
             self.history.note(position, record, at.tally)?;
             match record {
+                Record::Event { event: Event::Block { slot, .. }, .. }
+                    if tip <= slot + u64::from(at.scenario.window.behind) / 2 =>
+                {
+                    self.timely_blocks.insert(slot);
+                }
                 Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
                     run.drops
                         .note_drop(SetKey { slot, index: set }, reason == DropReason::Pressure);

@@ -138,9 +138,10 @@ impl Outage {
     pub fn owes_block(&self, node: usize, slot: u64, all: &[Node], scenario: &Scenario) -> bool {
         let is_clear_of_it = slot + 1 < self.slots.start || slot > self.slots.end;
         let is_steady = |peer: &&Node| self.kind == OutageKind::CutOff || !self.hits(peer.index);
-        let is_held =
-            all.iter().filter(is_steady).any(|peer| peer.history.block_id(slot).is_some());
+        // A replay can bring a peer a block at any time, even after this node has given up on it.
+        let is_held = all.iter().filter(is_steady).any(|peer| peer.timely_blocks.contains(&slot));
         self.is_gentle
+            && all[node].first_logged_in.is_some_and(|first| first <= slot)
             && match self.kind {
                 OutageKind::SilentHost | OutageKind::Halt if all.len() == 1 => true,
                 OutageKind::Wipe if all.len() == 1 => slot > self.slots.end,

@@ -77,7 +77,7 @@ impl Run {
             tracker,
             window,
             expire_below: 0,
-            expiry: Expiry::new(scenario.window, at.now),
+            expiry: Expiry::new(scenario.window, scenario.host.sets_tip, at.now),
             drops: DropOrder::default(),
             next_host_word: at.now,
             owes_tick: false,

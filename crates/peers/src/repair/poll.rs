@@ -36,7 +36,9 @@ impl Repairer {
         let is_due = now >= self.rotated_at + period && self.partners.len() >= PARTNERS;
         let is_idle = |p: &Partner| {
             let has_had_its_turn = match &self.search {
-                Some(search) => search.has_tried(&p.identity),
+                Some(search) if search.has_answer_of(&p.identity) => true,
+                // One that failed earlier needs two round trips to answer now.
+                Some(search) => search.has_tried(&p.identity) && now >= p.since + PATIENCE,
                 None => now >= p.since + PATIENCE || (is_trying && p.has_answered()),
             };
             p.requests.is_empty() && has_had_its_turn && Some(p.identity) != nearest

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_log::LogReader;
-use keelway_stream::{Event, Kind, Refusal, Start, Subscription};
+use keelway_stream::{Event, IfTooOld, Kind, Refusal, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use rand::Rng;
 
@@ -14,6 +14,7 @@ use crate::truth::Truth;
 
 pub(crate) struct Consumer {
     start: Start,
+    pub if_too_old: IfTooOld,
     subscription: Option<Subscription>,
     /// `None` where any number may come next.
     last_seq: Option<u64>,
@@ -43,6 +44,7 @@ impl Consumer {
     pub fn new(start: Start, lineage: u64) -> Self {
         Self {
             start,
+            if_too_old: IfTooOld::Refuse,
             subscription: None,
             last_seq: None,
             lineage,
@@ -118,7 +120,9 @@ impl Consumer {
         }
         let subscription = match &mut self.subscription {
             Some(subscription) => subscription,
-            none => none.insert(Subscription::open(log.clone(), &self.start)?),
+            none => {
+                none.insert(Subscription::open_with(log.clone(), &self.start, self.if_too_old)?)
+            }
         };
         subscription.expire_below(at.expire_below);
         subscription.poll()
@@ -132,7 +136,9 @@ impl Consumer {
         at: &mut Surroundings<'_>,
     ) -> Result<()> {
         match &refusal {
-            Refusal::TooOld { oldest_seq, .. } if log.segments().start > 0 => {
+            Refusal::TooOld { oldest_seq, .. }
+                if log.segments().start > 0 && self.if_too_old == IfTooOld::Refuse =>
+            {
                 let same_log = self.lineage == at.history.lineage;
                 let has_next = self.last_seq.is_some_and(|last| *oldest_seq <= last + 1);
                 ensure!(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keelway_reassembly::SLOT_DURATION;
-use keelway_stream::Start;
+use keelway_stream::{IfTooOld, Start};
 use rand::Rng;
 
 use crate::consumer::Consumer;
@@ -110,7 +110,9 @@ impl Node {
             }
             Fault::NewConsumer if self.consumers.len() < MOST_CONSUMERS => {
                 let slot = at.rng.random_range(FIRST_SLOT - 20..=at.scenario.tip(at.now) + 1);
-                self.consumers.push(Consumer::new(Start::Slot(slot), self.history.lineage));
+                let consumer =
+                    self.consumers.push_mut(Consumer::new(Start::Slot(slot), self.history.lineage));
+                consumer.if_too_old = pick(at.rng, &[IfTooOld::Refuse, IfTooOld::Gap]);
             }
             Fault::NewConsumer | Fault::MoveConsumer => {}
             Fault::Partition => {
@@ -119,7 +121,10 @@ impl Node {
             }
             Fault::Pause => self.ailments.paused_until = until,
             Fault::FallBehind => self.ailments.behind_until = until,
-            Fault::StallConsumer => self.consumers[1].stalled_until = until + (until - at.now),
+            Fault::StallConsumer => {
+                let one = at.rng.random_range(1..self.consumers.len());
+                self.consumers[one].stalled_until = until + (until - at.now);
+            }
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ pub(crate) struct Node {
     pub history: History,
     pub snapshot: Option<(Snapshot, History)>,
     pub ailments: Ailments,
-    /// The second one may stall.
+    /// All but the first may stall.
     pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
     /// The slot in which it first made anything durable.

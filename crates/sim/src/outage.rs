@@ -88,6 +88,9 @@ impl Outage {
             scenario.starved_sets = 0.0;
             scenario.weather.longest_delay_us = scenario.weather.longest_delay_us.min(100_000);
             scenario.memory = MemoryLimits::default();
+        } else if rng.random_ratio(1, 3) {
+            // Peers have trimmed part of the outage, and the rest may take over half of this log.
+            (scenario.log_bytes, scenario.is_cramped) = (pick(rng, &[768 << 10, 2 << 20]), true);
         }
         scenario.outage = Some(outage);
     }

@@ -107,7 +107,7 @@ pub(crate) fn check_no_silent_hole(node: &Node, at: &Moment<'_>) -> Result<()> {
 pub(crate) fn check_outage_is_filled(node: &Node, all: &[Node], at: &mut Moment<'_>) -> Result<()> {
     let Some(outage) = &at.scenario.outage else { return Ok(()) };
     for slot in at.scenario.chain.slots.clone().filter(|&slot| at.scenario.chain.is_honest(slot)) {
-        let is_calm = at.scenario.calm_slots().contains(&slot);
+        let is_calm = at.scenario.calm_slots().contains(&slot) && !at.scenario.is_cramped;
         if !is_calm && !outage.owes_block(node.index, slot, all, at.scenario) {
             continue;
         }

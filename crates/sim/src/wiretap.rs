@@ -23,6 +23,8 @@ pub(crate) struct Wiretap {
     /// The complete blocks that each peer offered at its first answer, and has not taken back.
     first_offers: BTreeMap<PublicKey, BTreeSet<u64>>,
     given_up: BTreeSet<PublicKey>,
+    /// Those that have not answered since.
+    hung_up: BTreeSet<PublicKey>,
     /// The slots of each peer's last poll.
     polled: BTreeMap<PublicKey, Range<u64>>,
 }
@@ -58,15 +60,20 @@ impl Wiretap {
             Answer::CatchingUp if !is_for_request => BTreeSet::new(),
             _ => return,
         };
+        // A peer that is called again is asked about the window as it is by then.
+        let was_asked_anew = self.hung_up.remove(&peer);
         (self.first_offers.entry(peer))
             .and_modify(|first| {
-                first.retain(|slot| blocks.contains(slot) || !polled.contains(slot))
+                first.retain(|slot| {
+                    blocks.contains(slot) || !(polled.contains(slot) || was_asked_anew)
+                })
             })
             .or_insert(blocks);
     }
 
     pub fn note_hang_up(&mut self, peer: PublicKey, tally: &mut Tally) {
         self.given_up.insert(peer);
+        self.hung_up.insert(peer);
         let unmet = self.unmet.remove(&peer).unwrap_or_default();
         for slot in unmet.into_values().collect::<BTreeSet<_>>() {
             let letdowns = self.letdowns.entry((slot, peer)).or_default();
@@ -106,8 +113,13 @@ impl Wiretap {
         let matched: BTreeSet<_> = matched.map(|(&peer, _)| peer).collect();
         ensure!(
             matched.len() >= WITNESSES || matched.union(&self.given_up).count() == others,
-            "ready with the blocks of only {} of {others} peers",
-            matched.len()
+            "ready with the blocks of only {} of {others} peers; it lacks {:?}",
+            matched.len(),
+            self.first_offers
+                .values()
+                .flatten()
+                .filter(|slot| !has_ended(slot))
+                .collect::<BTreeSet<_>>()
         );
         Ok(())
     }

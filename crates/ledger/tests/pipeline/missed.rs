@@ -141,6 +141,37 @@ fn links_lead_through_an_abandoned_slot() {
 }
 
 #[test]
+fn links_outlast_the_closing_of_an_abandoned_slot() {
+    for (parent, expected) in [(1_003, vec![]), (1_001, vec![(1_001, 1_002)])] {
+        let mut rig = rig_at(1_000);
+        lead(&mut rig, 1_000..1_001);
+        send_child(&mut rig, 1_003, 1_000);
+        rig.send(&child(&rig, 1_004, parent).data()[..1]);
+        rig.move_window(Window::around(1_160));
+        assert_eq!((gaps(&rig), rig.story(1_004)), (vec![], "dA".into()));
+        send_child(&mut rig, 1_160, 1_004);
+        rig.move_window(Window::around(1_161));
+        assert_eq!(gaps(&rig), expected);
+    }
+}
+
+#[test]
+fn a_parent_that_was_seen_only_before_a_crash_is_missed() {
+    let mut rig =
+        Rig::with(Setup { window: Window::around(1_000), log_bytes: 1 << 20, ..Setup::default() });
+    lead(&mut rig, 1_000..1_001);
+    rig.send(&child(&rig, 1_001, 1_000).data()[..1]);
+    // Enough for the link to be in a checkpoint, and for the slots that show it to be closed.
+    lead(&mut rig, 1_002..1_012);
+    assert!(rig.pipeline.books.log().reader().segments().end > 1);
+    rig.move_window(Window { expire_below: 0, gap_below: 0, ..Window::around(1_400) });
+    lead(&mut rig, 1_012..1_024);
+    rig.crash_and_start();
+    rig.move_window(Window::around(1_400));
+    assert_eq!(gaps(&rig), [(1_001, 1_002)]);
+}
+
+#[test]
 fn a_version_with_a_false_parent_hides_no_outage() {
     let mut rig = rig_at(1_000);
     lead(&mut rig, 1_000..1_001);

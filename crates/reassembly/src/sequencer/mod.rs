@@ -234,6 +234,10 @@ impl Sequencer {
     fn admit(&mut self, claim: &Claim, witnesses: &[FragmentBuf], turn: &mut Turn<'_>) -> bool {
         let (key, tagged) = (claim.key, claim.tagged());
         if self.is_closed(key.slot) {
+            // The owner may have opened the set just before the slot became part of a gap.
+            if !matches!(self.commands.last(), Some(&Command::Close { slot }) if slot == key.slot) {
+                self.commands.push(Command::Close { slot: key.slot });
+            }
             return false;
         }
         if self.is_one_too_many(key) {

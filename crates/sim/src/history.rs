@@ -144,6 +144,10 @@ impl History {
         self.block_ids.get(&slot).copied()
     }
 
+    pub fn has_ended(&self, slot: u64) -> bool {
+        self.ended.contains(&slot)
+    }
+
     pub fn has_logged(&self, root: &Root) -> bool {
         self.roots.contains(root)
     }

@@ -40,7 +40,7 @@ pub(crate) struct Node {
     /// All but the first may stall.
     pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
-    /// The slot in which it first made anything durable.
+    /// The slot in which it first logged a set. Until then it is like a new node.
     pub first_logged_in: Option<u64>,
     /// The blocks that it had while they were well within its window.
     pub timely_blocks: BTreeSet<u64>,
@@ -302,7 +302,6 @@ impl Node {
         let is_by_window = !std::mem::take(&mut run.was_stalled)
             && run.pipeline.books.log().reader().segments().start == 0;
         let tip = at.scenario.tip(at.now);
-        self.first_logged_in.get_or_insert(tip);
         for Logged { position, record } in durable {
             if !matches!(record, Record::Set(_) | Record::Event { event: Event::Range { .. }, .. })
             {
@@ -310,6 +309,7 @@ impl Node {
             }
             self.history.note(position, record, at.tally)?;
             match record {
+                Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
                 Record::Event { event: Event::Block { slot, .. }, .. }
                     if tip <= slot + u64::from(at.scenario.window.behind) / 2 =>
                 {

@@ -25,6 +25,7 @@ pub(crate) struct Wiretap {
     given_up: BTreeSet<PublicKey>,
     /// Those that have not answered since.
     hung_up: BTreeSet<PublicKey>,
+    held_below: u64,
     /// The slots of each peer's last poll.
     polled: BTreeMap<PublicKey, Range<u64>>,
 }
@@ -45,6 +46,12 @@ impl Wiretap {
     pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply) {
         let unmet = self.unmet.entry(peer).or_default();
         let is_for_request = unmet.contains_key(&reply.id);
+        // A peer may have trimmed a slot that has left the window since it offered it.
+        if let Some(slot) = unmet.get(&reply.id).filter(|&&slot| slot < self.held_below)
+            && reply.answer == Answer::Fragments(Vec::new())
+        {
+            self.first_offers.entry(peer).and_modify(|first| _ = first.remove(slot));
+        }
         if matches!(&reply.answer, Answer::Fragments(sent) if !sent.is_empty())
             || matches!(&reply.answer, Answer::Proofs(sent) if !sent.is_empty())
         {
@@ -91,6 +98,7 @@ impl Wiretap {
 
     /// Nothing is promised of a slot that has been out of the window.
     pub fn keep_to(&mut self, window: Window) {
+        self.held_below = window.held_below;
         let slots = window.first..=window.last;
         self.letdowns.retain(|(slot, _), _| slots.contains(slot));
         self.first_offers.values_mut().for_each(|first| first.retain(|slot| slots.contains(slot)));

@@ -201,6 +201,27 @@ fn both_sides_of_a_long_partition_get_each_others_blocks() {
     }
 }
 
+/// Round trips are long, so that a call takes many steps.
+#[test]
+fn a_partition_of_several_windows_costs_neither_side_a_block() {
+    const NODES: usize = 40;
+    for seed in SEEDS {
+        let mut cluster = Cluster::new(NODES, chain(20, 2, seed), Duration::from_millis(75));
+        cluster.step = Duration::from_millis(25);
+        cluster.run_until(secs(2), Cluster::is_ready);
+        // Node 0 leads, and is on the small side. The large side has half of one of its blocks.
+        cluster.partition(8, secs(200));
+        for node in 0..NODES {
+            let side = u64::from(node >= 8);
+            (0..10).for_each(|n| cluster.give(node, SLOT + 2 * n + side, WHOLE));
+            cluster.give(node, SLOT, 0..1);
+        }
+        cluster.run(secs(200));
+        let has_all = |cluster: &Cluster| (SLOT..SLOT + 20).all(|slot| all_have(slot)(cluster));
+        println!("healed in {:?}", cluster.run_until(secs(20), has_all));
+    }
+}
+
 #[test]
 fn two_complete_versions_give_every_node_a_proof_which_it_relays_once() {
     for seed in SEEDS {

@@ -15,6 +15,7 @@
 
 mod ask;
 mod catch_up;
+mod leader_calls;
 mod partner;
 mod poll;
 mod roster;
@@ -34,6 +35,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::catch_up::CatchUp;
 pub use self::catch_up::{Lag, Readiness};
+use self::leader_calls::LeaderCalls;
 pub use self::partner::{MAX_OPEN_REQUESTS, PATIENCE};
 use self::partner::{Partner, Want};
 pub use self::roster::Fault;
@@ -138,6 +140,9 @@ pub struct Repairer {
     last_error: Option<String>,
     fill: Fill,
     search: Option<Search>,
+    leader_calls: LeaderCalls,
+    /// Since when partners that deliver have had many slots left to give.
+    backlog_since: Option<Duration>,
     /// Old slots that a peer held and did not give.
     known_held: BTreeSet<u64>,
     /// The kinds of proof that each slot had at the last step. `None` before the first.
@@ -166,6 +171,8 @@ impl Repairer {
             last_error: None,
             fill: Fill::default(),
             search: None,
+            leader_calls: LeaderCalls::default(),
+            backlog_since: None,
             known_held: BTreeSet::new(),
             known_proofs: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -357,6 +364,7 @@ impl Repairer {
             .filter(|(slot, _)| view.polled.contains(slot));
         let is_calm = self.catch_up.is_none() && past.into_iter().all(|(_, slot)| slot.ended);
         let pace = if is_calm { CALM } else { SEARCHING };
+        self.note_backlog(now);
         self.rotate(pace.rotation, now, out);
         self.pick_partners(view, now, out);
         if now >= self.polled_at + pace.poll {
@@ -376,6 +384,7 @@ impl Repairer {
         let reservations = self.open_requests().map(|open| open.reserved_until());
         let is_busy = self.is_fetching() || view.congested || self.search.is_some();
         let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain([self.next_pick]);
+        let recheck = recheck.chain(self.leader_calls.next_call());
         let deadlines = nudges.chain(stalls).chain(answers).chain(reservations).chain(recheck);
         deadlines.filter(|&at| at > now).fold(self.polled_at + pace.poll, Duration::min)
     }

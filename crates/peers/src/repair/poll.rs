@@ -12,8 +12,12 @@ use super::slot_plan::{NEW_PARTNERS, Nudge};
 use super::{Action, Leaders, PARTNERS, PICK_PAUSE, Repairer, View};
 use crate::message::{Call, Request};
 
-/// While catching up or searching, a node calls up to this many, to find the right peers sooner.
+/// A node calls up to this many to find the right peers sooner, or to get through a backlog: where
+/// packets are lost, one TCP connection carries little.
 const MAX_PARTNERS: usize = 16;
+/// A backlog is more offered slots than this, for this long.
+const BACKLOG_SLOTS: usize = 8;
+const BACKLOG_TIME: Duration = Duration::from_secs(1);
 /// After a start, a node tries up to this many partners at this pace, until one is near.
 const PARTNERS_TRIED: u32 = 64;
 const TRYING_PERIOD: Duration = Duration::from_millis(150);
@@ -22,6 +26,16 @@ const NEAR: Duration = Duration::from_millis(10);
 const LEADER_POLLERS: f64 = 8.0;
 
 impl Repairer {
+    pub(super) fn note_backlog(&mut self, now: Duration) {
+        let has_many =
+            self.partners.iter().any(|p| p.has_delivered && p.offers.len() > BACKLOG_SLOTS);
+        self.backlog_since = has_many.then(|| self.backlog_since.unwrap_or(now));
+    }
+
+    fn has_backlog(&self, now: Duration) -> bool {
+        self.backlog_since.is_some_and(|since| now >= since + BACKLOG_TIME)
+    }
+
     /// Lets the longest-serving idle partner go, when its time is up or there are too many.
     /// The nearest stays, so a node soon has a partner that is near.
     pub(super) fn rotate(&mut self, period: Duration, now: Duration, out: &mut Vec<Action>) {
@@ -35,13 +49,13 @@ impl Repairer {
         let period = if is_trying { TRYING_PERIOD } else { period };
         let is_due = now >= self.rotated_at + period && self.partners.len() >= PARTNERS;
         let is_idle = |p: &Partner| {
-            let has_had_its_turn = match &self.search {
-                Some(search) if search.has_answer_of(&p.identity) => true,
-                // One that failed earlier needs two round trips to answer now.
-                Some(search) => search.has_tried(&p.identity) && now >= p.since + PATIENCE,
-                None => now >= p.since + PATIENCE || (is_trying && p.has_answered()),
-            };
-            p.requests.is_empty() && has_had_its_turn && Some(p.identity) != nearest
+            let is_spent = self.search.as_ref().is_some_and(|it| it.has_answer_of(&p.identity));
+            let has_had_its_turn =
+                now >= p.since + PATIENCE || (p.has_answered() && (is_trying || is_spent));
+            let is_needed = p.survey.open_id.is_some()
+                || !p.requests.is_empty()
+                || (self.has_backlog(now) && !p.offers.is_empty());
+            has_had_its_turn && !is_needed && Some(p.identity) != nearest
         };
         if (is_due || self.partners.len() > PARTNERS)
             && let Some(at) = self.farthest_or_oldest(is_trying, is_idle)
@@ -55,7 +69,9 @@ impl Repairer {
         let extra = self.catch_up.as_ref().map_or(0, |catch_up| catch_up.given_up.len());
         let usual = PARTNERS + extra;
         let search = self.search.as_ref().filter(|search| search.wants_peers);
-        let most = if search.is_some() { MAX_PARTNERS } else { usual.min(MAX_PARTNERS) };
+        let has_backlog = self.has_backlog(now);
+        let most =
+            if search.is_some() || has_backlog { MAX_PARTNERS } else { usual.min(MAX_PARTNERS) };
         let first_new = self.partners.len();
         while self.partners.len() < most && now >= self.next_pick {
             let suits = |peer: &PublicKey| {
@@ -70,7 +86,7 @@ impl Repairer {
                 .and_then(|it| {
                     pick(&|p| !it.has_tried(p)).or_else(|| pick(&|p| !it.has_answer_of(p)))
                 })
-                .or_else(|| if is_extra { None } else { pick(&|_| true) });
+                .or_else(|| if is_extra && !has_backlog { None } else { pick(&|_| true) });
             if is_extra || (peer.is_none() && self.catch_up.is_some()) {
                 self.next_pick = now + PICK_PAUSE;
             }
@@ -194,7 +210,7 @@ impl Repairer {
 
     /// When too little got into the tree, only the leader's node has the block. A few nodes ask it,
     /// and the rest get it from those.
-    pub(super) fn is_to_ask(&mut self, leader: &PublicKey) -> bool {
+    fn is_to_ask(&mut self, leader: &PublicKey) -> bool {
         let Roster { me, list, .. } = &self.roster;
         let chance = (LEADER_POLLERS / list.peers().len() as f64).min(1.0);
         leader != me && list.index_of(leader).is_some() && self.rng.random_bool(chance)

@@ -3,7 +3,7 @@
 //! Giving up is final, and waiting costs only time. So only answers that were asked for after the
 //! slot fell due count, and a node that may be on the small side of a partition waits long.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_reassembly::Overdue;
@@ -14,12 +14,10 @@ use super::{Action, Leaders, Repairer, View};
 /// This many peers whose logs reach back that far must lack a missed slot, or an open one.
 const WITNESSES_OF_MISSED: usize = 32;
 const WITNESSES_OF_OPEN: usize = 3;
-/// The leaders of this many of the slots at stake may be asked as well.
-const SLOTS_FOR_LEADERS: usize = 256;
 /// With too few of those, every peer is asked. Those that fail are tried again for this long.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// The slot's leader, or a peer that is catching up, may well have it.
-const PATIENCE_WITH_LIKELY_HOLDERS: Duration = Duration::from_secs(60);
+/// A peer that is catching up may well have the slot in its log.
+const PATIENCE_WITH_STARTS: Duration = Duration::from_secs(60);
 /// If most peers fail, it is likely that this node is the one cut off.
 const PATIENCE_IN_MINORITY: Duration = Duration::from_secs(600);
 
@@ -28,8 +26,6 @@ pub(super) struct Search {
     /// In order. Peers are judged by the first.
     slots: Vec<u64>,
     witnesses_needed: usize,
-    /// Leaders of the slots, which this node is among the few to ask.
-    leaders: BTreeSet<PublicKey>,
     pub started_at: Duration,
     retrying_since: Duration,
     /// Peers that lack the first slot, with the lowest slot that each may yet give.
@@ -69,18 +65,12 @@ impl Search {
     }
 
     fn is_over(&self, others: usize, now: Duration) -> bool {
-        let awaits_leader = self.leaders.iter().any(|leader| !self.has_answer_of(leader));
-        if awaits_leader && now < self.started_at + PATIENCE_WITH_LIKELY_HOLDERS {
-            return false;
-        }
         let (answered, failed) = (self.answered.len(), self.failed.len());
         let patience = match failed {
             _ if failed > answered => PATIENCE_IN_MINORITY,
             _ if self.witnesses >= self.witnesses_needed => return true,
             0 => Duration::ZERO,
-            _ if self.failed.values().any(|&is_catching_up| is_catching_up) => {
-                PATIENCE_WITH_LIKELY_HOLDERS
-            }
+            _ if self.failed.values().any(|&is_catching_up| is_catching_up) => PATIENCE_WITH_STARTS,
             _ => PATIENCE,
         };
         answered + failed >= others
@@ -112,13 +102,9 @@ impl Repairer {
             let missed = overdue.iter().filter(is_missed).map(|it| it.slot);
             self.give_up(missed.filter(|&slot| slot < coming_from).collect(), out);
         }
+        self.hold_for_leaders(&mut overdue, view, leaders, now, out);
         self.search.take_if(|search| overdue.iter().all(|it| it.slot != search.slots[0]));
         if self.search.is_none() && overdue.first().is_some_and(|it| it.slot < coming_from) {
-            let at_stake =
-                overdue.iter().flat_map(|it| (it.gaps_from.unwrap_or(it.slot)..=it.slot).rev());
-            let at_stake = at_stake.filter(|&slot| view.slot(slot).is_some_and(|mine| !mine.ended));
-            let leaders = at_stake.take(SLOTS_FOR_LEADERS).filter_map(|slot| leaders.leader(slot));
-            let leaders: BTreeSet<_> = leaders.collect();
             self.roster.clear_bench();
             self.search = Some(Search {
                 slots: overdue.iter().map(|it| it.slot).collect(),
@@ -126,7 +112,6 @@ impl Repairer {
                     Some(_) => WITNESSES_OF_MISSED,
                     None => WITNESSES_OF_OPEN,
                 },
-                leaders: leaders.into_iter().filter(|leader| self.is_to_ask(leader)).collect(),
                 started_at: now,
                 retrying_since: now,
                 answered: BTreeMap::new(),
@@ -140,7 +125,7 @@ impl Repairer {
         let (first, mut bound, mut awaited) = (search.slots[0], u64::MAX, 0);
         for partner in &self.partners {
             let (peer, clear_below) = (partner.identity, partner.clear_below());
-            if partner.survey.started_at >= Some(search.started_at) && clear_below > first {
+            if partner.lacks(first, search.started_at) {
                 // Failures from before the first answer may have been this node's own network.
                 if search.answered.is_empty() {
                     search.try_failed_again(now);
@@ -166,15 +151,6 @@ impl Repairer {
             let slots = search.slots.iter().copied().take_while(|&slot| slot < bound).collect();
             self.search = None;
             self.give_up(slots, out);
-            return;
-        }
-        let leaders = search.leaders.iter().filter(|leader| !search.has_answer_of(leader));
-        for leader in leaders.copied().collect::<Vec<_>>() {
-            if let Some(at) = self.add_leader(leader, now)
-                && !self.partners[at].has_answered()
-            {
-                self.poll(at, &view.polled, view, now, out);
-            }
         }
     }
 

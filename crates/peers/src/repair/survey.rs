@@ -77,7 +77,8 @@ impl Repairer {
                     now >= started_at + PERIOD || slots.end >= survey.slots.end + PERIOD_SLOTS;
                 (is_old && survey.listed_below == u64::MAX && outside == 0)
                     || slots.start < survey.slots.start
-                    || searching_since > Some(started_at)
+                    || searching_since.max(self.leader_calls.asked_since(&partner.identity))
+                        > Some(started_at)
             });
             if is_due {
                 (survey.started_at, survey.slots, survey.listed_below) =
@@ -171,6 +172,11 @@ impl Repairer {
 }
 
 impl Partner {
+    /// Whether it has said, since that time, that it has nothing more to give up to `slot`.
+    pub(super) fn lacks(&self, slot: u64, since: Duration) -> bool {
+        self.survey.started_at >= Some(since) && self.clear_below() > slot
+    }
+
     /// It holds nothing that this node lacks below this slot.
     pub(super) fn clear_below(&self) -> u64 {
         self.lowest_slot().unwrap_or(u64::MAX).min(self.survey.listed_below)

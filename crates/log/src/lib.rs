@@ -38,7 +38,6 @@ mod recovery;
 mod scan;
 mod sealed_sizes;
 mod stall;
-pub mod trial;
 mod writer;
 
 pub use disk::{BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot};

@@ -40,15 +40,10 @@ impl LedgerThread {
     /// Runs until the workers have ended. Unless a thread has failed, it then marks a clean stop.
     pub fn run(mut self) -> Result<(), LedgerError> {
         let core = self.core.clone();
-        let is_worker = crate::worker_thread::trial("COMMIT", 0) == 1;
-        if is_worker {
-            crate::worker_thread::take_over_first_worker()
-        } else {
-            core.ledger_thread.register()
-        }
+        core.ledger_thread.register();
         let (mut jobs, mut last_idle, mut last_count) =
             (Vec::new(), Instant::now(), Instant::now());
-        while !(core.workers_have_ended.load(SeqCst) && core.is_stopping()) {
+        while !core.workers_have_ended.load(SeqCst) {
             jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
             if last_count.elapsed() > SLOT_DURATION / 2 {
                 // For the next `overload` event. It takes a system call for each socket.
@@ -68,12 +63,7 @@ impl LedgerThread {
                 last_idle = Instant::now();
             }
             core.wake_for_deadline();
-            if is_worker {
-                if core.shared.owner().report_bytes() == 0 {
-                    keelway_log::trial::MEANWHILE
-                        .with_borrow_mut(|work| work.as_mut().unwrap()(None));
-                }
-            } else if self.ledger.is_idle() {
+            if self.ledger.is_idle() {
                 std::thread::park_timeout(
                     self.ledger.next_step().saturating_sub(core.now().monotonic),
                 );

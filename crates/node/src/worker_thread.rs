@@ -56,18 +56,6 @@ impl WorkerThread {
     /// Runs until the node stops.
     pub fn run(mut self) -> io::Result<()> {
         let batch = &mut Batch::new();
-        if trial("COMMIT", 0) == 1 && self.index == 0 {
-            *TRIAL_WORKER.lock() = Some(self);
-            return Ok(());
-        }
-        if (1..trial("AWAKE", 1)).contains(&self.index) {
-            while !self.core.is_stopping() {
-                if self.step(batch)? != Found::MoreToDo {
-                    let (now, nap) = (self.core.now().monotonic.as_micros(), 500);
-                    std::thread::sleep(Duration::from_micros((nap - now % nap) as u64));
-                }
-            }
-        }
         if self.index == 0 { self.lead(batch) } else { self.help(batch) }
     }
 
@@ -75,8 +63,7 @@ impl WorkerThread {
         let core = self.core.clone();
         // A burst that starts during a nap may fill a quarter of the sockets' buffers.
         let buffer_bytes = u64::from(core.port.buffer_bytes) * core.port.sockets.len() as u64;
-        let nap = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US)
-            .min(Duration::from_micros(trial("NAP", 500) as u64));
+        let nap = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US).min(LONGEST_NAP);
         let mut is_dense = false;
         while !core.is_stopping() {
             let started = Instant::now();
@@ -102,9 +89,7 @@ impl WorkerThread {
         let core = &self.core;
         // Until the true time is known, any new deadline must wake this thread.
         core.sleeps_until_us.store(u64::MAX, SeqCst);
-        let deadline = (core.shared.unverified() > 0)
-            .then_some(Duration::ZERO)
-            .or(core.shared.owner().next_deadline());
+        let deadline = core.shared.owner().next_deadline();
         core.sleeps_until_us.store(deadline.map_or(u64::MAX, |it| it.as_micros() as u64), SeqCst);
         let timeout = deadline.map(|deadline| deadline.saturating_sub(core.now().monotonic));
         core.first_worker.wait(&core.port.sockets, timeout);
@@ -126,10 +111,7 @@ impl WorkerThread {
 
     fn step(&mut self, batch: &mut Batch) -> io::Result<Found> {
         let core = self.core.clone();
-        let sockets_hold_more = batch.receive(match *STEER {
-            true => &core.port.sockets[4 * self.index..][..4],
-            false => &core.port.sockets,
-        })?;
+        let sockets_hold_more = batch.receive(&core.port.sockets)?;
         (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
         let now = core.now();
         let mut packets = batch.packets(now.unix);
@@ -156,23 +138,16 @@ impl WorkerThread {
             self.worker.step(&packets, core.now(), load);
             self.publish();
         }
-        let is_due = packets.is_empty() || core.shared.unverified() >= *CHECKS;
-        if !sockets_hold_more && is_due && self.worker.check_unverified(now) {
+        if !sockets_hold_more && self.worker.check_unverified(now) {
             self.publish();
         }
         let unverified = core.shared.unverified();
         self.wake_next_if(unverified >= HELP_FROM_UNVERIFIED);
-        Ok(
-            match sockets_hold_more
-                || submission.is_some()
-                || unverified >= *CHECKS
-                || (packets.is_empty() && unverified > 0)
-            {
-                true => Found::MoreToDo,
-                false if packets.is_empty() => Found::Nothing,
-                false => Found::CaughtUp,
-            },
-        )
+        Ok(match sockets_hold_more || submission.is_some() || unverified > 0 {
+            true => Found::MoreToDo,
+            false if packets.is_empty() => Found::Nothing,
+            false => Found::CaughtUp,
+        })
     }
 
     fn wake_next_if(&self, needed: bool) {
@@ -205,35 +180,4 @@ fn load_of(fullness: f32, delay: Duration) -> Load {
         _ if delay > BEHIND_AFTER => Load::Behind,
         _ => Load::Normal,
     }
-}
-
-/// A trial's setting, from the variable `KEELWAY_TRY_` and this name.
-pub fn trial(name: &str, default: usize) -> usize {
-    std::env::var(format!("KEELWAY_TRY_{name}")).map_or(default, |value| value.parse().unwrap())
-}
-
-static STEER: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| trial("STEER", 0) == 1);
-static CHECKS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| trial("CHECKS", 1));
-static TRIAL_WORKER: parking_lot::Mutex<Option<WorkerThread>> = parking_lot::Mutex::new(None);
-
-/// A trial: the calling thread takes over the first worker's steps.
-pub fn take_over_first_worker() {
-    let mut thread = loop {
-        match TRIAL_WORKER.lock().take() {
-            Some(thread) => break thread,
-            None => std::thread::yield_now(),
-        }
-    };
-    let (mut batch, mut due) = (Batch::new(), Instant::now());
-    keelway_log::trial::MEANWHILE.set(Some(Box::new(move |done| {
-        use rustix::event::{PollFd, PollFlags, poll};
-        let mut sources: Vec<_> = done.iter().map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
-        let left = due.saturating_duration_since(Instant::now()).try_into().ok();
-        if poll(&mut sources, left.as_ref()) == Ok(0) {
-            due = Instant::now() + LONGEST_NAP;
-            if thread.step(&mut batch).unwrap() == Found::MoreToDo {
-                due = Instant::now();
-            }
-        }
-    })));
 }

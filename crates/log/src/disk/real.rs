@@ -202,11 +202,6 @@ impl RealFile {
     }
 
     fn write_with_dsync(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        if let Some(outcome) =
-            crate::trial::write(std::os::fd::AsFd::as_fd(&self.file), offset, blocks)
-        {
-            return outcome;
-        }
         let mut done = 0;
         while done < blocks.len() {
             let rest = [IoSlice::new(&blocks[done..])];

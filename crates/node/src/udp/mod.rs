@@ -41,7 +41,7 @@ impl Port {
         let (address, buffer_bytes) = (first.local_addr()?, sys::queue_state(&first)?.limit_bytes);
         socket2::SockRef::from(&first).set_reuse_port(true)?;
         let mut sockets = vec![first];
-        for _ in 1..crate::worker_thread::trial("SOCKETS", workers * SOCKETS_PER_WORKER) {
+        for _ in 1..workers * SOCKETS_PER_WORKER {
             sockets.push(bind_socket(address, true)?);
         }
         if let Err(error) = sys::spread_at_random(&sockets) {

@@ -182,22 +182,7 @@ pub fn spread_at_random(group: &[UdpSocket]) -> io::Result<()> {
         (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32),
         (BPF_RET | BPF_A, 0),
     ]
-    .to_vec();
-    if crate::worker_thread::trial("STEER", 0) == 1 {
-        steps[1].1 = 4;
-        steps.splice(
-            2..2,
-            [
-                (libc::BPF_MISC | libc::BPF_TAX, 0),
-                (BPF_LD | BPF_W | BPF_ABS, 32),
-                (BPF_ALU | BPF_MOD | BPF_K, group.len() as u32 / 4),
-                (BPF_ALU | libc::BPF_MUL | BPF_K, 4),
-                (BPF_ALU | libc::BPF_ADD | libc::BPF_X, 0),
-            ],
-        );
-    }
-    let filter = |(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
-    let mut steps: Vec<_> = steps.into_iter().map(filter).collect();
+    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
     let program = libc::sock_fprog { len: steps.len() as _, filter: steps.as_mut_ptr() };
     set_option(&group[0], libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }

@@ -27,7 +27,6 @@ pub enum Offer {
 }
 
 /// Authentic fragments of one [`SetKey`] under one root. Never empty.
-#[derive(Clone)]
 pub struct PartialSet {
     root: Root,
     positions: Positions,
@@ -219,6 +218,13 @@ impl PartialSet {
             self.any_parity.get_or_insert(position);
             self.coding = fragment.coding();
         }
+    }
+}
+
+impl Clone for PartialSet {
+    fn clone(&self) -> Self {
+        let held = self.held.iter().map(|held| self.pool.copy(&held.view())).collect();
+        Self { held, pool: self.pool.clone(), ..*self }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Buffers for fragments that outlive their packet.
 //!
-//! All have one size and none is freed, so a pool's memory is its peak use, whatever the order in
-//! which sets come and go. The buffer used last is used next, while it is still in the cache.
+//! All have one size, so no order in which sets come and go can fragment their memory.
+//! The buffer used last is used next, while it is still in the cache.
 
 use std::sync::Arc;
 
@@ -11,7 +11,6 @@ use crate::format::Place;
 use crate::merkle::Path;
 use crate::{Fragment, PARITY_BYTES, Root, Rooted};
 
-#[derive(Clone)]
 struct Contents {
     place: Place,
     path: Path,
@@ -20,7 +19,6 @@ struct Contents {
 }
 
 /// An owned [`Rooted`]. Give it back to its [`Pool`] when it is no longer needed.
-#[derive(Clone)]
 pub struct RootedBuf(Box<Contents>);
 
 impl RootedBuf {
@@ -36,6 +34,11 @@ impl RootedBuf {
     #[inline]
     pub fn fragment(&self) -> Fragment<'_> {
         self.0.place.view(&self.0.bytes)
+    }
+
+    /// The root that its proof leads to.
+    pub fn root(&self) -> &Root {
+        &self.0.root
     }
 
     #[inline]
@@ -58,6 +61,11 @@ impl Pool {
         (contents.place, contents.path, contents.root) = (place, path, root);
         contents.bytes[..fragment.bytes().len()].copy_from_slice(fragment.bytes());
         buffer
+    }
+
+    /// Frees the spare buffers beyond so many bytes.
+    pub fn shrink_to(&self, bytes: usize) {
+        self.0.lock().truncate(bytes / RootedBuf::BYTES);
     }
 
     /// Takes buffers back.

@@ -14,6 +14,8 @@ const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
 const LEAST_STEP_BYTES: usize = 1 << 20;
 /// After a slow sync it takes more: twice what full load brings meanwhile.
 const STEP_BYTES_PER_SYNC_US: usize = 200;
+/// Reports taken from the owner at once.
+const BYTES_PER_LOCK: usize = 64 << 10;
 
 /// What takes the owner's reports: a [`Ledger`], or [`Unlogged`](crate::Unlogged).
 pub trait Books {
@@ -33,14 +35,21 @@ pub trait Books {
     ) -> bool {
         let (mut bytes, mut is_drained) = (0, false);
         while !is_drained && wants_more(self, bytes) {
-            let reports = shared.owner().next_reports();
-            is_drained = reports.is_none();
-            for report in reports.into_iter().flatten().chain([Report::EndOfBatch]) {
+            let mut owner = shared.owner();
+            let batches = owner.take_reports(BYTES_PER_LOCK);
+            is_drained = owner.report_bytes() == 0;
+            drop(owner);
+            let ended = |batch: Vec<_>| batch.into_iter().chain([Report::EndOfBatch]);
+            for report in batches.into_iter().flat_map(ended) {
                 bytes += report.bytes();
                 self.apply(report, now);
             }
         }
-        self.take_commands().into_iter().for_each(|command| shared.owner().command(command));
+        let commands = self.take_commands();
+        if !commands.is_empty() {
+            let mut owner = shared.owner();
+            commands.into_iter().for_each(|command| owner.command(command));
+        }
         is_drained
     }
 }

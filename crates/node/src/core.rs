@@ -41,7 +41,10 @@ pub struct Core {
     pub first_worker: EventFd,
     /// Until when the first worker sleeps, in monotonic time. 0 while it is awake or only naps.
     pub sleeps_until_us: AtomicU64,
-    pub further_workers: Vec<Unparker>,
+    /// The next time for a read that no worker has taken yet.
+    pub next_read_us: AtomicU64,
+    /// Each with the time until which it is needed.
+    pub further_workers: Vec<(Unparker, AtomicU64)>,
     pub workers_have_ended: AtomicBool,
 
     pub ledger_thread: Unparker,
@@ -220,7 +223,7 @@ impl Core {
         self.ending.requested.store(true, SeqCst);
         self.ending.changed.notify_all();
         self.first_worker.notify();
-        self.further_workers.iter().for_each(Unparker::unpark);
+        self.further_workers.iter().for_each(|(worker, _)| worker.unpark());
     }
 
     pub fn is_stopping(&self) -> bool {

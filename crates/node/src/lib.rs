@@ -81,4 +81,4 @@ pub use node::{Host, Node};
 pub use reload::SettingsSource;
 pub use schedules::load_schedule;
 pub use settings::{Settings, SettingsArgs, SettingsError};
-pub use udp::{SOCKET_BUFFER_BYTES, use_one_heap};
+pub use udp::SOCKET_BUFFER_BYTES;

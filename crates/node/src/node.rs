@@ -304,6 +304,7 @@ fn open(
         submissions: Channel::new(MOST_SUBMISSIONS),
         first_worker: EventFd::new()?,
         sleeps_until_us: 0.into(),
+        next_read_us: 0.into(),
         further_workers: (1..workers).map(|_| Default::default()).collect(),
         workers_have_ended: false.into(),
         ledger_thread: Default::default(),

@@ -1,9 +1,9 @@
 //! The threads that read packets.
 //!
-//! The first takes full load alone. Idle, it sleeps in `poll`. Under load it naps between steps,
-//! because waking for each packet costs more than the packet does, and a batch fills the vector
-//! lanes. A worker that falls behind wakes the next one, which works until it has caught up. None
-//! ever waits for the disk, the network or a consumer.
+//! Idle, the first sleeps in `poll`. Under load the sockets are read at a steady interval, because
+//! waking for each packet costs more than the packet does, and a batch fills the vector lanes. The
+//! workers that are awake take those reads in turn. One whose step outlasts its turn wakes the next,
+//! which parks again once it is no longer needed. None waits for the disk, the network or a consumer.
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +18,9 @@ use tokio::sync::mpsc;
 use crate::core::Core;
 use crate::udp::Batch;
 
-const LONGEST_NAP: Duration = Duration::from_micros(500);
+const LONGEST_INTERVAL_US: u64 = 500;
+/// A worker that was woken takes turns for this long.
+const STAY_AWAKE_US: u64 = 10_000;
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u64 = 1152;
 /// A worker wakes the next once packets have waited this long, or this many are unverified.
@@ -26,6 +28,8 @@ const HELP_AFTER: Duration = Duration::from_micros(1500);
 const HELP_FROM_UNVERIFIED: usize = 512;
 /// Packets that have waited this long go before the signature checks.
 const BEHIND_AFTER: Duration = Duration::from_millis(3);
+/// About 1 ms of work, for which this worker reads no packet.
+const SUBMISSIONS_PER_STEP: usize = 4;
 /// How long a stop goes on reading packets that have already come.
 const LAST_READS: Duration = Duration::from_millis(200);
 
@@ -56,27 +60,26 @@ impl WorkerThread {
     /// Runs until the node stops.
     pub fn run(mut self) -> io::Result<()> {
         let batch = &mut Batch::new();
-        if self.index == 0 { self.lead(batch) } else { self.help(batch) }
+        // A burst that starts between two reads may fill a quarter of the sockets' buffers.
+        let port = &self.core.port;
+        let buffer_bytes = u64::from(port.buffer_bytes) * port.sockets.len() as u64;
+        let interval_us = (buffer_bytes / 4 / BURST_BYTES_PER_US).min(LONGEST_INTERVAL_US);
+        if self.index == 0 { self.lead(batch, interval_us) } else { self.help(batch, interval_us) }
     }
 
-    fn lead(&mut self, batch: &mut Batch) -> io::Result<()> {
-        let core = self.core.clone();
-        // A burst that starts during a nap may fill a quarter of the sockets' buffers.
-        let buffer_bytes = u64::from(core.port.buffer_bytes) * core.port.sockets.len() as u64;
-        let nap = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US).min(LONGEST_NAP);
+    fn lead(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<()> {
         let mut is_dense = false;
-        while !core.is_stopping() {
-            let started = Instant::now();
-            match self.step(batch)? {
+        while !self.core.is_stopping() {
+            match self.timed_step(batch, interval_us)? {
                 Found::MoreToDo => {}
                 Found::CaughtUp if is_dense => {
-                    core.first_worker.wait(&[], Some(nap.saturating_sub(started.elapsed())));
+                    self.core.first_worker.wait(&[], Some(self.take_turn(interval_us)))
                 }
                 _ => {
-                    let since = Instant::now();
+                    let since_us = self.now_us();
                     self.sleep();
                     // A nap after a lone packet would only add a wake-up.
-                    is_dense = since.elapsed() < nap;
+                    is_dense = self.now_us() - since_us < interval_us;
                 }
             }
         }
@@ -96,17 +99,48 @@ impl WorkerThread {
         core.sleeps_until_us.store(0, SeqCst);
     }
 
-    fn help(&mut self, batch: &mut Batch) -> io::Result<()> {
-        self.core.further_workers[self.index - 1].register();
+    fn help(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<()> {
+        let core = self.core.clone();
+        let (unparker, needed_until_us) = &core.further_workers[self.index - 1];
+        unparker.register();
         let mut found = Found::Nothing;
-        while !self.core.is_stopping() {
-            if found != Found::MoreToDo {
-                self.core.wake_for_deadline();
-                std::thread::park();
+        while !core.is_stopping() {
+            match found {
+                Found::MoreToDo => {}
+                Found::CaughtUp if self.now_us() < needed_until_us.load(Relaxed) => {
+                    std::thread::sleep(self.take_turn(interval_us));
+                }
+                _ => {
+                    core.wake_for_deadline();
+                    std::thread::park();
+                }
             }
-            found = self.step(batch)?;
+            found = self.timed_step(batch, interval_us)?;
         }
         Ok(())
+    }
+
+    /// Takes the next read that no other worker has taken, and returns the time until then.
+    fn take_turn(&self, interval_us: u64) -> Duration {
+        let now_us = self.now_us();
+        // A nap that is cut short must not push later reads ever further off.
+        let latest_us = now_us + interval_us * (self.index as u64 + 2);
+        let own = |next_us: u64| next_us.clamp(now_us, latest_us);
+        let taken = (self.core.next_read_us)
+            .fetch_update(Relaxed, Relaxed, |next_us| Some(own(next_us) + interval_us));
+        Duration::from_micros(own(taken.unwrap_or_default()) - now_us)
+    }
+
+    fn timed_step(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<Found> {
+        let started_us = self.now_us();
+        let found = self.step(batch)?;
+        // So many workers are awake at least, and each has that many intervals for a step.
+        self.wake_next_if(self.now_us() - started_us > interval_us * (self.index as u64 + 1));
+        Ok(found)
+    }
+
+    fn now_us(&self) -> u64 {
+        self.core.now().monotonic.as_micros() as u64
     }
 
     fn step(&mut self, batch: &mut Batch) -> io::Result<Found> {
@@ -130,9 +164,12 @@ impl WorkerThread {
         self.worker.step(&packets, now, load);
         self.publish();
 
-        let submission = (self.index == 0).then(|| core.submissions.try_recv()).flatten();
-        if let Some(&Submission { ref fragments, origin, received_unix, .. }) = submission.as_ref()
+        let mut submissions = 0;
+        while submissions < SUBMISSIONS_PER_STEP
+            && let Some(submission) = core.submissions.try_recv()
         {
+            let Submission { ref fragments, origin, received_unix, .. } = submission;
+            submissions += 1;
             let packet = |bytes| Packet { bytes, origin, received_unix };
             let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
             self.worker.step(&packets, core.now(), load);
@@ -143,7 +180,8 @@ impl WorkerThread {
         }
         let unverified = core.shared.unverified();
         self.wake_next_if(unverified >= HELP_FROM_UNVERIFIED);
-        Ok(match sockets_hold_more || submission.is_some() || unverified > 0 {
+        let is_due = core.shared.owner().next_deadline().is_some_and(|due| due <= now.monotonic);
+        Ok(match sockets_hold_more || is_due || submissions > 0 || unverified > 0 {
             true => Found::MoreToDo,
             false if packets.is_empty() => Found::Nothing,
             false => Found::CaughtUp,
@@ -151,7 +189,10 @@ impl WorkerThread {
     }
 
     fn wake_next_if(&self, needed: bool) {
-        self.core.further_workers.get(self.index).filter(|_| needed).inspect(|next| next.unpark());
+        if needed && let Some((next, needed_until_us)) = self.core.further_workers.get(self.index) {
+            needed_until_us.store(self.now_us() + STAY_AWAKE_US, Relaxed);
+            next.unpark();
+        }
     }
 
     fn publish(&mut self) {

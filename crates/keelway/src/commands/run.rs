@@ -40,7 +40,6 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    keelway_node::use_one_heap();
     let stderr = start_logging(args.log_format, args.log_level)?;
     let outcome = run_node(args.settings, &stderr);
     stderr.drain(PATIENCE);

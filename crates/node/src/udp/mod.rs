@@ -11,7 +11,7 @@ use std::net::{SocketAddr, UdpSocket};
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
-pub use sys::{Batch, use_one_heap};
+pub use sys::Batch;
 
 /// The receive buffer asked for on each socket. The kernel grants at most `net.core.rmem_max`, and
 /// doubles that for its own bookkeeping.

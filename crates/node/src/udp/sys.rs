@@ -35,7 +35,8 @@ pub struct Batch {
     messages: Vec<u8>,
     envelopes: [Envelope; MESSAGES_PER_CALL],
     headers: [libc::mmsghdr; MESSAGES_PER_CALL],
-    next_socket: usize,
+    /// For each socket, the receive time of the last packet that was read from it.
+    read_up_to: Vec<Option<Duration>>,
 }
 
 impl Batch {
@@ -44,22 +45,28 @@ impl Batch {
         let (envelopes, headers) = unsafe { zeroed() };
         let messages = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
         let bytes = Vec::with_capacity(BATCH * DATAGRAM_BYTES + messages.len());
-        Self { bytes, packets: Vec::new(), messages, envelopes, headers, next_socket: 0 }
+        Self { bytes, packets: Vec::new(), messages, envelopes, headers, read_up_to: Vec::new() }
     }
 
-    /// Replaces the batch by what the sockets hold, taking from each in turn and without waiting.
-    /// Returns whether they may hold more.
+    /// Replaces the batch by what the sockets hold, without waiting, and returns whether they may
+    /// hold more. The one that lags most is read first, or a backlog would scatter each set over many batches.
     pub fn receive(&mut self, sockets: &[UdpSocket]) -> io::Result<bool> {
         self.bytes.clear();
         self.packets.clear();
-        let mut emptied = 0;
-        while emptied < sockets.len() && self.packets.len() < BATCH {
-            self.next_socket = (self.next_socket + 1) % sockets.len();
-            let count = self.read(&sockets[self.next_socket])?;
+        self.read_up_to.resize(sockets.len(), None);
+        let mut unemptied: Vec<_> = (0..sockets.len()).collect();
+        while self.packets.len() < BATCH
+            && let Some(place) =
+                (0..unemptied.len()).min_by_key(|&at| self.read_up_to[unemptied[at]])
+        {
+            let count = self.read(&sockets[unemptied[place]])?;
             (0..count).for_each(|message| self.unpack(message));
-            emptied = if count == MESSAGES_PER_CALL { 0 } else { emptied + 1 };
+            self.read_up_to[unemptied[place]] = self.packets.last().and_then(|&(.., time)| time);
+            if count < MESSAGES_PER_CALL {
+                unemptied.swap_remove(place);
+            }
         }
-        Ok(emptied < sockets.len())
+        Ok(!unemptied.is_empty())
     }
 
     /// The packets in the order of arrival. One that the kernel did not stamp came `now`.
@@ -191,17 +198,6 @@ fn set_option<T>(socket: &UdpSocket, level: i32, name: i32, value: &T) -> io::Re
     let (fd, value) = (socket.as_raw_fd(), std::ptr::from_ref(value).cast());
     // SAFETY: `value` points at a live `T` of the stated size, which the kernel only reads.
     check(unsafe { libc::setsockopt(fd, level, name, value, size_of::<T>() as _) })
-}
-
-/// glibc gives each thread a heap of its own, which keeps the pages of its own peak. Peaks come at
-/// different times, so together they can pass a limit that the memory in use never reaches. This
-/// gives all threads one heap. Call it before any is started, in a process that is only a node.
-pub fn use_one_heap() {
-    // SAFETY: it only sets a parameter of the allocator.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-    }
 }
 
 fn check(status: libc::c_int) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! From authentic fragments to a verdict on their set.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
@@ -70,7 +71,7 @@ impl Owner {
         let fragment = hashed.fragment();
         match self.sets.incomplete(fragment.key()) {
             Some(set) if !set.partial.is_recoverable() => {
-                let offer = set.partial.offer(hashed);
+                let offer = Arc::make_mut(&mut set.partial).offer(hashed);
                 self.settle_offer(fragment, receipt, offer)
             }
             Some(_) => Outcome::Duplicate,
@@ -104,7 +105,11 @@ impl Owner {
         let (key, root) = (authentic.fragment().key(), authentic.root());
         if let Some(set) = self.sets.incomplete(key).filter(|set| set.partial.root() == root) {
             let has_enough = set.partial.is_recoverable();
-            return Ok(if has_enough { Offer::Duplicate } else { set.partial.add(authentic) });
+            return Ok(if has_enough {
+                Offer::Duplicate
+            } else {
+                Arc::make_mut(&mut set.partial).add(authentic)
+            });
         }
         let is_closed = self.is_closed(key.slot);
         match self.sets.row(key) {

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{SetKey, Workspace};
+use keelway_fragment::SetKey;
 
 pub(crate) use self::collect::Standing;
 use self::sets::Sets;
@@ -21,8 +21,8 @@ use self::shape_search::SearchQueue;
 use crate::{Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SlotSet};
 
 /// A set that gets nothing for this long is reported as stalled, and its shape is searched for if
-/// it has only data. Parity sent with the data comes sooner, and saves the search.
-const QUIET: Duration = Duration::from_millis(2);
+/// it has only data. It is a little less than a worker's nap, so that one empty step is enough.
+const QUIET: Duration = Duration::from_micros(400);
 
 /// Says whether this node has anyone to pass a set's position on to.
 pub type RelayFilter = Arc<dyn Fn(SetKey, u8) -> bool + Send + Sync>;
@@ -63,8 +63,6 @@ pub struct Owner {
     pub relay_filter: Option<RelayFilter>,
     closed: SlotSet,
     sets: Sets,
-    /// For the search of shapes.
-    workspace: Workspace,
     pub(crate) relayed: Vec<Relayed>,
     /// Sets that gained a fragment in this batch.
     touched: Vec<SetKey>,
@@ -91,7 +89,6 @@ impl Owner {
             counters: Counters::default(),
             closed: SlotSet::default(),
             sets: Sets::new(limits.incomplete_bytes),
-            workspace: Workspace::default(),
             relay_filter: None,
             relayed: Vec::new(),
             touched: Vec::new(),
@@ -127,9 +124,12 @@ impl Owner {
         }
     }
 
-    /// The reports whose turn it is. They are about one slot, and must be judged together.
-    pub fn next_reports(&mut self) -> Option<Vec<Report>> {
-        self.reports.pop().map(|(_, reports)| reports)
+    /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one
+    /// slot, and must be judged together.
+    pub fn take_reports(&mut self, bytes: usize) -> Vec<Vec<Report>> {
+        let rest = self.reports.cost().saturating_sub(bytes);
+        let next = || (self.reports.cost() > rest).then(|| self.reports.pop()).flatten();
+        std::iter::from_fn(next).map(|(_, reports)| reports).collect()
     }
 
     /// Whether the slot's reports are within their share of the queue. If not, its packets from the
@@ -172,8 +172,8 @@ impl Owner {
         self.deferred.set_tip(tip);
     }
 
-    /// Runs what is due, drops sets if memory is short, and queues the batch's reports.
-    pub(crate) fn finish_batch(&mut self, now: Duration) {
+    /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
+    pub(crate) fn run_timers(&mut self, now: Duration) {
         for key in self.touched.drain(..) {
             let Some(set) = self.sets.incomplete(key) else { continue };
             (set.touched, set.last_added) = (false, now);
@@ -186,13 +186,15 @@ impl Owner {
         while let Some((_, key)) = self.quiet_timers.pop_front_if(|(due, _)| *due <= now) {
             self.check_quiet(key, now);
         }
+    }
+
+    /// Queues the batch's reports, and drops sets if memory is short.
+    pub(crate) fn finish_batch(&mut self, now: Duration) {
         // Or the next wake-up would often be for a set that is long finished.
         while self.quiet_timers.pop_front_if(|(_, key)| !self.sets.is_incomplete(*key)).is_some() {}
-        if self.may_report() {
-            self.search_shapes(now);
-        }
         self.queue_reports();
         while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
+        self.sets.shrink_pool();
     }
 
     /// Returns false if there is no incomplete set.

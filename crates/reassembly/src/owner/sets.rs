@@ -5,6 +5,7 @@
 //! than its share opens no further set.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
@@ -66,7 +67,8 @@ impl Slot {
 }
 
 pub(crate) struct Incomplete {
-    pub partial: PartialSet,
+    /// Shared with a worker while that searches for its shape.
+    pub partial: Arc<PartialSet>,
     pub repaired: u8,
     /// When the packet that counts as the set's latest was received.
     pub received_unix: Duration,
@@ -142,7 +144,7 @@ impl Sets {
     }
 
     pub fn partial(&self, key: SetKey) -> Option<&PartialSet> {
-        self.incomplete.get(&key).map(|set| &set.partial)
+        self.incomplete.get(&key).map(|set| &*set.partial)
     }
 
     pub fn incomplete(&mut self, key: SetKey) -> Option<&mut Incomplete> {
@@ -180,7 +182,7 @@ impl Sets {
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         let set = Incomplete {
-            partial: PartialSet::in_pool(first, self.pool.clone()),
+            partial: Arc::new(PartialSet::in_pool(first, self.pool.clone())),
             repaired: 0,
             received_unix: Duration::ZERO,
             last_added: Duration::ZERO,
@@ -218,6 +220,11 @@ impl Sets {
         let set = self.remove(key)?;
         self.row(key).expect("an incomplete set has a row").state = state;
         Some(set)
+    }
+
+    /// Frees the spare buffers that would take memory past the limit, beside the sets' other parts.
+    pub fn shrink_pool(&self) {
+        self.pool.shrink_to(self.limit_bytes.saturating_sub(self.bytes()));
     }
 
     /// Whether the oldest incomplete set has to go.

@@ -1,25 +1,26 @@
 //! Finding the shape of a set that has only data, by trying candidates against its root.
 //!
 //! A withheld tail looks the same as a whole set, so failed tries are paid for from the slot's
-//! budget and the owner's. An empty budget puts tries off and never cancels them. The slot that has
+//! budget and the node's. An empty budget puts tries off and never cancels them. The slot that has
 //! failed least goes first, and within it fresh sets go before long searches.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Coding, SetKey, Shape, candidate_shapes};
+use keelway_fragment::{Coding, PartialSet, SetKey, Shape, WholeSet, Workspace, candidate_shapes};
 
 use super::Owner;
 use super::sets::State;
 
-/// Hashing a leaf takes about 0.3 µs, so one slot gets about a tenth of a core, and all a third.
-const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(3);
-const OWNER_TIME_PER_LEAF: Duration = Duration::from_micros(1);
+/// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
+const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
+const NODE_TIME_PER_LEAF: Duration = Duration::from_nanos(400);
 /// How far a slot may run ahead of its rate: 40,000 leaves, or ten searches of the worst shape.
-const SLOT_BURST: Duration = Duration::from_millis(120);
-/// Keeps one tick short, since packets wait while it runs.
-const OWNER_BURST: Duration = Duration::from_micros(500);
-const TURNS_PER_TICK: usize = 32;
+const SLOT_BURST: Duration = Duration::from_millis(40);
+const NODE_BURST: Duration = Duration::from_millis(2);
+/// A turn ends once its failed tries have cost this much, since its worker reads no packet meanwhile.
+const LEAVES_PER_TURN: u32 = 256;
 /// A set's first turn covers the likeliest shapes only.
 const FIRST_TURN_TRIES: usize = 4;
 
@@ -49,7 +50,7 @@ pub(super) struct SearchQueue {
 impl SearchQueue {
     pub fn next_deadline(&self) -> Option<Duration> {
         let (slot_paid_at, _) = self.busy.first()?;
-        Some(slot_paid_at.saturating_sub(SLOT_BURST).max(self.paid_at.saturating_sub(OWNER_BURST)))
+        Some(slot_paid_at.saturating_sub(SLOT_BURST).max(self.paid_at.saturating_sub(NODE_BURST)))
     }
 
     pub fn forget_slot(&mut self, slot: u64) {
@@ -69,14 +70,9 @@ impl SearchQueue {
         Some((SetKey { slot, index }, depth))
     }
 
-    /// Returns whether the budgets allow another try now.
-    fn charge(&mut self, slot: u64, leaves: u32, now: Duration) -> bool {
-        self.paid_at = self.paid_at.max(now) + OWNER_TIME_PER_LEAF * leaves;
-        let slot_paid_at = self.update(slot, |searches| {
-            searches.paid_at = searches.paid_at.max(now) + SLOT_TIME_PER_LEAF * leaves;
-            searches.paid_at
-        });
-        self.paid_at <= now + OWNER_BURST && slot_paid_at <= now + SLOT_BURST
+    fn charge(&mut self, slot: u64, leaves: u32, now: Duration) {
+        self.paid_at = self.paid_at.max(now) + NODE_TIME_PER_LEAF * leaves;
+        self.update(slot, |it| it.paid_at = it.paid_at.max(now) + SLOT_TIME_PER_LEAF * leaves);
     }
 
     fn update<T>(&mut self, slot: u64, change: impl FnOnce(&mut SlotSearches) -> T) -> T {
@@ -105,55 +101,90 @@ impl Owner {
         }
     }
 
-    pub(super) fn search_shapes(&mut self, now: Duration) {
-        for _ in 0..TURNS_PER_TICK {
-            let Some((key, depth)) = self.searches.pop_due(now) else { break };
-            self.take_turn(key, depth, now);
+    /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
+    pub(crate) fn next_search(&mut self, now: Duration) -> Option<Search> {
+        while self.may_report() {
+            let (key, depth) = self.searches.pop_due(now)?;
+            // A set that has grown since will come back when it goes quiet again.
+            let Some(set) = self.sets.incomplete(key).filter(|set| !set.timer_armed) else {
+                continue;
+            };
+            let Some(k) = set.partial.data_prefix() else { continue };
+            let (mut untried, mut tries) = (std::mem::take(&mut set.untried), usize::MAX);
+            if depth == Depth::Fresh {
+                let last_found = self.searches.update(key.slot, |searches| searches.last_found);
+                let height = set.partial.first().height();
+                untried = candidates(key, k, height, set.parity_hint, last_found);
+                tries = FIRST_TURN_TRIES;
+            }
+            let (set, hint) = (set.partial.clone(), set.parity_hint);
+            return Some(Search { set, hint, untried, tries, failed: 0, leaves: 0, found: None });
         }
+        None
     }
 
-    fn take_turn(&mut self, key: SetKey, depth: Depth, now: Duration) {
-        // A set that has grown since will come back when it goes quiet again.
-        let Some(set) = self.sets.incomplete(key).filter(|set| !set.timer_armed) else { return };
-        let (Some(k), Some(last)) = (set.partial.data_prefix(), set.partial.last_data()) else {
-            return;
-        };
-        let mut tries = usize::MAX;
-        if depth == Depth::Fresh {
-            let last_found = self.searches.update(key.slot, |searches| searches.last_found);
-            set.untried = candidates(key, k, last.height(), set.parity_hint, last_found);
-            tries = FIRST_TURN_TRIES;
+    /// Takes what came of a search, which used `workspace`.
+    pub(crate) fn finish_search(
+        &mut self,
+        search: Search,
+        workspace: &mut Workspace,
+        now: Duration,
+    ) {
+        let key = search.set.key();
+        self.counters.failed_shape_tries += search.failed;
+        let Some(set) = self.sets.incomplete(key) else { return };
+        if search.leaves > 0 {
+            self.searches.charge(key.slot, search.leaves, now);
         }
-        for _ in 0..tries {
-            let Some(coding) = set.untried.pop() else { break };
-            match set.partial.try_coding(coding, &mut self.workspace) {
-                Ok(whole) => {
-                    let shape = Some(coding.shape);
-                    self.searches.update(key.slot, |searches| searches.last_found = shape);
-                    // The sequencer would say so too, but a run of such sets would wait a sync each.
-                    let (index, first_parity) = (whole.end(), coding.parity_end());
-                    if first_parity != index && !whole.ends_block() {
-                        let key = SetKey { index, ..key };
-                        self.hint_parity(key, first_parity);
-                    }
-                    let set = self.sets.take(key, State::Recovering).expect("it was just tried");
-                    let mut workspace = std::mem::take(&mut self.workspace);
-                    self.finish_recovery(&set, Ok(whole), &mut workspace);
-                    self.workspace = workspace;
-                    return;
-                }
-                Err(leaves) => {
-                    self.counters.failed_shape_tries += 1;
-                    // Coding the parity costs about as much again as hashing the data did.
-                    if !self.searches.charge(key.slot, leaves + u32::from(k) / 4 + 1, now) {
-                        break;
-                    }
-                }
+        if let Some(whole) = search.found {
+            let (index, coding) = (whole.end(), whole.coding());
+            self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
+            // The sequencer would say so too, but a run of such sets would wait for it each time.
+            if coding.parity_end() != index && !whole.ends_block() {
+                self.hint_parity(SetKey { index, ..key }, coding.parity_end());
             }
-        }
-        if !set.untried.is_empty() {
+            let set = self.sets.take(key, State::Recovering).expect("it is incomplete");
+            self.finish_recovery(&set, Ok(whole), workspace);
+        } else if !search.untried.is_empty()
+            && Arc::ptr_eq(&set.partial, &search.set)
+            && set.parity_hint == search.hint
+        {
+            // Otherwise the set or its hint has changed meanwhile, and its search begins again.
+            set.untried = search.untried;
             self.searches.push(key, Depth::Long);
         }
+    }
+}
+
+/// One turn at one set's shape.
+pub(crate) struct Search {
+    set: Arc<PartialSet>,
+    hint: Option<u32>,
+    untried: Vec<Coding>,
+    tries: usize,
+    failed: u64,
+    leaves: u32,
+    found: Option<WholeSet>,
+}
+
+impl Search {
+    /// Tries codings against the root, and returns the cost in leaves.
+    pub fn run(&mut self, workspace: &mut Workspace) -> u32 {
+        while self.leaves < LEAVES_PER_TURN
+            && (self.failed as usize) < self.tries
+            && let Some(coding) = self.untried.pop()
+        {
+            match self.set.try_coding(coding, workspace) {
+                Ok(whole) => {
+                    self.found = Some(whole);
+                    return self.leaves + u32::from(coding.shape.m);
+                }
+                // Coding the parity costs about as much again as hashing the data did.
+                Err(leaves) => self.leaves += leaves + u32::from(coding.shape.k) / 4 + 1,
+            }
+            self.failed += 1;
+        }
+        self.leaves + 1
     }
 }
 
@@ -168,8 +199,11 @@ fn candidates(
     let mut shapes: Vec<Shape> = candidate_shapes(k, height).collect();
     shapes.sort_by_key(|&shape| Some(shape) != last_found);
     let starts = parity_hint.filter(|&hint| hint != key.index).into_iter().chain([key.index]);
-    (shapes.into_iter())
-        .flat_map(|shape| starts.clone().map(move |first_parity| Coding { shape, first_parity }))
-        .rev()
-        .collect()
+    // Both starts for the likeliest shape, since a search may run long. Then all others by start.
+    let with = |shapes: &[Shape]| {
+        let each = |first_parity| shapes.iter().map(move |&shape| Coding { shape, first_parity });
+        starts.clone().flat_map(each).collect::<Vec<_>>()
+    };
+    let (likeliest, others) = shapes.split_at(shapes.len().min(1));
+    (with(likeliest).into_iter().chain(with(others))).rev().collect()
 }

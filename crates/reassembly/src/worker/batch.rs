@@ -7,19 +7,21 @@
 
 use std::time::Duration;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use keelway_fragment::{
     Fragment, Malformed, PartialSet, Positions, PublicKey, climb, hash_leaves, offset,
     prefetch_header,
 };
 
-use super::{Load, Origin, Packet, Receipt, Worker};
+use super::{Load, Origin, PACKETS_PER_CHECK, Packet, Receipt, Worker};
 use crate::Outcome;
 use crate::owner::Standing;
 
 const ROUNDS: usize = 3;
-/// So many groups of a batch may have one packet checked at once, in the hope that it is authentic.
-const CHECKS_AT_ONCE: usize = 16;
+/// Checks of a batch that go ahead of its reports.
+const MOST_AT_ONCE: usize = 32;
+/// Further ones for fragments that this node must pass on.
+const DUTY_CHECKS: usize = 4;
 
 /// A well-formed fragment in the window.
 #[derive(Clone, Copy)]
@@ -71,21 +73,43 @@ impl Needs<'_> {
 }
 
 impl Worker {
-    pub(super) fn take_batch(&mut self, packets: &[Packet<'_>], now: Duration, load: Load) {
+    /// A group's first packet may be checked at once, in the hope that it is authentic. A worker that
+    /// is behind pays for that from the batch's checks. Returns how many are left for the queue.
+    pub(super) fn take_batch(
+        &mut self,
+        packets: &[Packet<'_>],
+        now: Duration,
+        load: Load,
+    ) -> usize {
         self.recent_packets += packets.len();
-        let (mut waiting, group_sizes) = self.group(packets);
+        let (mut waiting, groups) = self.group(packets);
+        let (checks, mut at_once) = (packets.len().div_ceil(PACKETS_PER_CHECK), 0);
+        // A lone packet can wait, unless it may be evidence against what this batch completes.
+        let busy_slots: HashSet<_> =
+            groups.iter().filter(|(_, size)| *size > 1).map(|(slot, _)| *slot).collect();
         for round in 1..=ROUNDS {
             if waiting.is_empty() {
                 break;
             }
-            let at_once = if round == 1 && load == Load::Normal { CHECKS_AT_ONCE } else { 0 };
-            let work = self.pick_round(&mut waiting, &group_sizes, at_once, round);
+            let checks_at_once = |group: usize| {
+                let (slot, size) = groups[group];
+                let may = round == 1
+                    && match load {
+                        Load::Normal => at_once < MOST_AT_ONCE && busy_slots.contains(&slot),
+                        // Sizes are easy to fake, so half of the checks are kept for the queue.
+                        _ => at_once < checks / 2 && size >= PACKETS_PER_CHECK,
+                    };
+                at_once += usize::from(may);
+                may
+            };
+            let work = self.pick_round(&mut waiting, groups.len(), checks_at_once, round);
             self.run_round(&work, now);
         }
+        if load == Load::Normal { checks } else { checks - at_once }
     }
 
-    /// The packets that are admitted, and the size of each group.
-    fn group<'a>(&mut self, packets: &[Packet<'a>]) -> (Vec<Arrival<'a>>, Vec<usize>) {
+    /// The packets that are admitted, and each group's slot and size.
+    fn group<'a>(&mut self, packets: &[Packet<'a>]) -> (Vec<Arrival<'a>>, Vec<(u64, usize)>) {
         packets.iter().for_each(|packet| prefetch_header(packet.bytes));
         let (mut arrivals, mut sizes) = (Vec::with_capacity(packets.len()), Vec::new());
         let (mut groups, mut last) = (HashMap::with_capacity(packets.len()), None);
@@ -101,12 +125,12 @@ impl Worker {
             let group = match last {
                 Some((last_name, group)) if last_name == name => group,
                 _ => *groups.entry(name).or_insert_with(|| {
-                    sizes.push(0);
+                    sizes.push((fragment.slot(), 0));
                     sizes.len() - 1
                 }),
             };
             last = Some((name, group));
-            sizes[group] += 1;
+            sizes[group].1 += 1;
             let permit = bytes[fragment.bytes().len()..].try_into().ok();
             arrivals.push(Arrival {
                 fragment,
@@ -140,13 +164,22 @@ impl Worker {
     fn pick_round<'a>(
         &mut self,
         waiting: &mut Vec<Arrival<'a>>,
-        group_sizes: &[usize],
-        mut checks_at_once: usize,
+        groups: usize,
+        mut checks_at_once: impl FnMut(usize) -> bool,
         round: usize,
     ) -> Vec<(Arrival<'a>, Next)> {
         let mut work = Vec::with_capacity(waiting.len());
         let owner = self.shared.owner();
-        let mut plans: Vec<_> = group_sizes.iter().map(|_| None).collect();
+        // A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
+        let mut duty_checks = if round == 1 { DUTY_CHECKS } else { 0 };
+        let mut is_duty = |&Arrival { fragment, receipt, .. }: &Arrival<'_>| {
+            let wanted = owner.relay_filter.as_ref().filter(|_| duty_checks > 0);
+            let (key, position) = (fragment.key(), fragment.position());
+            let is_duty = wanted.is_some_and(|it| receipt.permit.is_some() || it(key, position));
+            duty_checks -= usize::from(is_duty);
+            is_duty
+        };
+        let mut plans: Vec<_> = (0..groups).map(|_| None).collect();
         waiting.retain(
             |arrival @ &Arrival { fragment, receipt: Receipt { origin, .. }, group }| {
                 let plan =
@@ -162,8 +195,7 @@ impl Worker {
                                 Plan::CheckFirst(leader)
                             }
                             Some(&leader) if !origin.is_network() => Plan::All(Next::Check(leader)),
-                            Some(&leader) if group_sizes[group] > 1 && checks_at_once > 0 => {
-                                checks_at_once -= 1;
+                            Some(&leader) if checks_at_once(group) || is_duty(arrival) => {
                                 Plan::CheckFirst(leader)
                             }
                             Some(&leader) => Plan::All(Next::Queue(leader)),
@@ -211,18 +243,22 @@ impl Worker {
 
         let mut rooted = Vec::new();
         climb(&leaves, &mut rooted);
-        let (mut queue, mut checks, mut receipts) = (None, Vec::new(), Vec::new());
+        let (mut queued, mut checks, mut receipts) = (Vec::new(), Vec::new(), Vec::new());
         for (rooted, (receipt, next)) in rooted.iter().zip(unverified) {
             if let Next::Check(leader) = next {
                 checks.push((*rooted, leader));
                 receipts.push(receipt);
             } else if let Next::Queue(leader) = next {
-                let queue = queue.get_or_insert_with(|| self.shared.queue());
-                self.counters[Outcome::TurnedAway] += queue.push(rooted, receipt, leader) as u64;
-                self.recently_queued += 1;
+                queued.push((self.pool.copy(rooted), receipt, leader));
             }
         }
-        drop(queue);
+        if !queued.is_empty() {
+            self.recently_queued += queued.len();
+            let turned_away = self.shared.queue().push_all(queued);
+            let count = turned_away.iter().map(|group| group.packets.len() as u64);
+            self.counters[Outcome::TurnedAway] += count.sum::<u64>();
+            self.recycle(turned_away);
+        }
         if !checks.is_empty() {
             self.check(&checks, &receipts, now);
         }

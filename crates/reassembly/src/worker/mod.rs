@@ -11,10 +11,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use keelway_fragment::{PublicKey, Rooted, Schedule, Signature, Verifier, Workspace, authenticate};
+use keelway_fragment::{
+    Pool, PublicKey, Rooted, RootedBuf, Schedule, Signature, Verifier, Workspace, authenticate,
+};
 
 pub use self::unverified::UNVERIFIED_BYTES;
-use self::unverified::{MOST_PACKETS, Unverified};
+use self::unverified::{Group, MOST_PACKETS, Unverified};
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
@@ -22,12 +24,16 @@ const BATCH: usize = 256;
 /// Signatures checked together.
 const FULL_CHECKS: usize = 64;
 /// However far behind, a worker makes one check for this many packets. So no flood can starve a set
-/// that shows as many positions.
+/// that shows twice as many positions.
 const PACKETS_PER_CHECK: usize = 16;
 /// Full load needs a check for one packet in six. More than one in this many is a flood.
 const FLOOD_ONE_IN: usize = 4;
 /// That share is taken over about this many packets, since honest ones come a set at a time.
 const RECENT_PACKETS: usize = 4096;
+/// Searches for shapes that one step makes, in leaves: about 0.3 ms.
+const SEARCH_LEAVES_PER_STEP: u32 = 768;
+/// About 50 µs.
+const SPINS: usize = 128;
 
 /// Where a packet came from. It never affects a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,10 +82,20 @@ pub enum Load {
     Saturated,
 }
 
+/// Spins first, since sleeping and waking cost more than these locks are held for. `parking_lot`
+/// would yield the CPU instead, which costs a whole time slice on a busy machine.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    for _ in 0..SPINS {
+        if let Ok(guard) = mutex.try_lock() {
+            return guard;
+        }
+        (0..16).for_each(|_| std::hint::spin_loop());
+    }
+    // A panic stops the node, so poisoning tells nothing new.
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// What a node's workers and its ledger share.
-///
-/// The locks are the standard library's: `parking_lot`'s yield the CPU when contended, which costs
-/// a whole time slice on a busy machine. A panic stops the node, so poisoning tells nothing new.
 pub struct Shared {
     owner: Mutex<Owner>,
     unverified: Mutex<Unverified>,
@@ -93,7 +109,7 @@ impl Shared {
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
-        self.owner.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.owner)
     }
 
     /// Packets that wait for [`Worker::check_unverified`], and are not counted yet.
@@ -102,7 +118,7 @@ impl Shared {
     }
 
     fn queue(&self) -> MutexGuard<'_, Unverified> {
-        self.unverified.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.unverified)
     }
 
     /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
@@ -115,11 +131,10 @@ impl Shared {
     }
 }
 
-/// What one thread needs to work on packets. Clones share the owner and the signature tables.
+/// What one thread needs to work on packets.
 ///
 /// Its loop is: [`Worker::step`] for each batch of packets and at [`Owner::next_deadline`], and
 /// [`Worker::check_unverified`] while there is neither.
-#[derive(Clone)]
 pub struct Worker {
     /// The slots that are admitted. Keep it up to date.
     pub window: Window,
@@ -131,10 +146,19 @@ pub struct Worker {
     chain_version: u16,
     verifier: Verifier,
     workspace: Workspace,
+    pool: Pool,
     /// Not yet added to the owner's.
     counters: Counters,
     recent_packets: usize,
     recently_queued: usize,
+}
+
+/// Another worker for the same owner and signature tables.
+impl Clone for Worker {
+    fn clone(&self) -> Self {
+        let (shared, verifier) = (self.shared.clone(), self.verifier.clone());
+        Self::new(shared, self.chain_version, verifier, self.schedule.clone(), self.window)
+    }
 }
 
 impl Worker {
@@ -146,7 +170,8 @@ impl Worker {
         schedule: Arc<Schedule>,
         window: Window,
     ) -> Self {
-        let (relayed, workspace, counters, recent_packets, recently_queued) = Default::default();
+        let (relayed, workspace, pool, counters, recent_packets, recently_queued) =
+            Default::default();
         Self {
             window,
             schedule,
@@ -155,6 +180,7 @@ impl Worker {
             chain_version,
             verifier,
             workspace,
+            pool,
             counters,
             recent_packets,
             recently_queued,
@@ -166,8 +192,8 @@ impl Worker {
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
         let now = now.monotonic;
         for batch in packets.chunks(BATCH) {
-            self.take_batch(batch, now, load);
-            self.check_next(batch.len().div_ceil(PACKETS_PER_CHECK), false, now);
+            let checks = self.take_batch(batch, now, load);
+            self.check_next(checks, false, now);
             if self.recent_packets > RECENT_PACKETS {
                 self.recent_packets /= 2;
                 self.recently_queued /= 2;
@@ -209,16 +235,29 @@ impl Worker {
         let packets = groups.iter().flat_map(|group| &group.packets);
         let (checks, receipts): (Vec<_>, Vec<_>) =
             packets.map(|(buffer, receipt, leader)| ((buffer.view(), *leader), *receipt)).unzip();
-        self.check(&checks, &receipts, now);
-        self.shared.queue().recycle(groups);
+        let passed = self.check(&checks, &receipts, now);
+        self.recently_queued = self.recently_queued.saturating_sub(passed);
+        self.recycle(groups);
         true
     }
 
-    /// Checks signatures, and gives the owner the fragments that pass.
-    fn check(&mut self, checks: &[(Rooted<'_>, PublicKey)], receipts: &[Receipt], now: Duration) {
+    /// Buffers end up with whichever worker took them from the queue, so each keeps only a few.
+    fn recycle(&self, groups: Vec<Group>) {
+        let packets = groups.into_iter().flat_map(|group| group.packets);
+        self.pool.recycle(packets.map(|(buffer, ..)| buffer));
+        self.pool.shrink_to(2 * BATCH * RootedBuf::BYTES);
+    }
+
+    /// Checks signatures, and gives the owner the fragments that pass. Returns how many did.
+    fn check(
+        &mut self,
+        checks: &[(Rooted<'_>, PublicKey)],
+        receipts: &[Receipt],
+        now: Duration,
+    ) -> usize {
         let mut verdicts = Vec::with_capacity(checks.len());
         authenticate(checks, &mut self.verifier, &mut verdicts);
-        let (mut owner, mut last_root) = (None, None);
+        let (mut owner, mut passed) = (None, Vec::<&Rooted>::new());
         for ((verdict, receipt), (rooted, _)) in verdicts.into_iter().zip(receipts).zip(checks) {
             let Some(authentic) = verdict else {
                 self.counters[Outcome::BadSignature] += 1;
@@ -226,10 +265,16 @@ impl Worker {
             };
             let owner = owner.get_or_insert_with(|| self.shared.owner());
             self.counters[owner.take_authentic(authentic, *receipt, now)] += 1;
-            if last_root.replace(rooted.root()) != Some(rooted.root()) {
-                self.shared.queue().note_passed(rooted);
-            }
+            passed.push(rooted);
         }
+        drop(owner);
+        if !passed.is_empty() {
+            let mut queue = self.shared.queue();
+            passed
+                .chunk_by(|a, b| a.root() == b.root())
+                .for_each(|same| queue.note_passed(same[0]));
+        }
+        passed.len()
     }
 
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
@@ -241,6 +286,16 @@ impl Worker {
             let verdict = set.partial.recover(&mut self.workspace);
             owner = self.shared.owner();
             owner.finish_recovery(&set, verdict, &mut self.workspace);
+        }
+        owner.run_timers(now);
+        let mut leaves = 0;
+        while leaves < SEARCH_LEAVES_PER_STEP
+            && let Some(mut search) = owner.next_search(now)
+        {
+            drop(owner);
+            leaves += search.run(&mut self.workspace);
+            owner = self.shared.owner();
+            owner.finish_search(search, &mut self.workspace, now);
         }
         owner.finish_batch(now);
         owner.counters += std::mem::take(&mut self.counters);

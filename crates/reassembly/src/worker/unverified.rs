@@ -10,21 +10,25 @@ use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
-use keelway_fragment::{Pool, Positions, PublicKey, Rooted, RootedBuf};
+use keelway_fragment::{Fragment, Positions, PublicKey, Root, Rooted, RootedBuf};
+use smallvec::SmallVec;
 
 use super::Receipt;
 
 /// At 700,000 forgeries a second a packet stays for 11 ms, longer than its set takes to arrive.
 pub(super) const MOST_PACKETS: usize = 8192;
 /// The most memory that the queue takes: each packet may be a group, with its index entries.
-pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (RootedBuf::BYTES + 320);
+pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (RootedBuf::BYTES + size_of::<Group>() + 128);
 /// For late siblings of a packet that has passed its check.
 const TOP_RANK: u32 = u32::MAX;
+
+/// A packet, and the leader who should have signed it.
+type Waiting = (RootedBuf, Receipt, PublicKey);
 
 #[derive(Default)]
 pub(super) struct Group {
     /// Never empty, except in the place of a group that has left.
-    pub packets: Vec<(RootedBuf, Receipt, PublicKey)>,
+    pub packets: SmallVec<[Waiting; 1]>,
     id: u64,
     positions: Positions,
     /// The logarithm of the number of positions.
@@ -43,7 +47,6 @@ pub(super) struct Unverified {
     packets: usize,
     /// The ids that passed their check last.
     passed: [u64; 32],
-    pool: Pool,
 }
 
 impl Unverified {
@@ -51,27 +54,29 @@ impl Unverified {
         self.packets
     }
 
-    /// Copies a packet in. Returns how many packets were turned away to make room.
-    pub fn push(&mut self, rooted: &Rooted<'_>, receipt: Receipt, leader: PublicKey) -> usize {
-        let before = self.packets;
-        while self.packets.max(self.groups.len()) >= MOST_PACKETS {
-            let oldest = self.remove(self.first);
-            self.recycle([oldest]);
+    /// Returns the groups that were turned away to make room.
+    pub fn push_all(&mut self, packets: Vec<Waiting>) -> Vec<Group> {
+        let mut turned_away = Vec::new();
+        while self.packets.max(self.groups.len()) + packets.len() > MOST_PACKETS {
+            turned_away.push(self.remove(self.first));
         }
-        let turned_away = before - self.packets;
+        packets.into_iter().for_each(|packet| self.push(packet));
+        turned_away
+    }
 
-        let id = self.id_of(rooted);
+    fn push(&mut self, packet: Waiting) {
+        let (id, position) =
+            (self.id_of(packet.0.fragment(), packet.0.root()), packet.0.fragment().position());
         let number = *self.numbers.entry(id).or_insert_with(|| {
-            self.groups.push_back(Group { id, packets: Vec::with_capacity(1), ..Group::default() });
+            self.groups.push_back(Group { id, ..Group::default() });
             self.first + self.groups.len() - 1
         });
         let group = &mut self.groups[number - self.first];
-        group.packets.push((self.pool.copy(rooted), receipt, leader));
-        group.positions.insert(rooted.fragment().position());
+        group.packets.push(packet);
+        group.positions.insert(position);
         self.packets += 1;
         let rank = if self.passed.contains(&id) { TOP_RANK } else { group.positions.len().ilog2() };
         self.raise(number, rank);
-        turned_away
     }
 
     /// Takes the groups that are next, up to `most`. Those of one position only if `lone_too`.
@@ -86,7 +91,7 @@ impl Unverified {
 
     /// Puts this packet's siblings first, since its set may need them. Other workers may still hold some.
     pub fn note_passed(&mut self, rooted: &Rooted<'_>) {
-        let id = self.id_of(rooted);
+        let id = self.id_of(rooted.fragment(), rooted.root());
         self.passed.rotate_right(1);
         self.passed[0] = id;
         if let Some(&number) = self.numbers.get(&id) {
@@ -94,14 +99,8 @@ impl Unverified {
         }
     }
 
-    pub fn recycle(&self, groups: impl IntoIterator<Item = Group>) {
-        let packets = groups.into_iter().flat_map(|group| group.packets);
-        self.pool.recycle(packets.map(|(buffer, ..)| buffer));
-    }
-
-    fn id_of(&self, rooted: &Rooted<'_>) -> u64 {
-        let fragment = rooted.fragment();
-        self.numbers.hasher().hash_one((fragment.key(), rooted.root(), fragment.signature()))
+    fn id_of(&self, fragment: Fragment<'_>, root: &Root) -> u64 {
+        self.numbers.hasher().hash_one((fragment.key(), root, fragment.signature()))
     }
 
     fn raise(&mut self, number: usize, rank: u32) {

@@ -213,6 +213,7 @@ impl<'a> Spread<'a> {
         }
     }
 
+    #[inline(always)]
     fn arrival(&self, set: usize, position: usize, node: usize) -> f32 {
         let (network, at) = (self.run.network, set * POSITIONS + position);
         let (it, count) = (self.broadcasts[at], network.nodes.len());
@@ -228,6 +229,11 @@ impl<'a> Spread<'a> {
     /// When the tree gives `node` k positions of `set`.
     pub fn recovered_at(&self, set: usize, node: usize) -> f32 {
         nth(&mut std::array::from_fn::<_, POSITIONS, _>(|it| self.arrival(set, it, node)), K)
+    }
+
+    fn is_recovered_by(&self, set: usize, node: usize, time: f32) -> bool {
+        (0..POSITIONS).map(|it| usize::from(self.arrival(set, it, node) <= time)).sum::<usize>()
+            >= K
     }
 
     pub fn held(&self, set: usize, node: usize, now: f32) -> Positions {
@@ -256,6 +262,7 @@ impl<'a> Spread<'a> {
                 if !run.faulty[node]
                     && node != run.leaders[slot]
                     && latest[network.nodes[node].place] > done_at.min(due)
+                    && !self.is_recovered_by(set, node, done_at.min(due))
                 {
                     match self.recovered_at(set, node) {
                         at if at > due => late.push((set, at)),

@@ -33,3 +33,9 @@ fn substitutes_carry_every_block_when_two_fifths_of_the_stake_is_dead() {
         ["calm", "faulty"].map(|it| number(&report, &format!("/{it}/later_ms/p99")));
     assert!(faulty < calm + 50.0, "{report}");
 }
+
+#[test]
+fn every_block_arrives_when_a_third_of_the_stake_withholds() {
+    let report = model("third-withholds --nodes 600 --block-bytes 20MB");
+    assert_eq!(number(&report, "/faulty/missing"), 0.0, "{report}");
+}

@@ -61,7 +61,7 @@ impl AnySet {
     }
 }
 
-/// Two owners and a ledger, with little memory and a small log.
+/// A worker and a ledger, with little memory and a small log.
 pub fn start(disk: &SimDisk, log_bytes: u64) -> Result<Pipeline, LedgerError> {
     let memory = MemoryLimits { incomplete_bytes: 200_000, ..MemoryLimits::default() };
     let settings =

@@ -1,14 +1,14 @@
-//! Owners, sequencer and ledger, against a leader who signs anything and a network that spoils it.
+//! Worker, owner, sequencer and ledger, against a leader who signs anything and a network that spoils it.
 #![no_main]
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use arbitrary::Arbitrary;
 use keelway_fragment::{EncodedSet, Root, WholeSet};
-use keelway_fuzz::{AnySet, CHAIN, SCHEDULE, feed, start};
+use keelway_fuzz::{AnySet, CHAIN, SCHEDULE, SLOTS, feed, start};
 use keelway_ledger::{Logged, Pipeline};
 use keelway_log::SimDisk;
-use keelway_reassembly::{Event, Now, Record, decode_fragments, verify_proof};
+use keelway_reassembly::{Event, Now, Record, Window, decode_fragments, verify_proof};
 
 #[derive(Arbitrary, Debug)]
 enum Step {
@@ -20,6 +20,8 @@ enum Step {
         spoil: Option<(u16, u8)>,
     },
     Wait,
+    /// Slots below this one expire, or become a gap if they were missed.
+    PassSlots(u8),
     Restart {
         cleanly: bool,
     },
@@ -53,6 +55,9 @@ impl Seen {
                 Event::Abandoned { slot, .. } => {
                     assert_ne!(self.slots.insert(slot, None), Some(None))
                 }
+                Event::Gap { start, end } => {
+                    (start..end).for_each(|slot| assert_eq!(self.slots.insert(slot, None), None));
+                }
                 Event::Conflict { slot, kind, .. } if self.proven.insert((slot, kind.name())) => {
                     let proof = decode_fragments(&blob(position)).unwrap();
                     verify_proof(kind, slot, &proof, &SCHEDULE, CHAIN).unwrap();
@@ -83,6 +88,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 assert_eq!(pipeline.counters().packets() - before, packets.len() as u64);
             }
             Step::Wait => while pipeline.run_next_timer(&mut now) {},
+            Step::PassSlots(slot) => {
+                let below = u64::from(slot % (SLOTS + 1));
+                let window = Window { expire_below: below, gap_below: below, ..Window::EVERYTHING };
+                pipeline.books.tick(window, now);
+            }
             Step::Restart { cleanly } => {
                 if cleanly {
                     pipeline.shut_down(now);

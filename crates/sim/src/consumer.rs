@@ -162,8 +162,8 @@ impl Consumer {
             crate::trace(at.node, at.now, format_args!("a consumer got {kind:?}"));
         }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
-        // A small log can end the current slot and trim it before the consumer reads.
-        self.rules.note_tip(at.tip + u64::from(at.history.has_ended(at.tip)));
+        // A small log can end current and early slots, and trim them before the consumer reads.
+        self.rules.note_tip((at.tip..).find(|&slot| !at.history.has_ended(slot)).unwrap_or(at.tip));
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;
         if event.seq > 0 {

@@ -21,6 +21,7 @@ use crate::record::{Entry, Life, Place, Role, SECOND, Seen, now_us};
 use crate::scenario::Scenario;
 
 const RETRY: Duration = Duration::from_millis(10);
+const DRAINED_AFTER: Duration = Duration::from_secs(2);
 
 /// What the consumers of one node share with whoever starts and stops it.
 #[derive(Default)]
@@ -30,7 +31,11 @@ pub struct Link {
     pub digested: bool,
     /// The number of the node's current process. It changes before the next one starts.
     pub run: AtomicUsize,
+    /// Consumers stop stalling, and leave once nothing more comes.
+    pub draining: AtomicBool,
     pub finished: AtomicBool,
+    /// The validator sets no tip.
+    pub host_is_silent: AtomicBool,
     pub prompt: Mutex<Place>,
 }
 
@@ -78,7 +83,16 @@ impl Link {
         &self,
         start: Start,
     ) -> Result<(Streaming<EventBatch>, EventBatch), Status> {
-        let request = proto::SubscribeRequest { start: Some(start) };
+        self.subscribe_as(Role::Prompt, start).await
+    }
+
+    async fn subscribe_as(
+        &self,
+        role: Role,
+        start: Start,
+    ) -> Result<(Streaming<EventBatch>, EventBatch), Status> {
+        let request =
+            proto::SubscribeRequest { start: Some(start), gap_if_too_old: role.accepts_trims() };
         let mut stream = self.client().subscribe(request).await?.into_inner();
         let first = stream.message().await?.ok_or_else(|| Status::aborted("no first batch"))?;
         Ok((stream, first))
@@ -90,19 +104,18 @@ pub fn trailer(status: &Status, name: &str) -> Option<String> {
 }
 
 /// Runs consumers of one role, one after another, on a thread of their own.
+/// Only a nomad has several `links`.
 pub fn spawn(
-    link: &Arc<Link>,
+    links: &[Arc<Link>],
     role: Role,
+    from_slot: Option<u64>,
     chain: Chain,
     scenario: &Scenario,
 ) -> JoinHandle<Vec<Life>> {
     let (rng, sleeper_s) = (SmallRng::seed_from_u64(chain.seed + role as u64), scenario.sleeper_s);
-    let start = match role {
-        // `oldest` would leave out blocks that the node has, but will trim next.
-        Role::Newcomer => Start::FromSlot(chain.slot_at(now_us()) - scenario.window_behind),
-        _ => Start::Oldest(Oldest {}),
-    };
-    let mut consumer = Consumer { link: link.clone(), role, rng, sleeper_s, lives: Vec::new() };
+    let start = from_slot.map_or(Start::Oldest(Oldest {}), Start::FromSlot);
+    let (link, links) = (links[0].clone(), links.to_vec());
+    let mut consumer = Consumer { link, links, role, rng, sleeper_s, lives: Vec::new() };
     thread::spawn(move || {
         let link = consumer.link.clone();
         let finished = async {
@@ -120,6 +133,7 @@ pub fn spawn(
 
 struct Consumer {
     link: Arc<Link>,
+    links: Vec<Arc<Link>>,
     role: Role,
     rng: SmallRng,
     sleeper_s: u64,
@@ -135,7 +149,12 @@ impl Consumer {
     async fn run(&mut self, chain: Chain, mut start: Start) {
         loop {
             let named_slot = self.live(start).await;
-            if self.role == Role::Prompt || self.role == Role::Newcomer && named_slot.is_none() {
+            let again = match self.role {
+                Role::Fickle | Role::Sleeper | Role::Visitor => !self.draining(),
+                Role::Newcomer => named_slot.is_some(),
+                Role::Prompt | Role::Latecomer | Role::Rooted | Role::Nomad => false,
+            };
+            if !again {
                 return;
             }
             let recent = chain.slot_at(now_us()) - self.rng.random_range(0..40);
@@ -174,15 +193,19 @@ impl Consumer {
 
     /// Reads from one connection, keeping `start` at the place to resume from.
     async fn read(&mut self, start: &mut Start) -> Result<After, Status> {
-        let run = self.link.run.load(SeqCst);
-        let link = self.link.clone();
+        let node = self.rng.random_range(0..self.links.len());
+        self.link = self.links[node].clone();
+        let (link, run) = (self.link.clone(), self.link.run.load(SeqCst));
         let (mut stream, mut batch) =
-            link.unless_replaced(run, link.subscribe(start.clone())).await?;
+            link.unless_replaced(run, link.subscribe_as(self.role, start.clone())).await?;
         if run != self.link.run.load(SeqCst) {
             // There is no telling which process answered.
             return Ok(After::Resume);
         }
         let opened_us = now_us();
+        if self.role == Role::Nomad {
+            self.note(opened_us, Seen::Moved { node });
+        }
         self.note(opened_us, Seen::Opened { run, log_changed: batch.log_changed });
         let (hang_up_us, mut taken) = (opened_us + self.rng.random_range(0..SECOND), 0);
         loop {
@@ -196,20 +219,42 @@ impl Consumer {
                 match self.role {
                     Role::Visitor if taken > 1500 || at_us > hang_up_us => return Ok(After::Leave),
                     Role::Newcomer if logged_us > opened_us => return Ok(After::Leave),
-                    Role::Fickle if at_us > hang_up_us && self.rng.random_bool(0.3) => {
+                    _ if self.draining() => {}
+                    Role::Fickle | Role::Nomad
+                        if at_us > hang_up_us && self.rng.random_bool(0.3) =>
+                    {
                         sleep(Duration::from_millis(self.rng.random_range(0..700))).await;
                         return Ok(After::Resume);
                     }
                     Role::Sleeper if taken % 500 == 20 => {
-                        sleep(Duration::from_secs(self.sleeper_s)).await;
+                        while now_us() < at_us + self.sleeper_s * SECOND && !self.draining() {
+                            sleep(10 * RETRY).await;
+                        }
                     }
                     _ => {}
                 }
             }
             *start = Start::Cursor(batch.cursor);
-            let next = link.unless_replaced(run, stream.message()).await?;
+            let drained = async {
+                while !self.draining() {
+                    sleep(10 * RETRY).await;
+                }
+                sleep(DRAINED_AFTER).await;
+            };
+            let next = tokio::select! {
+                biased;
+                next = link.unless_replaced(run, stream.message()) => next?,
+                () = drained => {
+                    self.note(now_us(), Seen::Drained);
+                    return Ok(After::Leave);
+                }
+            };
             batch = next.ok_or_else(|| Status::aborted("the stream ended"))?;
         }
+    }
+
+    fn draining(&self) -> bool {
+        self.link.draining.load(SeqCst)
     }
 
     fn note(&mut self, at_us: u64, seen: Seen) {

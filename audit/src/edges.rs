@@ -126,6 +126,8 @@ impl Audit {
     async fn crumble(&mut self, count: usize, sent: &mut Sent) -> Result<()> {
         let slot = self.free_slot().max(sent.slots.keys().last().map_or(0, |last| last + 2));
         let mut leaders = Leaders::new(self.setup.chain, 0, false);
+        let honest = sent.slots.iter().rfind(|it| it.1.conduct == Conduct::Honest);
+        leaders.parent = honest.and_then(|(&slot, it)| Some((slot, it.sets.last()?.root)));
         let (mut signed, sets) = leaders.produce(slot, Conduct::Crumble(count));
         for (truths, sets) in signed.sets.chunks_mut(IN_FLIGHT).zip(sets.chunks(IN_FLIGHT)) {
             for truth in truths {
@@ -160,7 +162,7 @@ impl Audit {
 
     async fn other_chains_cursor(&self) -> Result<String> {
         let (data, listen) = (self.setup.folder.join("other-chain"), ([127, 0, 0, 1], 0).into());
-        let mut command = self.setup.run_command(listen, &data, CHAIN_VERSION + 1);
+        let mut command = self.setup.run_command(listen, &data, CHAIN_VERSION + 1, 0);
         let _node = command.stderr(Stdio::null()).spawn()?;
         let (link, since_us) = (Link::to_folder(&data), now_us());
         loop {
@@ -187,13 +189,22 @@ impl Audit {
 
     async fn try_bad_requests(&mut self) -> Result<()> {
         let (mut client, slot) = (self.link().client(), self.free_slot());
+        let other_key = self.setup.chain.leader(slot + 1);
+        let wrong = Draft::usual(slot, 0, 1).code(slot).seal([1; 32], &other_key).1;
+        // The record has no such slot, so any event for a fragment that was taken fails a check.
+        let sound = self.signed_set(slot);
         let submitted = [
-            ("a short fragment", self.signed_set(slot)[0].slice(..1202)),
-            ("a fragment ahead of the window", self.signed_set(slot + 100).remove(0)),
-            ("a fragment behind the window", self.signed_set(slot - 500).remove(0)),
+            ("a short fragment", vec![sound[0].slice(..1202)]),
+            ("a fragment ahead of the window", self.signed_set(slot + 100)),
+            ("a fragment behind the window", self.signed_set(slot - 500)),
+            ("sound fragments and one of another key", [&sound[..20], &wrong[..1]].concat()),
+            ("a set signed with another key", wrong),
+            ("over 4 MiB", sound[..20].iter().cycle().take(3600).cloned().collect()),
         ];
-        for (what, fragment) in submitted {
-            let request = SubmitFragmentsRequest { fragments: vec![fragment.into()] };
+        for (what, fragments) in submitted {
+            let request = SubmitFragmentsRequest {
+                fragments: fragments.into_iter().map(Vec::from).collect(),
+            };
             self.note(Question::BadRequest, what, name(&client.submit_fragments(request).await));
         }
         let answer = client.fetch_block(FetchBlockRequest { slot, id: vec![7; 31] }).await;

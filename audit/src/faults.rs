@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,18 +14,38 @@ use tokio::time::sleep;
 
 use crate::consumer::trailer;
 use crate::findings::hold;
+use crate::node::PRIMARY;
+use crate::proto::SetRootRequest;
 use crate::proto::subscribe_request::{Oldest, Start};
-use crate::record::{Disk, Role, SECOND, now_us};
-use crate::run::Audit;
-use crate::scenario::{DOWNTIME_US, Fault};
+use crate::record::{Disk, MS, Role, now_us};
+use crate::run::{Audit, SMALL_BLOCK_SETS};
+use crate::scenario::{DOWNTIME_US, FILLING_US, Fault};
+
+const FAST_MS: i64 = 600_000;
+const SLOW_MS: i64 = -200_000;
 
 impl Audit {
     pub async fn inflict(&mut self, fault: Fault) -> Result<()> {
         let count = self.nodes.len();
-        let one = self.rng.random_range(usize::from(count > 1)..count);
-        let everyone = matches!(fault, Fault::KillAll | Fault::Partition);
+        let one = match fault {
+            Fault::Takeover => PRIMARY,
+            Fault::Move => self.rng.random_range(1..self.setup.scenario.spare().unwrap_or(count)),
+            _ => self.rng.random_range(usize::from(count > 1)..count),
+        };
+        let outage = Duration::from_micros(self.setup.scenario.outage_us());
+        if fault == Fault::SilentHosts {
+            return self.silence_hosts(outage).await;
+        }
+        let everyone = matches!(fault, Fault::KillAll | Fault::Partition | Fault::LongPartition);
         let hit = if everyone { 0..count } else { one..one + 1 };
-        if matches!(fault, Fault::Wipe | Fault::WipeAlone) {
+        let wipes = [
+            Fault::Wipe,
+            Fault::WipeAlone,
+            Fault::Replace,
+            Fault::WipeAndRoot,
+            Fault::WipeAndWrongClock,
+        ];
+        if wipes.contains(&fault) {
             // Events that are wiped before anyone reads them can't be owed to a consumer.
             self.idle(2000..2001).await;
         }
@@ -48,11 +69,35 @@ impl Audit {
                 self.nodes[one].stop(SIGTERM, &mut self.findings).await?;
                 self.start(one, Disk::Own)?;
             }
-            Fault::Outage => {
+            Fault::Outage | Fault::OutageTwice => {
                 self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
-                sleep(Duration::from_micros(self.setup.scenario.window_us() + 3 * SECOND)).await;
+                sleep(outage).await;
+                if fault == Fault::OutageTwice {
+                    self.nodes[one].start(Disk::Own)?;
+                    self.nodes[one].wait(false).await?;
+                    self.idle(0..300).await;
+                    self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
+                }
                 self.start(one, Disk::Own)?;
             }
+            Fault::Replace => {
+                self.erase(one).await?;
+                sleep(outage).await;
+                self.start(one, Disk::Empty)?;
+            }
+            Fault::WipeAndRoot => self.wipe_and_root(one).await?,
+            Fault::WrongClock => {
+                self.nodes[one].stop(SIGTERM, &mut self.findings).await?;
+                let error_ms = if self.rng.random_bool(0.7) { FAST_MS } else { SLOW_MS };
+                self.run_with_clock(one, Disk::Own, error_ms).await?;
+            }
+            Fault::WipeAndWrongClock => {
+                self.erase(one).await?;
+                self.run_with_clock(one, Disk::Empty, FAST_MS).await?;
+            }
+            Fault::Move => self.relocate(one).await?,
+            Fault::Takeover => self.take_over().await?,
+            Fault::SilentHosts => unreachable!("it disturbs no node"),
             Fault::Downtime => {
                 self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
                 sleep(Duration::from_micros(DOWNTIME_US)).await;
@@ -68,12 +113,15 @@ impl Audit {
             Fault::Wipe => self.wipe(one).await?,
             Fault::WipeAlone => self.wipe_alone(one).await?,
             Fault::RollBack => self.roll_back(one).await?,
-            Fault::Partition => {
+            Fault::Partition | Fault::LongPartition => {
                 let mut side: Vec<_> = (0..count).collect();
                 side.shuffle(&mut self.rng);
                 side.truncate(self.rng.random_range(1..=count / 2));
                 self.cut_off(&side).await?;
-                self.idle(3000..12_000).await;
+                match fault {
+                    Fault::Partition => self.idle(3000..12_000).await,
+                    _ => sleep(outage).await,
+                }
                 heal().await?;
             }
         }
@@ -84,6 +132,11 @@ impl Audit {
             self.nodes[node].wait(true).await?;
             self.nodes[node].record.disturbed.push(from_us..now_us());
         }
+        let scenario = &self.setup.scenario;
+        let changed = wipes.contains(&fault) || matches!(fault, Fault::RollBack | Fault::Outage);
+        if changed && !scenario.one_consumer && scenario.sets_per_block <= SMALL_BLOCK_SETS {
+            self.add_consumer(one, Role::Latecomer);
+        }
         Ok(())
     }
 
@@ -91,7 +144,7 @@ impl Audit {
         sleep(Duration::from_millis(self.rng.random_range(ms))).await;
     }
 
-    fn start(&mut self, node: usize, disk: Disk) -> Result<()> {
+    pub fn start(&mut self, node: usize, disk: Disk) -> Result<()> {
         self.nodes[node].start(disk)?;
         if self.nodes.len() > 1 && !self.setup.scenario.one_consumer {
             self.add_consumer(node, Role::Newcomer);
@@ -99,10 +152,46 @@ impl Audit {
         Ok(())
     }
 
-    async fn wipe(&mut self, node: usize) -> Result<()> {
+    async fn erase(&mut self, node: usize) -> Result<()> {
         self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
-        fs::remove_dir_all(&self.nodes[node].data)?;
+        Ok(fs::remove_dir_all(&self.nodes[node].data)?)
+    }
+
+    async fn wipe(&mut self, node: usize) -> Result<()> {
+        self.erase(node).await?;
         self.start(node, Disk::Empty)
+    }
+
+    async fn wipe_and_root(&mut self, node: usize) -> Result<()> {
+        self.wipe(node).await?;
+        self.nodes[node].wait(false).await?;
+        let mut host = self.nodes[node].link.client();
+        host.set_root(SetRootRequest { slot: Some(self.first_slot) }).await?;
+        self.add_consumer(node, Role::Rooted);
+        self.nodes[node].wait(true).await?;
+        sleep(Duration::from_micros(FILLING_US)).await;
+        host.set_root(SetRootRequest { slot: None }).await?;
+        Ok(())
+    }
+
+    /// The run is as likely to outlast a window as not. The next one has the right clock.
+    async fn run_with_clock(&mut self, node: usize, disk: Disk, error_ms: i64) -> Result<()> {
+        self.nodes[node].start_with_clock(disk, error_ms)?;
+        self.nodes[node].wait(false).await?;
+        self.idle(500..2 * self.setup.scenario.window_us() / MS).await;
+        self.nodes[node].stop(SIGTERM, &mut self.findings).await?;
+        self.start(node, Disk::Own)
+    }
+
+    async fn silence_hosts(&mut self, outage: Duration) -> Result<()> {
+        // A node that has never been told a tip can't know the window.
+        self.idle(1000..1001).await;
+        self.nodes.iter().for_each(|node| node.link.host_is_silent.store(true, SeqCst));
+        sleep(outage).await;
+        Box::pin(self.inflict(Fault::Kill)).await?;
+        self.idle(2000..2001).await;
+        self.nodes.iter().for_each(|node| node.link.host_is_silent.store(false, SeqCst));
+        Ok(())
     }
 
     async fn wipe_alone(&mut self, node: usize) -> Result<()> {

@@ -1,5 +1,6 @@
-//! Fetches blocks by id, and writes down what comes.
+//! Fetches blocks by id or by slot, and writes down what comes.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -13,8 +14,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::consumer::{Link, trailer};
 use crate::node::Setup;
-use crate::proto::FetchBlockRequest;
-use crate::record::{Fetch, Fetched, Sent, now_us};
+use crate::proto::{BlockPart, FetchBlockRequest, HistoryRequest, history_part::Kind};
+use crate::record::{Fetch, Fetched, History, Piece, Sent, now_us};
 use crate::wire::Root;
 
 /// The most that the API allows.
@@ -72,23 +73,75 @@ pub async fn fetch(link: &Link, slot: u64, id: Root, sizes: &[usize], stall: Dur
     let asked_us = now_us();
     let read = async {
         let reply = link.client().fetch_block(FetchBlockRequest { slot, id: id.into() }).await?;
-        let (mut parts, mut got, mut unhashed) = (reply.into_inner(), Fetched::default(), vec![]);
+        let (mut parts, mut reading) = (reply.into_inner(), Reading::new(sizes.to_vec()));
         while let Some(part) = parts.message().await? {
-            if got.head.is_none() {
-                (got.head, got.batch_ends) = (part.block, part.batch_ends);
+            if reading.got.head.is_none() {
                 sleep(stall).await;
             }
-            got.bytes += part.data.len();
-            unhashed.extend(part.data);
-            let mut rest = &unhashed[..];
-            while let Some(set) = sizes.get(got.digests.len()).and_then(|it| rest.split_off(..*it))
-            {
-                got.digests.push(xxh3_128(set));
-            }
-            unhashed = rest.to_vec();
+            reading.add(part);
         }
-        Ok(got)
+        Ok(reading.got)
     };
     let answer = read.await.map_err(|status: Status| trailer(&status, "keelway-error"));
     Fetch { slot, id, time: asked_us..now_us(), answer }
+}
+
+pub async fn history(link: &Link, slots: RangeInclusive<u64>, sent: &Mutex<Sent>) -> History {
+    let asked_us = now_us();
+    let request = HistoryRequest { first_slot: *slots.start(), last_slot: *slots.end() };
+    let read = async {
+        let mut parts = link.client().history(request).await?.into_inner();
+        let (mut pieces, mut reading) = (Vec::new(), None::<Reading>);
+        while let Some(part) = parts.message().await? {
+            if !matches!(part.kind, Some(Kind::Part(BlockPart { block: None, .. }))) {
+                pieces.extend(reading.take().map(|it| Piece::Block(it.got)));
+            }
+            match part.kind {
+                Some(Kind::Part(part)) => {
+                    let sizes = || {
+                        let (sent, block) = (sent.lock(), part.block.as_ref()?);
+                        let sets = sent.slots.get(&block.slot)?.version(&block.id);
+                        Some(sets.iter().map(|set| set.bytes).collect())
+                    };
+                    reading
+                        .get_or_insert_with(|| Reading::new(sizes().unwrap_or_default()))
+                        .add(part);
+                }
+                Some(Kind::Gap(gap)) => pieces.push(Piece::Gap(gap)),
+                None => {}
+            }
+        }
+        pieces.extend(reading.map(|it| Piece::Block(it.got)));
+        Ok(pieces)
+    };
+    let answer = read.await.map_err(|status: Status| status.to_string());
+    History { slots, time: asked_us..now_us(), answer }
+}
+
+/// One block's parts, hashed set by set as they come.
+struct Reading {
+    sizes: Vec<usize>,
+    got: Fetched,
+    unhashed: Vec<u8>,
+}
+
+impl Reading {
+    fn new(sizes: Vec<usize>) -> Self {
+        Self { sizes, got: Fetched::default(), unhashed: Vec::new() }
+    }
+
+    fn add(&mut self, part: BlockPart) {
+        let got = &mut self.got;
+        if got.head.is_none() {
+            (got.head, got.batch_ends) = (part.block, part.batch_ends);
+        }
+        got.bytes += part.data.len();
+        self.unhashed.extend(part.data);
+        let mut rest = &self.unhashed[..];
+        while let Some(set) = self.sizes.get(got.digests.len()).and_then(|it| rest.split_off(..*it))
+        {
+            got.digests.push(xxh3_128(set));
+        }
+        self.unhashed = rest.to_vec();
+    }
 }

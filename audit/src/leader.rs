@@ -13,6 +13,7 @@ use crate::record::{Conduct, MS, SLOT_US, SignedSlot, now_us};
 use crate::wire::{Draft, Root};
 
 const SCHEDULED_SLOTS: u64 = 10_000;
+const FORK_EVERY: u64 = 31;
 const HOARDED_SETS: usize = 1000;
 
 pub const LIES: [&str; 8] = [
@@ -75,17 +76,27 @@ pub struct Leaders {
     honest_sets: usize,
     mixed_shapes: bool,
     /// The newest honest block, which every later leader builds on.
-    parent: Option<(u64, Root)>,
+    pub parent: Option<(u64, Root)>,
+    /// For part of the time two branches grow side by side, and one of them then dies.
+    pub forks: bool,
+    rival: Option<(u64, Root)>,
 }
 
 impl Leaders {
     pub fn new(chain: Chain, honest_sets: usize, mixed_shapes: bool) -> Self {
         let rng = SmallRng::seed_from_u64(chain.seed);
-        Self { chain, rng, honest_sets, mixed_shapes, parent: None }
+        Self { chain, rng, honest_sets, mixed_shapes, parent: None, forks: false, rival: None }
     }
 
     /// What the slot's leader signs, and the fragments of each set.
     pub fn produce(&mut self, slot: u64, conduct: Conduct) -> (SignedSlot, Vec<Vec<Bytes>>) {
+        if self.forks {
+            match slot % FORK_EVERY {
+                0..12 => self.rival = self.parent,
+                _ if self.rng.random_bool(0.4) => std::mem::swap(&mut self.parent, &mut self.rival),
+                _ => {}
+            }
+        }
         let (parent_slot, parent_id) = self.parent.unwrap_or((slot - 1, [1; 32]));
         let mut drafts = self.drafts(slot, (slot - parent_slot) as u16, conduct);
         let lie = if let Conduct::Lie(kind) = conduct { kind } else { "" };
@@ -106,12 +117,14 @@ impl Leaders {
             truth.starved_at = match conduct {
                 Conduct::Withhold if at == 2 => Some(self.rng.random_range(1..32)),
                 Conduct::Hoard => Some(31),
+                Conduct::Early => Some(1),
                 _ => None,
             };
             signed.sets.push(truth);
             fragments.push(set);
         }
-        if conduct == Conduct::Honest {
+        // A withheld block may have reached the next leader all the same.
+        if conduct == Conduct::Honest || self.forks && conduct == Conduct::Withhold {
             self.parent = signed.sets.last().map(|last| (slot, last.root));
         }
         (signed, fragments)
@@ -122,7 +135,7 @@ impl Leaders {
             Conduct::Honest => self.honest_sets,
             Conduct::Hoard => HOARDED_SETS,
             Conduct::Crumble(count) => count,
-            Conduct::Withhold | Conduct::Lie(_) => 4,
+            Conduct::Withhold | Conduct::Early | Conduct::Lie(_) => 4,
         };
         let (mut start, mut first_parity) = (0, 0);
         let next = |at| {

@@ -9,8 +9,10 @@ mod faults;
 mod fetcher;
 mod findings;
 mod gateway;
+mod host;
 mod leader;
 mod local_load;
+mod moves;
 mod node;
 mod probes;
 mod record;
@@ -35,6 +37,8 @@ use clap::Parser;
 use leader::Chain;
 use scenario::{Fault, Name};
 
+const PARTITIONS: [Fault; 3] = [Fault::Partition, Fault::LongPartition, Fault::WipeAlone];
+
 // Fragments are made on one thread and freed on another, 200 MB a second.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,7 +50,7 @@ enum Arguments {
     Run {
         /// The program under test
         keelway: PathBuf,
-        #[arg(default_values = ["quick-node", "quick-cluster", "edges"])]
+        #[arg(default_values = ["quick-node", "quick-cluster", "edges", "gaps", "silent-hosts", "outages", "moves"])]
         scenarios: Vec<Name>,
         /// Decides the keys, the blocks and the faults
         #[arg(long, default_value_t = 1)]
@@ -108,7 +112,7 @@ async fn main() -> ExitCode {
 async fn perform(arguments: Arguments) -> Result<bool> {
     match arguments {
         Arguments::Run { keelway, scenarios, seed, under } => {
-            if scenarios.iter().any(|name| name.scenario().has(Fault::Partition)) {
+            if scenarios.iter().any(|name| PARTITIONS.iter().any(|&it| name.scenario().has(it))) {
                 enter_own_network()?;
             }
             let mut audits = tokio::task::JoinSet::new();

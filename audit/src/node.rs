@@ -20,12 +20,16 @@ use tokio::time::{sleep, timeout};
 
 use crate::consumer::Link;
 use crate::findings::{Findings, hold};
-use crate::leader::Chain;
+use crate::leader::{Chain, base58};
 use crate::record::{Disk, NodeRecord, Run, SECOND, now_us};
 use crate::scenario::Scenario;
 use crate::wire::CHAIN_VERSION;
 
 const PATIENCE_US: u64 = 30 * SECOND;
+/// How far a chain whose hosts set the tip has fallen behind the clock.
+const CHAIN_LAG_MS: i64 = 280_000;
+/// The node that the spare follows.
+pub const PRIMARY: usize = 1;
 
 /// What all nodes of one audit have in common.
 pub struct Setup {
@@ -47,16 +51,26 @@ impl Setup {
         command
     }
 
-    pub fn run_command(&self, listen: SocketAddr, data: &Path, chain_version: u16) -> Command {
+    /// An earlier genesis stands in for a fast clock, since the machine's own can't be changed.
+    pub fn run_command(
+        &self,
+        listen: SocketAddr,
+        data: &Path,
+        chain_version: u16,
+        clock_error_ms: i64,
+    ) -> Command {
+        let lag_ms = if self.scenario.host_sets_tip { CHAIN_LAG_MS } else { 0 };
+        let genesis_ms = self.chain.genesis_unix_ms.saturating_add_signed(-clock_error_ms - lag_ms);
         let mut command = self.command(&["run"]);
         command.arg("--data-dir").arg(data).args([
             format!("--listen={listen}"),
             format!("--chain-version={chain_version}"),
-            format!("--genesis-unix-ms={}", self.chain.genesis_unix_ms),
+            format!("--genesis-unix-ms={genesis_ms}"),
             format!("--window-behind={}", self.scenario.window_behind),
             format!("--memory-limit={}MiB", self.scenario.memory_limit_mib),
             format!("--log-limit={}MiB", self.scenario.log_limit_mib),
         ]);
+        command.args(self.scenario.host_sets_tip.then_some("--tip=host"));
         command
     }
 }
@@ -64,6 +78,7 @@ impl Setup {
 pub struct Node {
     pub number: usize,
     pub address: SocketAddr,
+    pub first_address: SocketAddr,
     pub data: PathBuf,
     pub link: Arc<Link>,
     pub record: NodeRecord,
@@ -79,6 +94,7 @@ impl Node {
         Self {
             number,
             address,
+            first_address: address,
             link: Link::to_folder(&data),
             data,
             record: NodeRecord::default(),
@@ -90,19 +106,36 @@ impl Node {
     }
 
     pub fn start(&mut self, disk: Disk) -> Result<()> {
+        self.start_with_clock(disk, 0)
+    }
+
+    pub fn start_with_clock(&mut self, disk: Disk, clock_error_ms: i64) -> Result<()> {
         let file = |name: &str| self.setup.folder.join(name);
-        let mut command = self.setup.run_command(self.address, &self.data, CHAIN_VERSION);
+        let mut command =
+            self.setup.run_command(self.address, &self.data, CHAIN_VERSION, clock_error_ms);
         let stderr = file(&format!("stderr{}.txt", self.number));
         command.stderr(File::options().create(true).append(true).open(stderr)?);
         if self.setup.scenario.nodes > 1 {
             command.arg("--peers").arg(file("peers.txt"));
             command.arg("--identity").arg(file(&format!("identity{}.json", self.number)));
         }
+        let identity = |number: usize| base58(&self.setup.chain.key("node", number as u64));
+        match self.setup.scenario.spare() {
+            Some(spare) if self.number == spare => command.args(["--primary", &identity(PRIMARY)]),
+            Some(spare) if self.number == PRIMARY => command.args(["--spares", &identity(spare)]),
+            _ => &mut command,
+        };
         if self.setup.scenario.varied {
             command.arg(format!("--forward-to={}", self.listen_to_relay()?));
         }
         self.link.run.store(self.record.runs.len(), SeqCst);
-        let run = Run { started_us: now_us(), stopped_us: u64::MAX, disk, ..Run::default() };
+        let run = Run {
+            started_us: now_us(),
+            stopped_us: u64::MAX,
+            disk,
+            clock_error_ms,
+            ..Run::default()
+        };
         self.record.runs.push(run);
         let keelway = self.setup.keelway.display();
         self.child = Some(command.spawn().with_context(|| format!("can't start {keelway}"))?);

@@ -8,11 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use parking_lot::Mutex;
 use rand::{Rng, RngCore};
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::fetcher::fetch;
+use crate::fetcher::{fetch, history};
 use crate::findings::{Findings, hold};
 use crate::node::Setup;
 use crate::proto::event::Kind;
@@ -83,11 +84,20 @@ impl Audit {
         }
     }
 
+    /// Asks a node for every past block, or for the last few if its log is short.
+    pub async fn ask_history(&mut self, node: usize, sent: &Mutex<Sent>) {
+        let tip = self.setup.chain.slot_at(now_us());
+        let last = sent.lock().slots.range(..tip - 3).next_back().map_or(0, |it| *it.0);
+        let first = if self.setup.scenario.long_log { self.first_slot } else { last - 10 };
+        let history = history(&self.nodes[node].link, first..=last, sent).await;
+        self.nodes[node].record.histories.push(history);
+    }
+
     /// Starts a node on node 0's folder that must be turned down.
     pub async fn expect_refusal(&mut self, chain_version: u16) -> Result<()> {
         let (mut listen, data) = (self.nodes[0].address, &self.nodes[0].data);
         listen.set_port(0);
-        let output = self.setup.run_command(listen, data, chain_version).output();
+        let output = self.setup.run_command(listen, data, chain_version, 0).output();
         let output = timeout(Duration::from_secs(10), output).await.ok().transpose()?;
         let kept = output.as_ref().is_some_and(|output| {
             let message = String::from_utf8_lossy(&output.stderr);

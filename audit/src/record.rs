@@ -2,16 +2,17 @@
 //! Times are microseconds since 1970 on the auditor's clock.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crate::leader::Chain;
-use crate::proto::{Block, Event, event::Kind, subscribe_request::Start};
+use crate::proto::{Block, Event, HistoryGap, event::Kind, subscribe_request::Start};
 use crate::wire::Root;
 
 pub const MS: u64 = 1000;
 pub const SECOND: u64 = 1000 * MS;
 pub const SLOT_US: u64 = 400 * MS;
+pub const WINDOW_AHEAD: u64 = 16;
 pub const MOST_SETS: usize = 16_384;
 
 pub fn now_us() -> u64 {
@@ -22,6 +23,8 @@ pub struct Record {
     pub chain: Chain,
     pub sent: Sent,
     pub nodes: Vec<NodeRecord>,
+    /// Consumers that take their cursor from one node to the next.
+    pub nomads: Vec<Life>,
 }
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub enum Conduct {
     Withhold,
     /// Sends one fragment too few of each of many sets.
     Hoard,
+    /// Sends one fragment as early as the window allows, and no more.
+    Early,
     /// Cuts a sound block into this many sets of one data fragment.
     Crumble(usize),
     /// Breaks the rule with this conflict kind, and no other.
@@ -97,7 +102,22 @@ pub struct NodeRecord {
     pub disturbed: Vec<Range<u64>>,
     pub lives: Vec<Life>,
     pub fetches: Vec<Fetch>,
+    pub histories: Vec<History>,
     pub answers: Vec<Answer>,
+}
+
+/// One call of `History`.
+#[derive(Clone)]
+pub struct History {
+    pub slots: RangeInclusive<u64>,
+    pub time: Range<u64>,
+    pub answer: Result<Vec<Piece>, String>,
+}
+
+#[derive(Clone)]
+pub enum Piece {
+    Block(Fetched),
+    Gap(HistoryGap),
 }
 
 /// One call of `FetchBlock`.
@@ -154,6 +174,8 @@ pub struct Run {
     pub up_us: Option<u64>,
     /// It could reach no peer at first.
     pub began_cut_off: bool,
+    /// How far its clock was ahead.
+    pub clock_error_ms: i64,
     pub stopped_us: u64,
     pub stopped_cleanly: bool,
     pub disk: Disk,
@@ -185,6 +207,19 @@ pub enum Role {
     Visitor,
     /// Asks from the moment of a start, and reads what the node had when it first agreed.
     Newcomer,
+    /// Starts late, from before the first block, and stays.
+    Latecomer,
+    /// Starts from the root that the host has just set on an empty disk, and stays.
+    Rooted,
+    /// Stalls and hangs up as `Fickle` does, and then resumes on any node.
+    Nomad,
+}
+
+impl Role {
+    /// Whether it asks for a `gap` in place of `too_old`.
+    pub fn accepts_trims(self) -> bool {
+        matches!(self, Self::Latecomer | Self::Nomad)
+    }
 }
 
 /// One consumer from its first subscription on, through all resumes.
@@ -203,18 +238,60 @@ pub struct Entry {
 
 #[derive(Clone, Debug)]
 pub enum Seen {
-    Opened { run: usize, log_changed: bool },
+    Opened {
+        run: usize,
+        log_changed: bool,
+    },
     Event(Got),
-    Refused { name: String, oldest_slot: Option<u64>, oldest_seq: Option<u64> },
+    /// What follows came from this node.
+    Moved {
+        node: usize,
+    },
+    /// The audit was over, and the node had nothing more to give.
+    Drained,
+    Refused {
+        name: String,
+        oldest_slot: Option<u64>,
+        oldest_seq: Option<u64>,
+    },
 }
 
 /// How far a consumer has read.
 #[derive(Clone, Debug, Default)]
 pub struct Place {
     /// The process that last served it.
-    run: Option<usize>,
-    last_seq: u64,
-    pub open_slots: BTreeSet<u64>,
+    pub run: Option<usize>,
+    pub last_seq: u64,
+    begun: BTreeSet<u64>,
+    parents: BTreeSet<u64>,
+    ended: Slots,
+}
+
+/// Slots that were named one by one or in stretches.
+#[derive(Clone, Debug, Default)]
+pub struct Slots {
+    pub single: BTreeSet<u64>,
+    pub gaps: Vec<RangeInclusive<u64>>,
+}
+
+impl Slots {
+    pub fn in_gap(&self, slot: u64) -> bool {
+        self.gaps.iter().any(|gap| gap.contains(&slot))
+    }
+
+    pub fn contains(&self, slot: u64) -> bool {
+        self.single.contains(&slot) || self.in_gap(slot)
+    }
+
+    /// Adds the slots that an event ends.
+    pub fn end(&mut self, kind: &Kind) {
+        match kind {
+            Kind::Block(it) => _ = self.single.insert(it.slot),
+            Kind::Abandoned(it) => _ = self.single.insert(it.slot),
+            Kind::Gap(it) => self.gaps.push(it.first_slot..=it.last_slot),
+            _ => {}
+        }
+    }
 }
 
 impl Place {
@@ -231,15 +308,20 @@ impl Place {
                 if got.seq > 0 {
                     self.last_seq = got.seq;
                 }
-                match &got.kind {
-                    Some(Kind::Range(it)) => _ = self.open_slots.insert(it.slot),
-                    Some(Kind::Block(it)) => _ = self.open_slots.remove(&it.slot),
-                    Some(Kind::Abandoned(it)) => _ = self.open_slots.remove(&it.slot),
-                    _ => {}
+                got.kind.iter().for_each(|kind| self.ended.end(kind));
+                if let Some(Kind::Range(it)) = got.kind.as_ref() {
+                    self.begun.insert(it.slot);
+                    self.parents.insert(it.parent_slot);
                 }
             }
-            Seen::Refused { .. } => {}
+            Seen::Refused { .. } | Seen::Moved { .. } | Seen::Drained => {}
         }
+    }
+
+    /// The slots that it has a part of, and their parents, that have not ended.
+    pub fn awaited(&self) -> Vec<u64> {
+        let parents = self.parents.range(self.begun.first().copied().unwrap_or(0)..);
+        self.begun.iter().chain(parents).copied().filter(|&it| !self.ended.contains(it)).collect()
     }
 
     /// A number counts only once `run` has served the consumer, and so said whether the log changed.
@@ -295,6 +377,17 @@ impl Life {
         self.events().filter_map(|(_, got)| Some((got, got.kind.as_ref()?)))
     }
 
+    pub fn is_drained(&self) -> bool {
+        self.entries.last().is_some_and(|entry| matches!(entry.seen, Seen::Drained))
+    }
+
+    /// The slots that have ended for it.
+    pub fn endings(&self) -> Slots {
+        let mut ended = Slots::default();
+        self.kinds().for_each(|(_, kind)| ended.end(kind));
+        ended
+    }
+
     /// The `block` events by slot, with the times at which they were had and logged.
     pub fn blocks(&self) -> BTreeMap<u64, (u64, &Got)> {
         let blocks = self.events().filter(|(_, got)| matches!(got.kind, Some(Kind::Block(_))));
@@ -309,6 +402,13 @@ impl NodeRecord {
 
     pub fn undisturbed(&self, time: Range<u64>) -> bool {
         self.disturbed.iter().all(|fault| fault.end < time.start || time.end < fault.start)
+    }
+
+    /// When the node was next up with a right clock, if it had none through all of `time`.
+    pub fn outage_until_us(&self, time: Range<u64>) -> Option<u64> {
+        let sound = || self.runs.iter().filter(|run| run.clock_error_ms == 0);
+        let mut pauses = sound().zip(sound().skip(1)).map(|(a, b)| a.stopped_us..b.started_us);
+        pauses.find(|it| it.start < time.start && time.end < it.end).map(|it| it.end)
     }
 
     /// The last run that had started by then.
@@ -330,6 +430,15 @@ impl NodeRecord {
     /// The run that began the log which `run` writes.
     pub fn log_of(&self, run: usize) -> usize {
         self.runs[..=run].iter().rposition(|run| run.disk != Disk::Own).unwrap_or(0)
+    }
+}
+
+impl std::fmt::Display for Piece {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Block(it) => write!(out, "{}", it.head.as_ref().map_or(0, |head| head.slot)),
+            Self::Gap(it) => write!(out, "{}..={} {}", it.first_slot, it.last_slot, it.reason),
+        }
     }
 }
 

@@ -54,7 +54,7 @@ pub async fn serve(
     let folder = tempfile::tempdir()?;
     let setup = Setup { keelway, folder: folder.path().into(), chain, scenario };
     chain.write_schedule(&setup.schedule())?;
-    let mut node = setup.run_command(listen, &data, CHAIN_VERSION).spawn()?;
+    let mut node = setup.run_command(listen, &data, CHAIN_VERSION, 0).spawn()?;
     let link = Link::to_folder(&std::path::absolute(data)?);
     tokio::select! {
         exit = node.wait() => anyhow::bail!("the node ended: {}", exit?),
@@ -78,7 +78,8 @@ pub async fn watch(
     observe(&link, &mut record, &mut answered_us).await;
     ensure!(!record.runs.is_empty(), "{node} does not answer");
     let roles = [Role::Prompt, Role::Fickle, Role::Sleeper, Role::Visitor];
-    let consumers = roles.map(|role| consumer::spawn(&link, role, chain, &scenario));
+    let consumers = roles
+        .map(|role| consumer::spawn(std::slice::from_ref(&link), role, None, chain, &scenario));
     let traffic = match scenario.unchained {
         true => Load::There(Order::place(chain, &scenario, address, link.clone())?),
         false => Load::Here(Traffic::start(chain, &scenario, vec![address], link.clone())?),
@@ -103,7 +104,7 @@ pub async fn watch(
     let seen = record.runs.len() - 1;
     findings.figures.push(format!("restarts seen: {seen}"));
     hold!(findings, "keeps-running", seen >= losses, "it came back {seen} times of {losses}");
-    let record = Record { chain, sent, nodes: vec![record] };
+    let record = Record { chain, sent, nodes: vec![record], nomads: Vec::new() };
     check::across_machines(&record, &scenario, &mut findings);
     let passed = findings.report(&format!("{node}, seed {}", chain.seed));
     if !passed {

@@ -11,6 +11,7 @@ use std::thread::JoinHandle;
 
 use anyhow::Result;
 use nix::sys::signal::Signal::SIGTERM;
+use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::consumer::{self, Link};
@@ -18,11 +19,14 @@ use crate::findings::{Findings, hold};
 use crate::leader::{Chain, base58};
 use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
-use crate::record::{Disk, Life, Record, Role, SECOND, Seen, Sent, now_us};
+use crate::record::{Disk, Life, Piece, Record, Role, SECOND, Seen, Sent, now_us};
 use crate::scenario::{Fault, Name};
 use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
-use crate::{check, fetcher, probes};
+use crate::{check, fetcher, host, probes};
+
+/// With larger blocks, further consumers would take the cores that the load needs.
+pub const SMALL_BLOCK_SETS: usize = 100;
 
 pub struct Audit {
     pub setup: Arc<Setup>,
@@ -31,7 +35,10 @@ pub struct Audit {
     pub findings: Findings,
     /// When a paused node was flooded, and how many packets the kernel then dropped.
     pub flood: Option<(u64, u64)>,
-    consumers: Vec<(usize, JoinHandle<Vec<Life>>)>,
+    /// No leader signs an earlier slot.
+    pub first_slot: u64,
+    /// Each with its node, unless it is a nomad.
+    consumers: Vec<(Option<usize>, JoinHandle<Vec<Life>>)>,
 }
 
 /// Prints the findings, and says whether every promise was kept. If not, the folder stays.
@@ -42,7 +49,7 @@ pub async fn audit(name: Name, keelway: PathBuf, seed: u64, under: &Path) -> Res
     let mut audit = Audit::new(&setup)?;
     let mut sent = Sent::default();
     let outcome = audit.drive(&mut sent).await;
-    hold!(audit.findings, "keeps-running", outcome.is_ok(), "{outcome:?}");
+    audit.findings.note("keeps-running", outcome.as_ref().err().map(|it| format!("{it:#}")));
     let (record, mut findings) = audit.finish(sent);
     if outcome.is_ok() {
         check::all(&record, &setup.scenario, &mut findings);
@@ -70,7 +77,9 @@ impl Audit {
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(identity)?;
             write!(file, "{:?}", key.to_keypair_bytes())?;
-            peers += &format!("{} {address} {}\n", base58(&key), 100 * (number + 1));
+            if setup.scenario.spare() != Some(number) {
+                peers += &format!("{} {address} {}\n", base58(&key), 100 * (number + 1));
+            }
             nodes.push(Node::new(setup, number, address));
         }
         fs::write(setup.folder.join("peers.txt"), peers)?;
@@ -80,20 +89,32 @@ impl Audit {
             rng: SmallRng::seed_from_u64(setup.chain.seed),
             findings: Findings::default(),
             flood: None,
+            first_slot: setup.chain.slot_at(now_us()),
             consumers: Vec::new(),
         })
     }
 
     pub fn add_consumer(&mut self, node: usize, role: Role) {
-        let (link, setup) = (&self.nodes[node].link, &self.setup);
-        let thread = consumer::spawn(link, role, setup.chain, &setup.scenario);
-        self.consumers.push((node, thread));
+        let (chain, scenario) = (self.setup.chain, &self.setup.scenario);
+        let from_slot = match role {
+            // `oldest` would leave out blocks that the node has, but will trim next.
+            Role::Newcomer => Some(chain.slot_at(now_us()) - scenario.window_behind),
+            Role::Latecomer | Role::Rooted => Some(self.first_slot),
+            _ => None,
+        };
+        let home = (role != Role::Nomad).then_some(node);
+        let nodes = self.nodes.iter().filter(|it| home.is_none_or(|home| home == it.number));
+        let links: Vec<_> = nodes.map(|node| node.link.clone()).collect();
+        self.consumers.push((home, consumer::spawn(&links, role, from_slot, chain, scenario)));
     }
 
     async fn drive(&mut self, sent: &mut Sent) -> Result<()> {
         let scenario = self.setup.scenario.clone();
         self.nodes.iter_mut().try_for_each(|node| node.start(Disk::Empty))?;
         for node in &mut self.nodes {
+            if scenario.host_sets_tip {
+                tokio::spawn(host::set_tips(node.link.clone(), self.setup.chain));
+            }
             node.wait(false).await?;
         }
         for node in 0..scenario.nodes {
@@ -103,6 +124,9 @@ impl Audit {
             {
                 self.add_consumer(node, role);
             }
+        }
+        if !scenario.one_consumer && scenario.sets_per_block <= SMALL_BLOCK_SETS {
+            self.add_consumer(0, Role::Nomad);
         }
         let addresses = self.nodes.iter().map(|node| node.address).collect();
         let host = self.nodes[0].link.clone();
@@ -124,11 +148,17 @@ impl Audit {
         } else {
             self.fetch_by_id(sent).await;
         }
+        let signed = Mutex::new(std::mem::take(sent));
+        for node in 0..scenario.nodes {
+            self.ask_history(node, &signed).await;
+        }
+        *sent = signed.into_inner();
         self.expect_refusal(CHAIN_VERSION).await?;
         self.settle(2 * scenario.window_us()).await;
         // A last start shows what the clean stop logged.
         self.inflict(Fault::Terminate).await?;
         self.settle(0).await;
+        self.drain().await;
         for node in &mut self.nodes {
             node.stop(SIGTERM, &mut self.findings).await?;
         }
@@ -151,6 +181,11 @@ impl Audit {
         let mut done = BTreeMap::<_, usize>::new();
         for fault in faults {
             self.inflict(fault).await?;
+            if scenario.long_log && fault == Fault::Replace {
+                for node in 0..scenario.nodes {
+                    self.ask_history(node, &traffic.sent()).await;
+                }
+            }
             *done.entry(fault).or_default() += 1;
             self.idle(0..2 * scenario.mean_fault_gap_ms).await;
         }
@@ -166,10 +201,23 @@ impl Audit {
         }
     }
 
+    /// Lets every consumer read to the end of its stream.
+    async fn drain(&mut self) {
+        self.nodes.iter().for_each(|node| node.link.draining.store(true, SeqCst));
+        let deadline_us = now_us() + 20 * SECOND;
+        while self.consumers.iter().any(|it| !it.1.is_finished()) && now_us() < deadline_us {
+            self.idle(100..101).await;
+        }
+        let left = self.consumers.iter().filter(|it| !it.1.is_finished()).count();
+        hold!(self.findings, "streams-all", left == 0, "{left} consumers never reached the end");
+    }
+
     fn finish(mut self, sent: Sent) -> (Record, Findings) {
         self.nodes.iter().for_each(|node| node.link.finished.store(true, SeqCst));
+        let mut nomads = Vec::new();
         for (node, thread) in self.consumers {
-            self.nodes[node].record.lives.extend(thread.join().expect("panics abort"));
+            let lives = node.map_or(&mut nomads, |node| &mut self.nodes[node].record.lives);
+            lives.extend(thread.join().expect("panics abort"));
         }
         if let Some((flooded_us, dropped)) = self.flood {
             let losses = self.nodes[0].record.prompt().kinds().map(|(got, kind)| match kind {
@@ -180,11 +228,11 @@ impl Audit {
             hold!(self.findings, "overload", told >= dropped, "{told} of {dropped} drops reported");
         }
         let nodes = self.nodes.into_iter().map(|node| node.record).collect();
-        (Record { chain: self.setup.chain, sent, nodes }, self.findings)
+        (Record { chain: self.setup.chain, sent, nodes, nomads }, self.findings)
     }
 }
 
-/// Waits until the prompt consumer has all that the node logged, and its slots have ended.
+/// Waits until the prompt consumer has all that the node logged, and its slots and their parents have ended.
 pub async fn settle(link: &Link, expiry_us: u64, findings: &mut Findings) {
     let deadline_us = now_us() + expiry_us + 10 * SECOND;
     loop {
@@ -192,8 +240,9 @@ pub async fn settle(link: &Link, expiry_us: u64, findings: &mut Findings) {
         let next_seq = link.status().await.and_then(|status| Some(status.log?.next_seq));
         let (place, run) = (link.prompt.lock().clone(), link.run.load(SeqCst));
         let current = next_seq.is_some_and(|next| place.has_all(run, next));
-        if current && place.open_slots.is_empty() || now_us() > deadline_us {
-            return hold!(findings, "streams-all", current, "{place:?} of {next_seq:?}, run {run}");
+        if current && place.awaited().is_empty() || now_us() > deadline_us {
+            let at = (place.run, place.last_seq);
+            return hold!(findings, "streams-all", current, "{at:?} of {next_seq:?}, run {run}");
         }
     }
 }
@@ -202,15 +251,16 @@ pub async fn settle(link: &Link, expiry_us: u64, findings: &mut Findings) {
 pub fn write_record(record: &Record, path: &Path) -> Result<()> {
     let mut file = BufWriter::new(File::create(path)?);
     for (slot, signed) in &record.sent.slots {
-        writeln!(file, "sent slot {slot} {:?} {:?}", signed.conduct, signed.sending())?;
+        let (conduct, parent) = (signed.conduct, signed.sets[0].parent_slot);
+        writeln!(file, "sent slot {slot} on {parent} {conduct:?} {:?}", signed.sending())?;
     }
     for (number, node) in record.nodes.iter().enumerate() {
         for (count, run) in node.runs.iter().enumerate() {
             let (time, clean) = (run.started_us..run.stopped_us, run.stopped_cleanly);
-            let (disk, kib) = (run.disk, run.peak_rss_kib);
+            let (disk, kib, error) = (run.disk, run.peak_rss_kib, run.clock_error_ms);
             writeln!(
                 file,
-                "node {number} run {count} {time:?} {disk:?} clean {clean} {kib:?} KiB"
+                "node {number} run {count} {time:?} {disk:?} clean {clean} clock {error:+} ms {kib:?} KiB"
             )?;
         }
         writeln!(file, "node {number} disturbed {:?}", node.disturbed)?;
@@ -218,16 +268,27 @@ pub fn write_record(record: &Record, path: &Path) -> Result<()> {
             let answer = fetch.answer.as_ref().map(|it| it.bytes);
             writeln!(file, "node {number} fetch {} {:?} {answer:?}", fetch.slot, fetch.time)?;
         }
-        for (count, life) in node.lives.iter().enumerate() {
-            writeln!(file, "node {number} consumer {count} {:?} {:?}", life.role, life.start)?;
-            for entry in &life.entries {
-                let what = match &entry.seen {
-                    Seen::Event(got) => got.to_string(),
-                    other => format!("{other:?}"),
-                };
-                writeln!(file, "n{number} c{count} {} {what}", entry.at_us)?;
-            }
+        for history in &node.histories {
+            let (slots, time) = (&history.slots, &history.time);
+            let pieces = history.answer.iter().flatten().map(Piece::to_string).collect::<Vec<_>>();
+            writeln!(file, "node {number} history {slots:?} {time:?}: {}", pieces.join(", "))?;
+        }
+        write_lives(&mut file, &format!("n{number}"), &node.lives)?;
+    }
+    write_lives(&mut file, "nomad", &record.nomads)?;
+    Ok(file.flush()?)
+}
+
+fn write_lives(file: &mut impl Write, home: &str, lives: &[Life]) -> Result<()> {
+    for (count, life) in lives.iter().enumerate() {
+        writeln!(file, "{home} c{count} is {:?} from {:?}", life.role, life.start)?;
+        for entry in &life.entries {
+            let what = match &entry.seen {
+                Seen::Event(got) => got.to_string(),
+                other => format!("{other:?}"),
+            };
+            writeln!(file, "{home} c{count} {} {what}", entry.at_us)?;
         }
     }
-    Ok(file.flush()?)
+    Ok(())
 }

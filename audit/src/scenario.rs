@@ -4,6 +4,8 @@ use crate::record::{SECOND, SLOT_US};
 
 /// How long a node is down in `catch-up`, and how long it then has.
 pub const DOWNTIME_US: u64 = 30 * SECOND;
+/// How long a node with small blocks has to fetch what it missed, before a wipe may undo that.
+pub const FILLING_US: u64 = 8 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Name {
@@ -13,6 +15,16 @@ pub enum Name {
     QuickCluster,
     /// A short run of one node, and then requests and packets at each documented limit
     Edges,
+    /// One node through outages of several windows, wipes and wrong clocks, among forks
+    Gaps,
+    /// Three nodes on a chain that is behind the clock, whose hosts go silent
+    SilentHosts,
+    /// Four nodes through outages of several windows, wipes and wrong clocks, among forks
+    Outages,
+    /// Four members that move, and a spare that takes over
+    Moves,
+    /// Five nodes with all of those faults but silent hosts, and partitions of several windows
+    LongOutages,
     /// One node at full load, through 210 kills
     Load,
     /// One node at full load and with 256 MiB, through wipes, rollbacks and fetches
@@ -43,9 +55,27 @@ pub enum Fault {
     RollBack,
     /// Down for longer than the window.
     Outage,
+    /// The same, and a kill while the node fetches what it missed.
+    OutageTwice,
+    /// Down for longer than the window, and back on an empty disk.
+    Replace,
+    /// A wipe, after which the host sets its root at the first block.
+    WipeAndRoot,
+    /// One run with a clock that is minutes fast or slow.
+    WrongClock,
+    /// A wipe, and one run with a fast clock.
+    WipeAndWrongClock,
+    /// No host sets a tip for longer than the window, and one node is killed meanwhile.
+    SilentHosts,
+    /// A start at an address that no list has.
+    Move,
+    /// The spare takes its primary's place, and gives it back.
+    Takeover,
     /// Down for 30 s, and then left alone for as long.
     Downtime,
     Partition,
+    /// A partition for longer than the window.
+    LongPartition,
 }
 
 #[derive(Clone)]
@@ -57,6 +87,13 @@ pub struct Scenario {
     /// Lying leaders, all shapes, sets without parity, and a check of relay.
     pub varied: bool,
     pub hoarders: bool,
+    /// Forks, children of withheld blocks, and fragments from the window's far end.
+    pub forks: bool,
+    pub host_sets_tip: bool,
+    /// The log holds the whole run, so no outage may cost a block that a peer has.
+    pub long_log: bool,
+    /// By how many slots an outage outlasts the window.
+    pub outage_slots: u64,
     /// No block builds on another, so a machine that has lost its memory can make any of them.
     pub unchained: bool,
     /// Recent blocks are fetched by id all along.
@@ -91,6 +128,15 @@ impl Scenario {
         (window_bytes * 160 / 60).div_ceil(1 << 20)
     }
 
+    pub fn outage_us(&self) -> u64 {
+        (self.window_behind + self.outage_slots) * SLOT_US
+    }
+
+    /// The number of the node that is in no peer list.
+    pub fn spare(&self) -> Option<usize> {
+        self.has(Fault::Takeover).then_some(self.nodes - 1)
+    }
+
     pub fn window_us(&self) -> u64 {
         self.window_behind * SLOT_US
     }
@@ -114,6 +160,10 @@ impl Name {
             block_every: 1,
             varied: true,
             hoarders: false,
+            forks: false,
+            host_sets_tip: false,
+            long_log: false,
+            outage_slots: 8,
             unchained: false,
             fetches: false,
             edges: false,
@@ -122,7 +172,7 @@ impl Name {
             bogus_per_slot: 100,
             sender_threads: 1,
             window_behind: 15,
-            memory_limit_mib: 192,
+            memory_limit_mib: 256,
             log_limit_mib: 4,
             calm_s: 7,
             faults: &[(Kill, 8), (KillTwice, 1), (Pause, 1), (Wipe, 1), (RollBack, 1)],
@@ -143,6 +193,70 @@ impl Name {
                 faults: &[(Kill, 3), (KillAll, 1), (Wipe, 1), (RollBack, 1)],
                 must_exercise: &["exact-bytes", "complete", "caught-up", "fetch", "log-changed"],
                 ..quick
+            },
+            Self::Gaps => Scenario {
+                sets_per_block: 3,
+                forks: true,
+                long_log: true,
+                outage_slots: 15,
+                window_behind: 10,
+                log_limit_mib: 256,
+                calm_s: 5,
+                faults: &[
+                    (Outage, 2),
+                    (Replace, 1),
+                    (RollBack, 1),
+                    (WrongClock, 2),
+                    (WipeAndWrongClock, 1),
+                ],
+                mean_fault_gap_ms: 1500,
+                must_exercise: &["no-silent-hole", "no-false-gap", "history"],
+                ..quick
+            },
+            Self::SilentHosts => Scenario {
+                nodes: 3,
+                host_sets_tip: true,
+                faults: &[(SilentHosts, 2), (Kill, 2), (Outage, 1), (Replace, 1)],
+                must_exercise: &["no-silent-hole", "complete", "outage-filled"],
+                ..Self::Gaps.scenario()
+            },
+            Self::Outages => Scenario {
+                nodes: 4,
+                faults: &[
+                    (OutageTwice, 1),
+                    (Replace, 1),
+                    (WipeAndRoot, 1),
+                    (RollBack, 1),
+                    (WrongClock, 2),
+                ],
+                must_exercise: &["no-false-gap", "outage-filled", "root-filled", "history"],
+                ..Self::Gaps.scenario()
+            },
+            Self::Moves => Scenario {
+                nodes: 5,
+                window_behind: 25,
+                faults: &[(Move, 3), (Takeover, 2), (Kill, 3), (Wipe, 1)],
+                must_exercise: &["moved", "takeover", "complete"],
+                ..Self::Gaps.scenario()
+            },
+            Self::LongOutages => Scenario {
+                nodes: 5,
+                sets_per_block: 12,
+                log_limit_mib: 1024,
+                faults: &[
+                    (Outage, 2),
+                    (OutageTwice, 2),
+                    (LongPartition, 3),
+                    (Replace, 2),
+                    (WipeAndRoot, 1),
+                    (RollBack, 2),
+                    (WrongClock, 3),
+                    (WipeAndWrongClock, 1),
+                    (Move, 2),
+                    (Kill, 4),
+                    (KillAll, 1),
+                ],
+                ..Self::Outages.scenario()
             },
             Self::Edges => Scenario {
                 varied: false,
@@ -229,7 +343,14 @@ impl Name {
                 ],
                 mean_fault_gap_ms: 1200,
                 timed: true,
-                must_exercise: &["proofs", "drops", "oldest-first", "gap", "relay", "log-changed"],
+                must_exercise: &[
+                    "proofs",
+                    "drops",
+                    "oldest-first",
+                    "no-false-gap",
+                    "relay",
+                    "log-changed",
+                ],
                 ..quick
             },
             Self::Cluster => Scenario {

@@ -1,7 +1,7 @@
 //! Sends the leaders' fragments as a bad network would, among forgeries, and notes when.
 //! Node 0 is always sent enough of an honest set. In a cluster, the others mostly rely on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::consumer::Link;
 use crate::leader::{Chain, LIES, Leaders, unchained_block};
 use crate::proto::SubmitFragmentsRequest;
-use crate::record::{Conduct, MS, SECOND, SLOT_US, Sent, SignedSlot, now_us};
+use crate::record::{Conduct, MS, SECOND, SLOT_US, Sent, SignedSlot, WINDOW_AHEAD, now_us};
 use crate::scenario::Scenario;
 use crate::wire;
 
@@ -153,6 +153,8 @@ type Produced = (u64, SignedSlot, Vec<Vec<Bytes>>);
 /// Has each slot's leader act, a little ahead of time.
 fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSender<Produced>) {
     let mut leaders = Leaders::new(chain, scenario.sets_per_block, scenario.varied);
+    leaders.forks = scenario.forks;
+    let mut early = BTreeSet::new();
     let mut misconduct = [Conduct::Withhold].into_iter().chain(LIES.map(Conduct::Lie)).cycle();
     for slot in chain.slot_at(now_us()) + SLOTS_ENCODED_AHEAD.. {
         let begin_us = chain.start_us(slot) - SLOTS_ENCODED_AHEAD * SLOT_US;
@@ -160,7 +162,16 @@ fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSend
         if shared.no_more_slots.load(Relaxed) {
             return;
         }
+        if scenario.forks && slot % 10 == 3 && !shared.only_honest.load(Relaxed) {
+            let ahead = slot + WINDOW_AHEAD;
+            let mut hasty = Leaders::new(chain, 0, false);
+            hasty.parent = leaders.parent;
+            let (signed, sets) = hasty.produce(ahead, Conduct::Early);
+            out.send((ahead, signed, sets)).expect("the planner outlives the leaders");
+            early.insert(ahead);
+        }
         let conduct = match slot % 10 {
+            _ if early.remove(&slot) => continue,
             // A leader that a busy machine has made late misses its slot.
             _ if now_us() > chain.start_us(slot) => continue,
             _ if !slot.is_multiple_of(scenario.block_every) => continue,
@@ -195,10 +206,16 @@ impl Planner {
             let conduct = signed.conduct;
             let hosted = self.scenario.all_hosted
                 || self.scenario.nodes > 1 && conduct == Conduct::Honest && slot % 4 != 2;
-            if !hosted {
-                self.broadcast(slot, &signed, &sets);
+            if conduct == Conduct::Early {
+                let due_us = self.chain.start_us(slot - WINDOW_AHEAD) + SLOT_US / 2;
+                (0..self.scenario.nodes)
+                    .for_each(|node| _ = self.shoot(due_us, &sets[0][0], node, 0));
+            } else {
+                if !hosted {
+                    self.broadcast(slot, &signed, &sets);
+                }
+                self.forge(slot, &sets);
             }
-            self.forge(slot, &sets);
             let mut sent = self.shared.sent.lock();
             sent.slots.insert(slot, signed);
             if varied {

@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 
-use super::{Heard, SETTLING_US, calm};
+use super::{Debt, Heard, calm, debt};
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
-use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, SECOND, SignedSlot};
+use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, Role, SECOND, SignedSlot};
 use crate::scenario::Scenario;
 
 /// Every node delivers each honest block that node 0 delivered or was surely sent.
-/// One that left the window while the node was down need only be reported as missed.
+/// One that left the window while the node was down need only be named, if the log is short or new.
 pub(super) fn completeness(
     record: &Record,
     scenario: &Scenario,
@@ -17,28 +17,54 @@ pub(super) fn completeness(
     findings: &mut Findings,
 ) {
     let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
+    let endings: Vec<_> = record.nodes.iter().map(|node| node.prompt().endings()).collect();
     let slots = record.sent.slots.iter();
     let sound =
         slots.filter(|it| matches!(it.1.conduct, Conduct::Honest | Conduct::Lie("parent_root")));
     for (slot, signed) in sound {
         if heard.all_of(signed) || record.nodes.len() > 1 && blocks[0].contains_key(slot) {
             for (number, blocks) in blocks.iter().enumerate() {
-                let (node, kept) = (&record.nodes[number], blocks.contains_key(slot));
-                let sent = signed.sending().map_or(record.chain.start_us(slot + 1), |it| it.end);
-                // Two slots' grace, for the node to start and ask.
-                let gone_us = record.chain.start_us(slot + scenario.window_behind - 1);
-                let outage = node.runs.iter().zip(&node.runs[1..]).any(|(before, after)| {
-                    before.stopped_us < sent + SETTLING_US && gone_us < after.started_us
-                });
-                if outage && !kept {
-                    let named = node.prompt().kinds().any(|(_, kind)| match kind {
-                        Kind::Gap(gap) => (gap.first_slot..=gap.last_slot).contains(slot),
-                        Kind::Abandoned(abandoned) => abandoned.slot == *slot,
-                        _ => false,
-                    });
-                    hold!(findings, "gap", named, "node {number} missed block {slot} in silence");
-                } else {
-                    hold!(findings, "complete", kept, "node {number} never delivered slot {slot}");
+                let kept = blocks.contains_key(slot);
+                match debt(record, &record.nodes[number], *slot, scenario) {
+                    Debt::InWindow => hold!(
+                        findings,
+                        "complete",
+                        kept,
+                        "node {number} never delivered slot {slot}"
+                    ),
+                    Debt::AfterOutage => hold!(
+                        findings,
+                        "outage-filled",
+                        kept,
+                        "node {number} never got slot {slot}"
+                    ),
+                    Debt::OnlyNamed => {
+                        let named = endings[number].contains(*slot);
+                        hold!(
+                            findings,
+                            "no-silent-hole",
+                            named,
+                            "node {number} missed block {slot}"
+                        );
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// A consumer that starts at the root of a wiped node gets node 0's sound blocks from before.
+pub(super) fn back_to_root(record: &Record, findings: &mut Findings) {
+    for (number, node) in record.nodes.iter().enumerate() {
+        for life in node.lives.iter().filter(|life| life.role == Role::Rooted) {
+            let (own, since_us) =
+                (life.blocks(), life.entries.first().map_or(u64::MAX, |it| it.at_us));
+            for (slot, (had_us, _)) in record.nodes[0].prompt().blocks() {
+                let honest =
+                    record.sent.slots.get(&slot).is_some_and(|it| it.conduct == Conduct::Honest);
+                if honest && had_us < since_us {
+                    let kept = own.contains_key(&slot);
+                    hold!(findings, "root-filled", kept, "node {number} never gave slot {slot}");
                 }
             }
         }

@@ -2,6 +2,8 @@
 
 mod catching_up;
 mod delivery;
+mod gaps;
+mod history;
 mod reports;
 mod requests;
 mod stream;
@@ -12,8 +14,8 @@ use std::ops::Range;
 
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
-use crate::record::{MS, NodeRecord, Record, SECOND, SignedSlot};
-use crate::scenario::{Fault, Scenario};
+use crate::record::{Disk, Life, MS, NodeRecord, Record, SECOND, SignedSlot};
+use crate::scenario::{FILLING_US, Fault, Scenario};
 
 /// Time for a slot's events, and a report of lost packets, to be logged and read.
 const SETTLING_US: u64 = 1500 * MS;
@@ -22,12 +24,13 @@ const SETTLING_US: u64 = 1500 * MS;
 pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     let heard = Heard::new(&record.nodes[0]);
     delivery::completeness(record, scenario, &heard, findings);
+    delivery::back_to_root(record, findings);
     delivery::most_sets(record, &heard, findings);
     catching_up::first_answers(record, scenario, findings);
     if scenario.has(Fault::Downtime) {
         catching_up::speed(record, findings);
     }
-    reports::conflicts_owed(record, &heard, findings);
+    reports::conflicts_owed(record, scenario, &heard, findings);
     if scenario.nodes == 1 {
         delivery::latency(record, scenario, findings);
         reports::drops_owed(record, &heard, findings);
@@ -47,13 +50,17 @@ pub fn across_machines(record: &Record, scenario: &Scenario, findings: &mut Find
 
 /// The checks that hold whatever the network loses.
 fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    stream::check(record, findings);
+    for (who, home, life) in consumers(record) {
+        gaps::no_false_gap(record, &who, life, scenario, findings);
+        gaps::no_silent_hole(record, &who, home, life, scenario, findings);
+    }
     for (number, node) in record.nodes.iter().enumerate() {
-        stream::check(record, number, findings);
         reports::restarts(number, node, findings);
         reports::overloads(number, node, findings);
-        reports::gaps(record, number, scenario, findings);
         reports::relay(record, number, findings);
         requests::fetches(record, number, scenario, findings);
+        history::check(record, number, scenario, findings);
         requests::memory(number, node, scenario, findings);
         requests::answers(node, scenario, findings);
     }
@@ -63,6 +70,40 @@ fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
         let exercised = findings.promises.contains_key(name);
         hold!(findings, "exercised", exercised, "nothing put `{name}` to the test");
     }
+}
+
+/// Every consumer with its name, and its node unless it is a nomad.
+fn consumers(record: &Record) -> impl Iterator<Item = (String, Option<usize>, &Life)> {
+    let homes = record.nodes.iter().enumerate().map(|(number, node)| (Some(number), &node.lives));
+    homes.chain([(None, &record.nomads)]).flat_map(|(home, lives)| {
+        let place = home.map_or("any node".into(), |number| format!("node {number}"));
+        let name = move |count, life: &Life| format!("{place}, consumer {count} ({:?})", life.role);
+        lives.iter().enumerate().map(move |(count, life)| (name(count, life), home, life))
+    })
+}
+
+/// Why a node owes a slot that its peers have.
+#[derive(PartialEq)]
+enum Debt {
+    InWindow,
+    /// The slot came and left the window while the node was down.
+    AfterOutage,
+    /// The same, but the log is too short for the outage, or was wiped before it could be filled.
+    OnlyNamed,
+}
+
+fn debt(record: &Record, node: &NodeRecord, slot: u64, scenario: &Scenario) -> Debt {
+    let chain = record.chain;
+    let sent_us = record.sent.slots[&slot].sending().map_or(chain.start_us(slot + 1), |it| it.end);
+    // Two slots' grace, for the node to start and ask.
+    let gone_us = chain.start_us(slot + scenario.window_behind - 1);
+    let Some(back_us) = node.outage_until_us(sent_us + SETTLING_US..gone_us) else {
+        return Debt::InWindow;
+    };
+    let unfilled = chain.start_us(slot)..back_us + FILLING_US;
+    let wiped =
+        node.runs.iter().any(|it| it.disk == Disk::Empty && unfilled.contains(&it.started_us));
+    if scenario.long_log && !wiped { Debt::AfterOutage } else { Debt::OnlyNamed }
 }
 
 /// Which slots node 0 surely got every packet of.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::Heard;
+use super::{Debt, Heard, debt};
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
 use crate::record::{Conduct, Disk, MS, NodeRecord, Record, SECOND};
@@ -12,7 +12,12 @@ use crate::scenario::Scenario;
 const QUEUEING_US: u64 = 200 * MS;
 
 /// Every node reports each lie that node 0 reported or was surely told.
-pub(super) fn conflicts_owed(record: &Record, heard: &Heard, findings: &mut Findings) {
+pub(super) fn conflicts_owed(
+    record: &Record,
+    scenario: &Scenario,
+    heard: &Heard,
+    findings: &mut Findings,
+) {
     let conflicted = |node: &NodeRecord| -> HashSet<u64> {
         let conflicts = node.prompt().kinds().filter(|(_, it)| matches!(it, Kind::Conflict(_)));
         conflicts.filter_map(|(got, _)| got.slot()).collect()
@@ -23,11 +28,13 @@ pub(super) fn conflicts_owed(record: &Record, heard: &Heard, findings: &mut Find
         let parent = record.sent.slots.get(&signed.sets[0].parent_slot);
         let with_parent = parent.and_then(|parent| parent.sending()).zip(signed.sending());
         let evident = kind != "parent_root"
-            || parent.is_some_and(|parent| heard.all_of(parent))
+            || parent.is_some_and(|it| it.conduct == Conduct::Honest && heard.all_of(it))
                 && with_parent.is_some_and(|(a, b)| heard.node.undisturbed(a.start..b.end));
         if heard.all_of(signed) && evident || reported.len() > 1 && reported[0].contains(slot) {
             for (number, reported) in reported.iter().enumerate() {
-                let kept = reported.contains(slot);
+                let node = &record.nodes[number];
+                let kept = reported.contains(slot)
+                    || debt(record, node, *slot, scenario) == Debt::OnlyNamed;
                 hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
             }
         }
@@ -98,25 +105,6 @@ pub(super) fn overloads(number: usize, node: &NodeRecord, findings: &mut Finding
         if node.run_at(before_us) == node.run_at(at_us) {
             let kept = at_us - before_us >= SECOND - MS;
             hold!(findings, "overload", kept, "node {number} at {before_us} and {at_us}");
-        }
-    }
-}
-
-/// Slots that came and went while the node was down are in a `gap`, and live ones never are.
-pub(super) fn gaps(record: &Record, number: usize, scenario: &Scenario, findings: &mut Findings) {
-    let (node, chain, mut gaps) = (&record.nodes[number], record.chain, Vec::new());
-    for (got, kind) in node.prompt().kinds() {
-        if let Kind::Gap(gap) = kind {
-            let past = gap.last_slot + scenario.window_behind <= chain.slot_at(got.unix_us);
-            hold!(findings, "gap", past, "node {number} named a slot in the window: {got}");
-            gaps.push(gap.first_slot..=gap.last_slot);
-        }
-    }
-    for (before, run) in node.runs.iter().zip(&node.runs[1..]).filter(|it| it.1.disk == Disk::Own) {
-        let window_start = chain.slot_at(run.started_us) - scenario.window_behind;
-        for slot in chain.slot_at(before.stopped_us) + 1..window_start - 1 {
-            let named = gaps.iter().any(|gap| gap.contains(&slot));
-            hold!(findings, "gap", named, "node {number} missed slot {slot} in silence");
         }
     }
 }

@@ -3,11 +3,10 @@
 use crate::fetcher::AT_ONCE;
 use crate::findings::{Findings, hold};
 use crate::proto::Block;
-use crate::record::{Answer, Fetch, Fetched, NodeRecord, Question, Record, SECOND};
+use crate::record::{Answer, Fetch, Fetched, NodeRecord, Question, Record, SECOND, WINDOW_AHEAD};
 use crate::scenario::Scenario;
 
 const MOST_SUBSCRIPTIONS: u32 = 32;
-const WINDOW_AHEAD: i64 = 16;
 
 /// A fetch gives the leader's whole block, and must if the node or node 0 still has it.
 pub(super) fn fetches(record: &Record, number: usize, scenario: &Scenario, out: &mut Findings) {
@@ -23,7 +22,7 @@ pub(super) fn fetches(record: &Record, number: usize, scenario: &Scenario, out: 
             logged.is_some_and(|(_, got)| log_at(got.unix_us) == log_at(time.end))
                 && left_alone(holder)
         });
-        let kept = match (&fetch.answer, whole(record, fetch)) {
+        let kept = match (&fetch.answer, whole(record, fetch.slot, &fetch.id)) {
             (Ok(got), whole) => Some(got) == whole.as_ref(),
             (Err(Some(name)), whole) if name == "not_found" => {
                 whole.is_none() || !(scenario.fetches && recent && held && left_alone(node))
@@ -42,8 +41,8 @@ pub(super) fn fetches(record: &Record, number: usize, scenario: &Scenario, out: 
     }
 }
 
-fn whole(record: &Record, fetch: &Fetch) -> Option<Fetched> {
-    let sets = record.sent.slots.get(&fetch.slot)?.version(&fetch.id);
+pub(super) fn whole(record: &Record, slot: u64, id: &[u8]) -> Option<Fetched> {
+    let sets = record.sent.slots.get(&slot)?.version(id);
     let (first, mut whole) = (sets.first()?, Fetched::default());
     for set in &sets {
         whole.batch_ends.extend(set.batch_ends.iter().map(|end| end + whole.bytes as u32));
@@ -51,8 +50,8 @@ fn whole(record: &Record, fetch: &Fetch) -> Option<Fetched> {
         whole.bytes += set.bytes;
     }
     whole.head = Some(Block {
-        slot: fetch.slot,
-        id: fetch.id.into(),
+        slot,
+        id: id.into(),
         parent_slot: first.parent_slot,
         parent_id: first.chained_root.into(),
         bytes: whole.bytes as u64,
@@ -91,7 +90,7 @@ pub(super) fn answers(node: &NodeRecord, scenario: &Scenario, out: &mut Findings
             Question::WellFormed | Question::LaxSignature => ("outcomes", "bad_signature"),
             Question::Malformed => ("outcomes", "malformed"),
             Question::OtherChainsPacket => ("outcomes", "wrong_chain_version"),
-            Question::FromTip(ahead) if ahead > WINDOW_AHEAD => ("window", "too_new"),
+            Question::FromTip(ahead) if ahead > WINDOW_AHEAD as i64 => ("window", "too_new"),
             Question::FromTip(ahead) if -ahead > scenario.window_behind as i64 => {
                 ("window", "too_old")
             }

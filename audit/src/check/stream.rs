@@ -4,25 +4,24 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::findings::{Findings, hold};
 use crate::proto::{self, event::Kind, subscribe_request::Start};
-use crate::record::{
-    Conduct, Disk, Got, Life, MOST_SETS, NodeRecord, Record, Role, Seen, SignedSet,
-};
+use crate::record::{Conduct, Disk, Got, Life, MOST_SETS, Record, Role, Seen, SignedSet, Slots};
 use crate::wire::authentic_root;
 
+/// A node's number, and the run that began its log.
+type Log = (usize, usize);
 /// Every event that any consumer got, by log and `seq`.
-type Logs<'a> = BTreeMap<(usize, u64), &'a Got>;
+type Logs<'a> = BTreeMap<(Log, u64), &'a Got>;
 
-pub fn check(record: &Record, number: usize, findings: &mut Findings) {
-    let node = &record.nodes[number];
+pub fn check(record: &Record, findings: &mut Findings) {
     let slots = record.sent.slots.iter();
     let signed =
         slots.flat_map(|(&slot, it)| it.sets.iter().map(move |set| ((slot, &set.root[..]), set)));
     let (signed, mut logs) = (signed.collect(), Logs::new());
-    for (count, life) in node.lives.iter().enumerate() {
+    for (who, home, life) in super::consumers(record) {
         let mut reader = Reader {
-            who: format!("node {number}, consumer {count} ({:?})", life.role),
+            who,
             record,
-            node,
+            node: home.unwrap_or(0),
             life,
             signed: &signed,
             logs: &mut logs,
@@ -31,6 +30,7 @@ pub fn check(record: &Record, number: usize, findings: &mut Findings) {
             log_changed: false,
             last_seq: None,
             slots: BTreeMap::new(),
+            ended: life.endings(),
         };
         life.entries.iter().for_each(|entry| reader.read(&entry.seen));
         reader.finish();
@@ -40,15 +40,17 @@ pub fn check(record: &Record, number: usize, findings: &mut Findings) {
 struct Reader<'a, 'b> {
     who: String,
     record: &'a Record,
-    node: &'a NodeRecord,
+    node: usize,
     life: &'a Life,
     signed: &'b HashMap<(u64, &'a [u8]), &'a SignedSet>,
     logs: &'b mut Logs<'a>,
     findings: &'b mut Findings,
-    log: Option<usize>,
+    log: Option<Log>,
     log_changed: bool,
     last_seq: Option<u64>,
     slots: BTreeMap<u64, Slot<'a>>,
+    /// By the end of its life.
+    ended: Slots,
 }
 
 #[derive(Default)]
@@ -64,6 +66,8 @@ impl<'a> Reader<'a, '_> {
     fn read(&mut self, seen: &'a Seen) {
         match seen {
             Seen::Opened { run, log_changed } => self.opened(*run, *log_changed),
+            Seen::Moved { node } => self.node = *node,
+            Seen::Drained => {}
             Seen::Refused { name, oldest_slot, oldest_seq } => {
                 self.refused(name, *oldest_slot, *oldest_seq);
             }
@@ -82,13 +86,14 @@ impl<'a> Reader<'a, '_> {
     }
 
     fn opened(&mut self, run: usize, log_changed: bool) {
-        let (who, log) = (&self.who, self.node.log_of(run));
+        let node = &self.record.nodes[self.node];
+        let (who, log) = (&self.who, (self.node, node.log_of(run)));
         let before = self.log.replace(log).unwrap_or(log);
-        let mut since = self.node.runs[before + 1..log + 1].iter();
+        let wiped = || node.runs[before.1 + 1..log.1 + 1].iter().any(|run| run.disk == Disk::Empty);
         // A snapshot may hold all that a slow consumer has read, so it need not be noticed.
         let kept = match log_changed {
             true => before != log,
-            false => !since.any(|run| run.disk == Disk::Empty),
+            false => before.0 == log.0 && !wiped(),
         };
         if log_changed || before != log {
             hold!(self.findings, "log-changed", kept, "{who}: {log_changed} in run {run}");
@@ -104,21 +109,29 @@ impl<'a> Reader<'a, '_> {
             let kept = name == "stopping" || name == "catching_up" && self.record.nodes.len() > 1;
             return hold!(self.findings, "refusals", kept, "{who} was refused: {name}");
         }
-        let same_log = self.log == Some(self.node.log_of(self.node.runs.len() - 1));
+        let node = &self.record.nodes[self.node];
+        let same_log = self.log == Some((self.node, node.log_of(node.runs.len() - 1)));
         let unread = oldest_seq > last_seq.filter(|_| same_log).map(|seq| seq + 1);
-        let kept = oldest_slot.is_some() && unread && self.life.role != Role::Prompt;
+        let refusable = self.life.role != Role::Prompt && !self.life.role.accepts_trims();
+        let kept = oldest_slot.is_some() && unread && refusable;
         let named = (oldest_slot, oldest_seq);
         hold!(self.findings, "too-old", kept, "{who} at {last_seq:?} was told {named:?}");
     }
 
     fn sequence(&mut self, got: &'a Got) {
-        let (who, log) = (&self.who, self.log.unwrap_or(0));
+        let (who, log) = (&self.who, self.log.unwrap_or_default());
         if let (Start::FromSlot(from), Some(slot)) = (&self.life.start, got.slot()) {
             hold!(self.findings, "from-slot", slot >= *from, "{who} from {from} got {got}");
         }
         if got.seq == 0 {
-            let own = matches!(&got.kind, Some(Kind::Abandoned(it)) if is_own(&it.reason));
-            return hold!(self.findings, "gapless", own && self.log_changed, "{who} got {got}");
+            let cut_short = self.log_changed || self.life.role.accepts_trims();
+            let own = match (&got.kind, &self.life.start) {
+                (Some(Kind::Abandoned(it)), Start::Live(_)) if it.reason == "lost" => true,
+                (Some(Kind::Abandoned(it)), _) => is_own(&it.reason) && cut_short,
+                (Some(Kind::Gap(_)), start) => cut_short || matches!(start, Start::FromSlot(_)),
+                _ => false,
+            };
+            return hold!(self.findings, "gapless", own, "{who} got {got}");
         }
         let whole = self.life.role == Role::Prompt && !self.log_changed;
         let last = self.last_seq.replace(got.seq).or(whole.then_some(0));
@@ -131,12 +144,22 @@ impl<'a> Reader<'a, '_> {
                     Start::FromSlot(from) => slot >= from,
                     _ => reading(slot),
                 });
-                let kept = !wanted || self.log_changed;
+                let named =
+                    skipped.slot().is_some_and(|slot| match self.life.role.accepts_trims() {
+                        true => self.ended.contains(slot),
+                        false => self.ended.in_gap(slot),
+                    });
+                let kept = !wanted || self.log_changed || named;
                 hold!(self.findings, "no-skip", kept, "{who} was not given {skipped}");
             }
         }
         if let Some(other) = self.logs.insert((log, got.seq), got) {
-            hold!(self.findings, "same-seq", other == got, "{who} got {got}, another {other}");
+            let same = match (&got.kind, &other.kind) {
+                // Each consumer gets only the part of a gap that it lacks.
+                (Some(Kind::Gap(_)), Some(Kind::Gap(_))) => got.unix_us == other.unix_us,
+                _ => other == got,
+            };
+            hold!(self.findings, "same-seq", same, "{who} got {got}, another {other}");
         }
     }
 
@@ -235,8 +258,9 @@ impl<'a> Reader<'a, '_> {
     }
 
     fn finish(self) {
+        let (prompt, drained) = (self.life.role == Role::Prompt, self.life.is_drained());
         let due =
-            |slot: &Slot| self.life.role == Role::Prompt && (slot.doomed || !slot.sets.is_empty());
+            |slot: &Slot| prompt && slot.doomed || (prompt || drained) && !slot.sets.is_empty();
         for (number, slot) in self.slots.iter().filter(|(_, slot)| due(slot)) {
             hold!(
                 self.findings,

@@ -1,5 +1,7 @@
 //! A faultless record passes, and each way of doctoring it is caught under the right name.
 
+mod gaps;
+
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::findings::Findings;
@@ -84,7 +86,8 @@ fn faultless() -> Record {
     let time = 103 * SLOT_US..104 * SLOT_US;
     let fetch = Fetch { slot: HONEST, id: sets[1].root, time, answer: Ok(fetched) };
     let conflict = proto::Conflict { slot: LYING, set: 96, kind: "equivocation".into(), proof };
-    let abandoned = proto::Abandoned { slot: LYING, reason: "conflict".into() };
+    let abandoned =
+        proto::Abandoned { slot: LYING, reason: "conflict".into(), ..Default::default() };
     let dropped = |slot, reason: &str| {
         let (held, reason) = (sent.slots[&slot].sets[2].starved_at.unwrap(), reason.into());
         event(Kind::Drop(proto::DroppedSet { slot, set: 64, reason, held, needed: None }))
@@ -110,7 +113,7 @@ fn faultless() -> Record {
         stopped_us: STOP_US,
         stopped_cleanly: true,
         forwarded,
-        peak_rss_kib: Some(192 << 10),
+        peak_rss_kib: Some(256 << 10),
         ..Run::default()
     };
     let lives = vec![life(Role::Prompt), life(Role::Fickle)];
@@ -131,7 +134,7 @@ fn faultless() -> Record {
         |(question, got): (_, &str)| Answer { question, details: "".into(), got: got.into() };
     let (fetches, answers) = (vec![fetch; 4], answers.map(answer).into());
     let node = NodeRecord { runs: vec![run], lives, fetches, answers, ..NodeRecord::default() };
-    Record { chain: CHAIN, sent, nodes: vec![node] }
+    Record { chain: CHAIN, sent, nodes: vec![node], nomads: Vec::new() }
 }
 
 fn broken(record: &Record) -> Vec<&'static str> {
@@ -258,7 +261,6 @@ fn bad_restarts_are_caught() {
             r.nodes[0].runs[0].stopped_cleanly = false;
             restart(r, Disk::Own, STOP_US, overload());
         }),
-        ("gap", |r| restart(r, Disk::Own, STOP_US + 60 * SECOND, overload())),
         ("log-changed", |r| {
             restart(r, Disk::Own, STOP_US, overload());
             resume(r, true);
@@ -321,10 +323,10 @@ fn bad_fetches_are_caught() {
         ("fetch", |r| fetch(r).answer = Err(Some("not_found".into()))),
         ("fetch", |r| fetch(r).answer = Err(Some("busy".into()))),
         ("fetch", |r| fetch(r).answer = Err(None)),
-        ("fetch-memory", |r| r.nodes[0].runs[0].peak_rss_kib = Some((192 << 10) + 1)),
+        ("fetch-memory", |r| r.nodes[0].runs[0].peak_rss_kib = Some((256 << 10) + 1)),
         ("memory-limit", |r| {
             r.nodes[0].fetches.pop();
-            r.nodes[0].runs[0].peak_rss_kib = Some((192 << 10) + 1);
+            r.nodes[0].runs[0].peak_rss_kib = Some((256 << 10) + 1);
         }),
     ]);
 }
@@ -387,20 +389,22 @@ fn a_power_loss_below_full_load_is_caught() {
 #[test]
 fn a_block_missed_in_an_outage_must_be_fetched_or_named() {
     // A peer is down from the block's slot until that is `age` slots old, and then logs one event.
-    let broken = |age: u64, kind: Kind| {
+    let broken = |age: u64, kind: Kind, long_log: bool| {
         let (mut record, mut peer) = (faultless(), faultless());
         entries(&mut peer).truncate(1);
         peer.nodes[0].runs[0].stopped_us = HONEST * SLOT_US;
         restart(&mut peer, Disk::Own, (HONEST + age) * SLOT_US, kind);
         record.nodes.append(&mut peer.nodes);
         let (heard, mut findings) = (super::Heard::new(&record.nodes[0]), Findings::default());
-        super::delivery::completeness(&record, &Name::QuickNode.scenario(), &heard, &mut findings);
+        let scenario = Scenario { long_log, ..Name::QuickNode.scenario() };
+        super::delivery::completeness(&record, &scenario, &heard, &mut findings);
         findings.broken()
     };
     let gap = || Kind::Gap(proto::Gap { first_slot: HONEST, last_slot: HONEST });
-    assert_eq!(broken(15, gap()), [""; 0]);
-    assert_eq!(broken(15, overload()), ["gap"]);
-    assert_eq!(broken(14, gap()), ["complete"]);
+    assert_eq!(broken(15, gap(), false), [""; 0]);
+    assert_eq!(broken(15, gap(), true), ["outage-filled"]);
+    assert_eq!(broken(15, overload(), false), ["no-silent-hole"]);
+    assert_eq!(broken(14, gap(), false), ["complete"]);
 }
 
 /// Node 0 is wiped, logs the block and then 0.9 MiB more, and trims the block's first range.

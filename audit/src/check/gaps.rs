@@ -1,0 +1,108 @@
+//! A consumer can always tell a skipped slot from a missed one.
+
+use std::collections::BTreeSet;
+
+use crate::findings::{Findings, hold};
+use crate::proto::{event::Kind, subscribe_request::Start};
+use crate::record::{Conduct, Life, Record, SECOND, Seen, Slots};
+use crate::scenario::Scenario;
+
+/// How long after the window a node that is left alone may go on looking for a missing parent.
+const SEARCH_US: u64 = 30 * SECOND;
+
+/// A gap names no slot that the consumer has any part of, before or after, and none still to come.
+pub(super) fn no_false_gap(
+    record: &Record,
+    who: &str,
+    life: &Life,
+    scenario: &Scenario,
+    findings: &mut Findings,
+) {
+    let had = life.kinds().filter_map(|(got, kind)| match kind {
+        Kind::Range(_) | Kind::Block(_) | Kind::Abandoned(_) => got.slot(),
+        _ => None,
+    });
+    let (had, mut earlier) = (had.collect::<BTreeSet<_>>(), Slots::default());
+    for (at_us, got) in life.events() {
+        let Some(kind @ Kind::Gap(gap)) = &got.kind else { continue };
+        let (first, last) = (gap.first_slot, gap.last_slot);
+        let tip = record.chain.slot_at(if got.seq > 0 { got.unix_us } else { at_us });
+        // A short log can trim a slot that is still in the window.
+        let trimmed = got.seq == 0 && life.role.accepts_trims() && !scenario.long_log;
+        let past = last.saturating_add(if trimmed { 0 } else { scenario.window_behind }) <= tip;
+        hold!(findings, "no-false-gap", past && first <= last, "{who} at slot {tip} got {got}");
+        let also = had.range(first..=last.max(first)).next();
+        hold!(findings, "no-false-gap", also.is_none(), "{who} got slot {also:?} and {got}");
+        let from = if let Start::FromSlot(from) = life.start { from } else { 0 };
+        hold!(findings, "from-slot", first >= from, "{who} from {from} got {got}");
+        let again = earlier.gaps.iter().find(|it| first <= *it.end() && *it.start() <= last);
+        hold!(findings, "one-ending", again.is_none(), "{who} got {again:?} and then {got}");
+        earlier.end(kind);
+    }
+}
+
+/// From a consumer's start on, each slot that one of its blocks descends from has ended for it.
+/// One that read to the end is also owed each block that its node's last log gave to another.
+pub(super) fn no_silent_hole(
+    record: &Record,
+    who: &str,
+    home: Option<usize>,
+    life: &Life,
+    scenario: &Scenario,
+    findings: &mut Findings,
+) {
+    let Some(start) = first_owed(record, life) else { return };
+    let due_us = match home {
+        _ if life.is_drained() => u64::MAX,
+        Some(home) => overdue_before_us(record, home, life, scenario),
+        None => 0,
+    };
+    let mut owed = BTreeSet::new();
+    for (&child, _) in life.blocks().iter().filter(|(_, (_, got))| got.unix_us < due_us) {
+        for slot in ancestors(record, child).take_while(|&slot| slot >= start) {
+            if !owed.insert(slot) {
+                break;
+            }
+        }
+    }
+    if let Some(node) = home.map(|home| &record.nodes[home]).filter(|_| life.is_drained()) {
+        let in_last_log = |at_us| node.inherits(node.runs.len() - 1, node.run_at(at_us));
+        let blocks = node.prompt().blocks();
+        owed.extend(blocks.range(start..).filter(|it| in_last_log(it.1.1.unix_us)).map(|it| it.0));
+    }
+    let ended = life.endings();
+    for slot in owed {
+        hold!(findings, "no-silent-hole", ended.contains(slot), "{who} from {start}: slot {slot}");
+    }
+}
+
+/// The slots that a block descends from, newest first. A lie about a parent ends the line.
+fn ancestors(record: &Record, child: u64) -> impl Iterator<Item = u64> {
+    let parent = |slot: &u64| {
+        let signed = record.sent.slots.get(slot)?;
+        (signed.conduct != Conduct::Lie("parent_root")).then_some(signed.sets[0].parent_slot)
+    };
+    std::iter::successors(parent(&child), parent)
+}
+
+/// A start by slot says where the debt begins. Any other begins with the consumer's lowest block,
+/// but in a log that it did not read from the first event, only with the slots that came after it.
+fn first_owed(record: &Record, life: &Life) -> Option<u64> {
+    let opened = life.entries.iter().find(|entry| matches!(entry.seen, Seen::Opened { .. }))?;
+    let lowest = life.blocks().into_keys().next();
+    match life.start {
+        Start::FromSlot(slot) => Some(slot),
+        Start::Oldest(_) if life.events().next()?.1.seq == 1 => lowest,
+        _ => Some(lowest?.max(record.chain.slot_at(opened.at_us) + 1)),
+    }
+}
+
+/// A consumer that left early is owed the ancestors of the blocks that were logged before this
+/// time: it read on through a stretch that was long and calm enough for the node to give up.
+fn overdue_before_us(record: &Record, home: usize, life: &Life, scenario: &Scenario) -> u64 {
+    let patience_us = scenario.window_us() + SEARCH_US;
+    let stretches =
+        life.events().map(|(_, got)| got.unix_us.saturating_sub(patience_us)..got.unix_us);
+    let calm = stretches.filter(|it| record.nodes[home].undisturbed(it.clone()));
+    calm.map(|it| it.start).max().unwrap_or(0)
+}

@@ -27,6 +27,7 @@ mod proto {
 }
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
@@ -55,6 +56,9 @@ enum Arguments {
         /// Decides the keys, the blocks and the faults
         #[arg(long, default_value_t = 1)]
         seed: u64,
+        /// Divides the number of each fault, and the calm before and after, by this
+        #[arg(long, default_value = "1")]
+        shorten: NonZeroUsize,
         /// Where the nodes' folders go
         #[arg(long, default_value_os_t = std::env::temp_dir())]
         under: PathBuf,
@@ -111,14 +115,16 @@ async fn main() -> ExitCode {
 
 async fn perform(arguments: Arguments) -> Result<bool> {
     match arguments {
-        Arguments::Run { keelway, scenarios, seed, under } => {
+        Arguments::Run { keelway, scenarios, seed, shorten, under } => {
             if scenarios.iter().any(|name| PARTITIONS.iter().any(|&it| name.scenario().has(it))) {
                 enter_own_network()?;
             }
             let mut audits = tokio::task::JoinSet::new();
             for name in scenarios {
                 let (keelway, under) = (keelway.clone(), std::path::absolute(&under)?);
-                audits.spawn(async move { run::audit(name, keelway, seed, &under).await });
+                audits.spawn(async move {
+                    run::audit(name, keelway, seed, shorten.get(), &under).await
+                });
             }
             audits.join_all().await.into_iter().try_fold(true, |all, one| Ok(one? && all))
         }

@@ -20,7 +20,7 @@ use crate::leader::{Chain, base58};
 use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
 use crate::record::{Disk, Life, Piece, Record, Role, SECOND, Seen, Sent, now_us};
-use crate::scenario::{Fault, Name};
+use crate::scenario::{Fault, Name, Scenario};
 use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
 use crate::{check, fetcher, host, probes};
@@ -42,9 +42,15 @@ pub struct Audit {
 }
 
 /// Prints the findings, and says whether every promise was kept. If not, the folder stays.
-pub async fn audit(name: Name, keelway: PathBuf, seed: u64, under: &Path) -> Result<bool> {
+pub async fn audit(
+    name: Name,
+    keelway: PathBuf,
+    seed: u64,
+    shorten: usize,
+    under: &Path,
+) -> Result<bool> {
     let mut folder = tempfile::Builder::new().prefix("keelway-audit-").tempdir_in(under)?;
-    let (chain, scenario) = (Chain::in_progress(seed), name.scenario());
+    let (chain, scenario) = (Chain::in_progress(seed), Scenario { shorten, ..name.scenario() });
     let setup = Arc::new(Setup { keelway, folder: folder.path().into(), chain, scenario });
     let mut audit = Audit::new(&setup)?;
     let mut sent = Sent::default();
@@ -171,8 +177,12 @@ impl Audit {
 
     async fn disturb(&mut self, traffic: &Traffic) -> Result<()> {
         let scenario = self.setup.scenario.clone();
-        let calm_ms = scenario.calm_s * 1000..scenario.calm_s * 1000 + 1;
-        let repeated = scenario.faults.iter().flat_map(|&(fault, count)| vec![fault; count]);
+        let calm_ms = scenario.calm_s * 1000 / scenario.shorten as u64;
+        let calm_ms = calm_ms..calm_ms + 1;
+        let repeated = scenario
+            .faults
+            .iter()
+            .flat_map(|&(fault, count)| vec![fault; count.div_ceil(scenario.shorten)]);
         let mut faults: Vec<_> = repeated.collect();
         faults.shuffle(&mut self.rng);
         // Only a clean stop obliges the node to list the sets that it held in the calm.

@@ -111,6 +111,8 @@ pub struct Scenario {
     /// Seconds without faults, at the start and again at the end.
     pub calm_s: u64,
     pub faults: &'static [(Fault, usize)],
+    /// Divides those seconds, and the number of each fault.
+    pub shorten: usize,
     pub mean_fault_gap_ms: u64,
     pub sleeper_s: u64,
     /// Whether promises of speed are held too. They need a machine with cores to spare.
@@ -176,6 +178,7 @@ impl Name {
             log_limit_mib: 4,
             calm_s: 7,
             faults: &[(Kill, 8), (KillTwice, 1), (Pause, 1), (Wipe, 1), (RollBack, 1)],
+            shorten: 1,
             mean_fault_gap_ms: 400,
             sleeper_s: 12,
             timed: false,

@@ -35,12 +35,15 @@ pub struct Chain {
     /// When slot 0 started; the schedule lasts for 4,000 s from then
     #[arg(long)]
     pub genesis_unix_ms: u64,
+    /// The slots that are sent early all have one leader. Two could rightly be taken for the tip.
+    #[arg(skip)]
+    pub one_early_leader: bool,
 }
 
 impl Chain {
     /// A chain that has been going for longer than any window.
     pub fn in_progress(seed: u64) -> Self {
-        Self { seed, genesis_unix_ms: (now_us() - 1000 * SLOT_US) / MS }
+        Self { seed, genesis_unix_ms: (now_us() - 1000 * SLOT_US) / MS, one_early_leader: false }
     }
 
     pub fn start_us(&self, slot: u64) -> u64 {
@@ -56,7 +59,7 @@ impl Chain {
     }
 
     pub fn leader(&self, slot: u64) -> SigningKey {
-        self.key("leader", slot)
+        self.key("leader", if self.one_early_leader && slot % 10 == 9 { 9 } else { slot })
     }
 
     pub fn write_schedule(&self, path: &Path) -> std::io::Result<()> {
@@ -93,7 +96,9 @@ impl Leaders {
         if self.forks {
             match slot % FORK_EVERY {
                 0..12 => self.rival = self.parent,
-                _ if self.rng.random_bool(0.4) => std::mem::swap(&mut self.parent, &mut self.rival),
+                _ if self.rival.is_some() && self.rng.random_bool(0.4) => {
+                    std::mem::swap(&mut self.parent, &mut self.rival)
+                }
                 _ => {}
             }
         }

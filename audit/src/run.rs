@@ -50,7 +50,8 @@ pub async fn audit(
     under: &Path,
 ) -> Result<bool> {
     let mut folder = tempfile::Builder::new().prefix("keelway-audit-").tempdir_in(under)?;
-    let (chain, scenario) = (Chain::in_progress(seed), Scenario { shorten, ..name.scenario() });
+    let scenario = Scenario { shorten, ..name.scenario() };
+    let chain = Chain { one_early_leader: scenario.forks, ..Chain::in_progress(seed) };
     let setup = Arc::new(Setup { keelway, folder: folder.path().into(), chain, scenario });
     let mut audit = Audit::new(&setup)?;
     let mut sent = Sent::default();

@@ -244,6 +244,7 @@ impl Name {
             },
             Self::LongOutages => Scenario {
                 nodes: 5,
+                timed: true,
                 sets_per_block: 12,
                 log_limit_mib: 1024,
                 faults: &[

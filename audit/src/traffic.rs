@@ -162,7 +162,11 @@ fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSend
         if shared.no_more_slots.load(Relaxed) {
             return;
         }
-        if scenario.forks && slot % 10 == 3 && !shared.only_honest.load(Relaxed) {
+        if scenario.forks
+            && slot % 10 == 3
+            && leaders.parent.is_some()
+            && !shared.only_honest.load(Relaxed)
+        {
             let ahead = slot + WINDOW_AHEAD;
             let mut hasty = Leaders::new(chain, 0, false);
             hasty.parent = leaders.parent;

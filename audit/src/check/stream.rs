@@ -265,7 +265,7 @@ impl<'a> Reader<'a, '_> {
             hold!(
                 self.findings,
                 "one-ending",
-                slot.ended,
+                slot.ended || self.ended.in_gap(*number),
                 "{}: slot {number} never ended",
                 self.who
             );

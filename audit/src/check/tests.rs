@@ -11,7 +11,7 @@ use crate::proto::{self, event::Kind};
 use crate::record::*;
 use crate::scenario::{Name, Scenario};
 
-const CHAIN: Chain = Chain { seed: 1, genesis_unix_ms: 0 };
+const CHAIN: Chain = Chain { seed: 1, genesis_unix_ms: 0, one_early_leader: false };
 const HONEST: u64 = 100;
 const LYING: u64 = 101;
 const WITHHELD: u64 = 102;

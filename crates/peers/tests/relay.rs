@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey};
-use keelway_peers::relay::{Relay, Routes, Slots};
-use keelway_peers::{Counter, Counters};
-use keelway_reassembly::{RelaySource, Relayed};
+use keelway_peers::relay::{Liveness, Relay, Routes, Slots};
+use keelway_peers::{Counter, Counters, Peer, PeerList};
+use keelway_reassembly::{Origin, Packet, RelaySource, Relayed};
 use keelway_signature::{Keypair, PublicKey};
 
 const TIP: u64 = 100;
@@ -202,4 +202,18 @@ fn a_slot_that_floods_the_queue_takes_no_room_from_the_tip() {
     relay.pass_on(&mut fragments);
     assert!((0..32).all(|position| receive(&socket) == [position; DATA_BYTES]));
     assert!(counters.get(Counter::RelayDropped) > 0);
+}
+
+#[test]
+fn a_flood_of_probes_gets_few_answers_and_only_at_the_listed_address() {
+    let ((leader, address), (_, own)) = (listener("127.0.0.1:0"), listener("127.0.0.1:0"));
+    let peers = [(0, address), (1, own)].map(|(node, at)| Peer::new(key(node).public(), at, 1));
+    let list = Arc::new(PeerList::new(peers.into()).unwrap());
+    let question = Liveness::default().due(&list, &key(0).public(), Duration::ZERO)[0].1.to_bytes();
+    let (relay, _) = start(Routes::new(Some((list, key(1).public())), Vec::new()));
+    let origin = Origin::Network(own);
+    let mut packets = vec![Packet { bytes: &question, origin, received_unix: Duration::ZERO }; 100];
+    assert_eq!((relay.inspect(&mut packets, 1), packets.len()), (100, 0));
+    leader.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    assert_eq!(std::iter::from_fn(|| leader.recv(&mut [0; 100]).ok()).count(), 8);
 }

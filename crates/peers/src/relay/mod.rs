@@ -42,6 +42,10 @@ const OWN_SLOTS: usize = 32;
 /// A member sends no faster than its listed upload, except for a burst of this long.
 const BURST: Duration = Duration::from_millis(25);
 
+/// A flood of probes then costs little more than reading it. A limit for each asker would let a
+/// trickle of spoofed ones make the node look dead.
+const ANSWERS_PER_BATCH: usize = 8;
+
 /// What the relay asks of its node.
 pub trait Slots: Send + 'static {
     /// The current slot.
@@ -209,7 +213,9 @@ impl Relay {
     /// fragments, takes out the probes, and returns how many there were. Never waits.
     pub fn inspect(&self, packets: &mut Vec<Packet>, chain_version: u16) -> usize {
         let (shared, before) = (&self.0.shared, packets.len());
-        packets.retain(|it| Probe::parse(it.bytes).map(|probe| self.on_probe(probe)).is_none());
+        let mut answers_left = ANSWERS_PER_BATCH;
+        let mut take = |probe| self.on_probe(probe, &mut answers_left);
+        packets.retain(|it| Probe::parse(it.bytes).map(&mut take).is_none());
         let mut echoes = shared.echoes.lock();
         if echoes.next_deadline().is_some() {
             let fragments =
@@ -219,12 +225,15 @@ impl Relay {
         before - packets.len()
     }
 
-    fn on_probe(&self, probe: Probe) {
+    fn on_probe(&self, probe: Probe, answers_left: &mut usize) {
         let routes = self.0.shared.routes.load();
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
             return self.0.shared.liveness.lock().on_answer(&probe);
         };
-        if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender())) {
+        if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender()))
+            && *answers_left > 0
+        {
+            *answers_left -= 1;
             self.0.answers.lock().send_probe(answer.to_bytes(), asker.address);
         }
     }

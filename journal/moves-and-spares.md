@@ -42,6 +42,13 @@ check stops at the first that fails, so a liar gets one connection attempt for e
   was cut off during a takeover would take its identity back when the network healed.
 - **Moves don't reach repair's list.** Reloading that list pardons benched peers, so a member that moved to and fro would have pardoned liars.
 
+## What the independent audit found
+
+- A spare called only its primary, so it lost a primary that moved, for good. Now members tell any spare where its primary is. That shows
+  members' addresses to unlisted keys, which the list does anyway.
+- A node that moved after another was followed by that one only after 3.2 s. It heard of the other's move and called it at once, but while still
+  checking its own old address, so the call made no claim. Reports are now followed after that check, in batches that double.
+
 ## Limit
 
 A node greets 128 peers at a time, and each greeting and call back takes three round trips. With 2,500 peers 100 ms away, arithmetic gives

@@ -118,6 +118,15 @@ async fn a_spare_takes_over_from_a_dead_primary_and_its_consumer_misses_nothing(
 }
 
 #[tokio::test]
+async fn a_spare_follows_its_primary_to_a_new_address() {
+    let mut rig = Rig::with_spare().await;
+    rig.stop(2);
+    rig.start_as(6, 2, rig.settings.clone());
+    until("the spare follows", || rig.member(6).spares.len() == 1).await;
+    rig.relays_to_all(0, TIP).await;
+}
+
+#[tokio::test]
 async fn a_live_primary_becomes_the_spare_and_can_take_over_again() {
     let rig = Rig::with_spare().await;
     for (slot, new, old, moved) in [(TIP, 3, 2, 1), (TIP + 1, 2, 3, 0), (TIP + 2, 3, 2, 1)] {
@@ -152,6 +161,7 @@ async fn a_member_can_not_aim_fragments_at_a_third_party() {
     let greeting = Greeting {
         instance: 1,
         role: Role::Member { takeover: u64::MAX },
+        member: key(2).public().0,
         port: victim.port(),
         slot: TIP,
         stakes: 0,

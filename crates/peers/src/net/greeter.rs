@@ -2,7 +2,7 @@
 //!
 //! A greeting is one short connection with one [`Greeting`] each way. A member greets a random peer
 //! every few seconds, and every peer once it learns that they look for it elsewhere. A spare greets
-//! only the member that it follows.
+//! the member that it follows, and asks others only where that member has gone.
 //!
 //! A node follows a member to a new address only after calling that address and hearing the key
 //! proved there. It leaves an address that still answers only for a higher takeover. A member can
@@ -46,6 +46,9 @@ const CHECKS_AT_ONCE: usize = 128;
 const CLAIM_GAP: Duration = Duration::from_secs(5);
 const MOST_MOVES_TOLD: usize = 32;
 
+/// A member's key, its new address, and its takeover.
+type Move = ([u8; 32], SocketAddr, u64);
+
 /// What each end of a greeting says.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Greeting {
@@ -53,6 +56,8 @@ pub struct Greeting {
     pub instance: u64,
     /// The speaker's role.
     pub role: Role,
+    /// The listed identity that the speaker has or follows.
+    pub member: [u8; 32],
     /// The speaker's port, at the IP address that the connection shows.
     pub port: u16,
     /// The caller's tip.
@@ -61,11 +66,11 @@ pub struct Greeting {
     pub stakes: u64,
     /// The other end's IP address, as the speaker sees it.
     pub sees_you_at: IpAddr,
-    /// Where the speaker looks for the other end's key.
+    /// In an answer: where the speaker looks for the caller's `member`.
     pub knows_you_at: Option<SocketAddr>,
-    /// Some moves that the speaker has followed: key, address and takeover. Nodes that restarted,
+    /// Some moves that the speaker has followed. Nodes that restarted,
     /// or moved at the same time, have no other way to hear of them.
-    pub moves: Vec<([u8; 32], SocketAddr, u64)>,
+    pub moves: Vec<Move>,
 }
 
 impl Message for Greeting {
@@ -114,11 +119,7 @@ impl Greeter {
     async fn round(self: &Arc<Self>) {
         if let Some((member, address)) = self.directory.following() {
             if self.answers(member, address).await.is_none() {
-                self.directory.update(|state| {
-                    if state.identity() == member && state.role == Role::Spare {
-                        state.set_role(Role::Joining);
-                    }
-                });
+                self.look_for(member).await;
             }
             return sleep(SHORT_ROUND).await;
         }
@@ -131,9 +132,7 @@ impl Greeter {
         {
             self.announce();
         }
-        let count = if role == Role::Joining { FIRST_GREETINGS } else { 1 };
-        let asked = (list.peers().iter().map(|peer| peer.identity).filter(|peer| *peer != me))
-            .choose_multiple(&mut rand::rng(), count);
+        let asked = self.random_peers(if role == Role::Joining { FIRST_GREETINGS } else { 1 });
         let check_in = join_all(asked.into_iter().map(|peer| self.check_in(peer)));
         // A node that was restarted at the listed address is told where the member is now.
         let left = list.find(&me).map(|me| me.address).filter(|listed| {
@@ -145,11 +144,33 @@ impl Greeter {
         sleep(if matches!(role, Role::Member { .. }) { MEMBER_ROUND } else { SHORT_ROUND }).await;
     }
 
+    /// A spare with the member's own key joins in its place. Any other asks where it has gone.
+    async fn look_for(&self, member: PublicKey) {
+        if member == self.directory.identity() {
+            return self.directory.update(|state| {
+                if state.role == Role::Spare {
+                    state.set_role(Role::Joining);
+                }
+            });
+        }
+        let ask = async |peer| {
+            let at = self.directory.state().location(&peer)?;
+            let address = self.greet(peer, at.address).await.ok()?.knows_you_at?;
+            Some(self.follow_move((member.0, address, 0)).await)
+        };
+        join_all(self.random_peers(FIRST_GREETINGS).into_iter().map(ask)).await;
+    }
+
+    fn random_peers(&self, count: usize) -> Vec<PublicKey> {
+        let state = self.directory.state();
+        let peers = state.membership.list.peers().iter().map(|peer| peer.identity);
+        peers.filter(|peer| *peer != state.member).choose_multiple(&mut rand::rng(), count)
+    }
+
     /// Greets `peer`, and acts on what it knows of this node and of others.
     async fn check_in(self: &Arc<Self>, peer: PublicKey) {
         let Some(at) = self.directory.state().location(&peer) else { return };
         let Ok(reply) = self.greet(peer, at.address).await else { return };
-        tokio::spawn(self.clone().follow_moves(reply.moves));
         let (me, own) = (self.directory.identity(), self.directory.address);
         let here = SocketAddr::new(reply.sees_you_at, own.port());
         let elsewhere = reply.knows_you_at.filter(|known| ![here, own].contains(known));
@@ -180,6 +201,8 @@ impl Greeter {
         if is_member && is_sought_elsewhere {
             self.announce();
         }
+        // Only now, so that each member that is called hears this node's own claim.
+        tokio::spawn(self.clone().follow_moves(reply.moves));
     }
 
     /// Greets every peer in the background, the largest stakes first, unless it just did.
@@ -204,18 +227,30 @@ impl Greeter {
         });
     }
 
-    /// It stops at the first move that does not hold, so a liar gets one call made for each that it took.
-    async fn follow_moves(self: Arc<Self>, moves: Vec<([u8; 32], SocketAddr, u64)>) {
-        for (key, address, takeover) in moves {
-            let (member, claimed) = (PublicKey(key), Location { address, takeover });
-            let known = self.directory.state().location(&member);
-            if member != self.directory.identity()
-                && known.is_some_and(|known| known.address != address)
-                && !self.check_claim(member, claimed).await
-            {
+    /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
+    /// most one more call made than the news that it gave.
+    async fn follow_moves(self: Arc<Self>, mut moves: Vec<Move>) {
+        moves.retain(|reported| self.is_news(reported));
+        let mut followed = 0;
+        while followed < moves.len() {
+            let next = &moves[followed..moves.len().min(2 * followed + 1)];
+            if join_all(next.iter().map(|next| self.follow_move(*next))).await.contains(&false) {
                 return;
             }
+            followed += next.len();
         }
+    }
+
+    fn is_news(&self, &(key, address, _): &Move) -> bool {
+        let (state, member) = (self.directory.state(), PublicKey(key));
+        member != state.identity()
+            && state.location(&member).is_some_and(|at| at.address != address)
+    }
+
+    /// Returns false if the move is news and does not hold.
+    async fn follow_move(&self, reported @ (key, address, takeover): Move) -> bool {
+        !self.is_news(&reported)
+            || self.check_claim(PublicKey(key), Location { address, takeover }).await
     }
 
     /// Moves `member` to the claimed address if it may, and returns whether it did.
@@ -229,7 +264,9 @@ impl Greeter {
         let Ok(Greeting { role: Role::Member { takeover }, .. }) = reply else { return false };
         self.directory.update(|state| {
             let Some(now) = state.location(&member) else { return false };
-            let holds = takeover > now.takeover || has_left && now == known;
+            let holds = takeover > now.takeover
+                || has_left && now == known
+                || now.address == claimed.address;
             if holds {
                 state.set_location(member, Location { takeover, ..claimed });
             }
@@ -264,11 +301,14 @@ impl Greeter {
         Ok(reply)
     }
 
-    /// Answers a greeting from a key that the node serves.
+    /// Answers a greeting. An unlisted key learns only where members are, and only as a spare.
     pub async fn welcome(self: &Arc<Self>, connection: Connection, from: IpAddr) -> io::Result<()> {
         let (peer, from) = (connection.key, from.to_canonical());
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
         let (call, _) = receiver.receive().await?;
+        if call.role != Role::Spare && !self.directory.admits(&peer) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         let address = SocketAddr::new(from, call.port);
         self.note(peer, address, &call);
         if call.instance != self.directory.instance {
@@ -280,7 +320,7 @@ impl Greeter {
             moves.choose_multiple(&mut rand::rng(), MOST_MOVES_TOLD)
         };
         moves.shuffle(&mut rand::rng());
-        sender.send(&self.greeting(peer, from, call.slot, moves)).await.map(drop)
+        sender.send(&self.greeting(PublicKey(call.member), from, call.slot, moves)).await.map(drop)
     }
 
     fn take_claim(self: &Arc<Self>, peer: PublicKey, address: SocketAddr, role: Role) {
@@ -343,12 +383,13 @@ impl Greeter {
         peer: PublicKey,
         sees_you_at: IpAddr,
         slot: u64,
-        moves: Vec<([u8; 32], SocketAddr, u64)>,
+        moves: Vec<Move>,
     ) -> Greeting {
         let state = self.directory.state();
         Greeting {
             instance: self.directory.instance,
             role: state.role,
+            member: state.member.0,
             port: self.directory.address.port(),
             slot,
             stakes: state.membership.list.fingerprint(slot),

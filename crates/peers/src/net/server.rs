@@ -132,9 +132,10 @@ impl<H: Host> Server<H> {
     async fn admit(&self, stream: TcpStream, from: IpAddr) -> Option<Admitted> {
         let directory = &self.service.parts.directory;
         let connection = directory.endpoint().answer(stream).await.ok()?;
-        directory.admits(&connection.key).then_some(())?;
         if connection.protocol == Protocol::Repair {
-            return Some(Admitted::Repair(Box::new(connection)));
+            return directory
+                .admits(&connection.key)
+                .then(|| Admitted::Repair(Box::new(connection)));
         }
         self.service.greeter.welcome(connection, from).await.ok().map(|()| Admitted::Greeted)
     }

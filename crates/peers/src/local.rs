@@ -158,7 +158,7 @@ impl View {
             fill_limit_bytes: log_bytes / 2,
         };
         let mut view =
-            Self { tip: window.tip, slots: slots.collect(), polled, congested: false, past };
+            Self { tip: window.tip, slots: slots.collect(), polled, past, ..Self::default() };
         for needs in sequencer.needs(window) {
             if let Some(mine) = view.slots.get_mut(&needs.slot) {
                 mine.partial_sets =

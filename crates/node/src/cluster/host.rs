@@ -12,8 +12,6 @@ use tokio::sync::watch;
 
 use crate::core::Core;
 
-/// Repair holds back once the ledger's queue is this full, which leaves the rest to live traffic.
-const CONGESTED_FULLNESS: f32 = 0.25;
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const TIP_WAIT: Duration = Duration::from_millis(50);
@@ -48,8 +46,11 @@ impl Host for PeerHost {
                 )
             })
             .await?;
-        view.congested = self.core.shared.owner().fullness() > CONGESTED_FULLNESS
-            || asked_at.elapsed() > CONGESTED_WAIT;
+        view.congested = asked_at.elapsed() > CONGESTED_WAIT;
+        view.full_slots = {
+            let owner = self.core.shared.owner();
+            view.slots.keys().copied().filter(|&slot| !owner.has_room(slot)).collect()
+        };
         if !self.log.refresh_from_memory() {
             let log = self.log.clone();
             keelway_pool::run(keelway_pool::Queue::Upkeep, move || log.refresh()).await;

@@ -83,7 +83,7 @@ impl Repairer {
     ) {
         let (Some(plan), Some(mine)) = (self.plans.get(&slot), view.slot(slot)) else { return };
         let is_repair = self.catch_up.is_none() && view.polled.contains(&slot);
-        if is_repair && !plan.is_stalled() {
+        if (is_repair && !plan.is_stalled()) || view.full_slots.contains(&slot) {
             return;
         }
         // After a failure whole sets are asked for, in case the positions held here were the cause.

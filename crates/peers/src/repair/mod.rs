@@ -37,7 +37,7 @@ use self::catch_up::CatchUp;
 pub use self::catch_up::{Lag, Readiness};
 use self::leader_calls::LeaderCalls;
 pub use self::partner::{MAX_OPEN_REQUESTS, PATIENCE};
-use self::partner::{Partner, Want};
+use self::partner::{OpenRequest, Partner, Want};
 pub use self::roster::Fault;
 use self::roster::Roster;
 use self::search::Search;
@@ -382,7 +382,10 @@ impl Repairer {
         let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
         let answers = self.partners.iter().filter_map(Partner::answer_deadline);
         let reservations = self.open_requests().map(|open| open.reserved_until());
-        let is_busy = self.is_fetching() || view.congested || self.search.is_some();
+        let is_busy = self.is_fetching()
+            || view.congested
+            || !view.full_slots.is_empty()
+            || self.search.is_some();
         let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain([self.next_pick]);
         let recheck = recheck.chain(self.leader_calls.next_call());
         let deadlines = nudges.chain(stalls).chain(answers).chain(reservations).chain(recheck);
@@ -407,7 +410,11 @@ impl Repairer {
     fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         for at in (0..self.partners.len()).rev() {
             let partner = &mut self.partners[at];
-            if view.congested {
+            // An answer that waits for room keeps the partner's later ones from being read.
+            let waits = |open: &OpenRequest| {
+                open.answered_at.is_some() && view.full_slots.contains(&open.slot)
+            };
+            if view.congested || partner.requests.iter().any(waits) {
                 let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
                 answered.for_each(|answered_at| *answered_at = now);
                 // Its next answers are not read until the owners have had those.

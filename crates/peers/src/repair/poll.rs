@@ -54,7 +54,7 @@ impl Repairer {
                 now >= p.since + PATIENCE || (p.has_answered() && (is_trying || is_spent));
             let is_needed = p.survey.open_id.is_some()
                 || !p.requests.is_empty()
-                || (self.has_backlog(now) && !p.offers.is_empty());
+                || (!p.offers.is_empty() && (self.has_backlog(now) || now < p.since + PATIENCE));
             has_had_its_turn && !is_needed && Some(p.identity) != nearest
         };
         if (is_due || self.partners.len() > PARTNERS)

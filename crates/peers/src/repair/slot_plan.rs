@@ -9,12 +9,12 @@ use super::view::SlotView;
 /// A slot whose delivered part has not grown for this long is no longer left to the tree.
 const STALL: Duration = Duration::from_millis(20);
 /// The milliseconds before each nudge of one stall, if there is a hole.
-const WAITS_MS: [u64; 11] = [20, 30, 50, 75, 100, 150, 300, 600, 1200, 2400, 4800];
+const WAITS_MS: [u64; 14] = [20, 30, 50, 75, 100, 100, 100, 150, 200, 300, 600, 1200, 2400, 4800];
 /// With no hole the leader may only be pausing, so after the first nudge this many are left out.
-const NUDGES_LEFT_OUT: usize = 4;
+const NUDGES_LEFT_OUT: usize = 6;
 pub(super) const NEW_PARTNERS: usize = 2;
 /// The most polls that one slot causes.
-pub const POLLS_PER_SLOT: u32 = 64;
+pub const POLLS_PER_SLOT: u32 = 128;
 /// How often one peer may fail to give what it offered of one slot. The budget is for each peer,
 /// so that liars can't use up what an honest peer needs.
 pub const TRIES_PER_PEER: usize = 4;
@@ -90,7 +90,7 @@ impl SlotPlan {
         let (nudge, polls) = match self.place() {
             0 => (Nudge::Nearest, 1),
             2..=4 if partners + NEW_PARTNERS < left => (Nudge::More, partners + NEW_PARTNERS + 1),
-            1..=5 if partners < left => (Nudge::All, partners + 1),
+            1..=9 if partners < left => (Nudge::All, partners + 1),
             _ if left > 1 => (Nudge::Next, 2),
             _ => (Nudge::Nearest, 1),
         };

@@ -25,6 +25,8 @@ pub struct View {
     pub slots: BTreeMap<u64, SlotView>,
     /// The node can't take more now. Nothing is asked for, and no peer is blamed for the wait.
     pub congested: bool,
+    /// Slots that are over their share of the queue to the log. The same holds for them alone.
+    pub full_slots: Vec<u64>,
     /// What lies outside the regular window.
     pub past: Past,
 }

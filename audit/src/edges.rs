@@ -94,7 +94,7 @@ impl Audit {
     }
 
     /// A slot that nobody has signed for, nor for its parent.
-    fn free_slot(&self) -> u64 {
+    pub fn free_slot(&self) -> u64 {
         self.setup.chain.slot_at(now_us()) + 8
     }
 
@@ -104,7 +104,7 @@ impl Audit {
     }
 
     /// Sends packets, waits until the node has counted them, and names the outcomes that rose.
-    async fn outcomes(&self, packets: &[impl AsRef<[u8]>]) -> Result<String> {
+    pub async fn outcomes(&self, packets: &[impl AsRef<[u8]>]) -> Result<String> {
         let counts = async || anyhow::Ok(self.link().status().await.context("no status")?.outcomes);
         let total = |counts: &HashMap<_, u64>| counts.values().sum::<u64>();
         let (socket, before, since_us) =

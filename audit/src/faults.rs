@@ -29,12 +29,17 @@ impl Audit {
         let count = self.nodes.len();
         let one = match fault {
             Fault::Takeover => PRIMARY,
-            Fault::Move => self.rng.random_range(1..self.setup.scenario.spare().unwrap_or(count)),
+            Fault::Move | Fault::Twin => {
+                self.rng.random_range(1..self.setup.scenario.spare().unwrap_or(count))
+            }
             _ => self.rng.random_range(usize::from(count > 1)..count),
         };
         let outage = Duration::from_micros(self.setup.scenario.outage_us());
         if fault == Fault::SilentHosts {
             return self.silence_hosts(outage).await;
+        }
+        if fault == Fault::Twin {
+            return self.run_twin(one).await;
         }
         let everyone = matches!(fault, Fault::KillAll | Fault::Partition | Fault::LongPartition);
         let hit = if everyone { 0..count } else { one..one + 1 };
@@ -97,7 +102,7 @@ impl Audit {
             }
             Fault::Move => self.relocate(one).await?,
             Fault::Takeover => self.take_over().await?,
-            Fault::SilentHosts => unreachable!("it disturbs no node"),
+            Fault::SilentHosts | Fault::Twin => unreachable!("they disturb no node"),
             Fault::Downtime => {
                 self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
                 sleep(Duration::from_micros(DOWNTIME_US)).await;

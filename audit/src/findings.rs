@@ -3,6 +3,16 @@
 use std::collections::BTreeMap;
 
 const EXAMPLES: usize = 8;
+/// A busy machine can break these without any wrong answer.
+const SPEED: [&str; 7] = [
+    "catch-up-time",
+    "latency",
+    "load-offered",
+    "move-time",
+    "no-overload",
+    "peer-latency",
+    "start-time",
+];
 
 #[derive(Default)]
 pub struct Findings {
@@ -47,9 +57,10 @@ impl Findings {
             lines.extend(examples.iter().map(|example| format!("      {example}")));
         }
         let broken = self.broken();
+        let (slow, wrong): (Vec<&str>, Vec<_>) = broken.iter().partition(|it| SPEED.contains(it));
         lines.push(match broken.is_empty() {
             true => format!("PASS {title}"),
-            false => format!("FAIL {title}: {}", broken.join(", ")),
+            false => format!("FAIL {title}: answers {wrong:?}, speed {slow:?}"),
         });
         println!("{}", lines.join("\n"));
         broken.is_empty()

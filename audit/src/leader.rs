@@ -140,7 +140,7 @@ impl Leaders {
             Conduct::Honest => self.honest_sets,
             Conduct::Hoard => HOARDED_SETS,
             Conduct::Crumble(count) => count,
-            Conduct::Withhold | Conduct::Early | Conduct::Lie(_) => 4,
+            Conduct::Withhold | Conduct::Early | Conduct::Sprawl | Conduct::Lie(_) => 4,
         };
         let (mut start, mut first_parity) = (0, 0);
         let next = |at| {

@@ -19,6 +19,7 @@ mod record;
 mod remote;
 mod run;
 mod scenario;
+mod sprawl;
 mod traffic;
 mod wire;
 

@@ -1,15 +1,19 @@
 //! Moves a member's key to another address, while nobody edits a peer list.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 use rand::Rng;
 
+use crate::consumer::Link;
+use crate::findings::hold;
 use crate::node::PRIMARY;
 use crate::proto::{MemberStatus, SetIdentityRequest};
 use crate::record::{Disk, MS, SECOND, now_us};
 use crate::run::Audit;
+use crate::wire::CHAIN_VERSION;
 
 const FOLLOWED_WITHIN_US: u64 = 2 * SECOND;
 const PATIENCE_US: u64 = 15 * SECOND;
@@ -17,13 +21,53 @@ const PATIENCE_US: u64 = 15 * SECOND;
 impl Audit {
     pub async fn relocate(&mut self, node: usize) -> Result<()> {
         self.nodes[node].stop(SIGKILL, &mut self.findings).await?;
-        let IpAddr::V4(old) = self.nodes[node].address.ip() else { bail!("nodes use IPv4") };
-        let new = Ipv4Addr::from_bits(old.to_bits() + self.nodes.len() as u32);
-        self.nodes[node].address.set_ip(new.into());
+        self.nodes[node].address = self.next_address(node)?;
         self.start(node, Disk::Own)?;
         self.nodes[node].wait(false).await?;
         self.expect_roles("moved", self.setup.scenario.spare(), None).await;
         Ok(())
+    }
+
+    /// One that no other node will ever have.
+    fn next_address(&self, node: usize) -> Result<SocketAddr> {
+        let SocketAddr::V4(old) = self.nodes[node].address else { bail!("nodes use IPv4") };
+        let new = Ipv4Addr::from_bits(old.ip().to_bits() + self.nodes.len() as u32);
+        Ok((new, old.port()).into())
+    }
+
+    /// While the twin runs, no member changes its mind about who is where.
+    pub async fn run_twin(&mut self, node: usize) -> Result<()> {
+        let spare = self.setup.scenario.spare();
+        self.expect_roles("twin", spare, None).await;
+        let (folder, before) = (self.setup.folder.clone(), self.members().await);
+        let mut command = self.setup.run_command(
+            self.next_address(node)?,
+            &folder.join("twin"),
+            CHAIN_VERSION,
+            0,
+        );
+        command.arg("--peers").arg(folder.join("peers.txt")).stderr(Stdio::null());
+        let mut twin =
+            command.arg("--identity").arg(folder.join(format!("identity{node}.json"))).spawn()?;
+        for _ in 0..30 {
+            self.idle(100..101).await;
+            let now = self.members().await;
+            hold!(self.findings, "twin", now == before, "{before:?} became {now:?}");
+        }
+        let status = Link::to_folder(&folder.join("twin")).status().await;
+        let role = status.and_then(|status| Some(status.member?.role));
+        hold!(self.findings, "twin", role.as_deref() == Some("spare"), "the twin is {role:?}");
+        Ok(twin.kill().await?)
+    }
+
+    /// Each listed node's role, and how many members it takes to have moved.
+    async fn members(&self) -> Vec<Option<(String, u32)>> {
+        let mut members = Vec::new();
+        for node in &self.nodes[..self.setup.scenario.spare().unwrap_or(self.nodes.len())] {
+            let member = node.link.status().await.and_then(|status| status.member);
+            members.push(member.map(|it| (it.role, it.moved_members)));
+        }
+        members
     }
 
     /// Half of the time the primary is dead, and comes back after the takeover.

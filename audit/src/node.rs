@@ -125,7 +125,7 @@ impl Node {
             Some(spare) if self.number == PRIMARY => command.args(["--spares", &identity(spare)]),
             _ => &mut command,
         };
-        if self.setup.scenario.varied {
+        if self.setup.scenario.varied || self.setup.scenario.sprawl {
             command.arg(format!("--forward-to={}", self.listen_to_relay()?));
         }
         self.link.run.store(self.record.runs.len(), SeqCst);
@@ -214,6 +214,10 @@ impl Node {
         Ok(())
     }
 
+    pub fn forwarded(&self) -> usize {
+        self.forwarded.lock().len()
+    }
+
     pub fn run(&mut self) -> &mut Run {
         self.record.runs.last_mut().expect("it was started")
     }
@@ -229,7 +233,7 @@ impl Node {
     }
 }
 
-fn folder_bytes(data: &Path) -> u64 {
+pub fn folder_bytes(data: &Path) -> u64 {
     let folders = ["log", "slots"].into_iter().flat_map(|name| fs::read_dir(data.join(name)));
     let files = folders.flatten().flatten().flat_map(|entry| entry.metadata());
     files.map(|file| (file.ino(), file.len())).collect::<HashMap<_, _>>().values().sum()

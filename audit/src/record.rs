@@ -47,6 +47,8 @@ pub enum Conduct {
     Early,
     /// Cuts a sound block into this many sets of one data fragment.
     Crumble(usize),
+    /// Signs thousands of sets that overlap, and that are not chained.
+    Sprawl,
     /// Breaks the rule with this conflict kind, and no other.
     Lie(&'static str),
 }
@@ -262,6 +264,7 @@ pub struct Place {
     /// The process that last served it.
     pub run: Option<usize>,
     pub last_seq: u64,
+    log_changed: bool,
     begun: BTreeSet<u64>,
     parents: BTreeSet<u64>,
     ended: Slots,
@@ -300,7 +303,7 @@ impl Place {
             Seen::Opened { run, log_changed } => {
                 self.run = Some(*run);
                 if *log_changed {
-                    self.last_seq = 0;
+                    (self.last_seq, self.log_changed) = (0, true);
                 }
             }
             Seen::Event(got) => {
@@ -322,6 +325,11 @@ impl Place {
     pub fn awaited(&self) -> Vec<u64> {
         let parents = self.parents.range(self.begun.first().copied().unwrap_or(0)..);
         self.begun.iter().chain(parents).copied().filter(|&it| !self.ended.contains(it)).collect()
+    }
+
+    /// Whether a new log rightly keeps this event from it, since the slot ended in an earlier one.
+    pub fn is_spared(&self, got: &Got) -> bool {
+        self.log_changed && got.slot().is_some_and(|slot| self.ended.contains(slot))
     }
 
     /// A number counts only once `run` has served the consumer, and so said whether the log changed.

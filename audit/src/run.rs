@@ -8,18 +8,21 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::signal::Signal::SIGTERM;
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tokio::time::{sleep, timeout};
 
 use crate::consumer::{self, Link};
 use crate::findings::{Findings, hold};
 use crate::leader::{Chain, base58};
 use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
-use crate::record::{Disk, Life, Piece, Record, Role, SECOND, Seen, Sent, now_us};
+use crate::proto::subscribe_request::{Oldest, Start};
+use crate::record::{Disk, Life, Piece, Place, Record, Role, SECOND, Seen, Sent, now_us};
 use crate::scenario::{Fault, Name, Scenario};
 use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
@@ -150,6 +153,8 @@ impl Audit {
         outcome?;
         if scenario.edges {
             self.try_edges(sent).await?;
+        } else if scenario.sprawl {
+            self.try_sprawl(sent).await?;
         } else if scenario.nodes == 1 {
             self.count_packets().await?;
         } else {
@@ -246,16 +251,42 @@ impl Audit {
 /// Waits until the prompt consumer has all that the node logged, and its slots and their parents have ended.
 pub async fn settle(link: &Link, expiry_us: u64, findings: &mut Findings) {
     let deadline_us = now_us() + expiry_us + 10 * SECOND;
+    let mut last_seq = None;
     loop {
-        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        sleep(Duration::from_millis(200)).await;
         let next_seq = link.status().await.and_then(|status| Some(status.log?.next_seq));
         let (place, run) = (link.prompt.lock().clone(), link.run.load(SeqCst));
-        let current = next_seq.is_some_and(|next| place.has_all(run, next));
+        let stuck =
+            last_seq.replace(place.last_seq) == Some(place.last_seq) && place.run == Some(run);
+        let current = match next_seq {
+            Some(next) => {
+                place.has_all(run, next) || stuck && is_spared_the_rest(link, &place, next).await
+            }
+            None => false,
+        };
         if current && place.awaited().is_empty() || now_us() > deadline_us {
             let at = (place.run, place.last_seq);
             return hold!(findings, "streams-all", current, "{at:?} of {next_seq:?}, run {run}");
         }
     }
+}
+
+/// Reads the whole log anew, to see that the consumer is owed none of its last events.
+async fn is_spared_the_rest(link: &Link, place: &Place, next_seq: u64) -> bool {
+    let read = async {
+        let (mut stream, mut batch) = link.subscribe(Start::Oldest(Oldest {})).await.ok()?;
+        let mut unseen = place.last_seq + 1..next_seq;
+        loop {
+            for event in batch.events.into_iter().filter(|event| event.seq > place.last_seq) {
+                (unseen.next()? == event.seq && place.is_spared(&event.into())).then_some(())?;
+                if unseen.is_empty() {
+                    return Some(());
+                }
+            }
+            batch = stream.message().await.ok()??;
+        }
+    };
+    matches!(timeout(Duration::from_secs(5), read).await, Ok(Some(())))
 }
 
 /// Writes the record for people, without hashes and proofs.

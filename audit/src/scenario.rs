@@ -23,6 +23,8 @@ pub enum Name {
     Outages,
     /// Four members that move, and a spare that takes over
     Moves,
+    /// One node, and leaders who sign more for one slot than it may log or relay
+    Sprawl,
     /// Five nodes with all of those faults but silent hosts, and partitions of several windows
     LongOutages,
     /// One node at full load, through 210 kills
@@ -69,6 +71,8 @@ pub enum Fault {
     SilentHosts,
     /// A start at an address that no list has.
     Move,
+    /// A second node runs with a member's key for a while.
+    Twin,
     /// The spare takes its primary's place, and gives it back.
     Takeover,
     /// Down for 30 s, and then left alone for as long.
@@ -99,6 +103,7 @@ pub struct Scenario {
     /// Recent blocks are fetched by id all along.
     pub fetches: bool,
     pub edges: bool,
+    pub sprawl: bool,
     /// Each node has just its prompt consumer.
     pub one_consumer: bool,
     /// Every block goes through node 0's API and the tree, so no set waits for repair by design.
@@ -169,6 +174,7 @@ impl Name {
             unchained: false,
             fetches: false,
             edges: false,
+            sprawl: false,
             one_consumer: false,
             all_hosted: false,
             bogus_per_slot: 100,
@@ -238,8 +244,8 @@ impl Name {
             Self::Moves => Scenario {
                 nodes: 5,
                 window_behind: 25,
-                faults: &[(Move, 3), (Takeover, 2), (Kill, 3), (Wipe, 1)],
-                must_exercise: &["moved", "takeover", "complete"],
+                faults: &[(Move, 3), (Takeover, 2), (Twin, 1), (Kill, 3), (Wipe, 1)],
+                must_exercise: &["moved", "takeover", "twin", "complete"],
                 ..Self::Gaps.scenario()
             },
             Self::LongOutages => Scenario {
@@ -274,6 +280,14 @@ impl Name {
                 faults: &[],
                 must_exercise: &["most-sets", "cursors", "busy", "invalid", "outcomes", "window"],
                 ..quick
+            },
+            Self::Sprawl => Scenario {
+                edges: false,
+                sprawl: true,
+                window_behind: 150,
+                log_limit_mib: 1024,
+                must_exercise: &["slot-bounds"],
+                ..Self::Edges.scenario()
             },
             Self::LoadWipes => Scenario {
                 fetches: true,

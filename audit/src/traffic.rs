@@ -222,7 +222,7 @@ impl Planner {
             }
             let mut sent = self.shared.sent.lock();
             sent.slots.insert(slot, signed);
-            if varied {
+            if varied || self.scenario.sprawl {
                 sent.fragments.extend(sets.iter().flatten().map(|fragment| xxh3_64(fragment)));
             }
             drop(sent);

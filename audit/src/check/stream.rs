@@ -204,6 +204,7 @@ impl<'a> Reader<'a, '_> {
         let earned = match (&*abandoned.reason, self.conduct(abandoned.slot)) {
             ("expired" | "lost", Some(_)) => true,
             ("conflict", Some(Conduct::Lie(kind))) => kind != "parent_root",
+            ("conflict", Some(Conduct::Sprawl)) => true,
             ("too_many_sets", Some(Conduct::Crumble(count))) => count > MOST_SETS,
             ("diverged", Some(Conduct::Lie(kind))) => kind == "equivocation",
             _ => false,
@@ -220,6 +221,10 @@ impl<'a> Reader<'a, '_> {
 
     fn conflict(&mut self, got: &Got, conflict: &'a proto::Conflict) {
         let (who, kind) = (&self.who, &*conflict.kind);
+        if self.conduct(conflict.slot) == Some(Conduct::Sprawl) {
+            // It breaks several rules, with no one set to blame. `proof-command` checks the proofs.
+            return self.slots.entry(conflict.slot).or_default().doomed = true;
+        }
         let earned = matches!(self.conduct(conflict.slot), Some(Conduct::Lie(lie)) if lie == kind);
         hold!(self.findings, "no-accusation", earned, "{who} got {got}");
         let slot = self.slots.entry(conflict.slot).or_default();

@@ -17,7 +17,7 @@ pub async fn follow(
     // A node with peers serves nobody until it has caught up.
     let mut events = loop {
         match node.subscribe(Start::Oldest).await {
-            Err(why) if why.is_temporary() && node.health().is_ok() => {
+            Err(why) if why.is_temporary() && !node.is_stopping() => {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
             subscribed => break subscribed?,

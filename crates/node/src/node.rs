@@ -19,7 +19,7 @@ use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, listen_on};
 use crate::core::{Clock, Core, Readiness};
 use crate::handle::ApiBackend;
 use crate::ledger_thread::LedgerThread;
@@ -73,7 +73,7 @@ impl Node {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
             (signer, _) => signer.clone(),
         };
-        let metrics = settings.metrics.map(bind_metrics).transpose()?;
+        let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let reloads =
             Arc::new(Reloads { source: host.settings.clone(), refusal: Mutex::default() });
@@ -320,12 +320,6 @@ fn open(
     };
     core.change_readiness(|_| {});
     Ok((Arc::new(core), ledger))
-}
-
-fn bind_metrics(address: SocketAddr) -> Result<TcpListener, NodeError> {
-    TcpListener::bind(address)
-        .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
-        .map_err(|cause| NodeError::Bind { setting: "metrics", address, cause })
 }
 
 async fn serve(

@@ -20,6 +20,7 @@ use keelway_peers::relay::{Relay, Routes};
 use keelway_reassembly::Origin;
 use parking_lot::Mutex;
 
+pub use self::member::listen_on;
 use self::member::{Member, Run};
 use crate::core::Core;
 use crate::{NodeError, Settings};

@@ -129,12 +129,4 @@ async fn the_metrics_port_answers_and_its_names_are_documented() {
     ] {
         assert!(page.lines().any(|found| found == line), "no {line} in {page}");
     }
-    for name in
-        page.lines().filter_map(|line| line.strip_prefix("# TYPE keelway_")?.split(' ').next())
-    {
-        assert!(
-            include_str!("../../../../docs/metrics.md").contains(&format!("`{name}")),
-            "{name}"
-        );
-    }
 }

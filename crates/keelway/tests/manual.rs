@@ -1,0 +1,121 @@
+//! Holds the manual's tables and links to the program.
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
+use keelway_node::{Host, Node, Schedule, Settings, SettingsArgs, Start};
+use keelway_peers::{Peer, PeerList};
+use keelway_reassembly::{Outcome, VariantArray};
+use support::leader;
+use support::member::{own_address, until};
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// The cells of each row of the tables whose first heading is `heading`.
+fn rows(page: &str, heading: &str) -> Vec<Vec<String>> {
+    let text = fs::read_to_string(root().join("docs").join(page)).unwrap();
+    let tables = text.split("\n\n").filter(|table| table.starts_with(&format!("| {heading} |")));
+    let cells = |row: &str| row.split('|').skip(1).map(|cell| cell.trim().into()).collect();
+    tables.flat_map(|table| table.lines().skip(2)).map(cells).collect()
+}
+
+/// What those tables have in backquotes in their first column, without labels.
+fn names(page: &str, heading: &str) -> BTreeSet<String> {
+    let rows = rows(page, heading);
+    let quoted = rows.iter().flat_map(|cells| cells[0].split('`').skip(1).step_by(2));
+    quoted.map(|name| name.split('{').next().unwrap().into()).collect()
+}
+
+#[test]
+fn the_table_of_settings_has_every_setting_and_its_default() {
+    let command = SettingsArgs::augment_args(clap::Command::new("run"));
+    let flags = command.get_arguments().filter(|flag| flag.get_id() != "config");
+    let rows = rows("settings.md", "Setting");
+    let mut all = BTreeSet::new();
+    for flag in flags {
+        let (name, help) = (flag.get_long().unwrap(), flag.get_help().unwrap().to_string());
+        let row = rows.iter().find(|cells| cells[0] == format!("`{name}`"));
+        if let (Some(row), Some((_, default))) = (row, help.split_once("[default: ")) {
+            assert_eq!(row[1].trim_matches('`'), default.replace([' ', ']'], ""), "{name}");
+        }
+        all.insert(name.to_string());
+    }
+    assert_eq!(names("settings.md", "Setting"), all);
+}
+
+#[test]
+fn the_table_of_outcomes_has_every_outcome() {
+    let all = Outcome::VARIANTS.iter().map(|outcome| outcome.name().to_string()).collect();
+    assert_eq!(names("metrics.md", "Outcome"), all);
+}
+
+/// A gauge is left out until it has a value, so the node has a peer, a block and a consumer.
+#[tokio::test]
+async fn the_tables_of_metrics_have_every_series() {
+    let folder = tempfile::tempdir().unwrap();
+    let list = PeerList::new(vec![Peer::new(leader().public(), own_address(1), 1)]).unwrap();
+    list.write_file(&folder.path().join("peers")).unwrap();
+    let settings = Settings {
+        listen: own_address(1),
+        metrics: Some(own_address(2)),
+        data_dir: folder.path().join("data"),
+        peers: Some(folder.path().join("peers")),
+        ..Settings::default()
+    };
+    let schedule = Some(Schedule::from_leaders([(100, leader().public())]));
+    let host = Host { signer: Some(std::sync::Arc::new(leader())), schedule, ..Host::default() };
+    let node = Node::start_with(settings, host).unwrap();
+    node.set_tip(Some(100));
+    let plan = BlockPlan { chain_version: 0, slot: 100, parent_offset: 1, parent_id: [0; 32] };
+    let set = BlockEncoder::new(plan).finish(&leader(), Shape { k: 1, m: 1 }, b"block").next();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.send_to(&set.unwrap().fragments[1], own_address(1)).unwrap();
+    until(async || node.status().blocks == 1 && node.status().ready).await;
+    let _consumer = node.subscribe(Start::Oldest).await.unwrap();
+
+    let (mut stream, mut page) = (TcpStream::connect(own_address(2)).unwrap(), String::new());
+    write!(stream, "GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    let types =
+        page.lines().filter_map(|line| line.strip_prefix("# TYPE keelway_")?.split_once(' '));
+    let series = types
+        .map(|(name, kind)| format!("{name}{}", if kind == "counter" { "_total" } else { "" }));
+    let (served, listed) = (series.collect(), names("metrics.md", "Name"));
+    let differing: Vec<_> = listed.symmetric_difference(&served).collect();
+    assert!(differing.is_empty(), "{differing:?}");
+}
+
+#[test]
+fn every_link_between_pages_leads_to_a_heading() {
+    let docs = fs::read_dir(root().join("docs")).unwrap().map(|entry| entry.unwrap().path());
+    let pages = docs.chain(["README.md", "CHANGELOG.md"].map(|name| root().join(name)));
+    let anchor_of = |heading: &str| {
+        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+        words.replace(|c: char| !c.is_alphanumeric() && !"-_".contains(c), "")
+    };
+    let (mut links, mut broken) = (0, Vec::new());
+    for page in pages.filter(|page| page.extension().is_some_and(|end| end == "md")) {
+        let text = fs::read_to_string(&page).unwrap();
+        let targets = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+        for link in targets.filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { page.clone() } else { page.with_file_name(file) };
+            let text = fs::read_to_string(&target).unwrap_or_default();
+            let mut headings = text.lines().filter(|line| line.starts_with('#')).map(anchor_of);
+            links += 1;
+            if !target.exists() || !anchor.is_empty() && !headings.any(|it| it == anchor) {
+                broken.push(format!("{}: {link}", page.file_name().unwrap().display()));
+            }
+        }
+    }
+    assert!(links > 50 && broken.is_empty(), "of {links}: {broken:#?}");
+}

@@ -193,6 +193,7 @@ impl World<'_> {
             let holding = self.holding(node, slot, now);
             let lacking =
                 self.blocks[slot][node].late.iter().filter(|late| late.1 + run.log_ms > now);
+            let lacking = lacking.take_while(|late| run.sent_at(late.0) < now);
             let partial = |&(set, _): &(usize, _)| {
                 ((set % run.sets * K) as u32, self.spread.held(set, node, now))
             };

@@ -1,0 +1,36 @@
+# The network model
+
+## The problem
+
+A 40 MB block for 2,500 nodes is 208 million deliveries. The simulator runs real bytes through real logs, and can't do that. But the
+questions about the tree are about tails: the last of 1,300 sets, at the worst node in a hundred.
+
+## Design
+
+| Option | Why not, or why |
+| --- | --- |
+| An event for each delivery | About 10 billion events for a run of 50 blocks. Reasoned only. |
+| A sample of sets or nodes | It misses the one run in a block that reaches nobody, which turned out to be what matters under faults. |
+| **Queue the relays' rounds, and compute any delivery on demand** | Chosen. |
+
+Only rounds are simulated: 83,000 fragments a block. A delivery's time follows from its round, and its loss from a hash, so nothing is stored for it. For each set
+and region, a bound on the k-th arrival shows that most sets can't be a node's last, and those are skipped.
+
+Repair runs as real `Repairer`s for all nodes, on views made from those times. Faulty runs are paired with calm ones that have the same leaders and losses, so each block can be compared.
+All cases took 6 minutes of CPU with the repair of 0.2.0, and 14 once repair stepped every 15 ms, on a busy machine. Half of that was working out positions of sets not yet sent, which is now skipped.
+
+## What it found
+
+- A leader must resend, or sets reach no node ([the tree](relay-tree.md)).
+- The repair of 0.2.0 took 268 ms at the median for one lost set. It now takes 41.
+- A node whose four partners all withhold never got its set.
+- The target of half of Turbine's time can't be met by a tree that ignores location.
+
+## Against real processes
+
+docs/relay.md has the table. The model is 4 to 6 ms low, and a node's own delivery time on that machine explains most of it. A second run of the 250 nodes gave 115 ms, with a delivery time of 30.
+The kernel here has no `netem`, so delay was not checked, only queues and loss.
+
+One run did not agree. Eighty nodes at 100 Mbit/s with 1.2 MB blocks took 6.5 s where the model says 10 ms. That is 512,000 packets a second through one
+locked queueing discipline on a busy machine. Seventy nodes at the same share of their links and 146,000 packets a second agreed, so the rig is the likely cause, but that was not shown.
+The model gives repair no bandwidth, so it could not show repair making a full link worse.

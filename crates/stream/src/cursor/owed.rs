@@ -100,12 +100,14 @@ impl Cursor {
         }
     }
 
-    /// Notes that slots from this one on ended without a block, so nothing shows that the next hole
-    /// below them was skipped. Blocks of another fork may lie in between.
+    /// Notes that slots from this one on ended without a block, so nothing shows that the holes near
+    /// below them were skipped. Blocks of another fork may lie in between, or come later.
     pub(crate) fn note_unknown_parent(&mut self, slot: u64) {
         self.owe_from(slot);
         let near = self.holes_in(slot.saturating_sub(ANCHOR_SLOTS)..=slot.saturating_sub(1));
-        near.last().inspect(|hole| self.note_parent(*hole.end()));
+        let highest = near.last().map(|hole| *hole.end());
+        self.owed.missing_parents.extend(near);
+        highest.inspect(|&slot| self.note_parent(slot));
     }
 
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across

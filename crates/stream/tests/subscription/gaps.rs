@@ -173,13 +173,14 @@ fn a_parent_that_only_the_old_log_named_is_a_gap_once_it_leaves_the_window() {
 
 #[test]
 fn a_block_of_another_fork_hides_no_hole_below_an_abandoned_slot() {
-    let chain = Chain::of((1..=9).chain([13]));
+    let chain = Chain::of((1..=9).chain([13, 14, 16, 17]));
     let (mut node, mut consumer) = with_slots(&chain, &[1..=13]);
-    node.restart(SimDisk::wipe);
-    node.send(&child_of((12, [7; 32]), 14, &[(1, 0); 2]).sets[..1]);
-    give_up_below(&mut node, 14);
+    node.send(&child_of((12, [7; 32]), 15, &[(1, 0); 2]).sets[..1]);
+    node.expire_below(16);
     consumer.catch_up(&node);
-    node.expire_below(15);
+    chain.send(&mut node, 14..=14);
+    consumer.catch_up(&node);
+    chain.after_a_wipe(&mut node, 16..=17);
     step_through(&mut consumer, &node);
     assert_eq!(consumer.gaps, [10..=12]);
 }

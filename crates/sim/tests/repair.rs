@@ -173,6 +173,16 @@ fn a_block_that_nobody_can_finish_costs_a_few_polls_and_still_completes_later() 
     cluster.run_until(secs(15), all_have(SLOT + 7));
 }
 
+/// The simulator fails a run in which one peer is asked for one slot a fifth time.
+#[test]
+fn a_peer_that_withholds_a_block_is_asked_for_it_four_times() {
+    let mut cluster = ready_cluster(2, chain(1, 1, 0));
+    cluster.set_conduct(1, Conduct::Withholds);
+    cluster.give(1, SLOT, WHOLE);
+    cluster.run(secs(100));
+    assert_eq!(cluster.repairer(0).counters().requests, 4);
+}
+
 #[test]
 fn a_set_that_only_the_leader_has_reaches_everyone_despite_liars() {
     for seed in SEEDS {

@@ -48,6 +48,7 @@ fn trimming_abandons_an_open_slot_and_a_far_slot_shuts_out_no_other() {
     let far = block(19_000, &[EVEN; 2]);
     rig.send(&far[0].fragments);
     (0..40).for_each(|n| rig.send(&everything(&block(100 + 2 * n, &[EVEN; 2]))));
+    assert_eq!(rig.story(19_000), "rA");
     rig.crash_and_start();
     rig.send(&everything(&far));
     assert_eq!(rig.story(19_000), "rA");

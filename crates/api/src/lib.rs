@@ -4,6 +4,7 @@
 //! [`Server`] over the two. A current-thread runtime is enough: the disk is read on the shared pool.
 
 mod admission;
+mod connection;
 mod feed;
 mod latency;
 mod progress;

@@ -18,12 +18,14 @@ use hyper_util::{
     server::graceful::GracefulShutdown,
 };
 use keelway_proto::{Refusal, keelway_server};
-use socket2::{Domain, SockAddr, SockRef, Socket, Type};
+use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::{sync::Semaphore, time::timeout};
 use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::{Backend, Feed, admission::Admission, quota::Quota, service::Service};
+use crate::{
+    Backend, Feed, admission::Admission, connection::Connection, quota::Quota, service::Service,
+};
 
 /// How many connections are served at once.
 pub const MOST_CONNECTIONS: usize = 128;
@@ -36,8 +38,6 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const WAITING_CONNECTIONS: i32 = 128;
 /// Above the limit on all calls, so that a client is refused and does not wait in its own queue.
 const CALLS_PER_CONNECTION: u32 = crate::MOST_CALLS as u32;
-/// Lets a batch go out in one write. The kernel may grant less.
-const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// What is kept for a stream whose reader has stalled, besides one batch.
 const STREAM_BUFFER_BYTES: usize = 128 << 10;
 /// What a connection can make the node read before any call has looked at it.
@@ -98,6 +98,7 @@ async fn serve_connections(
     loop {
         let stream = accept(&listener).await;
         let process = stream.peer_cred().ok().and_then(|client| client.pid());
+        let Ok(stream) = Connection::new(stream) else { continue };
         let permit = connections.take(process, 1);
         let (admission, verdict) =
             (admission.clone(), permit.as_ref().map(drop).map_err(Clone::clone));
@@ -171,10 +172,7 @@ fn socket_mode(mode_after_umask: u32) -> u32 {
 async fn accept(listener: &tokio::net::UnixListener) -> tokio::net::UnixStream {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => {
-                SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES).ok();
-                return stream;
-            }
+            Ok((stream, _)) => return stream,
             Err(error) => {
                 tracing::warn!(%error, "can't accept an API connection");
                 tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;

@@ -129,11 +129,12 @@ impl ReadAhead {
         }
         plan.last_used = self.folder.disk.now();
         // A share of what is free, so that readers even out and a new one always finds some.
-        let free_bytes = self.budget_bytes.saturating_sub(self.held_bytes.load(Relaxed));
-        let share_bytes = MOST_BYTES_AHEAD.min(free_bytes / 2);
         let started_bytes: usize = plan.started.iter().map(|(hint, _)| hint.blocks.len()).sum();
+        let free_bytes =
+            (self.budget_bytes + started_bytes).saturating_sub(self.held_bytes.load(Relaxed));
+        let share_bytes = MOST_BYTES_AHEAD.min(free_bytes / 2);
         // Many at a time, so that neighbours are read together.
-        if started_bytes <= share_bytes / 2 && !plan.waiting.is_empty() {
+        if started_bytes <= share_bytes / 4 * 3 && !plan.waiting.is_empty() {
             self.start(&mut plan, share_bytes - started_bytes);
             self.take_back_from_stalled();
         }

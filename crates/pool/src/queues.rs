@@ -115,7 +115,10 @@ impl State {
     }
 
     fn wake_if_needed(&mut self) {
-        if self.next_queue().is_some() || self.missing_alarm().is_some() {
+        // A thread that is doing upkeep sets the alarm when it is done, which saves a wake-up a step.
+        let needs_alarm =
+            self.running[Queue::Upkeep as usize] == 0 && self.missing_alarm().is_some();
+        if self.next_queue().is_some() || needs_alarm {
             self.idle.pop().inspect(|idle| idle.unpark());
         }
     }

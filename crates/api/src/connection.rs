@@ -1,0 +1,114 @@
+//! A consumer's socket, which asks to hear of room to write only while it has none.
+//!
+//! tokio's own socket always asks. A Unix socket then wakes its sender each time the other end reads,
+//! which doubles the wake-ups of a live stream.
+
+use std::{
+    io::{self, IoSlice, Read, Write},
+    net::Shutdown,
+    os::unix::net::UnixStream,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
+
+/// Lets a batch go out in one write. The kernel may grant less.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
+
+pub(crate) struct Connection {
+    /// `None` only if it could not be registered again.
+    socket: Option<AsyncFd<UnixStream>>,
+    wants_room: bool,
+}
+
+impl Connection {
+    pub fn new(socket: tokio::net::UnixStream) -> io::Result<Self> {
+        SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+        let socket = AsyncFd::with_interest(socket.into_std()?, Interest::READABLE)?;
+        Ok(Self { socket: Some(socket), wants_room: false })
+    }
+
+    fn socket(&self) -> io::Result<&AsyncFd<UnixStream>> {
+        self.socket.as_ref().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    fn ask_for_room(&mut self, wants_room: bool, cx: &Context<'_>) -> io::Result<()> {
+        if std::mem::replace(&mut self.wants_room, wants_room) != wants_room {
+            let interest = if wants_room {
+                Interest::READABLE | Interest::WRITABLE
+            } else {
+                Interest::READABLE
+            };
+            let socket = self.socket.take().map(AsyncFd::into_inner);
+            self.socket = socket.map(|it| AsyncFd::with_interest(it, interest)).transpose()?;
+            // A read that was waiting has lost its waker with the old registration.
+            cx.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            let mut readable = ready!(self.socket()?.poll_read_ready(cx))?;
+            if let Ok(read) =
+                readable.try_io(|socket| socket.get_ref().read(buf.initialize_unfilled()))
+            {
+                return Poll::Ready(read.map(|bytes| buf.advance(bytes)));
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            let socket = self.socket()?;
+            let write = |socket: &AsyncFd<UnixStream>| socket.get_ref().write_vectored(slices);
+            let written = match self.wants_room {
+                true => match ready!(socket.poll_write_ready(cx))?.try_io(write) {
+                    Ok(written) => written,
+                    Err(_still_full) => continue,
+                },
+                false => write(socket),
+            };
+            let is_full =
+                written.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+            self.ask_for_room(is_full, cx)?;
+            if !is_full {
+                return Poll::Ready(written);
+            }
+        }
+    }
+
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.socket()?.get_ref().shutdown(Shutdown::Write))
+    }
+}

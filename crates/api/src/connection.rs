@@ -26,7 +26,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(socket: tokio::net::UnixStream) -> io::Result<Self> {
         SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        let socket = AsyncFd::with_interest(socket.into_std()?, Interest::READABLE)?;
+        let socket = register(socket.into_std()?, Interest::READABLE)?;
         Ok(Self { socket: Some(socket), wants_room: false })
     }
 
@@ -42,12 +42,18 @@ impl Connection {
                 Interest::READABLE
             };
             let socket = self.socket.take().map(AsyncFd::into_inner);
-            self.socket = socket.map(|it| AsyncFd::with_interest(it, interest)).transpose()?;
+            self.socket = socket.map(|it| register(it, interest)).transpose()?;
             // A read that was waiting has lost its waker with the old registration.
             cx.waker().wake_by_ref();
         }
         Ok(())
     }
+}
+
+#[expect(unsafe_code, reason = "tokio's own sockets can't choose their interest")]
+fn register(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+    // SAFETY: the stream owns its descriptor, and is not changed or replaced while it is registered.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
 impl AsyncRead for Connection {

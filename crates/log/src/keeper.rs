@@ -19,10 +19,10 @@ use crate::scan::{Scan, stored_index};
 use crate::{BLOCK_BYTES, Blocks, LogError};
 
 /// Small enough that a commit hardly notices one such write ahead of it.
-const FILL_BYTES: u64 = 256 << 10;
+const FILL_BYTES: u64 = 512 << 10;
 
 /// Leaves the disk to commits in between, and still fills at about twice the rate of full load.
-const FILL_PAUSE: Duration = Duration::from_millis(1);
+const FILL_PAUSE: Duration = Duration::from_millis(2);
 
 /// On a disk with little to spare, the pause is this many times as long as the write before it. The
 /// file is then only partly filled when it is needed, and commits and readers get the disk instead.
@@ -187,9 +187,8 @@ impl Worker {
         let (disk, mut outcome) = (&self.work.folder.disk, Ok(Duration::ZERO));
         if goes_on && *offset < self.work.segment_bytes {
             zeros.reuse_for(FILL_BYTES.min(self.work.segment_bytes - *offset) as usize);
-            let write = || (disk.now(), file.write(*offset, zeros));
-            let (began, written) = self.work.folder.priority.bulk(zeros.len(), write);
-            let Err(error) = written else {
+            let began = disk.now();
+            let Err(error) = file.write(*offset, zeros) else {
                 *offset += zeros.len() as u64;
                 self.filling = Some(filling);
                 return Ok(FILL_PAUSE.max((disk.now() - began) * FILL_PAUSE_PER_WRITE));

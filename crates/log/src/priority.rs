@@ -1,48 +1,75 @@
-//! Puts commits before the log's bulk transfers.
+//! Puts commits before reading ahead.
 //!
 //! A commit is a write and then a flush, and a disk that serves in order makes each wait for all that
-//! is ahead of it. So bulk transfers begin between commits, and only so many bytes at a time.
+//! is ahead of it. So a read begins only as a commit ends, or between commits, and only so many bytes
+//! are read at a time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
 const MOST_BULK_BYTES: usize = 1 << 20;
-/// A slow disk is always committing, and must still be read.
+/// A slow disk must still be read.
 const LONGEST_WAIT_FOR_COMMIT: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Priority {
     state: Mutex<State>,
-    changed: Condvar,
+    committed: Condvar,
+    has_room: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    is_committing: bool,
+    /// Counts each commit's beginning and its end, so it is odd in between.
+    commit_marks: u64,
     bulk_bytes: usize,
 }
 
 impl Priority {
     pub fn commit<T>(&self, write: impl FnOnce() -> T) -> T {
-        self.state.lock().is_committing = true;
+        self.state.lock().commit_marks += 1;
         let outcome = write();
-        self.state.lock().is_committing = false;
-        self.changed.notify_all();
+        self.state.lock().commit_marks += 1;
+        self.committed.notify_all();
         outcome
     }
 
     pub fn bulk<T>(&self, bytes: usize, transfer: impl FnOnce() -> T) -> T {
-        let bytes = bytes.min(MOST_BULK_BYTES);
-        let must_wait = |state: &mut State| state.bulk_bytes + bytes > MOST_BULK_BYTES;
-        let (mut state, until) = (self.state.lock(), Instant::now() + LONGEST_WAIT_FOR_COMMIT);
-        self.changed.wait_while_until(&mut state, |it| it.is_committing || must_wait(it), until);
-        self.changed.wait_while(&mut state, must_wait);
+        let (bytes, mut state) = (bytes.min(MOST_BULK_BYTES), self.state.lock());
+        self.has_room.wait_while(&mut state, |state| state.bulk_bytes + bytes > MOST_BULK_BYTES);
         state.bulk_bytes += bytes;
+        let marks = state.commit_marks;
+        let is_same_commit = |state: &mut State| state.commit_marks == marks && marks % 2 == 1;
+        self.committed.wait_while_for(&mut state, is_same_commit, LONGEST_WAIT_FOR_COMMIT);
         drop(state);
         let outcome = transfer();
         self.state.lock().bulk_bytes -= bytes;
-        self.changed.notify_all();
+        self.has_room.notify_all();
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn reads_are_few_at_a_time_and_wait_for_a_commit_but_not_for_one_that_hangs() {
+        let (priority, reading) = (Priority::default(), AtomicUsize::new(0));
+        let read = || {
+            let asked = Instant::now();
+            priority.bulk(MOST_BULK_BYTES / 2, || {
+                assert!(
+                    asked.elapsed() >= LONGEST_WAIT_FOR_COMMIT && reading.fetch_add(1, SeqCst) < 2
+                );
+                std::thread::sleep(LONGEST_WAIT_FOR_COMMIT);
+                reading.fetch_sub(1, SeqCst);
+            })
+        };
+        priority.commit(|| std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(read))));
     }
 }

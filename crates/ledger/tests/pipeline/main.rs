@@ -9,5 +9,6 @@ mod missed;
 mod restart;
 mod rig;
 mod room;
+mod saved_up;
 mod shares;
 mod window;

@@ -252,6 +252,35 @@ fn while_the_host_is_silent_the_window_covers_a_chain_that_halts_and_one_that_ru
     assert_eq!((running.first, running.tip), (850, 1_799));
 }
 
+/// The host falls silent at slot 1,000. Two of five leaders then sign as far ahead as is admitted.
+#[test]
+fn two_leaders_ahead_of_a_silent_host_neither_expire_nor_shut_out_live_slots() {
+    for runs_on in [false, true] {
+        let (mut rig, schedule) = (rig_at(1_000), rotation());
+        let mut tracker = tracker(TipSource::Host { tip: 0 });
+        tracker.set_source(TipSource::Host { tip: 1_000 });
+        let mut chain = 1_000;
+        for elapsed in 0..2_400 {
+            let sets = block(chain, &[SMALL; 2]);
+            let is_led = runs_on || elapsed == 0 || elapsed == 2_399;
+            rig.send(if is_led { &sets[0].fragments } else { &[] });
+            tracker.follow(rig.pipeline.books.sequencer(), &schedule, after(elapsed, 0));
+            rig.move_window(tracker.window(after(elapsed, 0)));
+            if is_led {
+                rig.send(&sets[1].fragments);
+                assert_eq!(rig.story(chain).replace('c', ""), "rrB", "slot {chain}");
+                chain += 1;
+            }
+            let last = rig.setup.window.last;
+            if elapsed >= 2_000 && last % 20 == 4 {
+                [last - 1, last].into_iter().for_each(|slot| send_child(&mut rig, slot, slot - 9));
+            }
+        }
+        assert_eq!(gaps(&rig).iter().find(|(_, end)| *end > chain), None);
+        assert!(rig.setup.window.expire_below + 400 > chain, "old slots still expire");
+    }
+}
+
 #[test]
 fn the_hosts_tip_and_root_outlast_a_restart() {
     let (mut rig, clock) = (rig_at(1_000), TipSource::Clock { genesis_unix: Duration::ZERO });

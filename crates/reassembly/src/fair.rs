@@ -55,10 +55,16 @@ impl<T> FairQueue<T> {
     /// Whether the slot is within its share. One at the tip may hold as much as is still free, so
     /// it always leaves room for others. A slot with nothing waiting has room unless all is full.
     pub fn has_room(&self, slot: u64) -> bool {
-        let (held, free) = (self.cost_of(slot), self.limit.saturating_sub(self.cost));
+        self.has_room_after(slot, 0)
+    }
+
+    /// Whether the slot would be within its share with `coming` more.
+    pub fn has_room_after(&self, slot: u64, coming: usize) -> bool {
+        let (held, all) = (self.cost_of(slot) + coming, self.cost + coming);
+        let free = self.limit.saturating_sub(all);
         match is_at_tip(slot, self.tip) {
             true => held < free,
-            false if self.cost < self.limit / COMMON_ONE_IN => true,
+            false if all < self.limit / COMMON_ONE_IN => true,
             false => free > 0 && held <= self.limit / GUARANTEED_ONE_IN,
         }
     }
@@ -86,8 +92,13 @@ impl<T> FairQueue<T> {
 
     /// Takes the item whose turn it is, with its slot.
     pub fn pop(&mut self) -> Option<(u64, T)> {
-        let (due, slot) = self.turns.pop_first()?;
-        self.virtual_time = due;
+        self.pop_if(|_| true)
+    }
+
+    /// Like [`FairQueue::pop`], among the slots that `may_go`. The others keep their places.
+    pub fn pop_if(&mut self, may_go: impl Fn(u64) -> bool) -> Option<(u64, T)> {
+        let (due, slot) = self.turns.extract_if(.., |&(_, slot)| may_go(slot)).next()?;
+        self.virtual_time = self.virtual_time.max(due);
         let lane = self.lanes.get_mut(&slot).expect("a turn has a lane");
         let (cost, item) = lane.items.pop_front().expect("no lane is empty");
         lane.cost -= cost;

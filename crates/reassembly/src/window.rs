@@ -18,6 +18,9 @@ const LEADER_RUN_SLOTS: u64 = 8;
 /// A leader's share of the schedule is taken over this many slots on either side.
 const SHARE_SLOTS: u64 = 64;
 
+/// The search for a stretch that most leaders have signed goes back through this many seen slots.
+const MOST_SLOTS_SEARCHED: usize = 4096;
+
 pub(crate) fn slots_in(time: Duration) -> u64 {
     (time.as_millis() / SLOT_DURATION.as_millis()) as u64
 }
@@ -148,6 +151,9 @@ pub struct WindowTracker {
     /// See [`Self::follow`].
     chain_reached: u64,
     chain_tip: u64,
+    /// The end of the newest window's length in which most slots were seen. A third of the leaders
+    /// can't put it a window ahead of the chain.
+    most_leaders_reached: u64,
     /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
     chain_pace: Option<(u64, Duration)>,
     has_peers: bool,
@@ -171,6 +177,7 @@ impl WindowTracker {
             tip_set: None,
             chain_reached: 0,
             chain_tip: 0,
+            most_leaders_reached: 0,
             chain_pace: None,
             has_peers: false,
             repair_from: None,
@@ -228,6 +235,12 @@ impl WindowTracker {
                 self.tip_set = Some((now.monotonic, now.unix.saturating_sub(logged_unix)));
             }
         }
+        let seen = || sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
+        let (known, span) = (self.most_leaders_reached, self.settings.behind);
+        let stretches = seen().take_while(|&end| end > known).zip(seen().skip(span as usize / 2));
+        let mut dense = stretches.filter(|(end, start)| end - start <= span.into());
+        self.most_leaders_reached = dense.next().map_or(known, |(end, _)| end);
+
         let signed = || {
             let slots = sequencer.seen_slots_newest_first().take(4 * SHARE_SLOTS as usize);
             slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
@@ -250,9 +263,11 @@ impl WindowTracker {
         let (least, most) = self.possible_tips(now);
         let tip = self.chain_tip.clamp(least, most);
         let (held_below, root) = (self.tail_of(tip), self.root.unwrap_or(u64::MAX));
-        let long_past = self.lowest_recent_tip(tip, now.monotonic).min(held_below);
+        // Two liars can move the tip while the host is silent, so nothing final may rest on it.
+        let passed = self.tail_of(self.most_leaders_reached.clamp(least, tip));
+        let long_past = self.lowest_recent_tip(tip, now.monotonic).min(passed);
         // Without peers, a slot that the root holds gets a window's length of time to come.
-        let kept_from = if self.has_peers { held_below } else { held_below.min(root) };
+        let kept_from = if self.has_peers { passed } else { passed.min(root) };
         let ahead = u64::from(self.settings.ahead);
         Window {
             first: self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX)),

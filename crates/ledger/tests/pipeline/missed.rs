@@ -259,21 +259,22 @@ fn two_leaders_ahead_of_a_silent_host_neither_expire_nor_shut_out_live_slots() {
         let (mut rig, schedule) = (rig_at(1_000), rotation());
         let mut tracker = tracker(TipSource::Host { tip: 0 });
         tracker.set_source(TipSource::Host { tip: 1_000 });
-        let mut chain = 1_000;
+        let (mut chain, mut lied_in) = (1_000, Vec::new());
         for elapsed in 0..2_400 {
             let sets = block(chain, &[SMALL; 2]);
-            let is_led = runs_on || elapsed == 0 || elapsed == 2_399;
+            let is_led = (runs_on && !lied_in.contains(&chain)) || [0, 2_399].contains(&elapsed);
             rig.send(if is_led { &sets[0].fragments } else { &[] });
             tracker.follow(rig.pipeline.books.sequencer(), &schedule, after(elapsed, 0));
             rig.move_window(tracker.window(after(elapsed, 0)));
             if is_led {
                 rig.send(&sets[1].fragments);
                 assert_eq!(rig.story(chain).replace('c', ""), "rrB", "slot {chain}");
-                chain += 1;
             }
+            chain += u64::from(is_led || runs_on);
             let last = rig.setup.window.last;
             if elapsed >= 2_000 && last % 20 == 4 {
                 [last - 1, last].into_iter().for_each(|slot| send_child(&mut rig, slot, slot - 9));
+                lied_in.extend([last - 1, last]);
             }
         }
         assert_eq!(gaps(&rig).iter().find(|(_, end)| *end > chain), None);

@@ -47,6 +47,7 @@ fn sets_that_all_lack_one_fragment_take_turns_once_they_get_it() {
 
         let honest = block(TIP, &[EVEN; 10]);
         work(&mut rig, &everything(&honest));
+        rig.pipeline.tick(rig.now);
         rig.send(&[]);
         rig.assert_delivered(&honest);
     }
@@ -71,8 +72,9 @@ fn news_of_other_sets_releases_no_waiting_set_ahead_of_its_turn() {
     let sets = block(TIP - 50, &[[LARGE; 200], [SMALL; 200]].concat());
     rig.send(&everything(&sets[1..200]));
     rig.send(&sets[0].fragments[2..]);
+    rig.send(&each(&sets[200..], |set| &set.data()[1..2]));
     let news = each(&sets[200..], |set| &set.parity()[..1]);
-    work(&mut rig, &[&news[..60], &sets[0].fragments[..1]].concat());
+    work(&mut rig, &[&news, &sets[0].fragments[..1]].concat());
     let before = rig.events().len();
     let mut step = || {
         let stepped =
@@ -110,7 +112,8 @@ fn slots_that_keep_memory_short_leave_the_tip_room_for_sets_that_come_slowly() {
     assert!(turned_away > 0);
     // At full load, sets that each take 20 ms to arrive are this many at a time.
     let honest = block(TIP, &[EVEN; 65]);
-    (0..32).for_each(|at| rig.feed(&each(&honest, |set| &set.parity()[at..=at]), Load::Normal));
+    rig.feed(&each(&honest, |set| &set.parity()[..16]), Load::Normal);
+    rig.feed(&each(&honest, |set| &set.parity()[16..]), Load::Normal);
     rig.send(&[]);
     rig.assert_delivered(&honest);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, Shape,
+    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey,
     WholeSet, Workspace,
 };
 
@@ -13,10 +13,10 @@ use super::{Owner, RelaySource, Relayed};
 use crate::worker::Receipt;
 use crate::{Claim, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag, Witnessed};
 
-/// A set with more parity than this for each data fragment waits for its slot's turn to be recovered.
-const PARITY_PAID_BY_A_PACKET: u8 = 2;
-/// About 0.15 ms, for which a worker reads no packet.
-const DEFERRED_LEAVES_PER_STEP: usize = 256;
+/// What one step recovers, during which its worker reads no packet: about 0.15 ms, and what the
+/// step's own fragments need in 32:32 sets.
+const LEAVES_PER_STEP: usize = 256;
+const LEAVES_PER_FRAGMENT: usize = 2;
 
 /// What it takes to settle the packets that carry one set key and one signature.
 pub(crate) enum Standing<'a> {
@@ -62,8 +62,7 @@ impl Owner {
 
     /// The host and repair can wait instead, and do.
     fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
-        let has_memory = || self.sets.may_open_in(key.slot) || self.sets.is_incomplete(key);
-        origin.is_network() && !(self.has_room(key.slot) && has_memory())
+        origin.is_network() && !(self.has_room(key.slot) && self.sets.has_room_for(key))
     }
 
     /// Takes a fragment that had [`Standing::Known`].
@@ -171,7 +170,7 @@ impl Owner {
         }
         set.repaired += u8::from(receipt.origin == Origin::Repair);
         set.received_unix = set.received_unix.max(receipt.received_unix);
-        let shape = set.partial.is_recoverable().then(|| set.partial.coding()).flatten();
+        let coding = set.partial.is_recoverable().then(|| set.partial.coding()).flatten();
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
             && slot.mark_relayed(fragment.is_data(), fragment.index())
@@ -180,31 +179,37 @@ impl Owner {
             let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(receipt.origin));
             self.relayed.push(Relayed { key, position, bytes, source, permit: receipt.permit });
         }
-        match shape.map(|coding| coding.shape) {
-            Some(Shape { k, m }) if m <= k * PARITY_PAID_BY_A_PACKET => self.recoverable.push(key),
-            Some(shape) => self.deferred.push(key.slot, shape.total(), (key.index, shape.total())),
-            None => {}
+        self.leaves_earned += LEAVES_PER_FRAGMENT;
+        if let Some(leaves) = coding.map(|coding| coding.shape.total()) {
+            self.recoverable.push(key.slot, leaves, (key.index, leaves));
+            // The host may stop the node as soon as it has its answer.
+            self.leaves_earned += if receipt.origin == Origin::Host { leaves } else { 0 };
         }
     }
 
-    /// Hands out the sets to recover now: the cheap ones, and a fair share of the deferred ones.
-    /// Each must come back to [`Owner::finish_recovery`].
+    /// Hands out the sets whose turn it is. Each must come back to [`Owner::finish_recovery`].
     #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
     pub(crate) fn take_recoverable(&mut self) -> Vec<Box<Incomplete>> {
-        let mut leaves = 0;
-        while leaves < DEFERRED_LEAVES_PER_STEP
-            && self.may_report()
-            && let Some((slot, (index, cost))) = self.deferred.pop()
+        let mut leaves_left = LEAVES_PER_STEP + std::mem::take(&mut self.leaves_earned);
+        let mut sets = Vec::new();
+        while leaves_left > 0
+            && let Some((slot, (index, leaves))) =
+                self.recoverable.pop_if(|slot| self.reports.has_room_after(slot, self.coming_bytes))
         {
-            self.recoverable.push(SetKey { slot, index });
-            leaves += cost;
-        }
-        let take = |key| {
+            let key = SetKey { slot, index };
             // It may have been dropped and opened again since.
-            self.sets.partial(key).filter(|set| set.is_recoverable())?;
-            self.sets.take(key, State::Recovering)
-        };
-        self.recoverable.drain(..).filter_map(take).collect()
+            if self.sets.partial(key).is_some_and(PartialSet::is_recoverable) {
+                sets.push(self.take_to_recover(key));
+            }
+            leaves_left = leaves_left.saturating_sub(leaves);
+        }
+        sets
+    }
+
+    pub(super) fn take_to_recover(&mut self, key: SetKey) -> Box<Incomplete> {
+        let set = self.sets.take(key, State::Recovering).expect("it is incomplete");
+        self.coming_bytes += set.partial.heap_bytes();
+        set
     }
 
     /// Takes the verdict on a set, whose fragments `workspace` has just rebuilt if it is good.

@@ -74,10 +74,13 @@ pub struct Owner {
     report_limit: usize,
     /// Reports that must follow the verdict on a set that a worker is recovering.
     rivals_of_recovering: Vec<(SetKey, Report)>,
-    /// Sets that have reached k positions in this batch.
-    recoverable: Vec<SetKey>,
-    /// The indices of sets that cost far more to recover than to send, at their cost in leaves.
-    deferred: FairQueue<(u32, usize)>,
+    /// The indices of sets that have k positions, at their cost in leaves. A leader can leave any
+    /// number of sets one fragment short, so even cheap ones take turns.
+    recoverable: FairQueue<(u32, usize)>,
+    /// What this batch's fragments add to the leaves that its step may recover.
+    leaves_earned: usize,
+    /// About what this batch's recoveries will add to the reports.
+    coming_bytes: usize,
     quiet_timers: VecDeque<(Duration, SetKey)>,
     searches: SearchQueue,
 }
@@ -97,8 +100,9 @@ impl Owner {
             reports: FairQueue::new(limits.report_bytes, 0),
             report_limit: limits.report_bytes,
             rivals_of_recovering: Vec::new(),
-            recoverable: Vec::new(),
-            deferred: FairQueue::new(usize::MAX, 0),
+            recoverable: FairQueue::new(usize::MAX, 0),
+            leaves_earned: 0,
+            coming_bytes: 0,
             quiet_timers: VecDeque::new(),
             searches: SearchQueue::default(),
         }
@@ -117,7 +121,7 @@ impl Owner {
                 self.closed.insert(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
-                self.deferred.remove_slot(slot);
+                self.recoverable.remove_slot(slot);
             }
             Command::RestoreClosed(slots) => self.closed = slots,
             Command::RestoreSets { slot, sets } => self.sets.restore(slot, &sets),
@@ -156,8 +160,8 @@ impl Owner {
     /// The monotonic time by which a worker must take a step, even with no packet. It may be past.
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.quiet_timers.front().map(|&(due, _)| due);
-        let searches = self.searches.next_deadline().filter(|_| self.may_report());
-        let at_once = (!self.deferred.is_empty() && self.may_report()).then_some(Duration::ZERO);
+        let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
+        let at_once = self.recoverable.slots().find(|&it| self.has_room(it)).map(|_| Duration::ZERO);
         [quiet, searches, at_once].into_iter().flatten().min()
     }
 
@@ -169,7 +173,7 @@ impl Owner {
     pub(crate) fn set_tip(&mut self, tip: u64) {
         self.sets.tip = tip;
         self.reports.set_tip(tip);
-        self.deferred.set_tip(tip);
+        self.recoverable.set_tip(tip);
     }
 
     /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
@@ -205,11 +209,6 @@ impl Owner {
         true
     }
 
-    /// Work that no packet is waiting for pauses while the queue is full.
-    fn may_report(&self) -> bool {
-        self.reports.cost() < self.report_limit
-    }
-
     fn check_quiet(&mut self, key: SetKey, now: Duration) {
         let Some(set) = self.sets.incomplete(key) else { return };
         let due = set.last_added + QUIET;
@@ -223,6 +222,7 @@ impl Owner {
     }
 
     fn queue_reports(&mut self) {
+        self.coming_bytes = 0;
         self.claims.append(&mut self.verdicts);
         self.claims.sort_by_key(Report::slot);
         let mut reports = self.claims.drain(..).peekable();

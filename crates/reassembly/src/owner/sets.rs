@@ -2,7 +2,7 @@
 //!
 //! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
-//! than its share opens no further set.
+//! than its share takes no further fragment.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// A slot at the tip has a share of at least this part of the limit.
-const TIP_SHARE_ONE_IN: usize = 16;
+const TIP_SHARE_ONE_IN: usize = 4;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
@@ -159,15 +159,17 @@ impl Sets {
         }
     }
 
-    /// Whether the slot is within its share of memory, or there is no need to share.
-    pub fn may_open_in(&self, slot: u64) -> bool {
+    /// Whether the set needs no memory, or its slot is within its share, or there is no need to share.
+    pub fn has_room_for(&self, key @ SetKey { slot, index }: SetKey) -> bool {
         let Some(state) = self.slots.get(&slot).filter(|_| !self.least_life.is_zero()) else {
             return true;
         };
+        let is_finished = || state.rows.get(index).is_some_and(|it| it.state != State::Unfinished);
+        let may_open = || state.openings < MOST_OPENINGS || self.is_incomplete(key);
         let at_tip = usize::from(is_at_tip(slot, self.tip)) * self.limit_bytes / TIP_SHARE_ONE_IN;
         let has_share =
             || state.incomplete_bytes < at_tip.max(self.short_from_bytes() / self.holders);
-        state.openings < MOST_OPENINGS && (self.bytes() <= self.short_from_bytes() || has_share())
+        may_open() && (self.bytes() <= self.short_from_bytes() || has_share()) || is_finished()
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.

@@ -2,7 +2,7 @@
 //!
 //! A withheld tail looks the same as a whole set, so failed tries are paid for from the slot's
 //! budget and the node's. An empty budget puts tries off and never cancels them. The slot that has
-//! failed least goes first, and within it fresh sets go before long searches.
+//! cost least goes first, and within it fresh sets go before long searches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use std::time::Duration;
 use keelway_fragment::{Coding, PartialSet, SetKey, Shape, WholeSet, Workspace, candidate_shapes};
 
 use super::Owner;
-use super::sets::State;
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
@@ -33,7 +32,7 @@ enum Depth {
 #[derive(Default)]
 struct SlotSearches {
     waiting: BTreeSet<(Depth, u32)>,
-    /// When the slot's failed tries will have been paid off.
+    /// When the slot's tries will have been paid off.
     paid_at: Duration,
     /// Leaders mostly repeat themselves.
     last_found: Option<Shape>,
@@ -48,9 +47,10 @@ pub(super) struct SearchQueue {
 }
 
 impl SearchQueue {
-    pub fn next_deadline(&self) -> Option<Duration> {
-        let (slot_paid_at, _) = self.busy.first()?;
-        Some(slot_paid_at.saturating_sub(SLOT_BURST).max(self.paid_at.saturating_sub(NODE_BURST)))
+    /// When the next turn is, and whose, among the slots that `may_go`.
+    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<(Duration, u64)> {
+        let &(paid_at, slot) = self.busy.iter().find(|&&(_, slot)| may_go(slot))?;
+        Some((paid_at.saturating_sub(SLOT_BURST).max(self.paid_at.saturating_sub(NODE_BURST)), slot))
     }
 
     pub fn forget_slot(&mut self, slot: u64) {
@@ -63,15 +63,10 @@ impl SearchQueue {
         self.update(key.slot, |searches| searches.waiting.insert((depth, key.index)));
     }
 
-    fn pop_due(&mut self, now: Duration) -> Option<(SetKey, Depth)> {
-        self.next_deadline().filter(|&due| due <= now)?;
-        let &(_, slot) = self.busy.first()?;
-        let (depth, index) = self.update(slot, |searches| searches.waiting.pop_first())?;
-        Some((SetKey { slot, index }, depth))
-    }
-
-    fn charge(&mut self, slot: u64, leaves: u32, now: Duration) {
-        self.paid_at = self.paid_at.max(now) + NODE_TIME_PER_LEAF * leaves;
+    /// The try that succeeds costs only its slot, so that others' failures can't slow a run of them.
+    fn charge(&mut self, slot: u64, search: &Search, now: Duration) {
+        self.paid_at = self.paid_at.max(now) + NODE_TIME_PER_LEAF * search.leaves;
+        let leaves = search.cost();
         self.update(slot, |it| it.paid_at = it.paid_at.max(now) + SLOT_TIME_PER_LEAF * leaves);
     }
 
@@ -103,8 +98,11 @@ impl Owner {
 
     /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
     pub(crate) fn next_search(&mut self, now: Duration) -> Option<Search> {
-        while self.may_report() {
-            let (key, depth) = self.searches.pop_due(now)?;
+        loop {
+            let next = self.searches.next(|it| self.reports.has_room_after(it, self.coming_bytes));
+            let (_, slot) = next.filter(|&(due, _)| due <= now)?;
+            let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
+            let key = SetKey { slot, index };
             // A set that has grown since will come back when it goes quiet again.
             let Some(set) = self.sets.incomplete(key).filter(|set| !set.timer_armed) else {
                 continue;
@@ -120,7 +118,6 @@ impl Owner {
             let (set, hint) = (set.partial.clone(), set.parity_hint);
             return Some(Search { set, hint, untried, tries, failed: 0, leaves: 0, found: None });
         }
-        None
     }
 
     /// Takes what came of a search, which used `workspace`.
@@ -133,9 +130,7 @@ impl Owner {
         let key = search.set.key();
         self.counters.failed_shape_tries += search.failed;
         let Some(set) = self.sets.incomplete(key) else { return };
-        if search.leaves > 0 {
-            self.searches.charge(key.slot, search.leaves, now);
-        }
+        self.searches.charge(key.slot, &search, now);
         if let Some(whole) = search.found {
             let (index, coding) = (whole.end(), whole.coding());
             self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
@@ -143,7 +138,7 @@ impl Owner {
             if coding.parity_end() != index && !whole.ends_block() {
                 self.hint_parity(SetKey { index, ..key }, coding.parity_end());
             }
-            let set = self.sets.take(key, State::Recovering).expect("it is incomplete");
+            let set = self.take_to_recover(key);
             self.finish_recovery(&set, Ok(whole), workspace);
         } else if !search.untried.is_empty()
             && Arc::ptr_eq(&set.partial, &search.set)
@@ -177,14 +172,18 @@ impl Search {
             match self.set.try_coding(coding, workspace) {
                 Ok(whole) => {
                     self.found = Some(whole);
-                    return self.leaves + u32::from(coding.shape.m);
+                    break;
                 }
                 // Coding the parity costs about as much again as hashing the data did.
                 Err(leaves) => self.leaves += leaves + u32::from(coding.shape.k) / 4 + 1,
             }
             self.failed += 1;
         }
-        self.leaves + 1
+        self.cost()
+    }
+
+    fn cost(&self) -> u32 {
+        self.leaves + self.found.as_ref().map_or(1, |whole| whole.coding().shape.total() as u32)
     }
 }
 

@@ -25,6 +25,11 @@ const BURST_AT_TIP: Duration = Duration::from_millis(40);
 /// The backlog is looked at again when this much more may be released.
 const LEAST_RELEASE: Duration = Duration::from_millis(1);
 
+fn turn_due(paid_until: Option<Duration>, slot: u64, tip: u64) -> Duration {
+    let burst = if is_at_tip(slot, tip) { BURST_AT_TIP } else { BURST };
+    paid_until.unwrap_or_default().saturating_sub(burst)
+}
+
 impl Sequencer {
     /// Limits the backlog's rate from now on. A replay has no use for that.
     pub fn pace_backlog(&mut self) {
@@ -35,12 +40,11 @@ impl Sequencer {
     pub fn prepare_commit(&mut self, now: Now, store: &mut dyn Store) {
         self.settle(now, store);
         for _ in 0..TURNS_PER_COMMIT {
-            let Some((slot, ())) = self.backlog.pop() else { break };
-            if self.turn_due(slot) > now.monotonic {
-                self.backlog.push(slot, EVENTS_PER_TURN * EVENT_BYTES, ());
-                continue;
-            }
-            let cost = self.deliver(slot, EVENTS_PER_TURN, &mut Turn { now, store });
+            let (paid_until, tip) = (self.backlog_paid_until, self.backlog.tip());
+            let is_due = |slot| turn_due(paid_until, slot, tip) <= now.monotonic;
+            let Some((slot, ())) = self.backlog.pop_if(is_due) else { break };
+            let may_go = |released, _| released < EVENTS_PER_TURN;
+            let cost = self.deliver(slot, may_go, &mut Turn { now, store });
             if let Some(paid_until) = &mut self.backlog_paid_until {
                 let time = Duration::from_micros((cost / BACKLOG_BYTES_PER_US) as u64);
                 *paid_until = now.monotonic.max(*paid_until) + time;
@@ -55,18 +59,19 @@ impl Sequencer {
 
     /// The monotonic time from which it has.
     pub fn backlog_due(&self) -> Option<Duration> {
-        let due = self.backlog.slots().map(|slot| self.turn_due(slot)).min()?;
+        let (paid_until, tip) = (self.backlog_paid_until, self.backlog.tip());
+        let due = self.backlog.slots().map(|slot| turn_due(paid_until, slot, tip)).min()?;
         Some(if due.is_zero() { due } else { due + LEAST_RELEASE })
     }
 
-    fn turn_due(&self, slot: u64) -> Duration {
-        let burst = if is_at_tip(slot, self.backlog.tip()) { BURST_AT_TIP } else { BURST };
-        self.backlog_paid_until.unwrap_or_default().saturating_sub(burst)
-    }
-
-    /// Releases up to `most` events, unless the slot is waiting for its turn, and returns their cost.
-    /// Nothing of the slot may be unsettled.
-    pub(super) fn deliver(&mut self, slot: u64, most: usize, turn: &mut Turn<'_>) -> usize {
+    /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot
+    /// is waiting for its turn. Returns their cost. Nothing of the slot may be unsettled.
+    pub(super) fn deliver(
+        &mut self,
+        slot: u64,
+        may_go: impl Fn(usize, u32) -> bool,
+        turn: &mut Turn<'_>,
+    ) -> usize {
         let mut cost = 0;
         if self.backlog.cost_of(slot) > 0 {
             return cost;
@@ -74,7 +79,7 @@ impl Sequencer {
         for released in 0.. {
             let next = self.slots.get(&slot).and_then(|state| state.next_event(turn.store));
             match next {
-                Some(Event::Range { .. }) if released == most => {
+                Some(Event::Range { start, .. }) if !may_go(released, start) => {
                     self.backlog.push(slot, cost.max(1), ());
                     break;
                 }

@@ -134,7 +134,8 @@ impl Sequencer {
         keys.dedup();
         self.check_against_others(&keys, turn);
         for of_slot in keys.chunk_by(|a, b| a.slot == b.slot) {
-            self.deliver(of_slot[0].slot, of_slot.len(), turn);
+            let is_new = |_, start| of_slot.binary_search_by_key(&start, |key| key.index).is_ok();
+            self.deliver(of_slot[0].slot, is_new, turn);
         }
         keys.clear();
         self.unsettled = keys;

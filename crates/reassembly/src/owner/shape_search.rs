@@ -2,7 +2,7 @@
 //!
 //! A withheld tail looks the same as a whole set, so failed tries are paid for from the slot's
 //! budget and the node's. An empty budget puts tries off and never cancels them. The slot that has
-//! cost least goes first, and within it fresh sets go before long searches.
+//! failed least goes first, and within it fresh sets go before long searches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,7 +32,7 @@ enum Depth {
 #[derive(Default)]
 struct SlotSearches {
     waiting: BTreeSet<(Depth, u32)>,
-    /// When the slot's tries will have been paid off.
+    /// When the slot's failed tries will have been paid off.
     paid_at: Duration,
     /// Leaders mostly repeat themselves.
     last_found: Option<Shape>,
@@ -63,10 +63,8 @@ impl SearchQueue {
         self.update(key.slot, |searches| searches.waiting.insert((depth, key.index)));
     }
 
-    /// The try that succeeds costs only its slot, so that others' failures can't slow a run of them.
-    fn charge(&mut self, slot: u64, search: &Search, now: Duration) {
-        self.paid_at = self.paid_at.max(now) + NODE_TIME_PER_LEAF * search.leaves;
-        let leaves = search.cost();
+    fn charge(&mut self, slot: u64, leaves: u32, now: Duration) {
+        self.paid_at = self.paid_at.max(now) + NODE_TIME_PER_LEAF * leaves;
         self.update(slot, |it| it.paid_at = it.paid_at.max(now) + SLOT_TIME_PER_LEAF * leaves);
     }
 
@@ -130,7 +128,9 @@ impl Owner {
         let key = search.set.key();
         self.counters.failed_shape_tries += search.failed;
         let Some(set) = self.sets.incomplete(key) else { return };
-        self.searches.charge(key.slot, &search, now);
+        if search.leaves > 0 {
+            self.searches.charge(key.slot, search.leaves, now);
+        }
         if let Some(whole) = search.found {
             let (index, coding) = (whole.end(), whole.coding());
             self.searches.update(key.slot, |searches| searches.last_found = Some(coding.shape));
@@ -179,10 +179,6 @@ impl Search {
             }
             self.failed += 1;
         }
-        self.cost()
-    }
-
-    fn cost(&self) -> u32 {
         self.leaves + self.found.as_ref().map_or(1, |whole| whole.coding().shape.total() as u32)
     }
 }

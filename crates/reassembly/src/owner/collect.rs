@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey,
-    WholeSet, Workspace,
+    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, WholeSet,
+    Workspace,
 };
 
 use super::sets::{Incomplete, State};

@@ -161,7 +161,8 @@ impl Owner {
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.quiet_timers.front().map(|&(due, _)| due);
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
-        let at_once = self.recoverable.slots().find(|&it| self.has_room(it)).map(|_| Duration::ZERO);
+        let at_once =
+            self.recoverable.slots().find(|&it| self.has_room(it)).map(|_| Duration::ZERO);
         [quiet, searches, at_once].into_iter().flatten().min()
     }
 

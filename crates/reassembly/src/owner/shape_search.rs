@@ -50,7 +50,8 @@ impl SearchQueue {
     /// When the next turn is, and whose, among the slots that `may_go`.
     pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<(Duration, u64)> {
         let &(paid_at, slot) = self.busy.iter().find(|&&(_, slot)| may_go(slot))?;
-        Some((paid_at.saturating_sub(SLOT_BURST).max(self.paid_at.saturating_sub(NODE_BURST)), slot))
+        let slots_turn = paid_at.saturating_sub(SLOT_BURST);
+        Some((slots_turn.max(self.paid_at.saturating_sub(NODE_BURST)), slot))
     }
 
     pub fn forget_slot(&mut self, slot: u64) {

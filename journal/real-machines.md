@@ -1,6 +1,6 @@
 # What real machines showed
 
-The figures and the method are in docs/fleet.md. The order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
+The figures and the method are in docs/fleet.md. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
 machines, the peak test, and 2,500 nodes again on 3-core machines.
 
 ## A leader with a slow clock lost its blocks without a word
@@ -63,3 +63,27 @@ Not tried: a machine for each node, and moving the checkers' own syncs off the d
 
 It had every fault but one: a machine replaced at a new address, with each peer reloading its list at its own time. That is now
 `Fault::Replace`. 600 seeds passed with it, with 320 reloads among them.
+
+## Rehearsing version 0.3.0
+
+50 nodes, 3 of them hostile, ran on 20 one-core machines in three sites, with 2% loss, 120 kB blocks, every lie and scaled floods. The faults were those of the
+large run. The code had passed the outside scenarios, and all but one of 6,000 simulated seeds. The first rehearsal, on 7361253, failed in three ways.
+
+| What happened | Cause | Second rehearsal, on a4d26e3 |
+| --- | --- | --- |
+| 50 s after a 90 s cut healed, 10 of the cut site's 13 nodes still lacked all 130 blocks of the other side, and said nothing | They hung up on recalled peers before those could answer | All had every block in 4 to 8 s |
+| Nodes on the large side abandoned up to 14 blocks each as `expired` during the cut | They held a few fragments of a block that was whole only on the other side. A node that had heard nothing of it fetched it later | None; such a slot now waits for its leader |
+| After 90 s off, 9 nodes took 11 to 33 s to catch up, against a target of 30 | Four lossy TCP connections | 15 to 45 s, on machines with 10 to 13% of their time stolen, against 7 to 9% before. **Not shown to be fixed** |
+
+On one machine, an 80 s partition with 2% loss had lost no block. It has no round-trip time, and the chain ran on after the heal. In the rehearsal the heal came
+after the last slot by accident, since the faults were scheduled late. The second one kept that. Most of the few fragments came from the hostile senders, which know the seed and so replay
+blocks from across a cut. The first such block, though, was in flight when the cut began, so this can happen with no attacker.
+
+The second rehearsal had all 30,859 blocks on all nodes. Two nodes failed to report a `parent_root` conflict, in a slot that they had fetched from outside the window just before its parent.
+
+Latency again followed the machine. In the second rehearsal's 40 calm seconds, 19 of 45 nodes missed 50 ms. The worst ten were on machines that were 73% busy with 14 to 25% stolen, and their
+syncs alone had a p99 of 35 to 53 ms. A node took under 0.1 cores, so 120 kB blocks are too large for these machines because of their tunnels.
+
+On five 8-core machines, 14 MB blocks kept up and 20 MB blocks did not. At 12 MB, eight power cuts, four of them of a node with two thirds of the stake, lost nothing, and nodes caught up within 2.8 s.
+The undisturbed node's p99 was 5 ms. **Slow seconds with no fault in force came again:** from second 96 on, the worst p99 was mostly 20 to 37 ms, after 5 to 15. This time each machine's stolen time was recorded. On the machine with the worst p99 it
+rose from 3 to 7% to 15 to 17% in the same stretch, and the other four had 0.1% or less. That suggests the cause of the nine slow seconds above, but can't prove it.

@@ -161,11 +161,11 @@ fn a_parent_that_was_seen_only_before_a_crash_is_missed() {
         Rig::with(Setup { window: Window::around(1_000), log_bytes: 1 << 20, ..Setup::default() });
     lead(&mut rig, 1_000..1_001);
     rig.send(&child(&rig, 1_001, 1_000).data()[..1]);
-    // Enough for the link to be in a checkpoint, and for the slots that show it to be closed.
-    lead(&mut rig, 1_002..1_012);
+    lead(&mut rig, 1_002..1_003);
+    // The child is closed for room, so after a few segments only a checkpoint has its link.
+    rig.move_window(Window { held_below: 1_003, held_above: 1_003, ..Window::around(1_003) });
+    lead(&mut rig, 1_003..1_024);
     assert!(rig.pipeline.books.log().reader().segments().end > 1);
-    rig.move_window(Window { expire_below: 0, gap_below: 0, ..Window::around(1_400) });
-    lead(&mut rig, 1_012..1_024);
     rig.crash_and_start();
     rig.move_window(Window::around(1_400));
     assert_eq!(gaps(&rig), [(1_001, 1_002)]);

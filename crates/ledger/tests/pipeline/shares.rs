@@ -49,7 +49,7 @@ fn a_flood_of_incomplete_sets_does_not_push_out_one_that_is_100_ms_late() {
 fn sets_that_are_dropped_and_sent_again_are_logged_a_bounded_number_of_times() {
     let mut rig = rig_with(|limits| limits.incomplete_bytes = 2 << 20);
     let flood = first_parity(&block(20, &[SMALL; 1_000]));
-    for part in flood.chunks(250).cycle().take(160) {
+    for part in flood.chunks(250).cycle().take(400) {
         rig.feed(part, Load::Normal);
         rig.pass(Duration::from_millis(200));
     }

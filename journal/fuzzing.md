@@ -22,3 +22,6 @@ the corpus of the one before. None failed.
 
 `core` checks that what is reported is true, not that all that is true is reported. An earlier one-minute run passed on code that
 could miss a conflict within one batch.
+
+For 0.3.0, `core` also lets slots expire and checks that gaps are final, and `repair` gives a member's repair and its server whatever peers can say. Each of the seven targets ran for
+150 s from an empty corpus, on a busy machine, and none failed: 262,000 runs of `core` and 244,000 of `repair`.

@@ -75,3 +75,15 @@ The last two are still thin. If one is missed, try it on more seeds before looki
 "Relayed again at recovery" passed both tests that are named for relaying once, `a_standalone_node_forwards_each_authentic_or_recovered_fragment_once`
 and `the_one_missing_fragment_counts_after_any_flood_and_each_is_relayed_once`. It shows only in a set that holds more than k
 positions when it is recovered.
+
+## After the redesign
+
+Of 49 faults, the first run caught 44, in 44 core-minutes. All five misses were weak tests:
+
+| Fault | Why it was missed |
+| --- | --- |
+| an open slot is trimmed without being abandoned | The test restarted first, and a start now closes trimmed slots. |
+| a false offer is asked for without end | No quick seed lasts for five tries any more. It has a test of its own. |
+| sets are reopened without end | The test sent too few packets to reach the bound. |
+| a link outlives its unlogged slot | The restart replayed the child's block, which named the parent afresh. |
+| overlapping sets are relayed without bound | Its unit test failed, but one of the search's attacks that was also named for it stayed within the bound. |

@@ -8,11 +8,11 @@ hour. The simulator reaches about fifteen runs a second on each core, with some 
 
 ## Decisions
 
-**Production code only.** It drives the real owners, sequencer, log, subscriptions, relay routes, repairer and server.
-Only the disk, the clock and the wires are fakes. Threads, sockets, TLS and the node's queues are therefore outside it, and are
+**Production code only.** It drives the real workers, owner, sequencer, log, subscriptions, relay routes, repairer and server.
+Only the disk, the clock and the wires are fakes. Threads, sockets, TLS and the relay's queues are therefore outside it, and are
 left to the node's tests, the testnet and the audit.
 
-**Each run has only some kinds of fault.** With all seventeen on, a wipe soon erases whatever a rare fault had set up.
+**Each run has only some kinds of fault.** With all twenty on, a wipe soon erases whatever a rare fault had set up.
 
 **The log is checked apart from the consumers.** A cursor filters out repeats, so a log that delivered a set twice would
 look right to every consumer.
@@ -110,7 +110,40 @@ On the core, stream and repair of 0.2.0 (at 08eabf0, with `KEELWAY_SIM_GAPS=1`, 
 | an outage not filled from peers | 46 | 64, 105 |
 | a slot delivered or abandoned after its gap | 36 | 4, 259 |
 
-**The repair tests run on the same nodes.** They had a model in which a fragment was only a set's name. That made a 3 GB catch-up cheap, and the real one can afford 240 MB. A first
+The redesign first failed 617 of 2,000 seeds, nearly all for the consumer's own gaps, which had not landed yet. After that, batches of 3,000 to 30,000 found these:
+
+| Fault in the product | How often | Mend |
+| --- | --- | --- |
+| A block's abandoned ancestors had been closed, and their links with them, so a short hole below passed for skipped. | 11 of 6,000 | The parent of each unsound slot is kept. |
+| A consumer had a block whose parent was missing. Its log was wiped, and the new one never saw that block. | 4 of 6,000 | The cursor names such parents itself. |
+| A peer that withheld an old slot was asked again at each survey. | 2 of 6,000 | An empty answer uses up a try. |
+| A checkpoint kept a link that was known only from unlogged fragments. After a crash the slot passed for skipped. | 2 of 12,000 | A link counts only while its slot is accounted for. |
+| A cursor looked for a lost block's parent only in the slot just below. A first mend took the highest hole, and failed when that was another fork's block still on its way. | 2 of 12,000, then 1 of 30,000 | All holes within 32 slots are suspect. |
+| After a partition, distant peers were dropped for the next candidate before they could answer, and the search never ended. | 1 of 12,000 | Each gets 2 s. |
+| The owner kept for good a set that it opened just before its slot became a gap. | 1 of 30,000 | The sequencer closes the slot again. |
+
+| False assumption in the simulator | Mend |
+| --- | --- |
+| A block that a peer holds at the end was there to be had. A replay can bring it after the node has searched. | It is owed if a peer had it within half a window. |
+| A node that was down from the first slot has had an outage. It is new. | Blocks are owed from its first logged set on. |
+| The chain may stop with any leader. One leader's word moves no gap, by design. | The last two blocks have different leaders. |
+| Two windows are enough to give up. A node waits 60 s for a slot's leader. | The verdict waits up to 180 s more, while anything is open. |
+| A gap never names the current slot. A tiny log can end it and trim it before the consumer reads. | It may name slots that the log has ended. |
+| A peer's first offer binds for good. One at the window's tail can lapse. | It lapses when the peer is called again, or answers that it is gone. |
+
+One case is not simulated, because no rule can get it right: two versions of a block that name different parents. Below such a slot, a node takes a hole of up to 12 slots for skipped.
+Calling it a gap would let any liar turn skipped slots into gaps.
+
+## The node's own loops
+
+The simulator had a driver of its own, which applied every report at once, ticked 16 times a slot and never let a queue fill. It now calls the step functions of the node's threads,
+with one to five workers in a seeded order. A slow disk is a ledger that gets no step. In 1,000 seeds that gave 197 `overload` events, and no new failure.
+
+The first version of the new window had the expiry check read the node's own tip, which made it agree with any tip. It is again worked out from the clock, the host and the true chain.
+
+## Repair tests
+
+The repair tests run on the same nodes. They had a model in which a fragment was only a set's name. That made a 3 GB catch-up cheap, and the real one can afford 240 MB. A first
 port with three peers and steps of 25 ms missed the old rate of 150 MB/s (160 MB in 1.2 s): the allowance is for each peer, and each step adds to the round trip. With four peers and
 5 ms steps, 80 MB take 465 ms at 70 ms one way.
 

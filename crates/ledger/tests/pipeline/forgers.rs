@@ -140,3 +140,42 @@ fn forgeries_ahead_of_a_set_in_its_batch_neither_starve_it_nor_hide_its_lie() {
         }
     }
 }
+
+/// Each set's 58 positions come evenly over `spread` packets of `hostile`.
+fn spread_among(sets: &[Set], spread: usize, hostile: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut timed: Vec<_> = hostile.iter().enumerate().collect();
+    for (number, set) in sets.iter().enumerate() {
+        let mut fragments: Vec<_> = set.fragments.iter().collect();
+        fragments.shuffle(&mut rng(number as u64));
+        let time = |at| 10_000 + number * 150 + at * spread / 58;
+        timed.extend(fragments.into_iter().take(58).enumerate().map(|(at, one)| (time(at), one)));
+    }
+    timed.sort_by_key(|(time, _)| *time);
+    timed.into_iter().map(|(_, packet)| packet.clone()).collect()
+}
+
+/// At 500,000 forgeries a second, each set takes 160 ms to arrive from its relays.
+#[test]
+fn sets_that_come_from_far_apart_outlast_forged_groups_of_any_size() {
+    let sets = block(9, &[EVEN; 20]);
+    let lost = [1, 2, 4, 8, 12, 32].map(|siblings| {
+        let mut rig = Rig::new();
+        let packets = spread_among(&sets, 80_000, &bogus_groups(100_000, siblings, 1));
+        rig.feed(&packets, Load::Saturated);
+        20 - rig.pipeline.counters().recoveries
+    });
+    assert_eq!(lost, [0; 6]);
+}
+
+/// Each copy of a rival version takes a signature check, and passes it.
+#[test]
+fn replays_of_rival_versions_go_no_further_ahead_than_forgeries() {
+    let (sets, kept, mut rig) = (block(9, &[EVEN; 20]), block(20, &[SMALL; 30]), Rig::new());
+    rig.send(&everything(&kept));
+    let rivals = block_on(20, &[SMALL; 30], [0; 32], 1);
+    rig.send(&everything(&rivals));
+    let copies = rivals.iter().map(|set| set.fragments[0].clone()).cycle();
+    let mixed = bogus(40_000, false).into_iter().zip(copies).flat_map(<[_; 2]>::from);
+    rig.feed(&spread_among(&sets, 1_000, &mixed.collect::<Vec<_>>()), Load::Saturated);
+    rig.assert_delivered(&sets);
+}

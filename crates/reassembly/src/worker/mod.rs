@@ -257,24 +257,24 @@ impl Worker {
     ) -> usize {
         let mut verdicts = Vec::with_capacity(checks.len());
         authenticate(checks, &mut self.verifier, &mut verdicts);
-        let (mut owner, mut passed) = (None, Vec::<&Rooted>::new());
+        let (mut owner, mut passed) = (None, 0);
+        let mut accepted = Vec::<&Rooted>::new();
         for ((verdict, receipt), (rooted, _)) in verdicts.into_iter().zip(receipts).zip(checks) {
             let Some(authentic) = verdict else {
                 self.counters[Outcome::BadSignature] += 1;
                 continue;
             };
             let owner = owner.get_or_insert_with(|| self.shared.owner());
-            self.counters[owner.take_authentic(authentic, *receipt, now)] += 1;
-            passed.push(rooted);
+            let outcome = owner.take_authentic(authentic, *receipt, now);
+            self.counters[outcome] += 1;
+            passed += 1;
+            // Anyone can replay a rival version, which passes each time.
+            accepted.extend((outcome == Outcome::Accepted).then_some(rooted));
         }
         drop(owner);
-        if !passed.is_empty() {
-            let mut queue = self.shared.queue();
-            passed
-                .chunk_by(|a, b| a.root() == b.root())
-                .for_each(|same| queue.note_passed(same[0]));
-        }
-        passed.len()
+        accepted.dedup_by_key(|rooted| *rooted.root());
+        accepted.into_iter().for_each(|rooted| self.shared.queue().note_passed(rooted));
+        passed
     }
 
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.

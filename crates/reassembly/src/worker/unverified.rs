@@ -3,9 +3,11 @@
 //! Packets with the same set, root and signature form a *group*, which one check settles. Groups
 //! with the most positions are checked first, and the oldest group goes when the queue is full. So a
 //! forger who wants to get ahead of an honest set must spend as many packets on each check as the
-//! set does. Repeats and sender addresses count for nothing.
+//! set does. A group that was turned away keeps its count, since a set's relays can be far apart.
+//! Repeats and sender addresses count for nothing.
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
@@ -15,10 +17,12 @@ use smallvec::SmallVec;
 
 use super::Receipt;
 
-/// At 700,000 forgeries a second a packet stays for 11 ms, longer than its set takes to arrive.
+/// At 700,000 forgeries a second a packet stays for 11 ms.
 pub(super) const MOST_PACKETS: usize = 8192;
 /// The most memory that the queue takes: each packet may be a group, with its index entries.
-pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (RootedBuf::BYTES + size_of::<Group>() + 128);
+pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (RootedBuf::BYTES + size_of::<Group>() + 176);
+/// What a table of 8,192 places holds without growing.
+const MOST_SHOWN: usize = 7168;
 /// For late siblings of a packet that has passed its check.
 const TOP_RANK: u32 = u32::MAX;
 
@@ -47,6 +51,8 @@ pub(super) struct Unverified {
     packets: usize,
     /// The ids that passed their check last.
     passed: [u64; 32],
+    /// The positions of ranked groups that were turned away, each at a place that its id picks.
+    shown: HashMap<usize, (u64, Positions)>,
 }
 
 impl Unverified {
@@ -58,7 +64,11 @@ impl Unverified {
     pub fn push_all(&mut self, packets: Vec<Waiting>) -> Vec<Group> {
         let mut turned_away = Vec::new();
         while self.packets.max(self.groups.len()) + packets.len() > MOST_PACKETS {
-            turned_away.push(self.remove(self.first));
+            let oldest = self.remove(self.first);
+            if oldest.rank > 0 {
+                self.shown.insert(oldest.id as usize % MOST_SHOWN, (oldest.id, oldest.positions));
+            }
+            turned_away.push(oldest);
         }
         packets.into_iter().for_each(|packet| self.push(packet));
         turned_away
@@ -68,7 +78,11 @@ impl Unverified {
         let (id, position) =
             (self.id_of(packet.0.fragment(), packet.0.root()), packet.0.fragment().position());
         let number = *self.numbers.entry(id).or_insert_with(|| {
-            self.groups.push_back(Group { id, ..Group::default() });
+            let positions = match self.shown.entry(id as usize % MOST_SHOWN) {
+                Entry::Occupied(shown) if shown.get().0 == id => shown.remove().1,
+                _ => Positions::default(),
+            };
+            self.groups.push_back(Group { id, positions, ..Group::default() });
             self.first + self.groups.len() - 1
         });
         let group = &mut self.groups[number - self.first];

@@ -72,8 +72,6 @@ pub fn start(disk: &SimDisk, log_bytes: u64) -> Result<Pipeline, LedgerError> {
         chain_version: CHAIN,
         schedule: SCHEDULE.clone(),
         window: Window::EVERYTHING,
-        owners: 2,
-        seed: 1,
         memory,
         verifier: Verifier::new(0),
         relay: Some(Arc::new(|_, _| true)),

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
-use keelway_reassembly::{
-    Command, Event, MemoryLimits, Now, Record, Report, Sequencer, Store, Window,
-};
+use keelway_reassembly::{Event, MemoryLimits, Now, Record, Sequencer, Store, Window};
 
 use crate::step::Pace;
 use crate::{Checkpoint, Mark, decode_record};
@@ -82,7 +80,7 @@ pub struct Ledger {
 
 impl Ledger {
     /// Opens a log, new or old, and appends this run's mark, and `restart` if the last run did not
-    /// stop cleanly. Give the owner [`Ledger::take_commands`] before any packet, and
+    /// stop cleanly. Give the owner its [commands](crate::Books::exchange) before any packet, and
     /// [`Ledger::commit`] before serving any consumer.
     pub fn open(
         disk: Arc<dyn Disk>,
@@ -115,11 +113,6 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Takes one report from the owner.
-    pub fn apply(&mut self, report: Report, now: Now) {
-        self.sequencer.apply(report, now, &mut self.journal);
-    }
-
     /// Closes what has left the window. Call it about once a slot.
     pub fn tick(&mut self, window: Window, now: Now) {
         self.sequencer.tick(window, now, &mut self.journal);
@@ -139,11 +132,6 @@ impl Ledger {
     /// Marks a clean stop, after the owner's last reports. Commit, and then do nothing more.
     pub fn stop(&mut self) {
         self.journal.append(Record::Stopped, Bytes::new());
-    }
-
-    /// What the owner must be told, in order.
-    pub fn take_commands(&mut self) -> Vec<Command> {
-        self.sequencer.take_commands()
     }
 
     /// Whether anything waits for a commit. After a commit too, while deliveries are taking turns.

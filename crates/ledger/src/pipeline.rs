@@ -37,8 +37,8 @@ impl Store for Discard {
 }
 
 impl Books for Unlogged {
-    fn apply(&mut self, report: Report, now: Now) {
-        self.0.apply(report, now, &mut Discard);
+    fn apply(&mut self, batch: Vec<Report>, now: Now) {
+        self.0.apply(batch, now, &mut Discard);
         while self.0.has_backlog() {
             self.0.prepare_commit(now, &mut Discard);
         }
@@ -58,10 +58,6 @@ pub struct PipelineSettings {
     pub schedule: Arc<Schedule>,
     /// The window at the start.
     pub window: Window,
-    /// Unused.
-    pub owners: usize,
-    /// Unused.
-    pub seed: u64,
     /// The same limits as the sequencer has.
     pub memory: MemoryLimits,
     /// Checks signatures.
@@ -124,11 +120,6 @@ impl<B: Books> Pipeline<B> {
         true
     }
 
-    /// Moves the worker's window.
-    pub fn set_window(&mut self, window: Window) {
-        self.worker.window = window;
-    }
-
     /// Drops every incomplete set, for a clean stop.
     pub fn shut_down(&mut self, now: Now) {
         self.pass_commands();
@@ -152,7 +143,7 @@ impl<B: Books> Pipeline<B> {
     }
 
     /// Tells the owner what the books have to say. Only a tick of the books makes this necessary.
-    pub fn pass_commands(&mut self) {
+    fn pass_commands(&mut self) {
         self.books.exchange(&self.shared, Now::default(), |_, _| false);
     }
 }

@@ -19,8 +19,8 @@ const BYTES_PER_LOCK: usize = 64 << 10;
 
 /// What takes the owner's reports: a [`Ledger`], or [`Unlogged`](crate::Unlogged).
 pub trait Books {
-    /// Takes one report.
-    fn apply(&mut self, report: Report, now: Now);
+    /// Takes the reports of one batch.
+    fn apply(&mut self, batch: Vec<Report>, now: Now);
 
     /// What the owner must be told.
     fn take_commands(&mut self) -> Vec<Command>;
@@ -39,10 +39,9 @@ pub trait Books {
             let batches = owner.take_reports(BYTES_PER_LOCK);
             is_drained = owner.report_bytes() == 0;
             drop(owner);
-            let ended = |batch: Vec<_>| batch.into_iter().chain([Report::EndOfBatch]);
-            for report in batches.into_iter().flat_map(ended) {
-                bytes += report.bytes();
-                self.apply(report, now);
+            for batch in batches {
+                bytes += batch.iter().map(Report::bytes).sum::<usize>();
+                self.apply(batch, now);
             }
         }
         let commands = self.take_commands();
@@ -55,12 +54,12 @@ pub trait Books {
 }
 
 impl Books for Ledger {
-    fn apply(&mut self, report: Report, now: Now) {
-        self.apply(report, now);
+    fn apply(&mut self, batch: Vec<Report>, now: Now) {
+        self.sequencer.apply(batch, now, &mut self.journal);
     }
 
     fn take_commands(&mut self) -> Vec<Command> {
-        self.take_commands()
+        self.sequencer.take_commands()
     }
 }
 

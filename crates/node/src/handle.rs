@@ -7,12 +7,9 @@ use bytes::Bytes;
 use keelway_api::{
     Backend, FetchedBlock, NodeStatus, Refusal, Subscriber, WaitingBlock, WaitingHistory, proto,
 };
-use keelway_fragment::{
-    Fragment, Keypair, PublicKey, Root, Schedule, ScheduleError, Signer, Verifier, authenticate,
-    climb, hash_leaves,
-};
+use keelway_fragment::{Fragment, Keypair, Root, Schedule, ScheduleError, Signer, Verifier};
 use keelway_pool::Queue;
-use keelway_reassembly::{TipSource, Window};
+use keelway_reassembly::{TipSource, Window, authenticate_all};
 
 use crate::cluster::Cluster;
 use crate::core::Core;
@@ -158,7 +155,8 @@ impl NodeHandle {
             ));
         }
         for run in parsed.chunks(CHECKED_AT_ONCE) {
-            if let Some((fragment, leader)) = first_forgery(run, &mut self.verifier.clone()) {
+            if let Err(forged) = authenticate_all(run, &mut self.verifier.clone()) {
+                let (fragment, leader) = run[forged];
                 let (slot, set) = (fragment.slot(), fragment.key().index);
                 return Err(format!(
                     "a fragment of set {set} is not signed by {leader}, the leader of slot {slot}"
@@ -178,19 +176,6 @@ impl NodeHandle {
         let needed = schedule.iter().filter(|&(slot, _)| slot >= first);
         Schedule::from_leaders(needed.map(|(slot, leader)| (slot, *leader)))
     }
-}
-
-/// The first fragment that the key beside it has not signed.
-fn first_forgery<'a>(
-    candidates: &[(Fragment<'a>, PublicKey)],
-    verifier: &mut Verifier,
-) -> Option<(Fragment<'a>, PublicKey)> {
-    let (fragments, keys): (Vec<_>, Vec<_>) = candidates.iter().copied().unzip();
-    let (mut hashed, mut rooted, mut verdicts) = Default::default();
-    hash_leaves(&fragments, &mut hashed);
-    climb(&hashed, &mut rooted);
-    authenticate(&rooted.into_iter().zip(keys).collect::<Vec<_>>(), verifier, &mut verdicts);
-    verdicts.iter().position(Option::is_none).map(|forged| candidates[forged])
 }
 
 /// The handle as the gRPC server sees it.

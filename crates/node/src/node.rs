@@ -13,7 +13,6 @@ use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
 use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
 use keelway_log::{Disk, RealDisk};
-use keelway_peers::relay::Relay;
 use keelway_reassembly::{Owner, Shared, WindowTracker, Worker};
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
@@ -164,7 +163,7 @@ impl Node {
 
     fn start_workers(&mut self, plan: MemoryPlan, alive: Arc<Workers>) -> Result<(), NodeError> {
         let (core, relay) = (self.core.clone(), self.cluster.relay.clone());
-        core.shared.owner().relay_filter = relay.as_ref().map(Relay::filter);
+        core.shared.owner().relay_filter = Some(relay.filter());
         let (verifier, chain) =
             (Verifier::new(plan.signature_table_bytes), core.settings.chain_version);
         let worker = Worker::new(
@@ -185,21 +184,21 @@ impl Node {
                 Ok(thread.run()?)
             })?;
         }
-        self.prepare_tables(verifier)
+        self.prepare_tables(verifier);
+        Ok(())
     }
 
     /// Without the window's tables, the first bogus keys stall the workers for tens of milliseconds.
     /// A node with one worker is meant to be small, and keeps the 8 MiB until traffic calls for them.
-    fn prepare_tables(&mut self, verifier: Verifier) -> Result<(), NodeError> {
+    fn prepare_tables(&mut self, verifier: Verifier) {
         if self.core.further_workers.is_empty() {
-            return Ok(());
+            return;
         }
         let (window, schedule) = (self.core.window(), self.core.schedule());
         keelway_pool::spawn(keelway_pool::Queue::Upkeep, move || {
             let slots = window.first..=window.last;
             slots.filter_map(|slot| schedule.leader(slot)).for_each(|key| verifier.prepare(key));
         });
-        Ok(())
     }
 
     /// A thread whose error or panic stops the node.

@@ -45,7 +45,7 @@ pub struct WorkerThread {
     pub core: Arc<Core>,
     pub index: usize,
     pub worker: Worker,
-    pub relay: Option<Relay>,
+    pub relay: Relay,
 }
 
 /// What a step found, which decides how long the next can wait.
@@ -158,9 +158,7 @@ impl WorkerThread {
                 self.wake_next_if(load > Load::Normal || delay > HELP_AFTER);
             }
         }
-        if let Some(relay) = &self.relay {
-            self.worker.count_probes(relay.inspect(&mut packets, core.settings.chain_version));
-        }
+        self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
         self.worker.step(&packets, now, load);
         self.publish();
 
@@ -199,9 +197,7 @@ impl WorkerThread {
         if self.core.shared.owner().report_bytes() > 0 {
             self.core.ledger_thread.unpark();
         }
-        if let Some(relay) = &self.relay {
-            relay.pass_on(&mut self.worker.relayed);
-        }
+        self.relay.pass_on(&mut self.worker.relayed);
     }
 }
 

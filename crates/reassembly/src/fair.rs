@@ -35,6 +35,13 @@ pub struct FairQueue<T> {
     limit: usize,
 }
 
+/// Without a limit.
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self::new(usize::MAX, 0)
+    }
+}
+
 impl<T> FairQueue<T> {
     /// An empty queue. With a limit of `usize::MAX` it only puts items in a fair order.
     pub fn new(limit: usize, tip: u64) -> Self {

@@ -25,8 +25,6 @@ pub enum Report {
     Recovered { set: WholeSet, repaired: u8, received_unix: Duration },
     /// A set is bad, as `proof` shows.
     Failed { facts: Witnessed, proof: Vec<FragmentBuf> },
-    /// The reports since the last of these came of one batch of packets, and are judged together.
-    EndOfBatch,
     /// An incomplete set was let go.
     Dropped { key: SetKey, held: Positions, reason: DropReason },
 }
@@ -38,7 +36,6 @@ impl Report {
             Self::Claim { facts, .. } | Self::Failed { facts, .. } => facts.claim.key.slot,
             Self::Stalled { key, .. } | Self::Dropped { key, .. } => key.slot,
             Self::Recovered { set, .. } => set.key().slot,
-            Self::EndOfBatch => unreachable!("the ledger adds it to each batch"),
         }
     }
 
@@ -54,7 +51,7 @@ impl Report {
                 Self::Recovered { set, .. } => set.image().len(),
                 // The sequencer still holds its witnesses, and will log them.
                 Self::Dropped { .. } => 2 * FRAGMENT_BYTES,
-                Self::Stalled { .. } | Self::EndOfBatch => 0,
+                Self::Stalled { .. } => 0,
             }
     }
 }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use keelway_fragment::{
-    Fragment, FragmentBuf, Malformed, Schedule, Verifier, authenticate, climb, hash_leaves,
-    shows_bad_set,
+    Authentic, Fragment, FragmentBuf, Malformed, PublicKey, Schedule, Verifier, authenticate,
+    climb, hash_leaves, shows_bad_set,
 };
 
 use crate::{Claim, ConflictKind};
@@ -42,32 +42,37 @@ pub fn verify_proof(
     if proof.len() > MAX_PROOF_FRAGMENTS {
         return Err(ProofError::TooLong(proof.len()));
     }
-    let mut fragments = Vec::new();
-    let mut leaders = Vec::new();
+    let mut candidates = Vec::new();
     for (place, bytes) in proof.iter().enumerate() {
         let fragment = Fragment::parse(bytes.as_ref(), chain_version)
             .map_err(|reason| ProofError::Malformed(place, reason))?;
         let slot = fragment.slot();
-        leaders.push(*schedule.leader(slot).ok_or(ProofError::Unscheduled(slot))?);
-        fragments.push(fragment);
+        candidates.push((fragment, *schedule.leader(slot).ok_or(ProofError::Unscheduled(slot))?));
     }
-    let (mut hashed, mut rooted, mut verdicts) = (Vec::new(), Vec::new(), Vec::new());
-    hash_leaves(&fragments, &mut hashed);
-    climb(&hashed, &mut rooted);
-    let checks: Vec<_> = rooted.into_iter().zip(leaders).collect();
-    authenticate(&checks, &mut Verifier::new(0), &mut verdicts);
-    let authentic = (verdicts.into_iter().enumerate())
-        .map(|(place, verdict)| verdict.ok_or(ProofError::NotAuthentic(place)))
-        .collect::<Result<Vec<_>, _>>()?;
+    let authentic =
+        authenticate_all(&candidates, &mut Verifier::new(0)).map_err(ProofError::NotAuthentic)?;
 
     let shown = if kind == ConflictKind::BadSet {
-        fragments.iter().any(|fragment| fragment.slot() == slot) && shows_bad_set(&authentic)
+        candidates.iter().any(|(it, _)| it.slot() == slot) && shows_bad_set(&authentic)
     } else {
         let claims: Vec<_> =
             authentic.iter().map(|one| Claim::of_fragment(one.fragment(), *one.root())).collect();
         find_pair(kind, slot, &claims).is_some()
     };
     shown.then_some(()).ok_or(ProofError::NotShown(kind, slot))
+}
+
+/// Checks each fragment under the key beside it. Fails with the place of the first forgery.
+pub fn authenticate_all<'a>(
+    candidates: &[(Fragment<'a>, PublicKey)],
+    verifier: &mut Verifier,
+) -> Result<Vec<Authentic<'a>>, usize> {
+    let (fragments, keys): (Vec<_>, Vec<_>) = candidates.iter().copied().unzip();
+    let (mut hashed, mut rooted, mut verdicts) = Default::default();
+    hash_leaves(&fragments, &mut hashed);
+    climb(&hashed, &mut rooted);
+    authenticate(&rooted.into_iter().zip(keys).collect::<Vec<_>>(), verifier, &mut verdicts);
+    verdicts.into_iter().enumerate().map(|(place, verdict)| verdict.ok_or(place)).collect()
 }
 
 /// Two of these authentic fragments that show the conflict, or none.

@@ -60,8 +60,6 @@ impl Run {
             chain_version: CHAIN_VERSION,
             schedule: at.truth.schedule.clone(),
             window,
-            owners: 1,
-            seed: 0,
             memory: scenario.memory,
             verifier: Verifier::new(if scenario.is_measured { KEY_TABLE_BYTES } else { 0 }),
             relay: match &member {

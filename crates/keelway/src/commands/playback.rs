@@ -35,8 +35,6 @@ impl<B: Books> Playback<B> {
             chain_version,
             schedule,
             window: Window::EVERYTHING,
-            owners: 1,
-            seed: rand::random(),
             memory: MEMORY,
             verifier: Verifier::new(MemoryPlan::new(&Settings::default())?.signature_table_bytes),
             relay: None,

@@ -143,7 +143,7 @@ fn nothing_of_a_batch_is_delivered_ahead_of_evidence_in_it() {
     for seed in 0..20 {
         let mut packets = [everything(&sets), beyond.fragments.clone()].concat();
         packets.shuffle(&mut rng(seed));
-        let mut rig = Rig::with(Setup { owners: 1, ..Setup::default() });
+        let mut rig = Rig::new();
         rig.send(&packets);
         assert_eq!(rig.proven_conflicts(), [ConflictKind::PastEnd]);
         assert_eq!(rig.story(9), "cA", "seed {seed}");
@@ -153,7 +153,7 @@ fn nothing_of_a_batch_is_delivered_ahead_of_evidence_in_it() {
 #[test]
 fn the_first_kind_that_a_batch_shows_comes_first() {
     let (one, two) = (block(9, &[SMALL; 2]), block_on(9, &[SMALL; 2], [0; 32], 1));
-    let mut rig = Rig::with(Setup { owners: 1, ..Setup::default() });
+    let mut rig = Rig::new();
     rig.send(&[glimpse(&one[0]), glimpse(&two[0]), glimpse(&two[1])].concat());
     assert_eq!(rig.proven_conflicts()[0], ConflictKind::Equivocation);
 }

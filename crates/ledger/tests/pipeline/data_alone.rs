@@ -37,7 +37,7 @@ fn a_prefix_is_never_taken_for_the_set() {
 
 #[test]
 fn withheld_tails_use_up_only_their_own_slots_budget() {
-    let mut rig = Rig::with(Setup { owners: 1, ..Setup::default() });
+    let mut rig = Rig::new();
     for slot in 10..20 {
         let sets = block(slot, &[Shape { k: 65, m: 63 }; 10]);
         rig.feed(
@@ -62,8 +62,8 @@ fn withheld_tails_use_up_only_their_own_slots_budget() {
 struct Silent(Unlogged);
 
 impl Books for Silent {
-    fn apply(&mut self, report: Report, now: Now) {
-        self.0.apply(report, now);
+    fn apply(&mut self, batch: Vec<Report>, now: Now) {
+        self.0.apply(batch, now);
     }
 
     fn take_commands(&mut self) -> Vec<Command> {
@@ -75,7 +75,7 @@ impl Books for Silent {
 fn a_run_of_sets_whose_parity_follows_on_does_not_wait_for_the_log() {
     let (setup, mut now) = (Setup::default(), Now::default());
     let books = Silent(Unlogged::new(CHAIN, setup.memory));
-    let mut pipeline = Pipeline::new(owner_settings(&setup, 1), books);
+    let mut pipeline = Pipeline::new(owner_settings(&setup), books);
     let sets = block(9, &[Shape { k: 8, m: 3 }; 20]);
     let packets: Vec<_> = (sets.iter().flat_map(Set::data))
         .map(|bytes| Packet { bytes, origin: Origin::Host, received_unix: now.unix })

@@ -91,7 +91,6 @@ pub fn from_network(bytes: &[u8]) -> Packet<'_> {
 
 #[derive(Clone)]
 pub struct Setup {
-    pub owners: usize,
     pub memory: MemoryLimits,
     pub log_bytes: u64,
     pub window: Window,
@@ -101,7 +100,7 @@ pub struct Setup {
 impl Default for Setup {
     fn default() -> Self {
         let (memory, window) = (MemoryLimits::default(), Window::EVERYTHING);
-        Self { owners: 3, memory, log_bytes: 1 << 30, window, relay: None }
+        Self { memory, log_bytes: 1 << 30, window, relay: None }
     }
 }
 
@@ -127,16 +126,14 @@ fn start_on(disk: Arc<dyn Disk>, seed: u64, setup: &Setup, now: Now) -> Pipeline
     let log = Options::new(CHAIN, setup.log_bytes);
     let settings = LedgerSettings { log, memory: setup.memory, mark: seed };
     let ledger = Ledger::open(disk, settings, setup.window, now).unwrap();
-    Pipeline::new(owner_settings(setup, seed), ledger)
+    Pipeline::new(owner_settings(setup), ledger)
 }
 
-pub fn owner_settings(setup: &Setup, seed: u64) -> PipelineSettings {
+pub fn owner_settings(setup: &Setup) -> PipelineSettings {
     PipelineSettings {
         chain_version: CHAIN,
         schedule: Arc::new(schedule()),
         window: setup.window,
-        owners: setup.owners,
-        seed,
         memory: setup.memory,
         verifier: Verifier::new(1 << 20),
         relay: setup.relay.clone(),
@@ -196,7 +193,7 @@ impl Rig {
 
     pub fn move_window(&mut self, window: Window) {
         self.setup.window = window;
-        self.pipeline.set_window(window);
+        self.pipeline.worker.window = window;
         self.pipeline.books.tick(window, self.now);
         self.commit();
     }

@@ -206,7 +206,7 @@ fn withheld_first_sets_release_no_faster_than_a_consumer_reads_and_leave_the_tip
 fn the_largest_slots_take_no_more_of_the_heap_than_their_rows_count_for() {
     let relay = Some(std::sync::Arc::new(|_, _| false) as _);
     let setup = Setup { relay, ..setup(usize::MAX / 2) };
-    let mut pipeline = Pipeline::new(owner_settings(&setup, 1), Unlogged::new(CHAIN, setup.memory));
+    let mut pipeline = Pipeline::new(owner_settings(&setup), Unlogged::new(CHAIN, setup.memory));
     let sets = block(TIP, &[Shape { k: 4, m: 8 }; MAX_SETS_PER_SLOT]);
     let mut now = Now::default();
     let mut fill = |pipeline: &mut Pipeline<Unlogged>, slot, fragments| {

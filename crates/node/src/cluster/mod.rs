@@ -31,8 +31,7 @@ const RELAY_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Cluster {
     core: Arc<Core>,
-    /// `None` if there is nobody to pass fragments to.
-    pub relay: Option<Relay>,
+    pub relay: Relay,
     member: Option<Member>,
     forward_to: Mutex<Vec<SocketAddr>>,
 }
@@ -48,7 +47,7 @@ impl Cluster {
         let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
         let relay = relay::start(&core, counters)?;
         let forward_to = Mutex::new(core.settings.forward_to.clone());
-        let cluster = Arc::new(Self { core, relay: Some(relay), member, forward_to });
+        let cluster = Arc::new(Self { core, relay, member, forward_to });
         cluster.set_routes();
         if let Some(member) = &cluster.member {
             let (cluster, mut placement) = (cluster.clone(), member.directory.placement());
@@ -86,10 +85,7 @@ impl Cluster {
     /// Adds the cluster's part to `status`.
     pub fn status(&self, status: NodeStatus) -> NodeStatus {
         let tip = status.window.unwrap_or_default().tip;
-        let status = NodeStatus {
-            relay: self.relay.as_ref().and_then(|it| relay::status(it, tip)),
-            ..status
-        };
+        let status = NodeStatus { relay: relay::status(&self.relay, tip), ..status };
         let Some(member) = &self.member else { return status };
         NodeStatus {
             identity: member.directory.identity().to_string(),
@@ -101,7 +97,7 @@ impl Cluster {
 
     /// Feeds the host's own fragments to the owners, which verify them and start them down the tree.
     pub async fn submit(&self, fragments: Vec<Bytes>) {
-        let Some(relay) = &self.relay else { return self.core.feed(fragments, Origin::Host).await };
+        let relay = &self.relay;
         for run in fragments.chunks(SUBMIT_RUN) {
             while relay.is_backed_up() {
                 tokio::time::sleep(RELAY_WAIT).await;
@@ -140,6 +136,6 @@ impl Cluster {
             Some(placement) => routes.with_signer(placement.signer),
             None => routes.without_duty(),
         };
-        self.relay.iter().for_each(|relay| relay.set_routes(routes.clone()));
+        self.relay.set_routes(routes);
     }
 }

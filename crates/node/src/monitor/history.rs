@@ -13,7 +13,7 @@ use keelway_reassembly::{
 /// Counts by reason or kind. Every name is there from the start, so that a first count shows as a rise.
 pub type Tally = BTreeMap<&'static str, u64>;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct History {
     pub blocks: u64,
     pub repaired_sets: u64,
@@ -38,17 +38,11 @@ pub struct Commit {
 impl History {
     pub fn new(log_limit_bytes: u64) -> Self {
         Self {
-            blocks: 0,
-            repaired_sets: 0,
-            last_block_slot: None,
-            last_block_unix_ms: None,
             abandoned: zeros(AbandonReason::VARIANTS),
             conflicts: zeros(ConflictKind::VARIANTS),
             drops: zeros(DropReason::VARIANTS),
             log: LogStatus { limit_bytes: log_limit_bytes, ..LogStatus::default() },
-            log_latency: Arc::default(),
-            range_latency: Arc::default(),
-            sync_latency: Arc::default(),
+            ..Self::default()
         }
     }
 

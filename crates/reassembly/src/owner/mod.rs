@@ -56,6 +56,7 @@ pub struct Relayed {
 }
 
 /// Every set of a node. See the [crate] docs.
+#[derive(Default)]
 pub struct Owner {
     /// Totals since the start.
     pub counters: Counters,
@@ -88,24 +89,9 @@ pub struct Owner {
 impl Owner {
     /// An owner that knows no set. Give it the sequencer's first commands before any packet.
     pub fn new(limits: MemoryLimits) -> Self {
-        Self {
-            counters: Counters::default(),
-            closed: SlotSet::default(),
-            sets: Sets::new(limits.incomplete_bytes),
-            relay_filter: None,
-            relayed: Vec::new(),
-            touched: Vec::new(),
-            claims: Vec::new(),
-            verdicts: Vec::new(),
-            reports: FairQueue::new(limits.report_bytes, 0),
-            report_limit: limits.report_bytes,
-            rivals_of_recovering: Vec::new(),
-            recoverable: FairQueue::new(usize::MAX, 0),
-            leaves_earned: 0,
-            coming_bytes: 0,
-            quiet_timers: VecDeque::new(),
-            searches: SearchQueue::default(),
-        }
+        let (sets, reports) =
+            (Sets::new(limits.incomplete_bytes), FairQueue::new(limits.report_bytes, 0));
+        Self { sets, reports, report_limit: limits.report_bytes, ..Self::default() }
     }
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.

@@ -70,6 +70,7 @@ pub struct SequencerCounters {
 }
 
 /// Turns the owners' reports into records. See the [crate] docs.
+#[derive(Default)]
 pub struct Sequencer {
     chain_version: u16,
     limits: MemoryLimits,
@@ -107,23 +108,24 @@ struct Turn<'a> {
 }
 
 impl Sequencer {
-    /// Takes one report from an owner.
-    pub fn apply(&mut self, report: Report, now: Now, store: &mut dyn Store) {
+    /// Takes the reports that came of one batch of packets, and judges them together.
+    pub fn apply(&mut self, batch: Vec<Report>, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
-        match report {
-            Report::Claim { facts, held } => self.take_claim(facts, held, turn),
-            Report::Stalled { key, held } => self.note_progress(key, held),
-            Report::Recovered { set, repaired, received_unix } => {
-                self.take_whole(&set, repaired, received_unix, turn);
-            }
-            Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
-            Report::EndOfBatch => self.settle(now, turn.store),
-            Report::Dropped { key, held, reason } => {
-                self.settle(now, turn.store);
-                self.report_drop(key, held, reason, turn);
-                self.let_go(key, false, turn);
+        for report in batch {
+            match report {
+                Report::Claim { facts, held } => self.take_claim(facts, held, turn),
+                Report::Stalled { key, held } => self.note_progress(key, held),
+                Report::Recovered { set, repaired, received_unix } => {
+                    self.take_whole(&set, repaired, received_unix, turn);
+                }
+                Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
+                Report::Dropped { key, held, reason } => {
+                    self.report_drop(key, held, reason, turn);
+                    self.let_go(key, false, turn);
+                }
             }
         }
+        self.settle(now, store);
     }
 
     /// Checks the sets reported so far against the others, and then delivers. The end of a batch does this.
@@ -290,25 +292,14 @@ impl Sequencer {
         };
         let Witnessed { claim, witnesses } = facts;
         let has_news = slot.claim(key.index) != remnant;
-        match remnant {
-            Some(remnant) if !has_news || !slot.may_log_later_remnant() => {
-                slot.narrow_to(&remnant);
-                self.limit_roots(&claim);
-                if failed {
-                    self.append(
-                        Record::Remnant { claim: claim.bare(), failed },
-                        Bytes::new(),
-                        turn,
-                    );
-                }
-            }
-            _ => {
-                _ = self.append(
-                    Record::Remnant { claim, failed },
-                    encode_fragments(&witnesses),
-                    turn,
-                )
-            }
+        let Some(remnant) = remnant.filter(|_| !has_news || !slot.may_log_later_remnant()) else {
+            self.append(Record::Remnant { claim, failed }, encode_fragments(&witnesses), turn);
+            return;
+        };
+        slot.narrow_to(&remnant);
+        self.limit_roots(&claim);
+        if failed {
+            self.append(Record::Remnant { claim: claim.bare(), failed }, Bytes::new(), turn);
         }
     }
 

@@ -1,17 +1,15 @@
 //! Rebuilding a sequencer from a snapshot and the records around it.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::SetKey;
 use keelway_log::Position;
 
 use super::row::Logged;
 use super::slot::{Ending, Slot};
-use super::{Missed, Sequencer, SequencerCounters, Store, Turn};
+use super::{Missed, Sequencer, Store, Turn};
 use crate::{
-    AbandonReason, Claim, Command, Event, FairQueue, KnownSet, LoggedSet, MemoryLimits, Now,
-    Record, SlotSet, Tag,
+    AbandonReason, Claim, Command, Event, KnownSet, LoggedSet, MemoryLimits, Now, Record, SlotSet,
+    Tag,
 };
 
 /// Counting the rows takes a step for each slot, so it is done once in this many records.
@@ -68,26 +66,9 @@ impl Sequencer {
     /// on with [`Sequencer::replay`] from the snapshot's `replay_from_segment` to the end of
     /// the log, and then [`Sequencer::restore_owners`].
     pub fn new(chain_version: u16, limits: MemoryLimits, snapshot: SequencerSnapshot) -> Self {
-        Self {
-            chain_version,
-            limits,
-            slots: BTreeMap::new(),
-            roots: BTreeMap::new(),
-            backlog: FairQueue::new(usize::MAX, 0),
-            backlog_paid_until: None,
-            records: 0,
-            restored: BTreeMap::new(),
-            parked: BTreeSet::new(),
-            unsettled: Vec::new(),
-            closed: snapshot.closed,
-            missed: snapshot.missed,
-            gaps_reported_below: snapshot.gaps_reported_below,
-            held_below: 0,
-            empty_at: None,
-            next_seq: snapshot.next_seq,
-            commands: Vec::new(),
-            counters: SequencerCounters::default(),
-        }
+        let SequencerSnapshot { closed, missed, gaps_reported_below, next_seq, .. } = snapshot;
+        let empty = Self { chain_version, limits, ..Self::default() };
+        Self { closed, missed, gaps_reported_below, next_seq, ..empty }
     }
 
     /// Takes on a record of an earlier run.
@@ -171,11 +152,6 @@ impl Sequencer {
         }
     }
 
-    /// The oldest segment with a record of a slot that is not closed.
-    fn oldest_needed_segment(&self) -> Option<u64> {
-        self.slots.values().filter_map(|state| state.first_segment).min()
-    }
-
     /// The state as of the last record appended.
     pub fn snapshot(&self) -> SequencerSnapshot {
         let logged = || self.slots.iter().filter(|(_, state)| state.first_segment.is_some());
@@ -188,7 +164,7 @@ impl Sequencer {
             open: slots_that_are(true),
             ended: slots_that_are(false),
             closed: self.closed.clone(),
-            replay_from_segment: self.oldest_needed_segment(),
+            replay_from_segment: self.slots.values().filter_map(|it| it.first_segment).min(),
             gaps_reported_below: self.gaps_reported_below,
             missed: self.missed.clone(),
         }

@@ -68,8 +68,6 @@ pub fn open_pipeline(
         chain_version: CHAIN,
         schedule: Arc::new(schedule),
         window,
-        owners: 1,
-        seed: 1,
         memory: settings.memory,
         verifier: Verifier::new(0),
         relay: None,

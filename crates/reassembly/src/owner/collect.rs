@@ -183,7 +183,7 @@ impl Owner {
         if let Some(leaves) = coding.map(|coding| coding.shape.total()) {
             self.recoverable.push(key.slot, leaves, (key.index, leaves));
             // The host may stop the node as soon as it has its answer.
-            self.leaves_earned += if receipt.origin == Origin::Host { leaves } else { 0 };
+            self.leaves_earned += leaves * usize::from(receipt.origin == Origin::Host);
         }
     }
 

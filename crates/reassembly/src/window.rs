@@ -60,6 +60,8 @@ pub struct Window {
     pub last: u64,
     /// Open slots below this one may expire. It trails after a start or a jump of the tip.
     pub expire_below: u64,
+    /// The same, the host's root aside. A host that waits for an ancestor can't move its root.
+    pub ancestors_expire_below: u64,
     /// Unseen slots below this one may become a gap: the chain is known to have passed them.
     pub gap_below: u64,
     /// Whether repair says when to give up. A node without peers does so at once.
@@ -77,6 +79,7 @@ impl Window {
         held_above: u64::MAX,
         last: u64::MAX,
         expire_below: 0,
+        ancestors_expire_below: 0,
         gap_below: 0,
         has_peers: false,
         host: None,
@@ -93,6 +96,7 @@ impl Window {
             held_above: last,
             last,
             expire_below: first,
+            ancestors_expire_below: first,
             gap_below: first,
             ..Self::EVERYTHING
         }
@@ -276,6 +280,7 @@ impl WindowTracker {
             held_above: tip.saturating_add(ahead),
             last: most.saturating_add(ahead),
             expire_below: long_past.min(root),
+            ancestors_expire_below: long_past,
             gap_below: (self.tail_of(self.chain_reached).min(kept_from)).max(
                 long_past.min(
                     self.chain_reached.max(self.host().tip.unwrap_or(self.surely_reached(now))),

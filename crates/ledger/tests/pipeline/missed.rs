@@ -217,6 +217,16 @@ fn the_hosts_root_lowers_the_floor_and_what_lies_between_is_a_gap() {
 }
 
 #[test]
+fn the_hosts_root_keeps_an_open_slot_unless_a_block_descends_from_it() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    [1_001, 1_002].into_iter().for_each(|slot| rig.send(&child(&rig, slot, 1_000).data()[..1]));
+    send_child(&mut rig, 1_003, 1_002);
+    rig.move_window(Window { first: 1_000, expire_below: 1_000, ..Window::around(1_300) });
+    assert_eq!([1_001, 1_002].map(|slot| rig.story(slot)), ["", "dA"]);
+}
+
+#[test]
 fn a_fast_clock_and_one_leader_can_not_make_the_future_a_gap() {
     let mut rig = rig_at(1_000);
     lead(&mut rig, 1_000..1_008);

@@ -44,7 +44,7 @@ fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
         let now = Now { monotonic: SLOT_DURATION * elapsed, unix: SLOT_DURATION * clock };
         let window = tracker.window(now);
         assert_eq!(window.gap_below, 0, "no clock reading makes a gap");
-        Window { gap_below: window.first, ..window }
+        Window { gap_below: window.first, ancestors_expire_below: window.first, ..window }
     };
     assert_eq!(window(0, 1_000), Window { expire_below: 0, ..at(1_000) });
     (1..200).for_each(|elapsed| _ = window(elapsed, 1_000 + elapsed));
@@ -100,5 +100,17 @@ fn ended_slots_make_way_even_while_nothing_may_expire() {
         rig.move_window(Window { expire_below: 0, ..at(tip) });
         assert!(rig.pipeline.books.sequencer().tracked_sets() <= 167);
         rig.send(&everything(&block(tip, &[SMALL])));
+    }
+}
+
+#[test]
+fn old_slots_that_are_filled_in_either_order_are_checked_against_each_other() {
+    for (sooner, later) in [(500, 501), (501, 500)] {
+        let mut rig =
+            Rig::with(Setup { window: Window { first: 500, ..at(1_000) }, ..Setup::default() });
+        rig.send(&everything(&block(sooner, &[SMALL])));
+        rig.move_window(Window { first: later, has_peers: true, ..at(1_000) });
+        rig.send(&everything(&block(later, &[SMALL])));
+        assert_eq!(rig.proven_conflicts(), [keelway_reassembly::ConflictKind::ParentRoot]);
     }
 }

@@ -30,7 +30,7 @@ struct Wait {
 
 #[derive(Debug, Default)]
 pub(super) struct LeaderCalls {
-    waits: BTreeMap<u64, Wait>,
+    waits: BTreeMap<Overdue, Wait>,
     next_calls: BTreeMap<PublicKey, Duration>,
 }
 
@@ -56,9 +56,9 @@ impl Repairer {
         out: &mut Vec<Action>,
     ) {
         let (calls, list, me) = (&mut self.leader_calls, &self.roster.list, self.roster.me);
-        calls.waits.retain(|slot, _| overdue.binary_search_by_key(slot, |it| it.slot).is_ok());
+        calls.waits.retain(|it, _| overdue.binary_search(it).is_ok());
         overdue.retain(|&Overdue { slot, gaps_from }| {
-            let wait = calls.waits.entry(slot).or_insert_with(|| {
+            let wait = calls.waits.entry(Overdue { slot, gaps_from }).or_insert_with(|| {
                 let slots = (gaps_from.unwrap_or(slot)..=slot).rev().take(SLOTS_OF_GAP);
                 let lacking = slots.filter(|&slot| view.slot(slot).is_some_and(|it| !it.ended));
                 let leaders = lacking.filter_map(|slot| leaders.leader(slot));

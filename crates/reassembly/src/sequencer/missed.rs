@@ -94,10 +94,14 @@ impl Sequencer {
 
     /// The lowest slots that have left the window while missed or open, in order.
     pub fn overdue(&self, window: Window) -> Vec<Overdue> {
-        let missed = self.due_ancestors(window).filter_map(|slot| {
-            Some(Overdue { slot, gaps_from: Some(self.holes_under(slot).last()?.start) })
-        });
-        let open = self.slots.range(..window.expire_below).filter(|(_, it)| is_open(it));
+        let missed = self
+            .due_ancestors(window)
+            .filter(|slot| !self.slots.get(slot).is_some_and(is_open))
+            .filter_map(|slot| {
+                Some(Overdue { slot, gaps_from: Some(self.holes_under(slot).last()?.start) })
+            });
+        let behind = self.slots.range(..window.expire_below.max(window.ancestors_expire_below));
+        let open = behind.filter(|(slot, _)| self.may_expire(**slot, window));
         let mut overdue: Vec<_> = missed
             .take(MOST_OVERDUE)
             .chain(open.map(|(&slot, _)| Overdue { slot, gaps_from: None }).take(MOST_OVERDUE))
@@ -109,19 +113,20 @@ impl Sequencer {
     /// Gives up on slots that were overdue, or that a peer held. One that has come since is left be.
     pub fn give_up(&mut self, slots: &[u64], window: Window, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        let is_missed = |&slot: &u64| {
+            !self.is_accounted(slot)
+                || (self.missed.ancestors.contains_key(&slot)
+                    && !self.slots.get(&slot).is_some_and(is_open))
+        };
+        let due = slots.iter().copied().filter(|&slot| slot < window.gap_below);
+        let missed = due.filter(is_missed).collect();
         for &slot in slots {
             let is_delivering = self.backlog.cost_of(slot) > 0;
-            if slot < window.expire_below
-                && self.slots.get(&slot).is_some_and(is_open)
-                && !is_delivering
-            {
+            if self.may_expire(slot, window) && !is_delivering {
                 self.close(slot, AbandonReason::Expired, turn);
             }
         }
-        let is_missed =
-            |&slot: &u64| self.missed.ancestors.contains_key(&slot) || !self.is_accounted(slot);
-        let due = slots.iter().copied().filter(|&slot| slot < window.gap_below);
-        self.log_gaps(due.filter(is_missed).collect(), turn);
+        self.log_gaps(missed, turn);
     }
 
     /// The slots with an authentic fragment.
@@ -156,11 +161,13 @@ impl Sequencer {
         self.log_gaps(self.due_ancestors(window).filter(is_settled).collect(), turn);
 
         let excess = self.missed.ancestors.len().saturating_sub(MOST_ANCESTORS);
-        let mut due: Vec<_> = self.missed.ancestors.keys().copied().take(excess).collect();
-        if !window.has_peers {
-            due.extend(self.overdue(window).iter().map(|overdue| overdue.slot));
+        let lowest: Vec<_> = self.missed.ancestors.keys().copied().take(excess).collect();
+        self.give_up(&lowest, window, turn.now, turn.store);
+        // The holes under an open slot are overdue only once it is abandoned.
+        for _ in (0..2).filter(|_| !window.has_peers) {
+            let due: Vec<_> = self.overdue(window).iter().map(|overdue| overdue.slot).collect();
+            self.give_up(&due, window, turn.now, turn.store);
         }
-        self.give_up(&due, window, turn.now, turn.store);
     }
 
     /// Takes on what any record says of links, gaps and the host.
@@ -233,6 +240,13 @@ impl Sequencer {
     fn due_ancestors(&self, window: Window) -> impl Iterator<Item = u64> {
         let floor = self.missed.floor.unwrap_or(u64::MAX).min(window.gap_below);
         self.missed.ancestors.range(floor..window.gap_below).map(|(&slot, _)| slot)
+    }
+
+    fn may_expire(&self, slot: u64, window: Window) -> bool {
+        let is_ancestor = self.missed.ancestors.contains_key(&slot);
+        self.slots.get(&slot).is_some_and(is_open)
+            && (slot < window.expire_below
+                || (is_ancestor && slot < window.ancestors_expire_below.min(window.gap_below)))
     }
 
     fn is_accounted(&self, slot: u64) -> bool {

@@ -4,8 +4,12 @@ use bytes::Bytes;
 use keelway_fragment::SetKey;
 
 use super::slot::{Ending, Slot};
-use super::{Sequencer, Store, Turn};
+use super::{Sequencer, SlotStatus, Store, Turn};
 use crate::{AbandonReason, Command, DropReason, Now, Record, Window};
+
+/// A parent is kept for its child while the window's tail is at most this far ahead of it.
+const NEIGHBOUR_SLOTS: u64 = 32;
+const MOST_AWAITING: usize = 256;
 
 impl Sequencer {
     /// Closes what has left the window. Call it at the start, and then about once a slot.
@@ -16,7 +20,11 @@ impl Sequencer {
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
         let room = (window.held_above - window.held_below).saturating_add(1);
         let mut excess = (self.slots.len() as u64).saturating_sub(room);
+        let kept = self.awaiting_neighbours(window);
         self.close_all(turn, |slot, state| {
+            if kept.binary_search(&slot).is_ok() {
+                return false;
+            }
             let makes_way = excess > 0 && slot < window.held_below;
             let is_due = state.ending != Ending::Open && (slot < window.expire_below || makes_way);
             excess = excess.saturating_sub(is_due.into());
@@ -24,6 +32,23 @@ impl Sequencer {
         });
         self.backlog.set_tip(window.tip);
         self.make_room(window, turn);
+    }
+
+    /// Old slots come in any order, and a parent and its child are checked against each other only
+    /// while both are tracked. These have a neighbour that may yet come.
+    fn awaiting_neighbours(&self, window: Window) -> Vec<u64> {
+        if window.first >= window.held_below {
+            return Vec::new();
+        }
+        let is_to_come = |slot| matches!(self.status(slot), SlotStatus::Unseen | SlotStatus::Open);
+        let held =
+            self.slots.range(window.first.saturating_sub(NEIGHBOUR_SLOTS)..window.held_below);
+        held.filter(|(slot, state)| {
+            is_to_come(**slot + 1) || state.parent_slot().is_some_and(is_to_come)
+        })
+        .map(|(&slot, _)| slot)
+        .take(MOST_AWAITING)
+        .collect()
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.

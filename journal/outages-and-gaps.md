@@ -1,0 +1,47 @@
+# What was missed: parent links and peers' holdings
+
+## The problem
+
+Version 0.2.0 inferred a gap from the clock and the highest slot seen, and fetched nothing from behind its window. Seven outside cases showed blocks missing without a word, or gaps over the future.
+Once the simulator checked for silent holes and false gaps, 1,251 of 2,000 seeds failed on that logic.
+
+## The design
+
+- A delivered block names its ancestors (`sequencer/missed.rs`). Partners say which lacking slots they hold (`repair/survey.rs`).
+- Their answers are ordinary offers, and the window's tail is held at the oldest one. So the owner, the log and flow control did not change for outages. The tail lag went.
+- Giving up is one step for gaps and expiry. A member takes it only after a search of its peers (`repair/search.rs`, `repair/leader_calls.rs`).
+
+## Options that were only reasoned about
+
+| Option | Why not |
+| --- | --- |
+| A frontier: everything below one slot is settled | After a partition, each side's links skip the other's blocks. The frontier has passed them before any peer offers them |
+| A gap reaches down to the last seen slot | One early fragment, or a fork, hides what lies below |
+| Down to the last block that came on time, or that a second leader built on | It needs the clock or stored leaders, and still misses forks |
+| Down to the floor | Sound, but one lost block would name thousands of skipped slots. We stop at 32 seen slots in a row, which needs no stored state |
+| A separate fetcher for old blocks | A second flow control, and a second way to judge liars |
+| Over the limit, fill the newest half | It needs sizes up front, which are only a peer's word |
+| Ask every peer before a gap | One false parent would cost 2,500² handshakes |
+| A silent host's tip runs on by the clock | It loses a halted chain. A frozen tip loses a running one. The window covers both |
+| The host's tip in a file of its own | The log is already crash-safe, and the simulator tests it |
+
+"The chain has passed this slot" needs two leaders' signatures, since a fast clock and one liar could otherwise make the future a final gap. Test chains with one key count, as it leads most slots.
+
+## What testing found
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Simulator | A liar on the bench held a search up for 32 s | A search clears the bench |
+| Simulator | A slot with two parents, or an abandoned one that was already closed, hid a hole | Its parent is kept, and the hole right under it counts |
+| Simulator | With 2 slots ahead, 3 s of silence were too long | Silence is half of `window-ahead` |
+| Running nodes | Over the limit, each offered slot became a gap of its own | Holes are merged first |
+| 50 nodes on 20 machines | 25 of 34 nodes on a partition's large side gave up on blocks that they had begun | A slot waits for its leader. No sample of other peers can show that one is cut off |
+| The same | 10 of 13 nodes on the small side never rejoined: a recalled peer counted as tried, and was dropped in mid-handshake. On loopback it had answered by then | It gets its 2 s |
+| The same | 28 MB took 11 to 33 s at 2% loss. We took four slow TCP connections for the cause, and did not measure it | Up to 16 partners for a backlog |
+| Reading | Under a root that waits for it, an open ancestor never ended | The root keeps only slots that no block descends from |
+
+The lowest-hole rule of the closed set could fill the hole of an outage, or the one that holds the live slots. Now the narrowest of the lower half goes.
+
+## Fill rate
+
+FILLRATE

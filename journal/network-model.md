@@ -31,6 +31,8 @@ All cases took 6 minutes of CPU with the repair of 0.2.0, and 14 once repair ste
 docs/relay.md has the table. The model is 4 to 6 ms low, and a node's own delivery time on that machine explains most of it. A second run of the 250 nodes gave 115 ms, with a delivery time of 30.
 The kernel here has no `netem`, so delay was not checked, only queues and loss.
 
-One run did not agree. Eighty nodes at 100 Mbit/s with 1.2 MB blocks took 6.5 s where the model says 10 ms. That is 512,000 packets a second through one
-locked queueing discipline on a busy machine. Seventy nodes at the same share of their links and 146,000 packets a second agreed, so the rig is the likely cause, but that was not shown.
-The model gives repair no bandwidth, so it could not show repair making a full link worse.
+Two runs did not agree.
+
+- Eighty nodes at 100 Mbit/s with 1.2 MB blocks took 6.5 s where the model says 10 ms. With links ten times as fast they still took 440 ms, and up to 4 s. That is 512,000 packets
+  a second through one locked queueing discipline on a busy machine, so the rig was at its limit.
+- With links 88% full, real nodes took 225 ms and the model 37. The likely cause is that a leader's link also carries its probes and the repair that it serves, which the model leaves out.

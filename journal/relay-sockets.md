@@ -30,3 +30,12 @@ A tunnel drops without any error, so the relay also paces itself to its listed u
 
 At 32 times the mean stake, on loopback and a busy machine, under 3% of the relay's samples were in its own code. About 40% were the kernel
 building the batch and 25% its route lookup. So the only lever is the number of sends, which is the wait before a round.
+
+| `keelway testnet --member X`, on a machine with all 32 cores busy | Relay threads, cores | Duty done | A fragment leaves in, p50 / p99 ms |
+| --- | --- | --- | --- |
+| 1 | 0.39 | all | 3.6 / 8.2 |
+| 32, `--upload 100Gbit` | 5.3 | all, 6.65 million datagrams a second | 3.3 / 13 |
+| The same with `--kernel-segments` | 8.1 | all | 9.0 / 84 |
+
+One fragment for 2,500 members takes about 13 ms of CPU there, so eight threads share each round. With the wait of 2 ms that leaves little of the 5 ms in which a fragment
+should leave. A longer wait would save the large member CPU in proportion, and miss those 5 ms for certain. It was not measured.

@@ -44,8 +44,8 @@ async fn a_segmented_batch_of_mixed_sets_is_taken_whole() {
         socket.send_to(&parity.concat(), node.local_addr()).unwrap();
         wait_for(&node, |status| counted(status) == 32 * (train as u64 + 1));
     }
-    assert_eq!(node.status().recoveries, 32);
     assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
+    assert_eq!(node.status().recoveries, 32);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 
     bench/node.py full:60 flood:10 'full:6 --scale 2'
 
-Each argument is CASE:SECONDS, then any further flags, which win over those of the case. Times are in milliseconds.
+Each argument is CASE:SECONDS, then any further flags, which win over those of the case.
+Times are in milliseconds.
 """
 
 import argparse

@@ -30,8 +30,11 @@ Asking without a poll would save a round trip, but a node would then ask for wha
 | A budget of 1,000 polls in place of 64 | the same | 320 | 2,363 |
 | 128 polls, closer together | the same | 344 | 2,313 |
 | And keep a partner that has just offered | the same | 301 | 875 |
+| The same | 2,500 nodes, 20 blocks | 197 | 1,270 |
 
 We guessed twice that the budget was the cause of the worst case. A trace of one node showed that it hung up on each new partner between its answer and the request, because that partner was far away.
+
+With the smallest fifth of the stake withholding, the worst is 145 ms. With a random third, the worst misses the 400 ms target.
 
 ## Hostile slots
 

@@ -38,6 +38,8 @@ Once the simulator checked for silent holes and false gaps, 1,251 of 2,000 seeds
 | 50 nodes on 20 machines | 25 of 34 nodes on a partition's large side gave up on blocks that they had begun | A slot waits for its leader. No sample of other peers can show that one is cut off |
 | The same | 10 of 13 nodes on the small side never rejoined: a recalled peer counted as tried, and was dropped in mid-handshake. On loopback it had answered by then | It gets its 2 s |
 | The same | 28 MB took 11 to 33 s at 2% loss. We took four slow TCP connections for the cause, and did not measure it | Up to 16 partners for a backlog |
+| A second such run | A filled parent was closed before its child came, so `parent_root` went unreported | It stays while a neighbour may come |
+| The same | Catching up still took 15 to 45 s, and those nodes got 44 to 59 MB by repair. A request that was open for 1 s went to a second partner at once | That happens only when nothing else is left. It was not measured again there |
 | Reading | Under a root that waits for it, an open ancestor never ended | The root keeps only slots that no block descends from |
 
 The lowest-hole rule of the closed set could fill the hole of an outage, or the one that holds the live slots. Now the narrowest of the lower half goes.

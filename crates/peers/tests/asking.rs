@@ -1,4 +1,4 @@
-//! What a repairer asks of one peer, step by step.
+//! What a repairer asks of its peers, step by step.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,8 +6,6 @@ use std::time::Duration;
 use keelway_peers::repair::{Action, Leaders, Repairer, SlotView, View};
 use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Proof, Reply, Request};
 use keelway_signature::PublicKey;
-
-const PEER: PublicKey = PublicKey([1; 32]);
 
 struct Unlisted;
 
@@ -21,31 +19,48 @@ impl Leaders for Unlisted {
     }
 }
 
-/// Steps once, and answers each call: the peer offers slots 0 and 1. Returns the slots asked for.
+/// Steps once, and answers each call: peers offer one set of each slot. Returns the slots asked for.
 fn step(repairer: &mut Repairer, view: &View, now: Duration) -> Vec<u64> {
     let (mut actions, mut asked) = (Vec::new(), Vec::new());
     repairer.step(view, &Unlisted, now, &mut actions);
     for action in actions {
-        let Action::Call { call: Call { id, request }, .. } = action else { continue };
+        let Action::Call { peer, call: Call { id, request } } = action else { continue };
         let answer = if let Request::Sets { slot, .. } = request {
             asked.push(slot);
             Answer::Fragments(vec!["a fragment".into()])
         } else {
             let held = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
-            Answer::Holdings(vec![(0, held.clone()), (1, held)])
+            Answer::Holdings(view.polled.clone().map(|slot| (slot, held.clone())).collect())
         };
-        repairer.on_reply(PEER, Reply { id, answer }, &Unlisted, now, &mut Vec::new());
+        repairer.on_reply(peer, Reply { id, answer }, &Unlisted, now, &mut Vec::new());
     }
     asked
 }
 
+/// A node with so many peers, and its view of so many unseen slots.
+fn start(peers: u8, slots: u64) -> (Repairer, View) {
+    let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, 1], 1 + u16::from(n)).into(), 1);
+    let list = Arc::new(PeerList::new((0..=peers).map(peer).collect()).unwrap());
+    let views = (0..slots).map(|slot| (slot, SlotView::default())).collect();
+    let view = View { tip: 99, polled: 0..slots, slots: views, ..View::default() };
+    (Repairer::new(PublicKey([0; 32]), list, 0, Duration::ZERO), view)
+}
+
+#[test]
+fn a_slow_partners_sets_are_asked_for_again_only_when_nothing_else_is_left() {
+    let (mut repairer, mut view) = start(2, 10);
+    step(&mut repairer, &view, Duration::ZERO);
+    assert_eq!(step(&mut repairer, &view, Duration::ZERO), Vec::from_iter(0..8));
+    for slot in 4..8 {
+        view.slots.get_mut(&slot).unwrap().ended = true;
+    }
+    assert_eq!(step(&mut repairer, &view, Duration::from_millis(1100))[..2], [8, 9]);
+}
+
 #[test]
 fn a_slot_that_fills_its_share_of_the_logs_queue_holds_back_only_its_own_repair() {
-    let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, 1], 1 + u16::from(n)).into(), 1);
-    let list = Arc::new(PeerList::new(vec![peer(0), peer(1)]).unwrap());
-    let mut repairer = Repairer::new(PublicKey([0; 32]), list, 0, Duration::ZERO);
-    let slots = (0..2).map(|slot| (slot, SlotView::default())).collect();
-    let mut view = View { tip: 9, polled: 0..2, slots, full_slots: vec![0], ..View::default() };
+    let (mut repairer, mut view) = start(1, 2);
+    view.full_slots = vec![0];
     step(&mut repairer, &view, Duration::ZERO);
     assert_eq!(step(&mut repairer, &view, Duration::ZERO), [1]);
 

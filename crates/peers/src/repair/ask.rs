@@ -24,12 +24,16 @@ const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
 const MANY_STRETCHES: usize = 64;
 
-/// Whether a partner may join in on a slot that another is streaming. Partners that take turns
-/// within a slot each read all of it from disk, because their logs read ahead.
+/// How far a partner may join in on what another is asked for. Each is tried only when the one
+/// before has left room.
 #[derive(Clone, Copy, PartialEq)]
 enum Sharing {
+    /// Not in a slot that another is streaming. Partners that take turns within a slot each read all
+    /// of it from disk, because their logs read ahead.
     Avoided,
     Allowed,
+    /// Even in the same sets, once the other's reservation has run out.
+    Repeating,
 }
 
 impl Repairer {
@@ -50,11 +54,11 @@ impl Repairer {
         let past_lead: i64 =
             open.map(|(is_past, n)| i64::from(n) * if is_past { 1 } else { -1 }).sum();
         let lanes = if past_lead < 0 { [&past, &window] } else { [&window, &past] };
-        let live = window.iter().filter(|&&slot| is_at_tip(slot, view.tip));
-        for sharing in [Sharing::Avoided, Sharing::Allowed] {
-            for &slot in live.clone() {
-                self.ask_for_slot(slot, view, sharing, now, out);
-            }
+        let order = [Sharing::Avoided, Sharing::Allowed, Sharing::Repeating];
+        for &slot in window.iter().filter(|&&slot| is_at_tip(slot, view.tip)) {
+            order.into_iter().for_each(|sharing| self.ask_for_slot(slot, view, sharing, now, out));
+        }
+        for sharing in order {
             for lane in lanes {
                 for &slot in lane {
                     let is_full = |p: &Partner| p.offers.is_empty() || p.room(false).is_none();
@@ -105,7 +109,9 @@ impl Repairer {
             let mut taken = Taken::held_in(mine);
             let mut is_streamed = false;
             for (other, partner) in self.partners.iter().enumerate() {
-                let binds = |open: &&OpenRequest| other == at || now < open.reserved_until();
+                let binds = |open: &&OpenRequest| {
+                    other == at || sharing != Sharing::Repeating || now < open.reserved_until()
+                };
                 let open = partner.requests.iter().filter(|open| open.slot == slot).filter(binds);
                 let indices: u32 =
                     open.inspect(|it| taken.add(&it.want)).map(|it| it.indices()).sum();

@@ -54,7 +54,7 @@ fn a_slow_partners_sets_are_asked_for_again_only_when_nothing_else_is_left() {
     for slot in 4..8 {
         view.slots.get_mut(&slot).unwrap().ended = true;
     }
-    assert_eq!(step(&mut repairer, &view, Duration::from_millis(1100))[..2], [8, 9]);
+    assert_eq!(step(&mut repairer, &view, Duration::from_millis(1100)), [8]);
 }
 
 #[test]

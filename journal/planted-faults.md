@@ -78,12 +78,12 @@ positions when it is recovered.
 
 ## After the redesign
 
-Of 49 faults, the first run caught 44, in 44 core-minutes. All five misses were weak tests:
+Of 49 faults, the first run caught 44, in 44 core-minutes. Four of the five misses have been mended, and were then caught:
 
 | Fault | Why it was missed |
 | --- | --- |
 | an open slot is trimmed without being abandoned | The test restarted first, and a start now closes trimmed slots. |
 | a false offer is asked for without end | No quick seed lasts for five tries any more. It has a test of its own. |
-| sets are reopened without end | The test sent too few packets to reach the bound. |
+| sets are reopened without end | The sequencer bounds the same events a second time, so more packets did not help. The fault was taken off the list. |
 | a link outlives its unlogged slot | The restart replayed the child's block, which named the parent afresh. |
 | overlapping sets are relayed without bound | Its unit test failed, but one of the search's attacks that was also named for it stayed within the bound. |

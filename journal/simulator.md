@@ -120,6 +120,7 @@ The redesign first failed 617 of 2,000 seeds, nearly all for the consumer's own 
 | A checkpoint kept a link that was known only from unlogged fragments. After a crash the slot passed for skipped. | 2 of 12,000 | A link counts only while its slot is accounted for. |
 | A cursor looked for a lost block's parent only in the slot just below. A first mend took the highest hole, and failed when that was another fork's block still on its way. | 2 of 12,000, then 1 of 30,000 | All holes within 32 slots are suspect. |
 | After a partition, distant peers were dropped for the next candidate before they could answer, and the search never ended. | 1 of 12,000 | Each gets 2 s. |
+| Below a wide hole under an abandoned slot, narrow holes passed for skipped. | 1 of 20,000 | They are part of the gap. |
 | The owner kept for good a set that it opened just before its slot became a gap. | 1 of 30,000 | The sequencer closes the slot again. |
 
 | False assumption in the simulator | Mend |

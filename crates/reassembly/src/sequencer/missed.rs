@@ -261,7 +261,7 @@ impl Sequencer {
     fn holes_under(&self, slot: u64) -> Vec<Range<u64>> {
         // A link that was known only from unlogged fragments is lost with them at a crash.
         let link = self.missed.ancestors.get(&slot).filter(|_| self.is_accounted(slot));
-        let link = link.copied().unwrap_or(Link::Unknown);
+        let mut link = link.copied().unwrap_or(Link::Unknown);
         let floor = self.missed.floor.unwrap_or(u64::MAX);
         let (mut holes, mut end, mut run) = (Vec::new(), slot + 1, 0);
         while end > floor && run < ANCHOR_SLOTS {
@@ -271,6 +271,10 @@ impl Sequencer {
             let start = below.map_or(0, |below| below + 1).max(floor);
             let narrowest = if link == Link::Unknown || end == slot { 1 } else { WIDE_HOLE_SLOTS };
             if end - start >= narrowest {
+                // Blocks in a wide hole were missed, and nothing is known of their own parents.
+                if end - start >= WIDE_HOLE_SLOTS {
+                    link = Link::Unknown;
+                }
                 holes.push(start..end);
                 (end, run) = (start, 0);
             } else {

@@ -1,7 +1,7 @@
 //! Puts commits before reading ahead.
 //!
 //! A commit is a write and then a flush, and a disk that serves in order makes each wait for all that
-//! is ahead of it. So a read begins only as a commit ends, or between commits, and only so many bytes
+//! is ahead of it. So a long read begins only as a commit ends, or between commits, and only so many bytes
 //! are read at a time.
 
 use std::time::Duration;
@@ -9,8 +9,10 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 const MOST_BULK_BYTES: usize = 1 << 20;
+/// The pool's threads bound such reads. If each also waited for a commit, scattered sets would crawl.
+const SHORT_READ_BYTES: usize = 128 << 10;
 /// A slow disk must still be read.
-const LONGEST_WAIT_FOR_COMMIT: Duration = Duration::from_millis(2);
+const LONGEST_WAIT_FOR_COMMIT: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Priority {
@@ -36,6 +38,9 @@ impl Priority {
     }
 
     pub fn bulk<T>(&self, bytes: usize, transfer: impl FnOnce() -> T) -> T {
+        if bytes <= SHORT_READ_BYTES {
+            return transfer();
+        }
         let (bytes, mut state) = (bytes.min(MOST_BULK_BYTES), self.state.lock());
         self.has_room.wait_while(&mut state, |state| state.bulk_bytes + bytes > MOST_BULK_BYTES);
         state.bulk_bytes += bytes;

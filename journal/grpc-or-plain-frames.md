@@ -64,3 +64,25 @@ took 156 ms.
 
 grpcio 1.86 sends the socket's path as the HTTP/2 authority, and the server's h2 library resets such a stream
 before any of our code runs. The channel option `grpc.default_authority` cures it.
+
+## Shared memory
+
+Commit e2c2df1, removed in 2f2051f, encodes each batch into a 4 MiB ring that the client has mapped, and names it with 8 bytes on a socket. The client
+copies the batch out. That leaves two copies of the five on gRPC's way. Both sides were the same program, on an idle 32-core EPYC VM, in three runs each of
+`bench/node.py full:5 late-set:6 backlog:8`, with `KEELWAY_RING=1` for the ring.
+
+| At full load | gRPC | Shared memory |
+| --- | --- | --- |
+| Delivery p50 and p99, ms | 1.2–1.3, 3.2–4.0 | 1.1–1.2, 2.9–3.3 |
+| The node's cores | 1.89–2.10 | 1.85–2.11 |
+| Backlog, GB/s | 0.82–0.98 | 0.94–1.06 |
+| A late set that releases 20 MB: p99, ms | 25, 49, 78 | 17–20 |
+| The same, worst of the last second | 14–23 | 12–13 |
+
+The ring is better in one case, mostly in a process's first seconds. It saves no CPU that shows, and the backlog waits for the disk either way.
+That is not enough for a second protocol, which would also need refusals, limits and a client in each language. So gRPC stays alone.
+
+## The wake-up, again
+
+The socket that asks for room only while it is full is back, without the second descriptor, which a node near its limit might not get.
+It is kept on the earlier count of wake-ups. Its gain in CPU was not measured apart.

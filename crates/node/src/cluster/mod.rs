@@ -45,7 +45,10 @@ impl Cluster {
         let counters = Arc::<Counters>::default();
         let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, counters.clone());
         let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
-        let relay = relay::start(&core, counters)?;
+        let relay = relay::start(&core, counters).map_err(|error| match error.kind() {
+            std::io::ErrorKind::WouldBlock => NodeError::Thread(error),
+            _ => error.into(),
+        })?;
         let forward_to = Mutex::new(core.settings.forward_to.clone());
         let cluster = Arc::new(Self { core, relay, member, forward_to });
         cluster.set_routes();

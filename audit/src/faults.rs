@@ -17,7 +17,7 @@ use crate::findings::hold;
 use crate::node::PRIMARY;
 use crate::proto::SetRootRequest;
 use crate::proto::subscribe_request::{Oldest, Start};
-use crate::record::{Disk, MS, Role, now_us};
+use crate::record::{Disk, MS, Role, SECOND, now_us};
 use crate::run::{Audit, SMALL_BLOCK_SETS};
 use crate::scenario::{DOWNTIME_US, FILLING_US, Fault};
 
@@ -53,6 +53,7 @@ impl Audit {
         if wipes.contains(&fault) {
             // Events that are wiped before anyone reads them can't be owed to a consumer.
             self.idle(2000..2001).await;
+            self.let_prompt_read(one).await;
         }
         let from_us = now_us();
         match fault {
@@ -155,6 +156,19 @@ impl Audit {
             self.add_consumer(node, Role::Newcomer);
         }
         Ok(())
+    }
+
+    /// Waits for the prompt consumer to get what is logged now. On a busy disk it may be far behind.
+    async fn let_prompt_read(&mut self, node: usize) {
+        let (link, since_us) = (self.nodes[node].link.clone(), now_us());
+        let Some(log) = link.status().await.and_then(|status| status.log) else { return };
+        while link.prompt.lock().last_seq + 1 < log.next_seq && now_us() < since_us + 30 * SECOND {
+            self.idle(20..21).await;
+        }
+        let late_ms = (now_us() - since_us) / MS;
+        self.findings.figures.extend(
+            (late_ms > 2000).then(|| format!("node {node}'s consumer was {late_ms} ms behind")),
+        );
     }
 
     async fn erase(&mut self, node: usize) -> Result<()> {

@@ -37,7 +37,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 
 use leader::Chain;
-use scenario::{Fault, Name};
+use scenario::{Fault, Name, Scenario};
 
 const PARTITIONS: [Fault; 3] = [Fault::Partition, Fault::LongPartition, Fault::WipeAlone];
 
@@ -60,6 +60,9 @@ enum Arguments {
         /// Divides the number of each fault, and the calm before and after, by this
         #[arg(long, default_value = "1")]
         shorten: NonZeroUsize,
+        /// In place of the scenario's. A run ends only once its open slots have left the window
+        #[arg(long, value_parser = clap::value_parser!(u64).range(10..=500))]
+        window_behind: Option<u64>,
         /// Where the nodes' folders go
         #[arg(long, default_value_os_t = std::env::temp_dir())]
         under: PathBuf,
@@ -116,16 +119,17 @@ async fn main() -> ExitCode {
 
 async fn perform(arguments: Arguments) -> Result<bool> {
     match arguments {
-        Arguments::Run { keelway, scenarios, seed, shorten, under } => {
+        Arguments::Run { keelway, scenarios, seed, shorten, window_behind, under } => {
             if scenarios.iter().any(|name| PARTITIONS.iter().any(|&it| name.scenario().has(it))) {
                 enter_own_network()?;
             }
             let mut audits = tokio::task::JoinSet::new();
             for name in scenarios {
                 let (keelway, under) = (keelway.clone(), std::path::absolute(&under)?);
-                audits.spawn(async move {
-                    run::audit(name, keelway, seed, shorten.get(), &under).await
-                });
+                let mut scenario = Scenario { shorten: shorten.get(), ..name.scenario() };
+                scenario.window_behind = window_behind.unwrap_or(scenario.window_behind);
+                audits
+                    .spawn(async move { run::audit(name, scenario, keelway, seed, &under).await });
             }
             audits.join_all().await.into_iter().try_fold(true, |all, one| Ok(one? && all))
         }

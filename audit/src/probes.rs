@@ -78,6 +78,10 @@ impl Audit {
                     node.record.fetches.push(fetch);
                 }
                 let owed = signed.conduct == Conduct::Honest && !sets.is_empty();
+                if !owed {
+                    // A spare can ask only its primary, which may have the other version.
+                    found.truncate(self.setup.scenario.spare().unwrap_or(found.len()));
+                }
                 let kept = !found.contains(&false) || !owed && !found.contains(&true);
                 hold!(self.findings, "fetch", kept, "slot {slot} was found by {found:?}");
             }

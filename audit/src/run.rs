@@ -47,13 +47,12 @@ pub struct Audit {
 /// Prints the findings, and says whether every promise was kept. If not, the folder stays.
 pub async fn audit(
     name: Name,
+    scenario: Scenario,
     keelway: PathBuf,
     seed: u64,
-    shorten: usize,
     under: &Path,
 ) -> Result<bool> {
     let mut folder = tempfile::Builder::new().prefix("keelway-audit-").tempdir_in(under)?;
-    let scenario = Scenario { shorten, ..name.scenario() };
     let chain = Chain { one_early_leader: scenario.forks, ..Chain::in_progress(seed) };
     let setup = Arc::new(Setup { keelway, folder: folder.path().into(), chain, scenario });
     let mut audit = Audit::new(&setup)?;

@@ -284,7 +284,6 @@ impl Name {
             Self::Sprawl => Scenario {
                 edges: false,
                 sprawl: true,
-                window_behind: 150,
                 log_limit_mib: 1024,
                 must_exercise: &["slot-bounds"],
                 ..Self::Edges.scenario()

@@ -1,5 +1,7 @@
 # The independent audit
 
+[Auditing holes and gaps](audit-of-gaps.md) covers the checks that came after version 0.2.0.
+
 ## Problem
 
 The simulator and the testnet use the node's own encoder, client and idea of what is right. A mistake in

@@ -1,0 +1,52 @@
+# Auditing holes and gaps
+
+## Problem
+
+The audit passed 0.2.0, which left blocks out of a stream without a word. Its only check of gaps went by the clock, as the node did, so the two shared
+the mistake. It looked at one consumer on each node, and no scenario had a fork, a wrong clock, a host, or a wipe that outlasted the window.
+
+## What a consumer is owed
+
+| Option | Verdict |
+| --- | --- |
+| Every slot that passed while the node was down | The old check. It asks for gaps over skipped slots, and says nothing of wipes. Removed |
+| The parents that the consumer's own events name | Only reasoned about. It stops at the first hole, so a gap that is too short would pass |
+| The ancestors that leaders really signed | Chosen. The record has them, whatever reached the node |
+
+A start by slot says where the debt begins. For `oldest` and `live` the first try was the slot in which the consumer subscribed. That failed a wiped node,
+because the parent of the consumer's very first block never got a gap. Such a consumer has nothing below that block, so it can't take the parent for skipped.
+The debt now begins at its lowest block.
+
+A hole is due only once the node has given up, for which there is no deadline. So at the end every consumer reads until nothing more comes.
+
+## Results on 0.2.0
+
+| Scenario, seed 1 | `no-silent-hole` | `no-false-gap` |
+| --- | --- | --- |
+| `gaps` | 242 of 1,007 broken | 58 of 172 broken |
+| `outages` | 91 of 2,368 broken | 131 of 150 broken |
+
+`silent-hosts` never got that far: a node that restarted stayed unready. In `sprawl` one slot grew the log by 326 MB, and another was relayed 690,452 times.
+At 2cb52eb those were 118 MB and 32,834.
+
+## What it found
+
+| Fault | Seen as | Outcome |
+| --- | --- | --- |
+| A member whose clock was fast for over a window took the live chain for an outage, and gave up on what peers had not finished | an honest block `expired` 40 ms after its leader began it, and a gap in the true window | Not seen from 043ddae on |
+| A spare lost its primary for good when that moved | unready after 30 s | Fixed by 296703e |
+| A member that had moved heard of a second move only after 3 s | 3.2 to 3.4 s, against 2 | Fixed by 296703e: at most 0.65 s in six moves |
+| After an outage a node caught up with the window of its host's last logged tip | `caught-up`: it served 0.4 s before it had the newest blocks | Open at 043ddae |
+| With 256 MiB at full load, a prompt consumer fell behind beside backlog readers | `too_old` within 30 s in `load-wipes`, where 0.2.0 kept a p99 of 13 ms | Open at 043ddae. With 512 MiB, 3aebec8 kept up |
+
+## The audit's own mistakes
+
+| Mistake | Fix |
+| --- | --- |
+| Early fragments, and a fork's first block, named a parent id that was not the parent's, so the node rightly reported `parent_root` | they build on the real parent |
+| Each early slot had its own leader. Two leaders and a fast clock then made a gap two slots before the window had passed | one leader signs them all, since the promise is about one. That case is no longer tried |
+| A conflict in a slot that a gap had named counted as a slot that never ended | a gap is an ending |
+| Conflicts were owed to a node that was wiped for longer than the window | they are owed only where blocks are |
+| After a rollback the log's last events can be of slots that the consumer has ended, so it never reached the last `seq` | `streams-all` reads the log anew, and checks that each of them is such an event |
+| A node was wiped while its prompt consumer was 18 s behind, and the unread blocks were held against it | the wipe waits for the consumer, up to 30 s, and prints how long |
+| A spare was expected to fetch the version of a split block that its primary lacked | it can ask only its primary |

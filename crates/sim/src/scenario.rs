@@ -126,6 +126,7 @@ impl Scenario {
         scenario.choose_leaders(rng);
         scenario.choose_parents(rng);
         scenario.end_with_two_leaders();
+        scenario.give_split_blocks_two_parents(rng);
         scenario
     }
 
@@ -198,6 +199,25 @@ impl Scenario {
             };
             self.chain.parents.insert(slot, named);
             if self.chain.has_block(slot) { blocks.push(slot) } else { empty.push(slot) }
+        }
+    }
+
+    /// One version of a split block keeps its parent, and the other forks. The chain builds on the first.
+    fn give_split_blocks_two_parents(&mut self, rng: &mut impl Rng) {
+        let chain = &mut self.chain;
+        for slot in FIRST_SLOT..self.storm_ends {
+            if chain.lie(slot) == Some(Lie::Split)
+                && rng.random_ratio(2, 3)
+                && let Some(usual) = chain.parent(slot)
+                && let Some(other) = (FIRST_SLOT..usual)
+                    .rev()
+                    .filter(|&earlier| chain.has_block(earlier))
+                    .nth(rng.random_range(0..DEEPEST_FORK))
+            {
+                let (first, second) = if rng.random() { (other, usual) } else { (usual, other) };
+                chain.parents.insert(slot, Some(first));
+                chain.rival_parents.insert(slot, second);
+            }
         }
     }
 

@@ -56,16 +56,23 @@ pub(crate) fn send(slot: u64, at: &mut Moment<'_>) {
     let is_burst = block.plan.lie == Some(Lie::Split) && rng.random();
     // At full load a set takes less than this. The host may take its time, as its sets are never dropped.
     let is_burst = is_burst || (scenario.is_measured && own_node.is_none());
+    // A lone node may see only the version that the chain does not build on.
+    let mut first_sent = 0;
+    if scenario.chain.rival_parents.contains_key(&slot) && own_node.is_none() && rng.random() {
+        at.tally.note("only the version with a false parent sent");
+        first_sent = block.sets.len() / 2;
+    }
     let sending = if is_burst { Duration::from_millis(1) } else { SENDING };
     for packet in weather.timeline(&block.plan, sending, rng).packets {
-        if starved[usize::from(packet.set)] && packet.position % 3 != 0 {
+        let set = usize::from(packet.set);
+        if set < first_sent || (starved[set] && packet.position % 3 != 0) {
             continue;
         }
         let bytes = block.fragment(packet.set, packet.position);
         let arrives = at.now + Duration::from_micros(packet.at_us.into());
         match (own_node, block.plan.lie) {
             (Some(_), Some(Lie::Split)) => {
-                let half = (usize::from(packet.set) * 2 / block.sets.len()..nodes).step_by(2);
+                let half = (set * 2 / block.sets.len()..nodes).step_by(2);
                 half.for_each(|to| {
                     at.network.inject(to, arrives, from_outside(bytes, packet.source))
                 });

@@ -95,6 +95,7 @@ fn note_links(cursor: &mut Cursor, kind: &Kind) {
             cursor.note_parent(block.parent_slot);
         }
         Kind::Abandoned(abandoned) => cursor.note_unknown_parent(abandoned.slot),
+        Kind::Conflict(conflict) => cursor.suspect_holes_under(conflict.slot),
         Kind::Gap(gap) => cursor.note_unknown_parent(gap.first_slot),
         _ => {}
     }

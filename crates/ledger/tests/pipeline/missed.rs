@@ -127,14 +127,16 @@ fn a_false_parent_in_a_slot_that_nobody_builds_on_causes_no_gap() {
     assert_eq!((gaps(&rig), rig.story(1_006)), (vec![], "dA".into()));
 }
 
+/// The parent lies under a run of seen slots that would end a gap.
 #[test]
 fn links_lead_through_an_abandoned_slot() {
-    for (parent, expected) in [(1_003, vec![]), (1_001, vec![(1_001, 1_002)])] {
+    for (parent, expected) in [(1_039, vec![]), (1_001, vec![(1_001, 1_002)])] {
         let mut rig = rig_at(1_000);
         lead(&mut rig, 1_000..1_001);
-        send_child(&mut rig, 1_003, 1_000);
-        rig.send(&child(&rig, 1_004, parent).data()[..1]);
-        send_child(&mut rig, 1_005, 1_004);
+        send_child(&mut rig, 1_002, 1_000);
+        lead(&mut rig, 1_003..1_040);
+        rig.send(&child(&rig, 1_040, parent).data()[..1]);
+        send_child(&mut rig, 1_041, 1_040);
         rig.move_window(Window::around(1_300));
         assert_eq!(gaps(&rig), expected);
     }
@@ -142,17 +144,78 @@ fn links_lead_through_an_abandoned_slot() {
 
 #[test]
 fn links_outlast_the_closing_of_an_abandoned_slot() {
-    for (parent, expected) in [(1_003, vec![]), (1_001, vec![(1_001, 1_002)])] {
+    for (parent, expected) in [(1_039, vec![]), (1_001, vec![(1_001, 1_002)])] {
         let mut rig = rig_at(1_000);
         lead(&mut rig, 1_000..1_001);
-        send_child(&mut rig, 1_003, 1_000);
-        rig.send(&child(&rig, 1_004, parent).data()[..1]);
-        rig.move_window(Window::around(1_160));
-        assert_eq!((gaps(&rig), rig.story(1_004)), (vec![], "dA".into()));
-        send_child(&mut rig, 1_160, 1_004);
-        rig.move_window(Window::around(1_161));
+        send_child(&mut rig, 1_002, 1_000);
+        lead(&mut rig, 1_003..1_040);
+        rig.send(&child(&rig, 1_040, parent).data()[..1]);
+        rig.move_window(Window::around(1_200));
+        assert_eq!((gaps(&rig), rig.story(1_040)), (vec![], "dA".into()));
+        send_child(&mut rig, 1_200, 1_040);
+        rig.move_window(Window::around(1_201));
         assert_eq!(gaps(&rig), expected);
     }
+}
+
+/// Slot 1,001 may have had a block, and the node has the fork of slot 1,002 that steps over it.
+fn rig_with_a_narrow_hole() -> Rig {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    send_child(&mut rig, 1_002, 1_000);
+    rig
+}
+
+fn child_of_version(slot: u64, parent: u64, id: [u8; 32]) -> Set {
+    block_on(slot, &[SMALL], id, 0)[0].edited(|plan| plan.parent_offset = (slot - parent) as u16)
+}
+
+#[test]
+fn a_version_with_a_false_parent_hides_no_narrow_hole() {
+    for positions in [0..1, 0..8] {
+        let mut rig = rig_with_a_narrow_hole();
+        rig.send(&child(&rig, 1_003, 1_002).fragments[positions]);
+        rig.send(&child_of_version(1_004, 1_003, ID).fragments);
+        rig.move_window(Window::around(1_300));
+        assert_eq!(gaps(&rig), [(1_001, 1_002)]);
+    }
+}
+
+#[test]
+fn a_version_is_held_against_its_childs_link_though_one_of_them_is_closed() {
+    for is_right_version in [true, false] {
+        let expected = if is_right_version { vec![] } else { vec![(1_001, 1_002)] };
+        let mut rig = rig_with_a_narrow_hole();
+        let version = child(&rig, 1_003, 1_002);
+        rig.send(&version.fragments);
+        let named = match rig.events().pop() {
+            Some(Event::Block { id, .. }) if is_right_version => id,
+            _ => ID,
+        };
+        rig.move_window(Window::around(1_200));
+        rig.crash_and_start();
+        rig.send(&child_of_version(1_200, 1_003, named).fragments);
+        rig.move_window(Window::around(1_201));
+        assert_eq!(gaps(&rig), expected, "the parent was closed");
+
+        let mut rig = rig_with_a_narrow_hole();
+        rig.send(&child_of_version(1_004, 1_003, named).fragments);
+        rig.move_window(Window { has_peers: true, ..Window::around(1_200) });
+        rig.move_window(Window::around(1_004));
+        rig.send(&version.fragments);
+        rig.move_window(Window::around(1_200));
+        assert_eq!(gaps(&rig), expected, "the child was closed");
+    }
+}
+
+#[test]
+fn a_rival_of_the_version_that_was_built_on_causes_no_gap() {
+    let mut rig = rig_with_a_narrow_hole();
+    send_child(&mut rig, 1_003, 1_002);
+    rig.send(&child_of_version(1_003, 1_001, ID).fragments);
+    send_child(&mut rig, 1_004, 1_003);
+    rig.move_window(Window::around(1_300));
+    assert_eq!((gaps(&rig), rig.story(1_003)), (vec![], "rBc".into()));
 }
 
 #[test]

@@ -4,9 +4,10 @@
 //! delivered block descends from it, or a peer held it. No clock reading makes a slot missed.
 //!
 //! A missed block's own parent is unknown, and a liar's slot or a fork may lie above it. So its gap
-//! takes in every unseen slot down to the next long run of seen ones.
+//! takes in every unseen slot down to the next long run of seen ones. A block counts as missed unless
+//! the node has the very version that its child names, since another may name another parent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::time::Duration;
@@ -26,22 +27,12 @@ use crate::{
 
 /// No one leader can sign this many slots in a row, and a fork seldom reaches across them.
 pub const ANCHOR_SLOTS: u64 = 32;
-/// More than three leaders' slots.
-const WIDE_HOLE_SLOTS: u64 = 13;
 /// Past this many ancestors, the lowest is given up on without waiting for peers.
 const MOST_ANCESTORS: usize = 4096;
 const MOST_UNSOUND: usize = 1024;
+const MOST_CLOSED_IDS: usize = 256;
 /// The most ancestors, and the most open slots, that are overdue at one time.
 const MOST_OVERDUE: usize = 256;
-
-/// What is known of an ancestor's own parent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Link {
-    Unknown,
-    /// The slot names one here, but its child may have built on another version. That one's
-    /// parent is looked for in the hole right under the slot, and in wide ones.
-    Doubtful,
-}
 
 /// Which slots the log accounts for, and what the host has set. It is part of each checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,11 +43,14 @@ pub struct Missed {
     pub final_below: u64,
     /// Slots that a gap has named. They take no packets.
     pub gaps: SlotSet,
-    /// Slots that a delivered block descends from, and that have no undisputed block here.
-    ancestors: BTreeMap<u64, Link>,
-    /// The latest slots that were abandoned or had a conflict, each with its parent if that is known.
+    /// Slots that a delivered block descends from, each with the ids that are named for it and are not
+    /// here. Two of those are enough, since no block has both.
+    ancestors: BTreeMap<u64, BTreeSet<Root>>,
+    /// The latest slots that were abandoned, each with its parent if that is known.
     /// A descendant's block may come only after they are closed.
     unsound: BTreeMap<u64, Option<u64>>,
+    /// The ids of the latest closed blocks that have a hole under them, for the same reason.
+    closed_ids: BTreeMap<u64, Root>,
     host: HostSlots,
     host_unix_us: u64,
 }
@@ -154,7 +148,7 @@ impl Sequencer {
 
         let ancestors = self.missed.ancestors.keys().copied();
         let seen: Vec<_> = ancestors.filter(|slot| self.slots.contains_key(slot)).collect();
-        seen.into_iter().for_each(|slot| self.name_ancestor(slot));
+        seen.into_iter().for_each(|slot| self.name_ancestor(slot, None));
         let is_settled = |slot: &u64| {
             !self.slots.get(slot).is_some_and(is_open) && self.holes_under(*slot).is_empty()
         };
@@ -182,6 +176,10 @@ impl Sequencer {
             Record::Closed { slot } if self.slots.contains_key(&slot) => {
                 let parent = self.sole_parent(slot);
                 self.missed.unsound.entry(slot).and_modify(|known| *known = parent);
+                if let Some(id) = self.block_id(slot).filter(|_| !self.holes_under(slot).is_empty())
+                {
+                    insert_latest(&mut self.missed.closed_ids, slot, id, MOST_CLOSED_IDS);
+                }
             }
             Record::GivenUp { start, end } => self.missed.gaps.insert_run(start..end),
             Record::Event { event, .. } if event.slot().is_some_and(|it| !self.is_closed(it)) => {
@@ -193,41 +191,48 @@ impl Sequencer {
 
     fn note_links_of_event(&mut self, event: Event) {
         match event {
-            Event::Block { slot, parent_slot, parent_id, .. } => {
-                self.missed.ancestors.remove(&slot);
+            Event::Block { slot, id, parent_slot, parent_id, .. } => {
+                if self
+                    .missed
+                    .ancestors
+                    .get(&slot)
+                    .is_some_and(|ids| ids.iter().all(|it| *it == id))
+                {
+                    self.missed.ancestors.remove(&slot);
+                }
                 let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
                 if parent_slot < slot && !starts_chain {
-                    self.name_ancestor(parent_slot);
+                    self.name_ancestor(parent_slot, Some(parent_id));
                 }
             }
-            Event::Conflict { slot, kind: ConflictKind::ParentRoot, .. } => {
-                if let Some(parent) = self.slots.get(&slot).and_then(Slot::parent_slot) {
-                    self.missed.ancestors.entry(parent).or_insert(Link::Doubtful);
-                }
-            }
-            Event::Conflict { slot, .. } | Event::Abandoned { slot, .. } => {
-                self.missed.unsound.insert(slot, self.sole_parent(slot));
-                if self.missed.unsound.len() > MOST_UNSOUND {
-                    self.missed.unsound.pop_first();
-                }
+            Event::Abandoned { slot, .. } => {
+                let parent = self.sole_parent(slot);
+                insert_latest(&mut self.missed.unsound, slot, parent, MOST_UNSOUND);
             }
             _ => {}
         }
     }
 
     /// Follows the links from `slot` down to a block, or as far as they are known.
-    fn name_ancestor(&mut self, mut slot: u64) {
+    fn name_ancestor(&mut self, mut slot: u64, mut id: Option<Root>) {
         loop {
             let parent = match (self.slots.get(&slot), self.missed.unsound.get(&slot)) {
                 (Some(state), _) if state.ending != Ending::Complete => self.sole_parent(slot),
                 (_, Some(&parent)) => parent,
+                _ if id.zip(self.block_id(slot)).is_some_and(|(named, here)| named != here) => None,
                 _ if self.is_accounted(slot) => return,
                 _ => None,
             };
-            self.missed.ancestors.insert(slot, parent.map_or(Link::Unknown, |_| Link::Doubtful));
+            let ids = self.missed.ancestors.entry(slot).or_default();
+            ids.extend(id.take().filter(|_| ids.len() < 2));
             let Some(parent) = parent else { return };
             slot = parent;
         }
+    }
+
+    fn block_id(&self, slot: u64) -> Option<Root> {
+        let tracked = self.slots.get(&slot).and_then(Slot::block_id);
+        tracked.or_else(|| self.missed.closed_ids.get(&slot).copied())
     }
 
     /// The parent that a tracked slot names, unless it names two.
@@ -259,9 +264,6 @@ impl Sequencer {
 
     /// The stretches of unseen slots that may hold `slot` and its ancestors, highest first.
     fn holes_under(&self, slot: u64) -> Vec<Range<u64>> {
-        // A link that was known only from unlogged fragments is lost with them at a crash.
-        let link = self.missed.ancestors.get(&slot).filter(|_| self.is_accounted(slot));
-        let mut link = link.copied().unwrap_or(Link::Unknown);
         let floor = self.missed.floor.unwrap_or(u64::MAX);
         let (mut holes, mut end, mut run) = (Vec::new(), slot + 1, 0);
         while end > floor && run < ANCHOR_SLOTS {
@@ -269,12 +271,7 @@ impl Sequencer {
             let below = tracked.max(self.closed.last_below(end));
             let below = below.max(self.missed.gaps.last_below(end));
             let start = below.map_or(0, |below| below + 1).max(floor);
-            let narrowest = if link == Link::Unknown || end == slot { 1 } else { WIDE_HOLE_SLOTS };
-            if end - start >= narrowest {
-                // Blocks in a wide hole were missed, and nothing is known of their own parents.
-                if end - start >= WIDE_HOLE_SLOTS {
-                    link = Link::Unknown;
-                }
+            if start < end {
                 holes.push(start..end);
                 (end, run) = (start, 0);
             } else {
@@ -291,7 +288,7 @@ impl Sequencer {
         if let Some(lowest) = holes.first().filter(|hole| Some(hole.start) == self.missed.floor) {
             // The host's root may lower the floor later.
             let under_floor = lowest.start.checked_sub(1);
-            self.missed.ancestors.extend(under_floor.map(|slot| (slot, Link::Unknown)));
+            under_floor.inspect(|&slot| _ = self.missed.ancestors.entry(slot).or_default());
         }
         for &Range { start, end } in holes.iter() {
             self.append(Record::GivenUp { start, end }, Bytes::new(), turn);
@@ -344,6 +341,13 @@ impl Sequencer {
         if (Some(slot), final_below) != (self.missed.floor, self.missed.final_below) {
             self.append(Record::Floor { slot, final_below }, Bytes::new(), turn);
         }
+    }
+}
+
+fn insert_latest<T>(map: &mut BTreeMap<u64, T>, slot: u64, value: T, most: usize) {
+    map.insert(slot, value);
+    if map.len() > most {
+        map.pop_first();
     }
 }
 

@@ -185,6 +185,10 @@ impl Slot {
         self.later_remnants.len() < MOST_LATER_REMNANTS
     }
 
+    pub fn block_id(&self) -> Option<Root> {
+        self.last_delivered.filter(|_| self.ending == Ending::Complete).map(|(_, root)| root)
+    }
+
     /// The last set of a complete block that nothing speaks against.
     pub fn undisputed_end(&self) -> Option<TaggedClaim> {
         let is_undisputed = self.ending == Ending::Complete && self.conflicts.is_empty();

@@ -104,6 +104,11 @@ impl Cursor {
     /// below them were skipped. Blocks of another fork may lie in between, or come later.
     pub(crate) fn note_unknown_parent(&mut self, slot: u64) {
         self.owe_from(slot);
+        self.suspect_holes_under(slot);
+    }
+
+    /// For a slot with a conflict too: the chain may run through a version with another parent.
+    pub(crate) fn suspect_holes_under(&mut self, slot: u64) {
         let near = self.holes_in(slot.saturating_sub(ANCHOR_SLOTS)..=slot.saturating_sub(1));
         let highest = near.last().map(|hole| *hole.end());
         self.owed.missing_parents.extend(near);

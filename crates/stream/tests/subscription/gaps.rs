@@ -184,3 +184,14 @@ fn a_block_of_another_fork_hides_no_hole_below_an_abandoned_slot() {
     step_through(&mut consumer, &node);
     assert_eq!(consumer.gaps, [10..=12]);
 }
+
+#[test]
+fn a_version_with_a_false_parent_hides_no_hole_from_a_consumer_whose_log_is_wiped() {
+    let (true_chain, seen) = (Chain::of([1, 2, 4, 5, 6]), Chain::of([1, 3, 4]));
+    let (mut node, mut consumer) = with_slots(&seen, &[1..=4]);
+    true_chain.send(&mut node, 5..=5);
+    consumer.catch_up(&node);
+    true_chain.after_a_wipe(&mut node, 6..=6);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [2..=2]);
+}

@@ -20,6 +20,8 @@ pub struct StreamRules {
     /// Slots with a `block` or an `abandoned`.
     ended: RangeInclusiveSet<u64>,
     blocks: RangeInclusiveSet<u64>,
+    /// The blocks that it has in a second version with a parent of its own.
+    rivals: BTreeSet<u64>,
     gaps: RangeInclusiveSet<u64>,
     /// The gaps since the last change of log. Another log may state a gap again.
     gaps_of_this_log: RangeInclusiveSet<u64>,
@@ -86,6 +88,10 @@ impl StreamRules {
     pub fn holes(&self, chain: &Chain) -> Vec<u64> {
         let mut ancestors = BTreeSet::new();
         for mut slot in self.blocks.iter().cloned().flatten() {
+            if self.rivals.contains(&slot) {
+                slot = chain.rival_parents[&slot];
+                ancestors.insert(slot);
+            }
             while chain.lie(slot) != Some(Lie::ParentRoot)
                 && let Some(parent) = chain.parent(slot)
                 && ancestors.insert(parent)
@@ -178,6 +184,9 @@ impl StreamRules {
             Kind::Block(block) => {
                 let open = self.end(slot).ok_or("a block without ranges")?;
                 self.blocks.insert(slot..=slot);
+                if chain.rival_parents.get(&slot) == Some(&block.parent_slot) {
+                    self.rivals.insert(slot);
+                }
                 check_block(block, &open, plan).map(|()| Some(open.last_set))
             }
             Kind::Abandoned(abandoned) => {
@@ -193,7 +202,8 @@ impl StreamRules {
                     .map(|()| None)
             }
             Kind::Conflict(conflict) if conflict.kind == "parent_root" => {
-                let parent_lied = chain.parent(slot).and_then(|parent| chain.lie(parent)).is_some();
+                let parents = [chain.parent(slot), chain.rival_parents.get(&slot).copied()];
+                let parent_lied = parents.into_iter().flatten().any(|it| chain.lie(it).is_some());
                 require(
                     is_any_lie || parent_lied || plan.lie == Some(Lie::ParentRoot),
                     "accused of parent_root",
@@ -208,7 +218,8 @@ impl StreamRules {
                 // Between two versions, a set can also fail to chain to its rival's neighbour.
                 let fits = is_any_lie
                     || told == Some(&conflict.kind)
-                    || (plan.lie == Some(Lie::Split) && conflict.kind == "chain");
+                    || (plan.lie == Some(Lie::Split) && conflict.kind == "chain")
+                    || (chain.rival_parents.contains_key(&slot) && conflict.kind == "parent");
                 require(
                     fits,
                     &format!("accused of {:?}, but the lie is {:?}", conflict.kind, plan.lie),

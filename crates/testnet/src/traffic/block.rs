@@ -42,6 +42,8 @@ impl Shapes {
 pub enum Link {
     /// The id of the parent block.
     Parent,
+    /// The id of another block.
+    Block(Root),
     /// The root of this earlier set of the plan.
     Set(usize),
     /// Bytes that are no set's root.
@@ -158,7 +160,7 @@ impl BlockPlan {
     pub fn path_to(&self, set: usize) -> Vec<usize> {
         let earlier = |&set: &usize| match self.sets[set].link {
             Link::Set(earlier) => Some(earlier),
-            Link::Parent | Link::Broken => None,
+            Link::Parent | Link::Block(_) | Link::Broken => None,
         };
         let mut path: Vec<_> = std::iter::successors(Some(set), earlier).collect();
         path.reverse();
@@ -174,6 +176,7 @@ impl BlockPlan {
         for spec in &self.sets {
             let chained_root = match spec.link {
                 Link::Parent => parent_id,
+                Link::Block(id) => id,
                 Link::Set(earlier) => sets[earlier].root,
                 Link::Broken => [0xbb; 32],
             };

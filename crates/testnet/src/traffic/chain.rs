@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use keelway_fragment::{Keypair, Root, Schedule};
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, Floods, Lie, Seed, Shapes, SignedBlock};
+use super::{BlockPlan, Floods, Lie, Link, Seed, Shapes, SignedBlock};
 
 /// A run of slots, each with an honest block, a lie or nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Chain {
     /// block is a false link. Any other slot builds on the one before it.
     #[serde(default)]
     pub parents: BTreeMap<u64, Option<u64>>,
+    /// The block on which the second version of a [`Lie::Split`] builds, if it is not the first's parent.
+    #[serde(default)]
+    pub rival_parents: BTreeMap<u64, u64>,
 }
 
 impl Chain {
@@ -56,6 +59,7 @@ impl Chain {
             floods: Floods::default(),
             leaders: Vec::new(),
             parents: BTreeMap::new(),
+            rival_parents: BTreeMap::new(),
         }
     }
 
@@ -123,12 +127,19 @@ impl Chain {
         } else {
             (slot - self.slots.start + 1).min(u64::from(u16::MAX - 1)) as u16
         };
-        Some(match lie {
+        let mut plan = match lie {
             Some(lie) => self.plan_lie(lie, slot, offset),
             None => {
                 BlockPlan::honest(self.seed, slot, offset, self.honest_bytes(slot), self.shapes)
             }
-        })
+        };
+        if let Some(parent) = self.rival_parents.get(&slot) {
+            let second = plan.sets.len() / 2;
+            plan.sets[second..]
+                .iter_mut()
+                .for_each(|set| set.parent_offset = (slot - parent) as u16);
+        }
+        Some(plan)
     }
 
     /// Starts signing.
@@ -146,14 +157,21 @@ pub struct ChainSigner<'a> {
 impl ChainSigner<'_> {
     /// The fragments of `slot`, if its leader signs any.
     pub fn sign(&mut self, slot: u64) -> Option<SignedBlock> {
-        let plan = self.chain.plan(slot)?;
+        let mut plan = self.chain.plan(slot)?;
         let parent_id = match self.chain.parent(slot) {
             None => self.chain.seed.derive("block before the run", 0),
-            Some(parent) if let Some(&id) = self.ids.get(&parent) => id,
-            Some(parent) => self.sign(parent)?.id()?,
+            Some(parent) => self.id(parent)?,
         };
+        if let Some(&parent) = self.chain.rival_parents.get(&slot) {
+            let second = plan.sets.len() / 2;
+            plan.sets[second].link = Link::Block(self.id(parent)?);
+        }
         let block = plan.sign(&self.chain.leader(slot), self.chain.chain_version, parent_id);
         self.ids.extend(block.id().map(|id| (slot, id)));
         Some(block)
+    }
+
+    fn id(&mut self, slot: u64) -> Option<Root> {
+        self.ids.get(&slot).copied().or_else(|| self.sign(slot)?.id())
     }
 }

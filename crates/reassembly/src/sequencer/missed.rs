@@ -317,6 +317,13 @@ impl Sequencer {
         }
     }
 
+    /// Consumers give up on what is below the floor, so it must fall before a slot there has a record.
+    pub(super) fn lower_floor_to(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        if slot < self.missed.final_below {
+            self.append(Record::Floor { slot, final_below: slot }, Bytes::new(), turn);
+        }
+    }
+
     /// The floor is the tip at which the log began, or a lower slot that it took or the host needs.
     fn move_floor(&mut self, window: Window, turn: &mut Turn<'_>) {
         let (lowest, now) = (self.lowest_seen(), turn.now.monotonic);

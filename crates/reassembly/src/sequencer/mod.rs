@@ -248,6 +248,7 @@ impl Sequencer {
             self.close(key.slot, AbandonReason::TooManySets, turn);
             return false;
         }
+        self.lower_floor_to(key.slot, turn);
         let slot = self.slots.entry(key.slot).or_insert_with(|| Slot::new(key.slot));
         match slot.claim(key.index) {
             Some(known) if known.root != tagged.root => {

@@ -195,3 +195,16 @@ fn a_version_with_a_false_parent_hides_no_hole_from_a_consumer_whose_log_is_wipe
     step_through(&mut consumer, &node);
     assert_eq!(consumer.gaps, [2..=2]);
 }
+
+#[test]
+fn a_block_that_comes_under_the_floor_is_given_whole() {
+    let chain = Chain::of(1..=9);
+    let (mut node, mut consumer) = with_slots(&chain, &[9..=9]);
+    give_up_below(&mut node, 9);
+    chain.send(&mut node, 7..=7);
+    step_through(&mut consumer, &node);
+    assert!(consumer.gaps.is_empty());
+    chain.send(&mut node, 8..=8);
+    step_through(&mut consumer, &node);
+    assert!((7..=9).all(|slot| consumer.ended[&slot] == Ok(chain.0[&slot].bytes.clone())));
+}

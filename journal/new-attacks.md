@@ -30,6 +30,9 @@ of the leaders can push that at most 112 slots ahead, which is less than a windo
 **Recoveries.** Only sets with m above 2k used to take turns, on the ground that the others are paid for by their packets. They are, but not at the same time. Now
 all take turns, and a step recovers 256 leaves and 2 for each fragment that it accepted, so a 32:32 set whose fragments came together still finishes in its step. The host's sets always do.
 
+On a busy machine, three alternating 6 s runs of a lone node at full load completed every block, with a delivery p99 of 98, 4.0 and 111 ms before these fixes, and 111, 4.6 and 62 ms after.
+Three earlier runs after the fixes, one honest and two with floods, lost 8 to 20 of their blocks. In the honest one all 32 cores were taken and packets were dropped at the socket. They had no run to compare with.
+
 Charging a search that succeeds to its slot's budget was built and taken out: beside ten slots of withheld tails, an honest block without parity got 5 of its 20 sets in time.
 
 **Turned-away groups.** Evicting the lowest rank first would let pairs push out each honest set's first packet. Keeping the count costs one table of 7,168 entries, and keeps

@@ -16,7 +16,7 @@ pub struct Options {
     pub limit_bytes: u64,
     /// The size of a full segment's file.
     pub segment_bytes: u64,
-    /// The newest blobs take up to 3/2 of this much memory, and reading ahead 1/2. Both are taken
+    /// Reading ahead and the newest blobs share twice this much memory. Both are taken
     /// only as needed, and hold nothing for longer than about a second of commits.
     pub cache_bytes: usize,
 }

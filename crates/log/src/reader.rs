@@ -109,7 +109,7 @@ impl LogReader {
         let told_of_trims = access == Access::Write;
         Self {
             shared: Arc::new(Shared {
-                read_ahead: ReadAhead::new(folder.clone(), cache_bytes / 2),
+                read_ahead: ReadAhead::new(folder.clone(), read_ahead_bytes(cache_bytes)),
                 folder,
                 cache_bytes,
                 told_of_trims,
@@ -375,7 +375,12 @@ impl LogReader {
                 durable.blobs.push((position, blob.clone()), blob.len(), now);
             }
         }
-        durable.blobs.shrink(self.shared.cache_bytes / 2 * 3, self.shared.cache_bytes / 256, now);
+        let cache_bytes = self.shared.cache_bytes;
+        durable.blobs.shrink(
+            2 * cache_bytes - read_ahead_bytes(cache_bytes),
+            cache_bytes / 256,
+            now,
+        );
         drop(durable);
         self.shared.read_ahead.take_back_from_stalled();
         sealed
@@ -392,6 +397,11 @@ impl LogReader {
         caches.files.forget_before(oldest);
         caches.indexes.forget_before(oldest);
     }
+}
+
+/// A consumer that has fallen behind needs this to catch up, so a small budget goes here first.
+fn read_ahead_bytes(cache_bytes: usize) -> usize {
+    cache_bytes.min(8 << 20)
 }
 
 /// Bytes from `durable_end` on will change, so they are never read.

@@ -99,3 +99,14 @@ fn the_default_owners_never_outgrow_the_memory_limit() {
     assert_eq!(with(None, least).owner_count(), 1);
     assert!(MemoryPlan::new(&with(Some(2), least)).is_err());
 }
+
+#[test]
+fn a_small_limit_leaves_the_log_enough_to_read_ahead() {
+    let cache_bytes = |window_behind, peers: Option<&str>| {
+        let (memory_limit, peers) = (Size::mib(256), peers.map(Into::into));
+        let settings = Settings { memory_limit, window_behind, peers, ..Settings::default() };
+        MemoryPlan::new(&settings).unwrap().log_cache_bytes
+    };
+    assert!(cache_bytes(150, None).min(cache_bytes(150, Some("peers"))) >= 2 << 20);
+    assert_eq!(cache_bytes(40, None), 16 << 20);
+}

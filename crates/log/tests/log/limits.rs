@@ -134,7 +134,7 @@ fn a_lack_of_descriptors_stalls_commits_until_there_are_some() {
 #[test]
 fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
     let mut log = open(&SimDisk::new(4)).unwrap();
-    let blob = bytes::Bytes::from(vec![5; TINY.cache_bytes / 4 * 3]);
+    let blob = bytes::Bytes::from(vec![5; TINY.cache_bytes / 2]);
     let positions = [(); 3].map(|()| log.append(b"", blob.clone()));
     let reader = log.reader().memory_only();
     assert!(matches!(reader.blob(positions[2]), Err(LogError::NoRecord(_))), "not durable yet");

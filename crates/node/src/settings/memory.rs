@@ -25,9 +25,9 @@ const ROWS_PER_TICK: usize = 128 << 10;
 /// The least that a node works with, and what full load has use for.
 const INCOMPLETE_BYTES: [usize; 2] = [14 * MIB, 48 * MIB];
 const LEDGER_QUEUE_BYTES: [usize; 2] = [8 * MIB, 32 * MIB];
-const LOG_CACHES_BYTES: [usize; 2] = [2 * MIB, 32 * MIB];
+const LOG_CACHES_BYTES: [usize; 2] = [4 * MIB, 32 * MIB];
 /// Subscribers' batches, fetches, and freed memory that the allocator can't reuse yet.
-const SLACK_BYTES: [usize; 2] = [4 * MIB, 48 * MIB];
+const SLACK_BYTES: [usize; 2] = [2 * MIB, 48 * MIB];
 
 /// The ceilings that keep a node under its memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ pub struct MemoryPlan {
     pub sets: MemoryLimits,
     /// Precomputed multiples of leaders' keys. Past this, checks are slower.
     pub signature_table_bytes: usize,
-    /// Each of the log's two caches. Past this, consumers read from the disk.
+    /// Half of what the log's two caches share. Past this, consumers read from the disk.
     pub log_cache_bytes: usize,
 }
 
@@ -49,7 +49,7 @@ fn window_slots(settings: &Settings) -> usize {
 fn parts(settings: &Settings) -> [[usize; 2]; 5] {
     let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES;
     let rows = [rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES), rows];
-    [rows, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, SLACK_BYTES, LOG_CACHES_BYTES]
+    [rows, LOG_CACHES_BYTES, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, SLACK_BYTES]
 }
 
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
@@ -85,7 +85,7 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         };
-        let [row_bytes, report_bytes, incomplete, _, caches] =
+        let [row_bytes, caches, report_bytes, incomplete, _] =
             parts(settings).map(|[least, most]| {
                 let more = most.saturating_sub(least).min(free);
                 free -= more;

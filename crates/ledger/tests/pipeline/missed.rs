@@ -235,6 +235,19 @@ fn a_parent_that_was_seen_only_before_a_crash_is_missed() {
 }
 
 #[test]
+fn a_slot_that_a_gap_leaves_out_ends_after_a_crash_too() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    rig.send(&child(&rig, 1_001, 1_000).data()[..1]);
+    lead(&mut rig, 1_100..1_101);
+    rig.move_window(Window { first: 1_000, expire_below: 1_000, ..Window::around(1_300) });
+    assert_eq!((gaps(&rig), rig.story(1_001)), (vec![(1_002, 1_100)], String::new()));
+    rig.crash_and_start();
+    rig.move_window(Window::around(1_400));
+    assert_eq!(rig.story(1_001), "A");
+}
+
+#[test]
 fn a_version_with_a_false_parent_hides_no_outage() {
     let mut rig = rig_at(1_000);
     lead(&mut rig, 1_000..1_001);

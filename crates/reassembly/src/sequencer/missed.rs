@@ -285,6 +285,13 @@ impl Sequencer {
     fn log_gaps(&mut self, slots: Vec<u64>, turn: &mut Turn<'_>) {
         let holes: RangeSet<u64> = slots.iter().flat_map(|&slot| self.holes_under(slot)).collect();
         slots.iter().for_each(|slot| _ = self.missed.ancestors.remove(slot));
+        // Slots that are left out because they were seen must still have been seen after a crash.
+        let ends = slots.iter().copied().chain(holes.iter().map(|hole| hole.start));
+        let passed = ends.flat_map(|end| self.slots.range(end.saturating_sub(ANCHOR_SLOTS)..end));
+        let unlogged = passed.filter(|(_, state)| state.first_segment.is_none());
+        for slot in unlogged.map(|(&slot, _)| slot).collect::<BTreeSet<_>>() {
+            self.log_one_claim(slot, turn);
+        }
         if let Some(lowest) = holes.first().filter(|hole| Some(hole.start) == self.missed.floor) {
             // The host's root may lower the floor later.
             let under_floor = lowest.start.checked_sub(1);

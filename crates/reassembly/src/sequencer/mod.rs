@@ -304,6 +304,17 @@ impl Sequencer {
         }
     }
 
+    /// Logs the evidence of one of a slot's incomplete sets, which goes on being collected.
+    fn log_one_claim(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        let first = self.slots.get_mut(&slot).and_then(|it| it.collecting.values_mut().next());
+        let Some(Partial { facts: Witnessed { claim, witnesses }, remnant, .. }) = first else {
+            return;
+        };
+        *remnant = Some(claim.tagged());
+        let (claim, blob) = (*claim, encode_fragments(witnesses));
+        self.append(Record::Remnant { claim, failed: false }, blob, turn);
+    }
+
     fn report_drop(
         &mut self,
         key: SetKey,

@@ -93,7 +93,10 @@ impl Endpoint {
             format!("keelway/{PROTOCOL_VERSION}/chain/{chain_version}{suffix}").into_bytes()
         });
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The provider puts P-384 first, which takes most of a handshake's time.
+        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        let provider = Arc::new(provider);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])

@@ -8,13 +8,11 @@
 //!
 //! So no matrix is inverted and nothing is cached: every loss pattern costs the same.
 
-#[cfg(target_arch = "x86_64")]
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 
-use reed_solomon_erasure::galois_8::{div, mul, mul_slice_xor};
-
+use self::field::{Products, divide};
 use crate::CpuPath;
 
 /// The most known shards.
@@ -53,16 +51,27 @@ fn interpolate_on(path: CpuPath, known: &[(u8, &[u8])], wanted: &mut [(u8, &mut 
     }
 }
 
+/// For each divisor, the quotient of every byte.
+static QUOTIENTS: [[u8; 256]; 256] = {
+    let (mut quotients, mut at) = ([[0; 256]; 256], 0);
+    while at < 256 * 256 {
+        quotients[at / 256][at % 256] = divide(at as u8, (at / 256) as u8);
+        at += 1;
+    }
+    quotients
+};
+
 fn with_tables(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])]) {
-    let product = |x: u8| {
-        known.iter().filter(|(j, _)| *j != x).fold(1, |product, (j, _)| mul(product, x ^ j))
-    };
-    let weights: Vec<u8> = known.iter().map(|(i, _)| product(*i)).collect();
+    let products = Products::new(known, u8::MAX);
     for (x, output) in wanted {
-        let scale = product(*x);
         output.fill(0);
-        for ((i, shard), weight) in known.iter().zip(&weights) {
-            mul_slice_xor(div(scale, mul(*x ^ i, *weight)), shard, output);
+        for (i, shard) in known {
+            let divisor = divide(products.at(*i), divide(products.at(*x), *x ^ i));
+            let quotients = &QUOTIENTS[usize::from(divisor)];
+            output
+                .iter_mut()
+                .zip(*shard)
+                .for_each(|(sum, byte)| *sum ^= quotients[usize::from(*byte)]);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::format::Place;
+use crate::format::{Layout, Place};
 use crate::merkle::Path;
 use crate::{Fragment, PARITY_BYTES, Root, Rooted};
 
@@ -24,6 +24,24 @@ pub struct RootedBuf(Box<Contents>);
 impl RootedBuf {
     /// The memory that each takes.
     pub const BYTES: usize = size_of::<Contents>() + size_of::<Self>();
+
+    fn blank() -> Self {
+        let place = Place { layout: Layout::data(1, false), position: 0 };
+        Self(Box::new(Contents {
+            place,
+            path: Path::default(),
+            root: Root::default(),
+            bytes: [0; _],
+        }))
+    }
+
+    fn fill(spare: Option<Self>, &Rooted { fragment, path, root }: &Rooted<'_>) -> Self {
+        let mut buffer = spare.unwrap_or_else(Self::blank);
+        let contents = &mut *buffer.0;
+        (contents.place, contents.path, contents.root) = (fragment.place, path, root);
+        contents.bytes[..fragment.bytes().len()].copy_from_slice(fragment.bytes());
+        buffer
+    }
 
     /// The fragment and its root. Nothing is hashed again.
     pub fn view(&self) -> Rooted<'_> {
@@ -53,14 +71,23 @@ pub struct Pool(Arc<Mutex<Vec<RootedBuf>>>);
 
 impl Pool {
     /// Copies a fragment into a spare buffer, or into a new one if there is none.
-    pub fn copy(&self, &Rooted { fragment, path, root }: &Rooted<'_>) -> RootedBuf {
-        let (spare, place) = (self.0.lock().pop(), fragment.place);
-        let mut buffer = spare
-            .unwrap_or_else(|| RootedBuf(Box::new(Contents { place, path, root, bytes: [0; _] })));
-        let contents = &mut *buffer.0;
-        (contents.place, contents.path, contents.root) = (place, path, root);
-        contents.bytes[..fragment.bytes().len()].copy_from_slice(fragment.bytes());
-        buffer
+    pub fn copy(&self, rooted: &Rooted<'_>) -> RootedBuf {
+        let spare = self.0.lock().pop();
+        RootedBuf::fill(spare, rooted)
+    }
+
+    /// [`Self::copy`] for a pool that threads share: it is locked once, and not while copying.
+    pub fn copy_all(&self, fragments: &[&Rooted<'_>]) -> Vec<RootedBuf> {
+        let mut all = self.0.lock();
+        let kept = all.len().saturating_sub(fragments.len());
+        let mut spares = all.split_off(kept);
+        drop(all);
+        fragments.iter().map(|rooted| RootedBuf::fill(spares.pop(), rooted)).collect()
+    }
+
+    /// Adds spare buffers, so that the first traffic does not wait for their pages.
+    pub fn reserve(&self, bytes: usize) {
+        self.recycle((0..bytes / RootedBuf::BYTES).map(|_| RootedBuf::blank()));
     }
 
     /// Frees the spare buffers beyond so many bytes.

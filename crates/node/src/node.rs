@@ -179,6 +179,7 @@ impl Node {
                 index,
                 worker: worker.clone(),
                 relay: relay.clone(),
+                usual_step_us: 0,
             };
             self.spawn_holding(format!("kw-worker-{index}"), alive.clone(), move || {
                 Ok(thread.run()?)
@@ -194,6 +195,7 @@ impl Node {
         if self.core.further_workers.is_empty() {
             return;
         }
+        self.core.shared.reserve_buffers();
         let (window, schedule) = (self.core.window(), self.core.schedule());
         keelway_pool::spawn(keelway_pool::Queue::Upkeep, move || {
             let slots = window.first..=window.last;

@@ -46,6 +46,8 @@ pub struct WorkerThread {
     pub index: usize,
     pub worker: Worker,
     pub relay: Relay,
+    /// How long its recent steps took.
+    pub usual_step_us: u64,
 }
 
 /// What a step found, which decides how long the next can wait.
@@ -59,7 +61,7 @@ enum Found {
 impl WorkerThread {
     /// Runs until the node stops.
     pub fn run(mut self) -> io::Result<()> {
-        let batch = &mut Batch::new();
+        let batch = &mut Batch::new(!self.core.further_workers.is_empty());
         // A burst that starts between two reads may fill a quarter of the sockets' buffers.
         let port = &self.core.port;
         let buffer_bytes = u64::from(port.buffer_bytes) * port.sockets.len() as u64;
@@ -134,8 +136,9 @@ impl WorkerThread {
     fn timed_step(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<Found> {
         let started_us = self.now_us();
         let found = self.step(batch)?;
-        // So many workers are awake at least, and each has that many intervals for a step.
-        self.wake_next_if(self.now_us() - started_us > interval_us * (self.index as u64 + 1));
+        self.usual_step_us = (self.usual_step_us * 7 + self.now_us() - started_us) / 8;
+        // With more workers awake each has longer for its step, and each further one costs colder caches.
+        self.wake_next(usize::from(self.usual_step_us > interval_us * (2 * self.index as u64 + 1)));
         Ok(found)
     }
 
@@ -155,7 +158,11 @@ impl WorkerThread {
             let delay = now.unix.saturating_sub(first.received_unix);
             if sockets_hold_more {
                 load = load_of(core.port.fullness()?, delay);
-                self.wake_next_if(load > Load::Normal || delay > HELP_AFTER);
+                self.wake_next(if load > Load::Normal {
+                    usize::MAX
+                } else {
+                    usize::from(delay > HELP_AFTER)
+                });
             }
         }
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
@@ -177,7 +184,7 @@ impl WorkerThread {
             self.publish();
         }
         let unverified = core.shared.unverified();
-        self.wake_next_if(unverified >= HELP_FROM_UNVERIFIED);
+        self.wake_next(unverified / HELP_FROM_UNVERIFIED);
         let is_due = core.shared.owner().next_deadline().is_some_and(|due| due <= now.monotonic);
         Ok(match sockets_hold_more || is_due || submissions > 0 || unverified > 0 {
             true => Found::MoreToDo,
@@ -186,8 +193,10 @@ impl WorkerThread {
         })
     }
 
-    fn wake_next_if(&self, needed: bool) {
-        if needed && let Some((next, needed_until_us)) = self.core.further_workers.get(self.index) {
+    fn wake_next(&self, workers: usize) {
+        for (next, needed_until_us) in
+            self.core.further_workers.iter().skip(self.index).take(workers)
+        {
             needed_until_us.store(self.now_us() + STAY_AWAKE_US, Relaxed);
             next.unpark();
         }

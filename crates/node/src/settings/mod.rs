@@ -163,14 +163,12 @@ impl Settings {
         self.api_socket.clone().unwrap_or_else(|| self.data_dir.join("api.sock"))
     }
 
-    /// How many workers run: the setting, or about one for each core, up to 6 and as memory allows.
+    /// How many workers run: the setting, or one for each core, up to 6 and as memory allows.
     pub fn owner_count(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
-        // In a flood the workers use all that they get, and the ledger and the API must not wait for them.
-        let workers = || cores() - usize::from(cores() > 3);
         // A config that starts on a small machine must not be refused on a larger one.
         let most_that_fit =
-            || (1..=workers().min(6)).rfind(|&count| MemoryPlan::has_room_for(self, count));
+            || (1..=cores().min(6)).rfind(|&count| MemoryPlan::has_room_for(self, count));
         self.owners.or_else(most_that_fit).unwrap_or(1)
     }
 

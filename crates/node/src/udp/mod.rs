@@ -96,7 +96,7 @@ mod tests {
 
     fn next_batch(port: &Port) -> Batch {
         crate::wake::EventFd::new().unwrap().wait(&port.sockets, Some(Duration::from_secs(10)));
-        let mut batch = Batch::new();
+        let mut batch = Batch::new(false);
         batch.receive(&port.sockets).unwrap();
         batch
     }
@@ -131,7 +131,7 @@ mod tests {
         let (port, sender) = (loopback(), UdpSocket::bind("127.0.0.1:0").unwrap());
         let sent = u64::from(port.buffer_bytes) / 250;
         (0..sent).for_each(|_| _ = sender.send_to(&[0; 1228], port.address).unwrap());
-        let (mut batch, mut received, mut more) = (Batch::new(), 0, true);
+        let (mut batch, mut received, mut more) = (Batch::new(false), 0, true);
         while more {
             more = batch.receive(&port.sockets).unwrap();
             received += batch.packets(Duration::ZERO).len() as u64;

@@ -40,11 +40,13 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new() -> Self {
+    /// With `touch`, the pages that single datagrams need are taken now.
+    pub fn new(touch: bool) -> Self {
         // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
         let (envelopes, headers) = unsafe { zeroed() };
         let messages = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
-        let bytes = Vec::with_capacity(BATCH * DATAGRAM_BYTES + messages.len());
+        let mut bytes = Vec::with_capacity(BATCH * DATAGRAM_BYTES + messages.len());
+        bytes.resize(usize::from(touch) * BATCH * DATAGRAM_BYTES, 1);
         Self { bytes, packets: Vec::new(), messages, envelopes, headers, read_up_to: Vec::new() }
     }
 

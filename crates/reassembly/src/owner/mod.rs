@@ -63,7 +63,7 @@ pub struct Owner {
     /// `None` on a node that passes nothing on.
     pub relay_filter: Option<RelayFilter>,
     closed: SlotSet,
-    sets: Sets,
+    pub(crate) sets: Sets,
     pub(crate) relayed: Vec<Relayed>,
     /// Sets that gained a fragment in this batch.
     touched: Vec<SetKey>,

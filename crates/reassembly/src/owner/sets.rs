@@ -27,7 +27,7 @@ const TIP_SHARE_ONE_IN: usize = 4;
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
 /// All that is kept of a set that is finished or dropped, until its slot is closed.
-pub(super) struct Row {
+pub(crate) struct Row {
     pub root: Tag,
     pub signature: Tag,
     pub state: State,
@@ -36,7 +36,7 @@ pub(super) struct Row {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum State {
+pub(crate) enum State {
     /// Incomplete, or dropped.
     Unfinished,
     /// A worker has its fragments.
@@ -48,7 +48,7 @@ pub(super) enum State {
 const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
 
 #[derive(Default)]
-pub(super) struct Slot {
+pub(crate) struct Slot {
     pub rows: SetTable<Row>,
     /// The parity indices and the data indices that have been offered to the relay.
     relayed: [FixedBitSet; 2],
@@ -111,7 +111,7 @@ impl Incomplete {
 }
 
 #[derive(Default)]
-pub(super) struct Sets {
+pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
     pub tip: u64,
     pub least_life: Duration,
@@ -123,7 +123,7 @@ pub(super) struct Sets {
     holders: usize,
     opened: u64,
     limit_bytes: usize,
-    pool: Pool,
+    pub pool: Pool,
 }
 
 impl Sets {

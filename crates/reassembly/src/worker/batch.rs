@@ -229,7 +229,8 @@ impl Worker {
         let mut hashed = Vec::with_capacity(work.len());
         hash_leaves(&fragments, &mut hashed);
 
-        let (mut owner, mut unverified, mut leaves) = (None, Vec::new(), Vec::new());
+        let (mut owner, mut unverified, mut leaves) =
+            (None, Vec::with_capacity(work.len()), Vec::with_capacity(work.len()));
         for (&(Arrival { receipt, .. }, next), hashed) in work.iter().zip(hashed) {
             if let Next::Offer = next {
                 let owner = owner.get_or_insert_with(|| self.shared.owner());
@@ -241,20 +242,26 @@ impl Worker {
         }
         drop(owner);
 
-        let mut rooted = Vec::new();
+        let mut rooted = Vec::with_capacity(leaves.len());
         climb(&leaves, &mut rooted);
-        let (mut queued, mut checks, mut receipts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut queued, mut notes) = (Vec::new(), Vec::new());
+        let (mut checks, mut receipts) = (Vec::new(), Vec::new());
         for (rooted, (receipt, next)) in rooted.iter().zip(unverified) {
             if let Next::Check(leader) = next {
                 checks.push((*rooted, leader));
                 receipts.push(receipt);
             } else if let Next::Queue(leader) = next {
-                queued.push((self.pool.copy(rooted), receipt, leader));
+                queued.push(rooted);
+                notes.push((receipt, leader));
             }
         }
         if !queued.is_empty() {
             self.recently_queued += queued.len();
-            let turned_away = self.shared.queue().push_all(queued);
+            let copies = self.shared.pool.copy_all(&queued).into_iter().zip(notes);
+            let turned_away = self
+                .shared
+                .queue()
+                .push_all(copies.map(|(copy, (receipt, leader))| (copy, receipt, leader)));
             let count = turned_away.iter().map(|group| group.packets.len() as u64);
             self.counters[Outcome::TurnedAway] += count.sum::<u64>();
             self.recycle(turned_away);

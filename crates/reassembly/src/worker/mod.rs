@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use keelway_fragment::{
-    Pool, PublicKey, Rooted, RootedBuf, Schedule, Signature, Verifier, Workspace, authenticate,
+    Pool, PublicKey, Rooted, Schedule, Signature, Verifier, Workspace, authenticate,
 };
 
 pub use self::unverified::UNVERIFIED_BYTES;
@@ -32,6 +32,8 @@ const FLOOD_ONE_IN: usize = 4;
 const RECENT_PACKETS: usize = 4096;
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
+/// For each of the two pools.
+const RESERVED_BYTES: usize = 2 << 20;
 /// About 50 µs.
 const SPINS: usize = 128;
 
@@ -99,17 +101,30 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct Shared {
     owner: Mutex<Owner>,
     unverified: Mutex<Unverified>,
+    /// For the packets in that queue.
+    pool: Pool,
 }
 
 impl Shared {
     /// Shares `owner`, and an empty queue of unverified packets.
     pub fn new(owner: Owner) -> Arc<Self> {
-        Arc::new(Self { owner: Mutex::new(owner), unverified: Mutex::default() })
+        Arc::new(Self {
+            owner: Mutex::new(owner),
+            unverified: Mutex::default(),
+            pool: Pool::default(),
+        })
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
         lock(&self.owner)
+    }
+
+    /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
+    /// enough that they would need many more.
+    pub fn reserve_buffers(&self) {
+        self.pool.reserve(RESERVED_BYTES);
+        self.owner().sets.pool.reserve(RESERVED_BYTES);
     }
 
     /// Packets that wait for [`Worker::check_unverified`], and are not counted yet.
@@ -146,7 +161,6 @@ pub struct Worker {
     chain_version: u16,
     verifier: Verifier,
     workspace: Workspace,
-    pool: Pool,
     /// Not yet added to the owner's.
     counters: Counters,
     recent_packets: usize,
@@ -170,8 +184,7 @@ impl Worker {
         schedule: Arc<Schedule>,
         window: Window,
     ) -> Self {
-        let (relayed, workspace, pool, counters, recent_packets, recently_queued) =
-            Default::default();
+        let (relayed, workspace, counters, recent_packets, recently_queued) = Default::default();
         Self {
             window,
             schedule,
@@ -180,7 +193,6 @@ impl Worker {
             chain_version,
             verifier,
             workspace,
-            pool,
             counters,
             recent_packets,
             recently_queued,
@@ -241,11 +253,9 @@ impl Worker {
         true
     }
 
-    /// Buffers end up with whichever worker took them from the queue, so each keeps only a few.
     fn recycle(&self, groups: Vec<Group>) {
         let packets = groups.into_iter().flat_map(|group| group.packets);
-        self.pool.recycle(packets.map(|(buffer, ..)| buffer));
-        self.pool.shrink_to(2 * BATCH * RootedBuf::BYTES);
+        self.shared.pool.recycle(packets.map(|(buffer, ..)| buffer));
     }
 
     /// Checks signatures, and gives the owner the fragments that pass. Returns how many did.

@@ -61,7 +61,7 @@ impl Unverified {
     }
 
     /// Returns the groups that were turned away to make room.
-    pub fn push_all(&mut self, packets: Vec<Waiting>) -> Vec<Group> {
+    pub fn push_all(&mut self, packets: impl ExactSizeIterator<Item = Waiting>) -> Vec<Group> {
         let mut turned_away = Vec::new();
         while self.packets.max(self.groups.len()) + packets.len() > MOST_PACKETS {
             let oldest = self.remove(self.first);
@@ -70,7 +70,7 @@ impl Unverified {
             }
             turned_away.push(oldest);
         }
-        packets.into_iter().for_each(|packet| self.push(packet));
+        packets.for_each(|packet| self.push(packet));
         turned_away
     }
 

@@ -1,5 +1,7 @@
 # Floods, and a flood aimed at one set
 
+This is the design of 0.2.0. [unverified-queue.md](unverified-queue.md) says what replaced it.
+
 Figures are from `keelway testnet --nodes 1 --load full --seconds 6 --attack ...` on a quiet 32-core EPYC VM, on
 the AVX2 path; each cell is one run. A lone node has no repair, and a set's fragments arrive together, so any
 overflow of a socket loses a block.

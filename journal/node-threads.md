@@ -1,5 +1,7 @@
 # How packets reach their owners, and when threads wake
 
+This is the design of 0.2.0. [one-owner.md](one-owner.md) says what replaced it.
+
 Figures are from `keelway testnet --nodes 1 --load full --seconds 6`, one run each unless a range is given.
 The *quiet* machine is a 32-core EPYC VM without AVX-512 or GFNI, so it ran the AVX2 path. The *busy* one
 has both, and a load of 30 to 60 from builds. On the quiet machine one configuration varied by 0.15 cores

@@ -1,0 +1,36 @@
+# One queue for unverified packets
+
+Machines and method are those of [one-owner.md](one-owner.md).
+
+## The problem
+
+When there is no time to check every signature, something must pick. 0.2.0 trusted a root seen at two positions, and a sender with no recent forgery.
+Both are free to a forger: two siblings under one bogus root bought a check for every two packets.
+
+## The rule
+
+A forger can copy anything about an honest set but its signature. What he can't avoid is paying a packet for each position. So groups of one set, root
+and signature are checked in order of their number of positions, and a worker that is behind makes one check for 16 packets whatever they are. Groups of
+g packets then need a check for g packets. From 16 on all get theirs, and below that an honest set outranks them before it has its k positions.
+
+| Option, reasoned about | Why not |
+| --- | --- |
+| A higher threshold of positions | The forger sends that many, and smaller honest sets are shut out |
+| Evict the lowest rank when full | A queue full of pairs would evict each honest set's first packet at once. So the oldest goes |
+| Count positions before hashing, and hash only large groups | Claimed positions are free. Single forgeries would get cheaper, and the worst case would not |
+| A queue for each worker | Each sees a sixth of an honest set, and all of a forger's GSO batch |
+| Remember roots that failed | Repeats already share a check while they wait, and a forger has no need to repeat |
+
+A set with under 16 positions has no such guarantee, and needs spare time. It looks exactly like a forger's group.
+
+## Three details that tests found
+
+- A set's first packet can wait alone in the queue while the rest are checked at once. A signature that passes now puts its siblings first.
+- A lone packet may be the evidence against the block that its batch completes. So a worker that keeps up checks at once the lone packets of a slot
+  that has other packets in the batch.
+- With one hop, a relay's own fragment is always alone, and the cluster waits for it. Four of those a batch are checked at once.
+
+## A stall is not a flood
+
+After a stall the queue would overflow with full load's own forgeries, and report `overload`. As in 0.2.0 the share of unverified packets tells the two apart.
+It first counted honest packets too, which made every stall a flood. Those that pass are now taken off.

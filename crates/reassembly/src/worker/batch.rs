@@ -27,8 +27,16 @@ const DUTY_CHECKS: usize = 4;
 #[derive(Clone, Copy)]
 struct Arrival<'a> {
     fragment: Fragment<'a>,
-    receipt: Receipt,
+    packet: &'a Packet<'a>,
     group: usize,
+}
+
+impl Arrival<'_> {
+    fn receipt(&self) -> Receipt {
+        let &Packet { bytes, origin, received_unix } = self.packet;
+        let permit = bytes[self.fragment.bytes().len()..].try_into().ok();
+        Receipt { origin, permit, received_unix }
+    }
 }
 
 /// What follows once a packet's leaf is hashed.
@@ -109,11 +117,11 @@ impl Worker {
     }
 
     /// The packets that are admitted, and each group's slot and size.
-    fn group<'a>(&mut self, packets: &[Packet<'a>]) -> (Vec<Arrival<'a>>, Vec<(u64, usize)>) {
+    fn group<'a>(&mut self, packets: &'a [Packet<'a>]) -> (Vec<Arrival<'a>>, Vec<(u64, usize)>) {
         packets.iter().for_each(|packet| prefetch_header(packet.bytes));
         let (mut arrivals, mut sizes) = (Vec::with_capacity(packets.len()), Vec::new());
         let (mut groups, mut last) = (HashMap::with_capacity(packets.len()), None);
-        for &Packet { bytes, origin, received_unix } in packets {
+        for packet @ &Packet { bytes, origin, .. } in packets {
             let fragment = match self.admit(bytes) {
                 Ok(fragment) => fragment,
                 Err(outcome) => {
@@ -131,12 +139,7 @@ impl Worker {
             };
             last = Some((name, group));
             sizes[group].1 += 1;
-            let permit = bytes[fragment.bytes().len()..].try_into().ok();
-            arrivals.push(Arrival {
-                fragment,
-                receipt: Receipt { origin, permit, received_unix },
-                group,
-            });
+            arrivals.push(Arrival { fragment, packet, group });
         }
         (arrivals, sizes)
     }
@@ -172,55 +175,51 @@ impl Worker {
         let owner = self.shared.owner();
         // A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
         let mut duty_checks = if round == 1 { DUTY_CHECKS } else { 0 };
-        let mut is_duty = |&Arrival { fragment, receipt, .. }: &Arrival<'_>| {
+        let mut is_duty = |arrival: &Arrival<'_>| {
             let wanted = owner.relay_filter.as_ref().filter(|_| duty_checks > 0);
-            let (key, position) = (fragment.key(), fragment.position());
-            let is_duty = wanted.is_some_and(|it| receipt.permit.is_some() || it(key, position));
+            let (key, position) = (arrival.fragment.key(), arrival.fragment.position());
+            let is_duty =
+                wanted.is_some_and(|it| arrival.receipt().permit.is_some() || it(key, position));
             duty_checks -= usize::from(is_duty);
             is_duty
         };
         let mut plans: Vec<_> = (0..groups).map(|_| None).collect();
-        waiting.retain(
-            |arrival @ &Arrival { fragment, receipt: Receipt { origin, .. }, group }| {
-                let plan =
-                    plans[group].get_or_insert_with(|| match owner.standing(fragment, origin) {
-                        Standing::Settled(outcome) => Plan::Count(outcome),
-                        Standing::Known(set) => {
-                            let k = set.coding().map(|coding| coding.shape.k);
-                            Plan::Offer(Needs { set, expected: set.held(), k })
-                        }
-                        Standing::Unverified => match self.schedule.leader(fragment.slot()) {
-                            None => Plan::Count(Outcome::Unscheduled),
-                            Some(&leader) if !origin.is_network() && round == 1 => {
-                                Plan::CheckFirst(leader)
-                            }
-                            Some(&leader) if !origin.is_network() => Plan::All(Next::Check(leader)),
-                            Some(&leader) if checks_at_once(group) || is_duty(arrival) => {
-                                Plan::CheckFirst(leader)
-                            }
-                            Some(&leader) => Plan::All(Next::Queue(leader)),
-                        },
-                    });
-                match plan {
-                    Plan::Count(outcome) => self.counters[*outcome] += 1,
-                    // The host's copy must reach the set, which is then kept for it.
-                    Plan::Offer(needs) if origin != Origin::Host && needs.set.holds(fragment) => {
-                        self.counters[Outcome::Duplicate] += 1;
-                    }
-                    Plan::Offer(needs) => match round == ROUNDS || needs.include(fragment) {
-                        true => work.push((*arrival, Next::Offer)),
-                        false => return true,
-                    },
-                    Plan::CheckFirst(leader) => {
-                        work.push((*arrival, Next::Check(*leader)));
-                        *plan = Plan::Wait;
-                    }
-                    Plan::Wait => return true,
-                    Plan::All(next) => work.push((*arrival, *next)),
+        waiting.retain(|arrival @ &Arrival { fragment, packet: &Packet { origin, .. }, group }| {
+            let plan = plans[group].get_or_insert_with(|| match owner.standing(fragment, origin) {
+                Standing::Settled(outcome) => Plan::Count(outcome),
+                Standing::Known(set) => {
+                    let k = set.coding().map(|coding| coding.shape.k);
+                    Plan::Offer(Needs { set, expected: set.held(), k })
                 }
-                false
-            },
-        );
+                Standing::Unverified => match self.schedule.leader(fragment.slot()) {
+                    None => Plan::Count(Outcome::Unscheduled),
+                    Some(&leader) if !origin.is_network() && round == 1 => Plan::CheckFirst(leader),
+                    Some(&leader) if !origin.is_network() => Plan::All(Next::Check(leader)),
+                    Some(&leader) if checks_at_once(group) || is_duty(arrival) => {
+                        Plan::CheckFirst(leader)
+                    }
+                    Some(&leader) => Plan::All(Next::Queue(leader)),
+                },
+            });
+            match plan {
+                Plan::Count(outcome) => self.counters[*outcome] += 1,
+                // The host's copy must reach the set, which is then kept for it.
+                Plan::Offer(needs) if origin != Origin::Host && needs.set.holds(fragment) => {
+                    self.counters[Outcome::Duplicate] += 1;
+                }
+                Plan::Offer(needs) => match round == ROUNDS || needs.include(fragment) {
+                    true => work.push((*arrival, Next::Offer)),
+                    false => return true,
+                },
+                Plan::CheckFirst(leader) => {
+                    work.push((*arrival, Next::Check(*leader)));
+                    *plan = Plan::Wait;
+                }
+                Plan::Wait => return true,
+                Plan::All(next) => work.push((*arrival, *next)),
+            }
+            false
+        });
         work
     }
 
@@ -231,12 +230,12 @@ impl Worker {
 
         let (mut owner, mut unverified, mut leaves) =
             (None, Vec::with_capacity(work.len()), Vec::with_capacity(work.len()));
-        for (&(Arrival { receipt, .. }, next), hashed) in work.iter().zip(hashed) {
+        for ((arrival, next), hashed) in work.iter().zip(hashed) {
             if let Next::Offer = next {
                 let owner = owner.get_or_insert_with(|| self.shared.owner());
-                self.counters[owner.take_hashed(hashed, receipt)] += 1;
+                self.counters[owner.take_hashed(hashed, arrival.receipt())] += 1;
             } else {
-                unverified.push((receipt, next));
+                unverified.push((arrival, next));
                 leaves.push(hashed);
             }
         }
@@ -246,22 +245,21 @@ impl Worker {
         climb(&leaves, &mut rooted);
         let (mut queued, mut notes) = (Vec::new(), Vec::new());
         let (mut checks, mut receipts) = (Vec::new(), Vec::new());
-        for (rooted, (receipt, next)) in rooted.iter().zip(unverified) {
+        for (rooted, (arrival, &next)) in rooted.iter().zip(unverified) {
             if let Next::Check(leader) = next {
                 checks.push((*rooted, leader));
-                receipts.push(receipt);
+                receipts.push(arrival.receipt());
             } else if let Next::Queue(leader) = next {
                 queued.push(rooted);
-                notes.push((receipt, leader));
+                notes.push((arrival, leader));
             }
         }
         if !queued.is_empty() {
             self.recently_queued += queued.len();
             let copies = self.shared.pool.copy_all(&queued).into_iter().zip(notes);
-            let turned_away = self
-                .shared
-                .queue()
-                .push_all(copies.map(|(copy, (receipt, leader))| (copy, receipt, leader)));
+            let turned_away = self.shared.queue().push_all(
+                copies.map(|(copy, (arrival, leader))| (copy, arrival.receipt(), leader)),
+            );
             let count = turned_away.iter().map(|group| group.packets.len() as u64);
             self.counters[Outcome::TurnedAway] += count.sum::<u64>();
             self.recycle(turned_away);

@@ -72,6 +72,23 @@ fn a_worker_that_is_behind_keeps_honest_sets_at_the_same_cost_whatever_the_forge
 }
 
 #[test]
+fn a_flood_that_there_is_no_time_to_queue_leaves_honest_sets_enough_positions() {
+    for (siblings, repeats) in [(1, 1), (2, 1), (2, 32), (8, 1), (15, 1), (33, 1), (64, 3)] {
+        let (sets, forged) = (block(9, &[EVEN; 5]), bogus_groups(13_000, siblings, repeats));
+        let (lead_in, rest) = forged.split_at(3_000);
+        // Each set has lost 10 of its 64 positions, and the others come one by one.
+        let honest = sets.iter().flat_map(|set| &set.fragments[10..]);
+        let mixed =
+            rest.chunks(30).zip(honest).flat_map(|(forged, one)| forged.iter().chain([one]));
+        let packets: Vec<_> = lead_in.iter().chain(mixed).cloned().collect();
+        let mut rig = Rig::new();
+        rig.feed(&packets, Load::Saturated);
+        rig.assert_delivered(&sets);
+        assert!(rig.pipeline.shared.unverified() < 1_000, "{siblings} siblings were queued");
+    }
+}
+
+#[test]
 fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overflow() {
     let others = vec![vec![0; 100]; 5];
     let packets: Vec<_> =

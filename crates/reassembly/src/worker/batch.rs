@@ -88,10 +88,11 @@ impl Worker {
         packets: &[Packet<'_>],
         now: Duration,
         load: Load,
+        sheds: bool,
     ) -> usize {
         self.recent_packets += packets.len();
         let (mut waiting, groups) = self.group(packets);
-        let (checks, mut at_once) = (packets.len().div_ceil(PACKETS_PER_CHECK), 0);
+        let (mut checks, mut at_once) = (packets.len().div_ceil(PACKETS_PER_CHECK), 0);
         // A lone packet can wait, unless it may be evidence against what this batch completes.
         let busy_slots: HashSet<_> =
             groups.iter().filter(|(_, size)| *size > 1).map(|(slot, _)| *slot).collect();
@@ -111,9 +112,12 @@ impl Worker {
                 may
             };
             let work = self.pick_round(&mut waiting, groups.len(), checks_at_once, round);
-            self.run_round(&work, now);
+            if load != Load::Normal {
+                checks -= std::mem::take(&mut at_once);
+            }
+            self.run_round(&work, now, sheds.then_some(&mut checks));
         }
-        if load == Load::Normal { checks } else { checks - at_once }
+        checks
     }
 
     /// The packets that are admitted, and each group's slot and size.
@@ -223,7 +227,13 @@ impl Worker {
         work
     }
 
-    fn run_round(&mut self, work: &[(Arrival<'_>, Next)], now: Duration) {
+    /// With `shedding_checks`, nothing is queued: it has that many checks, and turns the rest away.
+    fn run_round(
+        &mut self,
+        work: &[(Arrival<'_>, Next)],
+        now: Duration,
+        shedding_checks: Option<&mut usize>,
+    ) {
         let fragments: Vec<_> = work.iter().map(|(arrival, _)| arrival.fragment).collect();
         let mut hashed = Vec::with_capacity(work.len());
         hash_leaves(&fragments, &mut hashed);
@@ -254,8 +264,15 @@ impl Worker {
                 notes.push((arrival, leader));
             }
         }
-        if !queued.is_empty() {
-            self.recently_queued += queued.len();
+        self.recently_queued += queued.len();
+        if let Some(left) = shedding_checks {
+            let picked = self.shared.sightings.get_or_init(Default::default).pick(&queued, left);
+            for ((rooted, (arrival, leader)), picked) in queued.into_iter().zip(notes).zip(picked) {
+                checks.extend(picked.then_some((*rooted, leader)));
+                receipts.extend(picked.then(|| arrival.receipt()));
+                self.counters[Outcome::TurnedAway] += u64::from(!picked);
+            }
+        } else if !queued.is_empty() {
             let copies = self.shared.pool.copy_all(&queued).into_iter().zip(notes);
             let turned_away = self.shared.queue().push_all(
                 copies.map(|(copy, (arrival, leader))| (copy, arrival.receipt(), leader)),

@@ -5,16 +5,18 @@
 //! check. It waits for nothing but the two locks.
 
 mod batch;
+mod sightings;
 mod unverified;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use keelway_fragment::{
     Pool, PublicKey, Rooted, Schedule, Signature, Verifier, Workspace, authenticate,
 };
 
+use self::sightings::Sightings;
 pub use self::unverified::UNVERIFIED_BYTES;
 use self::unverified::{Group, MOST_PACKETS, Unverified};
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
@@ -30,6 +32,8 @@ const PACKETS_PER_CHECK: usize = 16;
 const FLOOD_ONE_IN: usize = 4;
 /// That share is taken over about this many packets, since honest ones come a set at a time.
 const RECENT_PACKETS: usize = 4096;
+/// Once a flood makes packets this late, those that can't be checked at once are not queued.
+const SHED_AFTER: Duration = Duration::from_millis(4);
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
 /// For each of the two pools.
@@ -103,6 +107,7 @@ pub struct Shared {
     unverified: Mutex<Unverified>,
     /// For the packets in that queue.
     pool: Pool,
+    sightings: OnceLock<Sightings>,
 }
 
 impl Shared {
@@ -112,6 +117,7 @@ impl Shared {
             owner: Mutex::new(owner),
             unverified: Mutex::default(),
             pool: Pool::default(),
+            sightings: OnceLock::new(),
         })
     }
 
@@ -202,17 +208,18 @@ impl Worker {
     /// Takes packets, in any number, and does the owner's work that is due. Those from the host and
     /// from repair are all settled on return.
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
-        let now = now.monotonic;
+        let Now { monotonic: now, unix } = now;
         for batch in packets.chunks(BATCH) {
-            let checks = self.take_batch(batch, now, load);
+            let is_late = load == Load::Behind && batch[0].received_unix + SHED_AFTER < unix;
+            let sheds = self.is_flooded() && (is_late || load == Load::Saturated);
+            let checks = self.take_batch(batch, now, load, sheds);
             self.check_next(checks, false, now);
             if self.recent_packets > RECENT_PACKETS {
                 self.recent_packets /= 2;
                 self.recently_queued /= 2;
             }
             // After a stall there is time to check every packet, and an overflow would report `overload`.
-            let is_flood = self.recently_queued * FLOOD_ONE_IN > self.recent_packets;
-            while !is_flood
+            while !self.is_flooded()
                 && load != Load::Saturated
                 && self.shared.unverified() > MOST_PACKETS / 2
             {
@@ -237,6 +244,10 @@ impl Worker {
             self.finish_batch(now.monotonic);
         }
         checked
+    }
+
+    fn is_flooded(&self) -> bool {
+        self.recently_queued * FLOOD_ONE_IN > self.recent_packets.max(RECENT_PACKETS / 2)
     }
 
     fn check_next(&mut self, most: usize, lone_too: bool, now: Duration) -> bool {

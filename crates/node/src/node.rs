@@ -190,9 +190,9 @@ impl Node {
     }
 
     /// Without the window's tables, the first bogus keys stall the workers for tens of milliseconds.
-    /// A node with one worker is meant to be small, and keeps the 8 MiB until traffic calls for them.
+    /// A node that is set to one worker is meant to be small, and keeps the 8 MiB until traffic calls for them.
     fn prepare_tables(&mut self, verifier: Verifier) {
-        if self.core.further_workers.is_empty() {
+        if self.core.settings.owners == Some(1) {
             return;
         }
         self.core.shared.reserve_buffers();

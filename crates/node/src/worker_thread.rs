@@ -203,7 +203,7 @@ impl WorkerThread {
     }
 
     fn publish(&mut self) {
-        if self.core.shared.owner().report_bytes() > 0 {
+        if std::mem::take(&mut self.core.shared.owner().has_urgent_report) {
             self.core.ledger_thread.unpark();
         }
         self.relay.pass_on(&mut self.worker.relayed);

@@ -16,13 +16,15 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 
 pub(crate) use self::collect::Standing;
-use self::sets::Sets;
+use self::sets::{Incomplete, Sets};
 use self::shape_search::SearchQueue;
 use crate::{Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SlotSet};
 
-/// A set that gets nothing for this long is reported as stalled, and its shape is searched for if
-/// it has only data. It is a little less than a worker's nap, so that one empty step is enough.
-const QUIET: Duration = Duration::from_micros(400);
+/// A set that gets nothing for this long is reported as stalled.
+const QUIET: Duration = Duration::from_millis(2);
+/// The same if it may have all its data and no parity, and its shape is then searched for. It is a
+/// little less than the time between two reads, so that one without a packet of the set is enough.
+const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
 
 /// Says whether this node has anyone to pass a set's position on to.
 pub type RelayFilter = Arc<dyn Fn(SetKey, u8) -> bool + Send + Sync>;
@@ -62,6 +64,8 @@ pub struct Owner {
     pub counters: Counters,
     /// `None` on a node that passes nothing on.
     pub relay_filter: Option<RelayFilter>,
+    /// Set when a report is queued that can't wait for the ledger's next step. Whoever wakes it clears this.
+    pub has_urgent_report: bool,
     closed: SlotSet,
     pub(crate) sets: Sets,
     pub(crate) relayed: Vec<Relayed>,
@@ -170,7 +174,7 @@ impl Owner {
             (set.touched, set.last_added) = (false, now);
             self.claims.extend(set.new_claim());
             if !std::mem::replace(&mut set.timer_armed, true) {
-                self.quiet_timers.push_back((now + QUIET, key));
+                arm(&mut self.quiet_timers, quiet_at(set), key);
             }
             self.sets.recharge(key);
         }
@@ -193,15 +197,15 @@ impl Owner {
         let Some((key, held)) = self.sets.drop_oldest() else { return false };
         let report = Report::Dropped { key, held, reason };
         self.reports.push(key.slot, report.bytes(), vec![report]);
+        self.has_urgent_report = true;
         true
     }
 
     fn check_quiet(&mut self, key: SetKey, now: Duration) {
         let Some(set) = self.sets.incomplete(key) else { return };
-        let due = set.last_added + QUIET;
+        let due = quiet_at(set);
         if due > now {
-            let place = self.quiet_timers.partition_point(|&(other, _)| other <= due);
-            return self.quiet_timers.insert(place, (due, key));
+            return arm(&mut self.quiet_timers, due, key);
         }
         set.timer_armed = false;
         self.claims.push(Report::Stalled { key, held: set.partial.held() });
@@ -211,6 +215,8 @@ impl Owner {
     fn queue_reports(&mut self) {
         self.coming_bytes = 0;
         self.claims.append(&mut self.verdicts);
+        self.has_urgent_report |=
+            self.claims.iter().any(|it| !matches!(it, Report::Stalled { .. }));
         self.claims.sort_by_key(Report::slot);
         let mut reports = self.claims.drain(..).peekable();
         while let Some(slot) = reports.peek().map(Report::slot) {
@@ -219,4 +225,13 @@ impl Owner {
             self.reports.push(slot, own.iter().map(Report::bytes).sum(), own);
         }
     }
+}
+
+fn quiet_at(set: &Incomplete) -> Duration {
+    set.last_added + set.partial.data_prefix().map_or(QUIET, |_| QUIET_WITH_DATA_ALONE)
+}
+
+/// Keeps the timers in order.
+fn arm(timers: &mut VecDeque<(Duration, SetKey)>, due: Duration, key: SetKey) {
+    timers.insert(timers.partition_point(|&(other, _)| other <= due), (due, key));
 }

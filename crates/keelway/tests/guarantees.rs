@@ -1,4 +1,4 @@
-//! The page of guarantees names tests. This keeps those names real.
+//! The page of promises names tests. This keeps those names real.
 
 use std::fs;
 use std::path::Path;
@@ -16,7 +16,7 @@ fn sources_under(path: &Path) -> String {
 #[test]
 fn every_test_that_the_guarantees_name_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let page = fs::read_to_string(root.join("docs/guarantees.md")).unwrap();
+    let page = fs::read_to_string(root.join("docs/promises.md")).unwrap();
     let sources = sources_under(&root.join("crates"));
     let last_cells = page.lines().filter_map(|row| row.strip_suffix(" |")?.rsplit('|').next());
     let quoted = last_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));

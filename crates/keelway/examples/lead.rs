@@ -49,12 +49,14 @@ async fn main() -> anyhow::Result<()> {
         bail!("usage: lead DATA_DIR KEYPAIR SLOT BLOCK_FILE [PARENT_SLOT PARENT_ID]");
     };
     let slot: u64 = slot.parse()?;
+    let (node, block) = (Client::for_data_dir(data_dir), std::fs::read(block_file)?);
     let parent = match parent {
+        // To name a complete parent by another id is a conflict, with a proof against the leader.
+        [] if node.status().await?.blocks > 0 => bail!("the chain has begun, so name the parent"),
         [] => (slot.saturating_sub(1), [0; 32]),
         [slot, id] => (slot.parse()?, Root::from_hex(id)?),
         _ => bail!("a parent is a slot and an id"),
     };
-    let (node, block) = (Client::for_data_dir(data_dir), std::fs::read(block_file)?);
     println!("{}", hex::encode(lead(&node, &Keypair::read(keypair)?, slot, parent, &block).await?));
     Ok(())
 }

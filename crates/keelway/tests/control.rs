@@ -55,6 +55,24 @@ fn a_reload_takes_all_of_the_files_or_none_and_says_which() {
 }
 
 #[test]
+fn a_bad_config_still_leads_to_its_node_which_refuses_it() {
+    let folder = set_up(50_000);
+    let _node = start(&folder, &[]);
+    statuses_when_ready(&folder).next().unwrap();
+    let config = folder.path().join(CONFIG[1]);
+    let good = fs::read_to_string(&config).unwrap();
+    for line in ["spare = 3", "window-ahead = true", "spares = [\"unclosed"] {
+        fs::write(&config, format!("{line}\n{good}")).unwrap();
+        let (code, text) = control(&folder, &["reload"]);
+        assert!(code == 1 && text.contains("keelway.toml"), "{text}");
+        assert!(control(&folder, &["status"]).1.contains("reload refused"));
+    }
+    fs::write(&config, "spare = 3").unwrap();
+    let (code, text) = control(&folder, &["reload"]);
+    assert!(code == 2 && text.contains("unknown setting"), "{text}");
+}
+
+#[test]
 fn a_key_is_rotated_at_one_address_without_a_restart() {
     let folder = set_up(50_000);
     let path = |name: &str| folder.path().join(name);

@@ -107,6 +107,17 @@ fn each_epoch_is_added_at_its_slot_and_old_ones_go() {
 }
 
 #[test]
+fn an_update_keeps_a_listed_port_unless_one_is_given() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("list"), format!("{} 192.0.2.1:7000 5", key(1))).unwrap();
+    let next = [validators(&[(1, 5)]), gossip(&[(1, 9)])];
+    for (flag, port) in [("", 7000), ("--port 7001", 7001)] {
+        let list = import(&folder, &next, &format!("--update list --from-slot 9 {flag}"));
+        assert_eq!(list, Ok(format!("{} 192.0.2.9:{port} 5\n", key(1))));
+    }
+}
+
+#[test]
 fn a_wrong_file_is_named_with_its_cause() {
     let folder = tempfile::tempdir().unwrap();
     let (stakes, nodes) = (validators(&[(1, 1)]), gossip(&[(1, 1)]));

@@ -25,7 +25,9 @@ impl NodeHandle {
     /// [host](crate::Host::settings) gives them. If any of them is bad, nothing changes.
     pub fn reload(&self) -> Result<ReloadReply, NodeError> {
         let _changing = self.core.schedule_change.lock();
-        let reloaded = self.apply_files();
+        let reloaded = self.apply_files().inspect_err(|error| {
+            tracing::error!(error = error.to_string(), "the reload changed nothing");
+        });
         *self.reloads.refusal.lock() =
             reloaded.as_ref().err().map(ToString::to_string).unwrap_or_default();
         reloaded

@@ -82,7 +82,7 @@ impl Peer {
             identity.parse().map_err(|_| format!("{identity:?} is not a base58 public key"))?;
         let parsed = if address == "unknown" { Ok(Self::UNKNOWN) } else { address.parse() };
         let address = parsed.map_err(|_| {
-            format!("{address:?} is not an IP address with a port, such as 192.0.2.1:8001")
+            format!("{address:?} is not an IP address with a port, such as 192.0.2.1:8002")
         })?;
         let mut words: Vec<_> = words.collect();
         let upload = words.last().and_then(|word| word.strip_prefix("upload="));

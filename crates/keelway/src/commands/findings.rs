@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::units;
 
 pub const SCHEDULE_FIX: &str = "save `solana leader-schedule --epoch EPOCH --output json` in the \
-    folder that the schedule setting names, and send a running node SIGHUP";
+    folder that the schedule setting names, and run `keelway reload`";
 /// Two hours, as in the alert rules.
 const FEW_SLOTS_LEFT: u64 = 18_000;
 

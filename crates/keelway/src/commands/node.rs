@@ -23,7 +23,7 @@ pub struct NodeArgs {
 impl NodeArgs {
     pub fn client(self) -> anyhow::Result<Client> {
         Ok(match (self.config, self.api_socket) {
-            (Some(config), _) => Client::new(Settings::from_file(&config)?.api_socket_path()),
+            (Some(config), _) => Client::new(Settings::api_socket_in(&config)?),
             (_, Some(socket)) => Client::new(socket),
             _ => Client::for_data_dir(self.data_dir.unwrap_or_default()),
         })

@@ -76,8 +76,9 @@ fn obey(signal: i32, node: &NodeHandle) {
     if signal != SIGHUP {
         notify(NotifyState::Stopping);
         node.request_stop();
-    } else if let Err(error) = node.reload() {
-        tracing::error!(error = error.to_string(), "the reload changed nothing");
+    } else {
+        // The node logs a refusal, and shows it in its status.
+        let _ = node.reload();
     }
 }
 

@@ -97,6 +97,20 @@ impl Settings {
         read_file(path).map(|(settings, _)| settings)
     }
 
+    /// The API socket that a TOML file leads to, even if its other lines are bad. A running node must
+    /// stay within reach while its config is being mended.
+    pub fn api_socket_in(path: &Path) -> Result<PathBuf, SettingsError> {
+        Self::from_file(path).map(|settings| settings.api_socket_path()).or_else(|error| {
+            let text = std::fs::read_to_string(path).unwrap_or_default();
+            // Line by line, since one unclosed quote or bracket would hide all that follows it.
+            let lines = text.lines().filter_map(|line| line.parse::<toml::Table>().ok());
+            let table: toml::Table = lines.flatten().collect();
+            let path_of = |key| Some(path.parent()?.join(table.get(key)?.as_str()?));
+            let in_data_dir = |data_dir| Self { data_dir, ..Self::default() }.api_socket_path();
+            path_of("api-socket").or(path_of("data-dir").map(in_data_dir)).ok_or(error)
+        })
+    }
+
     /// A config file that explains each setting. Those at their default are commented out,
     /// and so are the required ones named in `missing`.
     pub fn to_commented_toml(&self, missing: &[&str]) -> String {

@@ -21,6 +21,7 @@ use self::solana::Snapshot;
 
 /// An update drops the oldest stakes beyond this many epochs.
 const EPOCHS_KEPT: usize = 4;
+const USUAL_PORT: u16 = 8002;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,13 +41,13 @@ struct Import {
     /// getVoteAccounts and getClusterNodes, in any order
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// The port of every member's node
-    #[arg(long, value_name = "N", default_value = "8002")]
-    port: NonZero<u16>,
+    /// The port of every member's node [default: its port in the --update list, or 8002]
+    #[arg(long, value_name = "N")]
+    port: Option<NonZero<u16>>,
     /// Use a member's `tvu` address instead, where getClusterNodes gives one
     #[arg(long)]
     tvu: bool,
-    /// Keep this list's stakes up to --from-slot, its uploads, and addresses that gossip lacks
+    /// Keep this list's stakes up to --from-slot, its ports and uploads, and addresses that gossip lacks
     #[arg(long, value_name = "LIST", requires = "from_slot")]
     update: Option<PathBuf>,
     /// The first slot with the imported stakes
@@ -74,9 +75,11 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     let old = args.update.as_deref().map(PeerList::from_file).transpose()?;
     let from_slot = args.from_slot.unwrap_or(0);
     let mut peers = with_stakes(old.as_ref().map_or(&[], PeerList::peers), &stakes, from_slot);
-    set_addresses(&mut peers, from_slot, |identity| {
-        let contact = snapshot.contacts.get(identity)?;
-        Some(contact.tvu.filter(|_| args.tvu).unwrap_or((contact.ip, args.port.get()).into()))
+    set_addresses(&mut peers, from_slot, |peer| {
+        let contact = snapshot.contacts.get(&peer.identity)?;
+        let listed = if peer.address == Peer::UNKNOWN { USUAL_PORT } else { peer.address.port() };
+        let port = args.port.map_or(listed, NonZero::get);
+        Some(contact.tvu.filter(|_| args.tvu).unwrap_or((contact.ip, port).into()))
     });
     let list = PeerList::new(peers)?;
     match &args.out {
@@ -85,7 +88,7 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     }
     let lacks_address = |key| list.find(key).is_some_and(|peer| peer.address == Peer::UNKNOWN);
     eprintln!(
-        "{} members from slot {from_slot}, {} of them without an address; stakes fingerprint {:016x}",
+        "{} members from slot {from_slot}, {} of them without an address; stakes fingerprint from that slot on: {:016x}",
         stakes.len(),
         stakes.keys().filter(|key| lacks_address(key)).count(),
         list.fingerprint(from_slot),
@@ -122,12 +125,12 @@ fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) 
 fn set_addresses(
     peers: &mut [Peer],
     slot: u64,
-    gossiped: impl Fn(&PublicKey) -> Option<SocketAddr>,
+    gossiped: impl Fn(&Peer) -> Option<SocketAddr>,
 ) {
-    peers.sort_by_key(|peer| Reverse((gossiped(&peer.identity).is_some(), peer.stake_at(slot))));
+    peers.sort_by_key(|peer| Reverse((gossiped(peer).is_some(), peer.stake_at(slot))));
     let mut taken = BTreeSet::new();
     for peer in peers {
-        let address = gossiped(&peer.identity).unwrap_or(peer.address);
+        let address = gossiped(peer).unwrap_or(peer.address);
         peer.address = if taken.insert(address) { address } else { Peer::UNKNOWN };
     }
 }

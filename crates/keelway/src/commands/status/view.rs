@@ -43,7 +43,7 @@ fn figures(interval: &Interval) -> Vec<String> {
         }
         row("role", text);
         let (fingerprint, moved) = (&member.stakes_fingerprint, member.moved_members);
-        row("stakes", format!("fingerprint {fingerprint}; {moved} members have moved"));
+        row("stakes", format!("fingerprint {fingerprint}; members that have moved: {moved}"));
     }
     let (first, tip, last) = (window.first, window.tip, window.last);
     let source = if window.tip_from_host { "host" } else { "clock" };

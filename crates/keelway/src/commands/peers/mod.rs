@@ -122,11 +122,7 @@ fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) 
 
 /// Where two members would share an address, the larger stake gets it. The other is found once its
 /// node greets this one.
-fn set_addresses(
-    peers: &mut [Peer],
-    slot: u64,
-    gossiped: impl Fn(&Peer) -> Option<SocketAddr>,
-) {
+fn set_addresses(peers: &mut [Peer], slot: u64, gossiped: impl Fn(&Peer) -> Option<SocketAddr>) {
     peers.sort_by_key(|peer| Reverse((gossiped(peer).is_some(), peer.stake_at(slot))));
     let mut taken = BTreeSet::new();
     for peer in peers {

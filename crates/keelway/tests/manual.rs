@@ -80,6 +80,8 @@ async fn the_tables_of_metrics_have_every_series() {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.send_to(&set.unwrap().fragments[1], own_address(1)).unwrap();
     until(async || node.status().blocks == 1 && node.status().ready).await;
+    // The log's age is read in the background, every ten seconds.
+    until(async || node.status().log.is_some_and(|log| log.oldest_unix_ms.is_some())).await;
     let _consumer = node.subscribe(Start::Oldest).await.unwrap();
 
     let (mut stream, mut page) = (TcpStream::connect(own_address(2)).unwrap(), String::new());

@@ -41,6 +41,24 @@ pub(super) fn no_false_gap(
     }
 }
 
+/// Unless the log is short, a slot is given up on only once it has left the true window.
+pub(super) fn no_early_expiry(
+    record: &Record,
+    who: &str,
+    life: &Life,
+    scenario: &Scenario,
+    findings: &mut Findings,
+) {
+    for (at_us, got) in life.events().filter(|_| scenario.long_log) {
+        let Some(Kind::Abandoned(abandoned)) = &got.kind else { continue };
+        if matches!(&*abandoned.reason, "expired" | "lost") {
+            let tip = record.chain.slot_at(if got.seq > 0 { got.unix_us } else { at_us });
+            let kept = abandoned.slot + scenario.window_behind <= tip;
+            hold!(findings, "no-early-expiry", kept, "{who} at slot {tip} got {got}");
+        }
+    }
+}
+
 /// From a consumer's start on, each slot that one of its blocks descends from has ended for it.
 /// One that read to the end is also owed each block that its node's last log gave to another.
 pub(super) fn no_silent_hole(

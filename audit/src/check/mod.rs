@@ -53,6 +53,7 @@ fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     stream::check(record, findings);
     for (who, home, life) in consumers(record) {
         gaps::no_false_gap(record, &who, life, scenario, findings);
+        gaps::no_early_expiry(record, &who, life, scenario, findings);
         gaps::no_silent_hole(record, &who, home, life, scenario, findings);
     }
     for (number, node) in record.nodes.iter().enumerate() {

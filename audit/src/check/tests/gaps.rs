@@ -64,6 +64,20 @@ fn silent_holes_and_false_gaps_are_caught() {
     ]);
 }
 
+#[test]
+fn a_slot_that_is_given_up_on_within_the_window_is_caught() {
+    for (age, broken) in [(14, &["no-early-expiry"][..]), (15, &[])] {
+        let (mut record, mut findings) = (faultless(), Findings::default());
+        let expired =
+            proto::Abandoned { slot: WITHHELD, reason: "expired".into(), ..Default::default() };
+        append(&mut record, event(Kind::Abandoned(expired)), (WITHHELD + age) * SLOT_US);
+        let scenario =
+            Scenario { long_log: true, must_exercise: &[], ..Name::QuickNode.scenario() };
+        crate::check::all(&record, &scenario, &mut findings);
+        assert_eq!(findings.broken(), broken);
+    }
+}
+
 /// Adds a sound history of a gap and then the block.
 fn history(record: &mut Record) -> &mut Vec<Piece> {
     let node = &mut record.nodes[0];

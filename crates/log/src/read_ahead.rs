@@ -140,7 +140,7 @@ impl ReadAhead {
         }
         let (_, span) =
             plan.started.pop_front_if(|(_, span)| can_wait || span.blobs.get().is_some())?;
-        plan.last_taken = Some(span.clone());
+        plan.last_taken = (share_bytes > 2 * BULK_READ_BYTES).then(|| span.clone());
         drop(plan);
         span.read()[span.positions.binary_search(&position).ok()?].clone()
     }

@@ -13,9 +13,9 @@ pub const BULK_READ_BYTES: usize = 256 << 10;
 /// All that readers may hold ahead, since a huge page goes only with its last buffer.
 const MOST_SPARES: usize = 64;
 
-/// What a read of `len` bytes holds: a whole buffer, if it would fill more than a quarter of one.
+/// What a read of `len` bytes holds: a whole buffer, if it would fill more than half of one.
 pub fn memory_for_read(len: usize) -> usize {
-    if len > BULK_READ_BYTES / 4 { len.max(BULK_READ_BYTES) } else { len }
+    if len > BULK_READ_BYTES / 2 { len.max(BULK_READ_BYTES) } else { len }
 }
 
 type Spares = Mutex<Vec<Blocks>>;

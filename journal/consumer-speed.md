@@ -27,6 +27,11 @@ Three wrong guesses on the way:
 
 A late set's first sets were the ones that had left the 16 MiB cache. The cache now has 24 MiB, taken from the budget for reading ahead.
 
+That broke small limits, as the audit found. At 256 MiB the memory plan filled the caches last and left them 2 MiB. The halved budget fell below the size at which
+reads go to the pool, and a live consumer that slipped behind never caught up. Reading ahead now gets its part first, and the plan fills the caches right after the rows.
+
+The Rust client's receive window was the suspect for the late set's spread. At 1 MiB in place of 8, three runs on a busy machine gave 45–54 ms against 30–78, so it stays.
+
 ## Where it stands
 
 An idle 32-core EPYC VM, three alternating runs of `bench/node.py full:5 late-set:6 backlog:8 busy-disk:4 parity-overlaps:5`, at commit a3cce63.

@@ -269,6 +269,10 @@ impl WindowTracker {
         let (held_below, root) = (self.tail_of(tip), self.root.unwrap_or(u64::MAX));
         // Two liars can move the tip while the host is silent, so nothing final may rest on it.
         let passed = self.tail_of(self.most_leaders_reached.clamp(least, tip));
+        // A clock can stay fast for longer than a window, while repair brings the live slots.
+        let by_chain = self.chain_pace.filter(|_| self.host().tip.is_none());
+        let passed =
+            by_chain.map_or(passed, |_| passed.min(self.tail_of(self.surely_reached(now))));
         let long_past = self.lowest_recent_tip(tip, now.monotonic).min(passed);
         // Without peers, a slot that the root holds gets a window's length of time to come.
         let kept_from = if self.has_peers { passed } else { passed.min(root) };

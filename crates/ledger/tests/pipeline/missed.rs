@@ -318,8 +318,24 @@ fn a_fast_clock_and_one_leader_can_not_make_the_future_a_gap() {
     // A second leader shows that the clock was right.
     lead(&mut rig, 9_404..9_405);
     tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(404, 9_404));
-    rig.move_window(tracker.window(after(404, 9_404)));
+    rig.move_window(tracker.window(after(554, 9_554)));
     assert_eq!(gaps(&rig), [(1_008, 9_000)]);
+}
+
+#[test]
+fn under_a_clock_that_stays_fast_nothing_within_a_window_of_the_chain_is_given_up() {
+    let mut rig = rig_at(1_000);
+    let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+    for elapsed in 0..200 {
+        let (slot, now) = (1_000 + u64::from(elapsed), after(elapsed, 9_000 + elapsed));
+        lead(&mut rig, slot..slot + 1);
+        tracker.follow(rig.pipeline.books.sequencer(), &rotation(), now);
+        let window = tracker.window(now);
+        assert!(
+            elapsed < 8 || window.expire_below.max(window.gap_below) <= slot - 150,
+            "{window:?}"
+        );
+    }
 }
 
 #[test]

@@ -97,6 +97,24 @@ async fn an_outage_is_filled_oldest_first_with_the_block_that_it_cut_short() {
 }
 
 #[tokio::test]
+async fn a_node_is_not_ready_on_the_tip_from_before_its_restart() {
+    let blocks = chain(TIP - 10..=TIP, 20);
+    let mut rig = Rig::new(2);
+    rig.settings.window_ahead = 1;
+    live_through(&rig, 1, &blocks, usize::MAX).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig.stop(0);
+    rig.disks[0] = keelway_log::SimDisk::new(9);
+    live_through(&rig, 0, &blocks[..1], usize::MAX).await;
+    // Long enough for the chain to have got that far.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    rig.nodes.insert(0, rig.try_start(0, rig.settings.clone()).unwrap());
+    rig.until_ready().await;
+    assert_eq!(rig.blocks(0).await, 10);
+}
+
+#[tokio::test]
 async fn only_what_no_peer_holds_is_a_gap() {
     let blocks = chain(800..=TIP, 1);
     let mut rig = peers_with(&blocks[100..]).await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 
 use super::partner::Want;
-use super::{Repairer, View};
+use super::{Action, Repairer, View};
 
 /// A node is ready once it has all that this many peers held.
 const WITNESSES: usize = 3;
@@ -122,12 +122,35 @@ impl CatchUp {
 }
 
 impl Repairer {
-    pub(super) fn judge_readiness(&mut self) {
+    /// A tip from before a restart can be far behind. Once it has caught up with a partner's newest
+    /// block, that partner is asked afresh for what it holds of the window.
+    pub(super) fn renew_stale_debts(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        for at in 0..self.partners.len() {
+            let (Some(catch_up), partner) = (&mut self.catch_up, &mut self.partners[at]) else {
+                return;
+            };
+            if partner.beyond_poll.take_if(|newest| *newest < view.polled.end).is_some() {
+                (partner.debt, catch_up.owed_from) = (None, Some(view.polled.start));
+                catch_up.matched.remove(&partner.identity);
+                self.poll(at, &view.polled, view, now, out);
+            }
+        }
+    }
+
+    pub(super) fn judge_readiness(&mut self, view: &View) {
         let Some(catch_up) = &mut self.catch_up else { return };
         let mut slots_behind = 0;
         for partner in &self.partners {
             let Some(owed) = &partner.debt else { continue };
             slots_behind = slots_behind.max(owed.len());
+            let may_give_more = partner.survey.listed_below < u64::MAX
+                || partner.offers.range(view.polled.end..).next().is_some();
+            if partner
+                .beyond_poll
+                .is_some_and(|newest| newest < view.past.wanted.end && may_give_more)
+            {
+                continue;
+            }
             let mut polled = partner.requests.iter().filter(|r| Some(r.slot) >= catch_up.owed_from);
             if owed.is_empty() && polled.all(|r| !matches!(r.want, Want::Proofs(_))) {
                 catch_up.given_up.remove(&partner.identity);

@@ -352,7 +352,8 @@ impl Repairer {
         self.judge_partners(view, now, out);
         self.update_plans(view, now);
         self.relay_new_proofs(view, out);
-        self.judge_readiness();
+        self.renew_stale_debts(view, now, out);
+        self.judge_readiness(view);
         self.judge_lag(view, now);
         self.keep_to_fill_limit(view, now);
         self.search(view, leaders, now, out);

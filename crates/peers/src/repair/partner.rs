@@ -111,6 +111,8 @@ pub(super) struct Partner {
     pub offers: BTreeMap<u64, Holding>,
     /// What it held at its first answer and the node still lacks. `None` before that answer.
     pub debt: Option<BTreeMap<u64, Holding>>,
+    /// Its newest block at that answer, if that lay beyond the poll. Then the node's tip may be stale.
+    pub beyond_poll: Option<u64>,
     pub requests: Vec<OpenRequest>,
     pub survey: Survey,
     allowance: u32,
@@ -131,6 +133,7 @@ impl Partner {
             newest_block: 0,
             offers: BTreeMap::new(),
             debt: None,
+            beyond_poll: None,
             requests: Vec::new(),
             survey: Survey::default(),
             allowance: FIRST_ALLOWANCE,
@@ -165,7 +168,8 @@ impl Partner {
 
     /// Call before the answer is taken. The first poll also waits for TCP and TLS, a round trip each.
     pub fn note_round_trip(&mut self, took: Duration) {
-        self.round_trip = self.round_trip.min(if self.has_answered() { took } else { took / 3 });
+        self.round_trip =
+            self.round_trip.min(if self.round_trip < PATIENCE { took } else { took / 3 });
     }
 
     /// The data indices that it was asked for and that are not durable yet.
@@ -224,6 +228,9 @@ impl Partner {
         self.newest_block = blocks.fold(self.newest_block, u64::max);
         let offers: BTreeMap<_, _> =
             answer.into_iter().filter(|(slot, _)| polled.contains(slot)).collect();
+        if self.debt.is_none() {
+            self.beyond_poll = Some(self.newest_block).filter(|&newest| newest >= polled.end);
+        }
         // It can't owe what it no longer offers: it has trimmed its log, or it lied.
         self.debt.get_or_insert_with(|| offers.clone()).retain(|slot, owed| {
             let Some(offer) = offers.get(slot) else { return !polled.contains(slot) };

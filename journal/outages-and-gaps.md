@@ -40,10 +40,28 @@ Once the simulator checked for silent holes and false gaps, 1,251 of 2,000 seeds
 | The same | 28 MB took 11 to 33 s at 2% loss. We took four slow TCP connections for the cause, and did not measure it | Up to 16 partners for a backlog |
 | A second such run | A filled parent was closed before its child came, so `parent_root` went unreported | It stays while a neighbour may come |
 | The same | Catching up still took 15 to 45 s, and those nodes got 44 to 59 MB by repair. A request that was open for 1 s went to a second partner at once | That happens only when nothing else is left. It was not measured again there |
+| The audit | After a restart, a node was ready on its restored tip, 25 slots stale | A partner's newest block shows that, and it is asked afresh |
+| The audit | A clock that stayed fast made live slots overdue at once | By the clock, a slot must also be a window behind the signed chain |
 | Reading | Under a root that waits for it, an open ancestor never ended | The root keeps only slots that no block descends from |
 
 The lowest-hole rule of the closed set could fill the hole of an outage, or the one that holds the live slots. Now the narrowest of the lower half goes.
 
 ## Fill rate
 
-FILLRATE
+The target is every block within half of the outage's length, with live blocks within 50 ms. It was missed. Ten minutes at full load take 60 GB on each node, so the outage was 30 s, with a window of 8 s.
+
+```sh
+keelway testnet --nodes 4 --stakes equal --load full --faults kill --fault-nodes 1 --fault-seconds 30 --fault-gap 15 \
+    --seconds 60 --settle 8 --node-arg=--log-limit=7GiB --node-arg=--window-behind=20
+```
+
+All four nodes and the senders shared one disk and 32 cores of an EPYC VM. The senders fell behind in each run.
+
+| Run | Caught up, s | The other nodes' p99, ms | Live blocks at the returning node's consumer, p99, ms | Longest sync, ms |
+| --- | --- | --- | --- | --- |
+| 1 | not within 23; 69 blocks were left | 360 to 2,818 | 10 | 260 |
+| 2 | 17.9 | 160 to 184 | 5,636 | 136 |
+| 3 | 17.4 | 68 to 74 | 5,505 | 89 |
+
+With two peers on a busy machine, 10 s took 10.7 to 11.1 s in four runs, at about 60 MB/s from each peer. A peer works on one request of a connection at a time, and `serve-rate` caps it at 100 MiB/s.
+So the ratio needs at least three peers, and four at that rate. We did not find out how much of the latency is the shared disk, the senders' bursts, or the consumer reading its backlog first.

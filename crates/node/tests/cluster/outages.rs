@@ -110,7 +110,7 @@ async fn a_node_is_not_ready_on_the_tip_from_before_its_restart() {
     // Long enough for the chain to have got that far.
     tokio::time::sleep(Duration::from_secs(4)).await;
     rig.nodes.insert(0, rig.try_start(0, rig.settings.clone()).unwrap());
-    rig.until_ready().await;
+    until("it is ready", || rig.nodes[&0].readiness().is_ok()).await;
     assert_eq!(rig.blocks(0).await, 10);
 }
 

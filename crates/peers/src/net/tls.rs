@@ -94,8 +94,8 @@ impl Endpoint {
         });
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
-        // The provider puts P-384 first, which takes most of a handshake's time.
-        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        // If P-384 is offered at all, it takes most of a handshake's time.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())

@@ -74,8 +74,8 @@ fn a_worker_that_is_behind_keeps_honest_sets_at_the_same_cost_whatever_the_forge
 #[test]
 fn a_flood_that_there_is_no_time_to_queue_leaves_honest_sets_enough_positions() {
     for (siblings, repeats) in [(1, 1), (2, 1), (2, 32), (8, 1), (15, 1), (33, 1), (64, 3)] {
-        let (sets, forged) = (block(9, &[EVEN; 5]), bogus_groups(13_000, siblings, repeats));
-        let (lead_in, rest) = forged.split_at(3_000);
+        let (sets, forged) = (block(9, &[EVEN; 5]), bogus_groups(20_000, siblings, repeats));
+        let (lead_in, rest) = forged.split_at(10_000);
         // Each set has lost 10 of its 64 positions, and the others come one by one.
         let honest = sets.iter().flat_map(|set| &set.fragments[10..]);
         let mixed =
@@ -84,8 +84,16 @@ fn a_flood_that_there_is_no_time_to_queue_leaves_honest_sets_enough_positions() 
         let mut rig = Rig::new();
         rig.feed(&packets, Load::Saturated);
         rig.assert_delivered(&sets);
-        assert!(rig.pipeline.shared.unverified() < 1_000, "{siblings} siblings were queued");
+        assert!(rig.pipeline.shared.unverified() < 6_500, "{siblings} siblings were queued");
     }
+}
+
+#[test]
+fn a_short_stall_costs_a_set_no_packet_however_many_forgeries_came_meanwhile() {
+    let (sets, forged, mut rig) = (block(9, &[EVEN]), bogus(5_000, false), Rig::new());
+    let mixed = forged.chunks(150).zip(sets[0].parity()).map(|(forged, one)| (forged, one.clone()));
+    mixed.for_each(|(forged, one)| rig.feed(&[forged, &[one]].concat(), Load::Saturated));
+    rig.assert_delivered(&sets);
 }
 
 #[test]

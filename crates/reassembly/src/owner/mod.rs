@@ -173,7 +173,8 @@ impl Owner {
             let Some(set) = self.sets.incomplete(key) else { continue };
             (set.touched, set.last_added) = (false, now);
             self.claims.extend(set.new_claim());
-            if !std::mem::replace(&mut set.timer_armed, true) {
+            if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
+            {
                 arm(&mut self.quiet_timers, quiet_at(set), key);
             }
             self.sets.recharge(key);
@@ -202,7 +203,7 @@ impl Owner {
     }
 
     fn check_quiet(&mut self, key: SetKey, now: Duration) {
-        let Some(set) = self.sets.incomplete(key) else { return };
+        let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
         let due = quiet_at(set);
         if due > now {
             return arm(&mut self.quiet_timers, due, key);

@@ -211,9 +211,12 @@ impl Worker {
         let Now { monotonic: now, unix } = now;
         for batch in packets.chunks(BATCH) {
             let is_late = load == Load::Behind && batch[0].received_unix + SHED_AFTER < unix;
-            let sheds = self.is_flooded() && (is_late || load == Load::Saturated);
+            // The queue loses no honest packet, so it takes the start of a flood and all of a stall.
+            let sheds = self.is_flooded()
+                && (is_late || load == Load::Saturated)
+                && self.shared.unverified() > MOST_PACKETS / 4 * 3;
             let checks = self.take_batch(batch, now, load, sheds);
-            self.check_next(checks, false, now);
+            self.check_next(if sheds { 1 } else { checks }, false, now);
             if self.recent_packets > RECENT_PACKETS {
                 self.recent_packets /= 2;
                 self.recently_queued /= 2;

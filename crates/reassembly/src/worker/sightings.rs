@@ -16,7 +16,7 @@ use super::PACKETS_PER_CHECK;
 /// At 700,000 forgeries a second an entry lasts 90 ms.
 const ENTRIES: usize = 1 << 16;
 /// Roots with too few positions to be sure of a check get only this part of the checks.
-const SMALL_ONE_IN: usize = 4;
+const SMALL_ONE_IN: usize = 8;
 
 pub(super) struct Sightings {
     hasher: RandomState,

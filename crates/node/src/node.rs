@@ -275,7 +275,9 @@ fn open(
     // The rest of a small disk is left for fetched blocks and other programs.
     let limit = settings.log_limit.0.min(disk.size().unwrap_or(u64::MAX) / 8 * 7);
     let workers = settings.owner_count();
-    let port = Port::bind(settings.listen, workers).map_err(|cause| NodeError::Bind {
+    // A node on one or two cores is the likeliest to stall, and needs the buffers most.
+    let socket_groups = settings.owners.unwrap_or(workers.max(4));
+    let port = Port::bind(settings.listen, socket_groups).map_err(|cause| NodeError::Bind {
         setting: "listen",
         address: settings.listen,
         cause,

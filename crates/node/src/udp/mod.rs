@@ -17,7 +17,7 @@ pub use sys::Batch;
 /// doubles that for its own bookkeeping.
 pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
-pub const SOCKETS_PER_WORKER: usize = 4;
+const SOCKETS_PER_GROUP: usize = 4;
 
 pub struct Port {
     pub sockets: Vec<UdpSocket>,
@@ -30,7 +30,7 @@ pub struct Port {
 
 impl Port {
     /// Fails if anything else is bound to the address, another node included.
-    pub fn bind(address: SocketAddr, workers: usize) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, groups: usize) -> io::Result<Self> {
         if address.ip().to_canonical().is_multicast() {
             let why = "a multicast group can't be listened on; use this machine's address";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
@@ -41,7 +41,7 @@ impl Port {
         let (address, buffer_bytes) = (first.local_addr()?, sys::queue_state(&first)?.limit_bytes);
         socket2::SockRef::from(&first).set_reuse_port(true)?;
         let mut sockets = vec![first];
-        for _ in 1..workers * SOCKETS_PER_WORKER {
+        for _ in 1..groups * SOCKETS_PER_GROUP {
             sockets.push(bind_socket(address, true)?);
         }
         if let Err(error) = sys::spread_at_random(&sockets) {

@@ -150,12 +150,13 @@ impl Node {
     }
 
     fn start_ledger(&mut self, ledger: Ledger) -> Result<(), NodeError> {
-        let (core, settings) = (self.core.clone(), &self.core.settings);
+        // Weak, since a job that waits in the pool would keep the port taken after a stop.
+        let (core, settings) = (Arc::downgrade(&self.core), &self.core.settings);
         let summaries = SummaryWriter::start(
             &settings.data_dir,
             summary_limit_bytes(self.core.history.lock().log.limit_bytes),
-            core.reader.clone(),
-            move |slot| core.schedule().leader(slot).copied(),
+            self.core.reader.clone(),
+            move |slot| core.upgrade()?.schedule().leader(slot).copied(),
         );
         let thread = LedgerThread::new(self.core.clone(), ledger, summaries)?;
         self.spawn("kw-ledger".into(), move || Ok(thread.run()?))

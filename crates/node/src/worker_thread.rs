@@ -175,6 +175,8 @@ impl WorkerThread {
         {
             let Submission { ref fragments, origin, received_unix, .. } = submission;
             submissions += 1;
+            // Its sender may have moved the window or added leaders since this step began.
+            (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
             let packet = |bytes| Packet { bytes, origin, received_unix };
             let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
             self.worker.step(&packets, core.now(), load);

@@ -20,8 +20,10 @@ pub async fn run(core: Arc<Core>) {
     loop {
         let oldest = Some(core.reader.segments().start);
         if dated_segment != oldest {
-            let core = core.clone();
-            let dated = keelway_pool::run(Queue::Upkeep, move || note_log_start(&core)).await;
+            // Weak, since a job that waits in the pool would keep the port taken after a stop.
+            let core = Arc::downgrade(&core);
+            let dated =
+                keelway_pool::run(Queue::Upkeep, move || note_log_start(&*core.upgrade()?)).await;
             dated_segment = dated.and(oldest);
         }
         let troubles = Troubles::of(&core);

@@ -28,7 +28,7 @@ A set with under 16 positions has no such guarantee, and needs spare time. It lo
 The queue alone (fc10fe8) held less than 0.2.0 on the quiet machine: with 700,000 forgeries a second on six cores it completed 8 or 9 blocks of 10 in three
 runs, where 0.2.0 completed all at a p99 of 26 to 48 ms. Copying each forgery into memory that other cores had written, and waiting for the queue's lock,
 took about as long as hashing it. So once a flood is 4 ms late, a table without a lock only counts positions, and what is not checked at once is turned away.
-An entry is cleared by its check, or repeats would keep a bogus root at the top. Roots under 16 positions get a quarter of the checks, which makes pairs nearly as cheap as singles.
+An entry is cleared by a failed check, or repeats would keep a bogus root at the top. Roots under 16 positions get a quarter of the checks, which makes pairs nearly as cheap as singles.
 
 On an 8-core AVX-512 VM with `KEELWAY_CPU=avx2`, whose senders reached about 660,000 packets a second in all, one run of 3 s each:
 
@@ -38,6 +38,10 @@ On an 8-core AVX-512 VM with `KEELWAY_CPU=avx2`, whose senders reached about 660
 | 4 cores | singles; pairs; groups of 16 | 7 of 7 each | 13.3; 9.2; 6.3 |
 | 2 cores | 200,000 a second in pairs | 7 of 7 | 17 |
 | 2 cores | about 390,000 in pairs | 4 of 7 | |
+
+Two first attempts lost honest blocks with no drop at the socket. Shedding began after any stall of 4 ms, which cost a data-only set a position; now the
+queue must be three quarters full too. And an entry was cleared when it was picked, so the workers that held the rest of that set turned it away: on the
+quiet machine groups of 16 then left 0 blocks of 7, and singles or pairs 6.
 
 So 500,000 on two cores is missed. Full load alone takes over half of those cores. With 300,000 forgeries (and `perf` attached: 5 blocks of 17) the profile had
 about 30% in the kernel's receive path, 17% in SHA-256 and 6% in checks. Next would be to drop forgeries before they are hashed, which a forger can undo.

@@ -282,10 +282,11 @@ impl Worker {
         let mut verdicts = Vec::with_capacity(checks.len());
         authenticate(checks, &mut self.verifier, &mut verdicts);
         let (mut owner, mut passed) = (None, 0);
-        let mut accepted = Vec::<&Rooted>::new();
+        let (mut accepted, mut refused) = (Vec::<&Rooted>::new(), Vec::new());
         for ((verdict, receipt), (rooted, _)) in verdicts.into_iter().zip(receipts).zip(checks) {
             let Some(authentic) = verdict else {
                 self.counters[Outcome::BadSignature] += 1;
+                refused.push(rooted);
                 continue;
             };
             let owner = owner.get_or_insert_with(|| self.shared.owner());
@@ -294,9 +295,14 @@ impl Worker {
             passed += 1;
             // Anyone can replay a rival version, which passes each time.
             accepted.extend((outcome == Outcome::Accepted).then_some(rooted));
+            refused.extend((outcome == Outcome::Conflicting).then_some(rooted));
         }
         drop(owner);
         accepted.dedup_by_key(|rooted| *rooted.root());
+        if let Some(sightings) = self.shared.sightings.get() {
+            refused.into_iter().for_each(|rooted| sightings.note_check(rooted, false));
+            accepted.iter().for_each(|rooted| sightings.note_check(rooted, true));
+        }
         accepted.into_iter().for_each(|rooted| self.shared.queue().note_passed(rooted));
         passed
     }

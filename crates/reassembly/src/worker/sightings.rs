@@ -16,7 +16,7 @@ use super::PACKETS_PER_CHECK;
 /// At 700,000 forgeries a second an entry lasts 90 ms.
 const ENTRIES: usize = 1 << 16;
 /// Roots with too few positions to be sure of a check get only this part of the checks.
-const SMALL_ONE_IN: usize = 8;
+const SMALL_ONE_IN: usize = 4;
 
 pub(super) struct Sightings {
     hasher: RandomState,
@@ -33,11 +33,7 @@ impl Default for Sightings {
 impl Sightings {
     /// Notes the packets, and says for each whether to check it. Takes what that needs from `checks`.
     pub fn pick(&self, packets: &[&Rooted<'_>], checks: &mut usize) -> Vec<bool> {
-        let id_of = |rooted: &&Rooted<'_>| {
-            let fragment = rooted.fragment();
-            self.hasher.hash_one((fragment.key(), rooted.root(), fragment.signature()))
-        };
-        let ids: Vec<_> = packets.iter().map(id_of).collect();
+        let ids: Vec<_> = packets.iter().map(|rooted| self.id_of(rooted)).collect();
         let mut ranked = Vec::new();
         for (rooted, &id) in packets.iter().zip(&ids) {
             let before = Some(self.entry(id).load(Relaxed)).filter(|it| it >> 32 == id >> 32);
@@ -53,12 +49,22 @@ impl Sightings {
                 if positions < PACKETS_PER_CHECK { checks.div_ceil(SMALL_ONE_IN) } else { *checks };
             if picked.len() < most && !picked.contains(&id) {
                 picked.push(id);
-                // Or repeats of one packet would keep a bogus root at the top.
-                self.entry(id).store(0, Relaxed);
             }
         }
         *checks -= picked.len();
         ids.iter().map(|id| picked.contains(id)).collect()
+    }
+
+    /// A root that has opened a set goes to the top, since other workers may hold the rest of it. Any
+    /// other starts again, or repeats of one packet would keep it there.
+    pub fn note_check(&self, rooted: &Rooted<'_>, was_accepted: bool) {
+        let id = self.id_of(rooted);
+        self.entry(id).store(if was_accepted { id | u64::from(u32::MAX) } else { 0 }, Relaxed);
+    }
+
+    fn id_of(&self, rooted: &Rooted<'_>) -> u64 {
+        let fragment = rooted.fragment();
+        self.hasher.hash_one((fragment.key(), rooted.root(), fragment.signature()))
     }
 
     fn entry(&self, id: u64) -> &AtomicU64 {

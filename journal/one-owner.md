@@ -63,3 +63,30 @@ cost more, so it stayed behind. In 0.2.0 a backlog had made packets cheaper. The
 | The log, by sets that are dropped and sent again | | 32,768 openings a slot, then only repair |
 
 These were reasoned about, and the chosen ones are held by `shares.rs` and the simulator's search.
+
+## Where it ended
+
+*Fast* is the quietest of three 8-core VMs with AVX-512, which also ran the senders. Rows with a range are three alternating runs of 7 or 8 s.
+
+| Case | Machine | 0.2.0 | Now |
+| --- | --- | --- | --- |
+| `full`: cores; p99; p99.9 | fast, a1f9755 | 1.30–1.33; 1.3–1.7; 1.7–3.6 | 0.76–0.85; 1.1–1.2; 1.8 |
+| The same with `KEELWAY_CPU=avx2` | a slower one of the three | 2.25–2.43; 3.1–5.8; 5.8–20 | 1.59–2.04; 2.2–3.8; 3.5–12 |
+| The same | quiet, fc10fe8 | 2.53–2.76; 2.6–2.8; 5.9–6.1 | 1.87–1.93; 3.5–4.0; 7.6–7.8 |
+| `data-only`: p99 | the slowest of the three; fast | 4.6; not run | 3.1–3.3; 2.2 |
+| `mixed-data-only`: p99 | the slowest | 901 | 113 |
+| `late-set`: p99 | fast; the slowest | 111; 156 | 31; 143 |
+| `light` with `owners = 1`: threads; cores | quiet; the slowest | 8; 0.098 | 6; 0.111 |
+| `bench core`, ns a packet: honest; forged | the slowest | 556–572; 1,896–1,988 | 554–575; 2,044–2,167 |
+
+Half the cores is missed. With AVX-512 the first worker has about 0.72 of 1.08 cores under `perf`, the ledger 0.22 and the API 0.13. Switching tasks is still 13%,
+and receiving about a quarter. Without AVX-512, checks of full load's 50,000 forgeries take a quarter: 14 µs each, on cold tables. Huge pages for the tables would be next.
+
+The core is no faster. SHA-256 and the erasure code are 47% of it, and signatures 7%. Next would be to recover first and check proofs against the rebuilt tree,
+which would save the 8% that goes on hashing nodes one by one.
+
+A light node wakes for almost each packet, and only a longer nap would halve that. Its p99 ranks higher.
+
+One core (`1-core`) took 0.75 to 0.92 of it, and lost 1 to 4 blocks of 15 at the socket, from the first second on. It then had four sockets, and now has 16. That is not measured.
+
+A test that hung found a race: a step read the window, the host set the tip and submitted, and the step took those fragments as too new. The window is now read for each submission.

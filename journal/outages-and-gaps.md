@@ -42,6 +42,7 @@ Once the simulator checked for silent holes and false gaps, 1,251 of 2,000 seeds
 | The same | Catching up still took 15 to 45 s, and those nodes got 44 to 59 MB by repair. A request that was open for 1 s went to a second partner at once | That happens only when nothing else is left. It was not measured again there |
 | The audit | After a restart, a node was ready on its restored tip, 25 slots stale | A partner's newest block shows that, and it is asked afresh |
 | The audit | A clock that stayed fast made live slots overdue at once | By the clock, a slot must also be a window behind the signed chain |
+| 2,500 starved nodes | 950 gaps named blocks that peers held. There is no record of why, but a test showed a gap 5.2 s after the only holder timed out | Such a slot waits 60 s from the last timeout. That run was not repeated |
 | Reading | Under a root that waits for it, an open ancestor never ended | The root keeps only slots that no block descends from |
 
 The lowest-hole rule of the closed set could fill the hole of an outage, or the one that holds the live slots. Now the narrowest of the lower half goes.

@@ -145,6 +145,8 @@ pub struct Repairer {
     backlog_since: Option<Duration>,
     /// Old slots that a peer held and did not give.
     known_held: BTreeSet<u64>,
+    /// Slots that a peer was asked for and did not send in time, with when that last happened.
+    timed_out: BTreeMap<u64, Duration>,
     /// The kinds of proof that each slot had at the last step. `None` before the first.
     known_proofs: Option<BTreeMap<u64, u8>>,
     rng: ChaCha8Rng,
@@ -174,6 +176,7 @@ impl Repairer {
             leader_calls: LeaderCalls::default(),
             backlog_since: None,
             known_held: BTreeSet::new(),
+            timed_out: BTreeMap::new(),
             known_proofs: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
             last_id: 0,
@@ -454,6 +457,9 @@ impl Repairer {
         slots.sort_unstable();
         slots.dedup();
         for slot in slots {
+            if fault == Fault::Silent {
+                self.timed_out.insert(slot, now);
+            }
             self.plans.entry(slot).and_modify(|plan| plan.note_failure(identity));
         }
         match fault {

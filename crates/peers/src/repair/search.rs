@@ -18,6 +18,8 @@ const WITNESSES_OF_OPEN: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A peer that is catching up may well have the slot in its log.
 const PATIENCE_WITH_STARTS: Duration = Duration::from_secs(60);
+/// A peer that offered a slot and then timed out may only be slow, or this node may be.
+const PATIENCE_WITH_HOLDERS: Duration = Duration::from_secs(60);
 /// If most peers fail, it is likely that this node is the one cut off.
 const PATIENCE_IN_MINORITY: Duration = Duration::from_secs(600);
 
@@ -103,6 +105,11 @@ impl Repairer {
             self.give_up(missed.filter(|&slot| slot < coming_from).collect(), out);
         }
         self.hold_for_leaders(&mut overdue, view, leaders, now, out);
+        self.timed_out
+            .retain(|&slot, at| now < *at + PATIENCE_WITH_HOLDERS && view.slot(slot).is_some());
+        overdue.retain(|it| {
+            self.timed_out.range(it.gaps_from.unwrap_or(it.slot)..=it.slot).next().is_none()
+        });
         self.search.take_if(|search| overdue.iter().all(|it| it.slot != search.slots[0]));
         if self.search.is_none() && overdue.first().is_some_and(|it| it.slot < coming_from) {
             self.roster.clear_bench();
@@ -122,6 +129,9 @@ impl Repairer {
         }
         let Some(search) = &mut self.search else { return };
 
+        if view.congested {
+            search.try_failed_again(now);
+        }
         let (first, mut bound, mut awaited) = (search.slots[0], u64::MAX, 0);
         for partner in &self.partners {
             let (peer, clear_below) = (partner.identity, partner.clear_below());
@@ -148,7 +158,8 @@ impl Repairer {
         search.wants_peers = bound > first && !is_over && !may_suffice;
         if is_over && bound > first {
             let bound = search.answered.values().copied().fold(bound, u64::min);
-            let slots = search.slots.iter().copied().take_while(|&slot| slot < bound).collect();
+            let due = overdue.iter().map(|it| it.slot).take_while(|&slot| slot < bound);
+            let slots = due.filter(|slot| search.slots.binary_search(slot).is_ok()).collect();
             self.search = None;
             self.give_up(slots, out);
         }

@@ -2,6 +2,7 @@
 //! repeats, so the promises about the log itself are checked here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use keelway_fragment::{Root, SetKey};
@@ -20,6 +21,7 @@ pub(crate) struct History {
     sets: BTreeSet<SetKey>,
     roots: BTreeSet<Root>,
     next_index: BTreeMap<u64, u32>,
+    first_segments: BTreeMap<u64, u64>,
     ended: BTreeSet<u64>,
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
@@ -48,6 +50,9 @@ impl History {
     ) -> Result<()> {
         ensure!(position >= self.read_to, "position {position} was used twice");
         self.read_to = position.after();
+        record
+            .slot()
+            .inspect(|&slot| _ = self.first_segments.entry(slot).or_insert(position.segment()));
         match record {
             Record::Set(set) => {
                 ensure!(self.sets.insert(set.claim.key), "{:?} was logged twice", set.claim.key);
@@ -121,6 +126,12 @@ impl History {
             Event::Overload { .. } => tally.note("overload"),
         }
         Ok(())
+    }
+
+    /// Trimming ends the open slots that began in the oldest quarter of the log.
+    pub fn may_have_been_trimmed(&self, slot: u64, segments: &Range<u64>) -> bool {
+        let is_old = |first| first <= segments.start + (segments.end - segments.start) / 4;
+        segments.start > 0 && (self.has_rotted || is_old(self.first_segments[&slot]))
     }
 
     pub fn owes_proof(&self, seq: u64) -> bool {

@@ -119,7 +119,7 @@ impl Member {
         match delivery {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
-                self.wiretap.note_reply(peer, &reply);
+                self.wiretap.note_reply(peer, &reply, at.network.held_at_first_poll.get(&link));
                 self.repairer.on_reply(peer, reply, &chain(at), at.now, &mut self.actions);
                 self.act(at)?;
             }
@@ -139,10 +139,15 @@ impl Member {
         pipeline: &Pipeline,
         window: Window,
         has_news: bool,
+        can_know_tip: bool,
         at: &mut Moment<'_>,
     ) -> Result<()> {
         let (sequencer, was_ready) = (pipeline.books.sequencer(), self.is_ready());
         self.wiretap.keep_to(window);
+        let (tip, slots) = (at.scenario.tip(at.now), &at.scenario.chain.slots);
+        let past =
+            (tip + 1 - u64::from(at.scenario.window.behind)).max(slots.start)..tip.min(slots.end);
+        self.wiretap.true_window = if can_know_tip { past } else { 0..0 };
         let waited = at.now - std::mem::replace(&mut self.ledger_idle_at, at.now);
         if has_news || at.now >= self.due {
             let mut view = View::of(sequencer, window, &at.truth.schedule, at.scenario.log_bytes);
@@ -233,6 +238,14 @@ impl Member {
         let honest =
             if self.is_ready() { answer(&call.request, &self.log) } else { Answer::CatchingUp };
         let (conduct, slots) = (at.scenario.conduct[self.index], at.scenario.chain.slots.clone());
+        if conduct == Conduct::Honest && matches!(call.request, Request::Holdings { .. }) {
+            at.network.held_at_first_poll.entry(link).or_insert_with(|| {
+                let held = self.log.holdings(slots.clone()).into_iter();
+                let blocks =
+                    held.filter(|(_, held)| held.id.is_some() && honest != Answer::CatchingUp);
+                blocks.map(|(slot, _)| slot).collect()
+            });
+        }
         let Some(answer) = conduct.answer(honest, &mut self.last_served, slots) else {
             return Ok(());
         };

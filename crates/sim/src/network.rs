@@ -50,6 +50,8 @@ pub(crate) struct Network {
     partitions: Vec<Partition>,
     broken: BTreeSet<u64>,
     links: u64,
+    /// For the checks: the blocks that a server held when a link brought its first poll.
+    pub held_at_first_poll: BTreeMap<Link, BTreeSet<u64>>,
 }
 
 /// The address that the peer list first gives a node. Its port never changes.

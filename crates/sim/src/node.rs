@@ -128,11 +128,12 @@ impl Node {
             }
         }
         self.serve_consumers(at)?;
+        let can_know_tip = self.run.as_ref().is_some_and(|run| run.can_know_tip(now, at));
         if let Some(Run { member: Some(member), pipeline, window, .. }) = &mut self.run {
             member.relay(pipeline, window.tip, at)?;
             // As in a real node, repair waits for the ledger's thread to take its view.
             if is_logged {
-                member.repair(pipeline, *window, has_news, at)?;
+                member.repair(pipeline, *window, has_news, can_know_tip, at)?;
             }
         }
         Ok(())
@@ -298,9 +299,9 @@ impl Node {
             }
             Err(error) => return self.fail(error, at).context("committing").map(|()| false),
         };
-        // Trimming expires slots too, and a stalled commit was made at an earlier time.
-        let is_by_window = !std::mem::take(&mut run.was_stalled)
-            && run.pipeline.books.log().reader().segments().start == 0;
+        // A stalled commit was made at an earlier time.
+        let was_stalled = std::mem::take(&mut run.was_stalled);
+        let segments = run.pipeline.books.log().reader().segments();
         let tip = at.scenario.tip(at.now);
         for Logged { position, record } in durable {
             if !matches!(record, Record::Set(_) | Record::Event { event: Event::Range { .. }, .. })
@@ -322,7 +323,7 @@ impl Node {
                 Record::Event {
                     event: Event::Abandoned { slot, reason: AbandonReason::Expired },
                     ..
-                } if is_by_window => {
+                } if !was_stalled && !self.history.may_have_been_trimmed(slot, &segments) => {
                     run.expiry.check(slot)?;
                 }
                 _ => {}

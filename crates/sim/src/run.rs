@@ -90,6 +90,12 @@ impl Run {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
     }
 
+    /// Whether its host has ever set the tip, or else its clock is right.
+    pub fn can_know_tip(&self, now: Now, at: &Moment<'_>) -> bool {
+        self.tracker.host().tip.is_some()
+            || now.unix.div_duration_f64(SLOT_DURATION) as u64 == at.scenario.tip(at.now)
+    }
+
     /// Hears the host and repair, and runs the owner's timers that fell due since the last step.
     pub fn begin_step(&mut self, node: usize, now: Now, at: &mut Moment<'_>) {
         if at.now >= self.next_host_word {

@@ -28,12 +28,20 @@ pub(crate) struct Wiretap {
     held_below: u64,
     /// The slots of each peer's last poll.
     polled: BTreeMap<PublicKey, Range<u64>>,
+    /// The past slots of the chain's true window, if the node can know them.
+    pub true_window: Range<u64>,
+    /// Those of them, as of its first poll, that each peer holds and has not been polled for.
+    unasked: BTreeMap<PublicKey, BTreeSet<u64>>,
 }
 
 impl Wiretap {
     pub fn note_call(&mut self, peer: PublicKey, call: &Call) -> Result<()> {
         if let Request::Holdings { first_slot, fingerprints, .. } = &call.request {
-            self.polled.insert(peer, *first_slot..first_slot + fingerprints.len() as u64);
+            let polled = *first_slot..first_slot + fingerprints.len() as u64;
+            let unasked =
+                self.unasked.entry(peer).or_insert_with(|| self.true_window.clone().collect());
+            unasked.retain(|slot| !polled.contains(slot));
+            self.polled.insert(peer, polled);
         }
         if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
             self.unmet.entry(peer).or_default().insert(call.id, slot);
@@ -43,7 +51,7 @@ impl Wiretap {
         Ok(())
     }
 
-    pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply) {
+    pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply, held: Option<&BTreeSet<u64>>) {
         let unmet = self.unmet.entry(peer).or_default();
         let is_for_request = unmet.contains_key(&reply.id);
         // A peer may have trimmed a slot that has left the window since it offered it.
@@ -67,6 +75,9 @@ impl Wiretap {
             Answer::CatchingUp if !is_for_request => BTreeSet::new(),
             _ => return,
         };
+        if let Some(unasked) = self.unasked.get_mut(&peer) {
+            unasked.retain(|slot| held.is_some_and(|held| held.contains(slot)));
+        }
         // A peer that is called again is asked about the window as it is by then.
         let was_asked_anew = self.hung_up.remove(&peer);
         (self.first_offers.entry(peer))
@@ -117,7 +128,10 @@ impl Wiretap {
             !matches!(sequencer.status(slot), SlotStatus::Unseen | SlotStatus::Open)
                 || is_logged(slot)
         };
-        let matched = self.first_offers.iter().filter(|(_, first)| first.iter().all(has_ended));
+        let matched = self
+            .first_offers
+            .iter()
+            .filter(|(peer, first)| first.iter().chain(&self.unasked[peer]).all(has_ended));
         let matched: BTreeSet<_> = matched.map(|(&peer, _)| peer).collect();
         ensure!(
             matched.len() >= WITNESSES || matched.union(&self.given_up).count() == others,
@@ -125,6 +139,7 @@ impl Wiretap {
             matched.len(),
             self.first_offers
                 .values()
+                .chain(self.unasked.values())
                 .flatten()
                 .filter(|slot| !has_ended(slot))
                 .collect::<BTreeSet<_>>()

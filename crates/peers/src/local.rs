@@ -48,7 +48,10 @@ impl LocalLog {
             mine.holding = self.holding(slot).unwrap_or_default();
             mine.ended |= mine.holding.id.is_some();
         }
-        view.newest_block().inspect(|&slot| self.newest_block.store(slot, Relaxed));
+        // A slot with a conflict is offered without its id, so it would tell a peer nothing.
+        let mut blocks = view.slots.iter().filter(|(_, mine)| mine.holding.id.is_some());
+        let newest = blocks.rfind(|(_, mine)| !mine.holding.is_conflicted());
+        newest.inspect(|(slot, _)| self.newest_block.store(**slot, Relaxed));
     }
 
     fn holding(&self, slot: u64) -> Option<Holding> {

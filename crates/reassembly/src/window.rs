@@ -152,6 +152,8 @@ pub struct WindowTracker {
     is_restored: bool,
     /// When the host set the tip, or this run learned that it had, and how old the tip was then.
     tip_set: Option<(Duration, Duration)>,
+    /// The wall clock's time at which an earlier run logged the tip, until the host sets another.
+    tip_logged_unix: Option<Duration>,
     /// See [`Self::follow`].
     chain_reached: u64,
     chain_tip: u64,
@@ -179,6 +181,7 @@ impl WindowTracker {
             host_has_set: false,
             is_restored: false,
             tip_set: None,
+            tip_logged_unix: None,
             chain_reached: 0,
             chain_tip: 0,
             most_leaders_reached: 0,
@@ -197,7 +200,7 @@ impl WindowTracker {
 
     /// Takes the host's new tip, or hands the tip back to the clock.
     pub fn set_source(&mut self, source: TipSource) {
-        (self.source, self.tip_set) = (source, None);
+        (self.source, self.tip_set, self.tip_logged_unix) = (source, None, None);
         (self.is_tip_known, self.host_has_set) = (true, true);
     }
 
@@ -237,6 +240,7 @@ impl WindowTracker {
             if let Some(tip) = tip {
                 (self.source, self.is_tip_known) = (TipSource::Host { tip }, true);
                 self.tip_set = Some((now.monotonic, now.unix.saturating_sub(logged_unix)));
+                self.tip_logged_unix = Some(logged_unix);
             }
         }
         let seen = || sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
@@ -313,7 +317,9 @@ impl WindowTracker {
             }
             TipSource::Host { tip } => {
                 let (at, age) = *self.tip_set.get_or_insert((now.monotonic, Duration::ZERO));
-                let silence = age + now.monotonic.saturating_sub(at);
+                // The clock may have been slow at the start, and have come back since.
+                let by_clock = self.tip_logged_unix.map(|logged| now.unix.saturating_sub(logged));
+                let silence = (age + now.monotonic.saturating_sub(at)).max(by_clock.unwrap_or(age));
                 // Until then, the slots ahead of its tip leave room enough.
                 let is_silent =
                     self.is_tip_known && silence >= SLOT_DURATION * self.settings.ahead / 2;

@@ -128,7 +128,8 @@ impl Node {
             }
         }
         self.serve_consumers(at)?;
-        let can_know_tip = self.run.as_ref().is_some_and(|run| run.can_know_tip(now, at));
+        let can_know_tip =
+            self.run.as_ref().is_some_and(|run| run.can_know_tip(self.index, now, at));
         if let Some(Run { member: Some(member), pipeline, window, .. }) = &mut self.run {
             member.relay(pipeline, window.tip, at)?;
             // As in a real node, repair waits for the ledger's thread to take its view.

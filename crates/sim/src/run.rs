@@ -15,6 +15,7 @@ use rand::Rng;
 
 use crate::drops::DropOrder;
 use crate::expiry::Expiry;
+use crate::faults::Fault;
 use crate::member::Member;
 use crate::scenario::CHAIN_VERSION;
 use crate::world::{Moment, STEP};
@@ -90,10 +91,15 @@ impl Run {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
     }
 
-    /// Whether its host has ever set the tip, or else its clock is right.
-    pub fn can_know_tip(&self, now: Now, at: &Moment<'_>) -> bool {
-        self.tracker.host().tip.is_some()
-            || now.unix.div_duration_f64(SLOT_DURATION) as u64 == at.scenario.tip(at.now)
+    /// Whether its host speaks or its clock is right. A restored tip needs a clock that was never wrong.
+    pub fn can_know_tip(&self, node: usize, now: Now, at: &Moment<'_>) -> bool {
+        let is_of_clock =
+            |fault: &_| matches!(fault, Fault::ClockJump | Fault::StartWithWrongClock);
+        match self.tracker.host().tip {
+            Some(_) if at.scenario.host.word(node, at).tip.is_some() => true,
+            Some(_) => !at.scenario.faults.iter().any(is_of_clock),
+            None => now.unix.div_duration_f64(SLOT_DURATION) as u64 == at.scenario.tip(at.now),
+        }
     }
 
     /// Hears the host and repair, and runs the owner's timers that fell due since the last step.

@@ -29,6 +29,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "disk rolled back",
         "drop: pressure",
         "flood from an upcoming leader",
+        "only the version with a false parent sent",
         "overload",
         "partition of 30 s",
         "peer list reloaded",
@@ -39,6 +40,12 @@ fn every_promise_holds_and_the_faults_are_reached() {
     ] {
         assert!(tally.count(reached) > 0, "no run got to: {reached}");
     }
+}
+
+/// A node restarts under a silent host, and the newest block of its only live peer has a conflict.
+#[test]
+fn a_split_block_does_not_hide_from_a_node_that_its_tip_is_stale() {
+    keelway_sim::run(568).unwrap();
 }
 
 #[test]

@@ -400,6 +400,10 @@ fn the_hosts_tip_and_root_outlast_a_restart() {
     let window = tracker.window(after(0, 1_400));
     assert_eq!((window.first, window.tip), (100, 300));
     assert!(window.last >= 716, "the chain may have run on while the node was down");
+
+    let mut tracker = self::tracker(clock);
+    tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(0, 900));
+    assert!(tracker.window(after(1, 1_400)).last >= 716, "the clock was slow at the start");
 }
 
 #[test]

@@ -132,8 +132,28 @@ The redesign first failed 617 of 2,000 seeds, nearly all for the consumer's own 
 | A gap never names the current slot. A tiny log can end it and trim it before the consumer reads. | It may name slots that the log has ended. |
 | A peer's first offer binds for good. One at the window's tail can lapse. | It lapses when the peer is called again, or answers that it is gone. |
 
-One case is not simulated, because no rule can get it right: two versions of a block that name different parents. Below such a slot, a node takes a hole of up to 12 slots for skipped.
-Calling it a gap would let any liar turn skipped slots into gaps.
+## Two versions with two parents
+
+This case was at first left out, as one that no rule can get right: below such a slot a hole of up to 12 slots passed for skipped, since a gap there lets a liar turn skipped slots into gaps.
+That weighed the two errors wrongly. A gap may name skipped slots, and a liar can already cause one by naming a skipped parent. A hidden block breaks the promise. And a node that holds only one version
+can't tell a liar who signed two from a child who named a false id. So the gap wins.
+
+A link is now a slot and an id. Only the block with that id settles it, and under anything else all holes down to 32 seen slots in a row are a gap. That replaced two kinds of link and the 12-slot rule.
+It is also more exact in one case: a rival of the version that was built on causes no gap. Either block may be closed before the other comes, so a missed parent keeps the ids named for it, and the newest 256 closed
+blocks with a hole under them keep theirs. Taking every closed parent for unknown needs no state, but each filled outage would then end in a gap of skipped slots. That option was only reasoned about.
+
+In the simulator, two of three split blocks now name two parents, and a lone node may get only the version that nobody builds on. Without the mend, 1 of seeds 0 to 1,999 had a silent hole (1217).
+
+A review found two checks weaker than those of 0.2.0. Expiry was not judged once a log had wrapped. Now only slots that began in its oldest quarter are excused. And a peer was held only to the slots that the node chose to
+poll. Now it is held to what it had of the chain's true window. That failed 6 of 1,500 seeds, of which a mend for stale tips that was already under way cured four.
+
+| Fault in the product | Found by | Mend |
+| --- | --- | --- |
+| A block came under the floor, which fell only at the next tick. Its consumer was told that the slot was lost, or that the next ones were a gap. | 4 of 30,000 | The floor falls before the slot's first record. |
+| A gap left out a slot that was known only from unlogged fragments. After a crash it passed for skipped. | Reading | One of its claims is logged with the gap. |
+| A peer's newest block had a conflict and was offered without its id, so a node did not learn that its tip was stale. | 1 of 1,500 | Peers name their newest undisputed block. |
+| A restored tip's age was read once, perhaps from a slow clock. | 1 of 1,500 | It is read at each tick. |
+| A peer that withheld or forged a slot at the window's tail was excused as having trimmed it, and counted for catching up. | 2 of 50,000 | What it owes is never excused. |
 
 ## The node's own loops
 

@@ -48,6 +48,14 @@ fn a_split_block_does_not_hide_from_a_node_that_its_tip_is_stale() {
     keelway_sim::run(568).unwrap();
 }
 
+/// The slot has left the window since it was offered: by a jump of the clock, and in its own time.
+#[test]
+fn a_peer_that_does_not_give_what_it_offered_does_not_count_for_catching_up() {
+    for seed in [60_047, 72_679] {
+        keelway_sim::run(seed).unwrap();
+    }
+}
+
 #[test]
 fn a_seed_repeats_its_run() {
     for seed in 0..4 {

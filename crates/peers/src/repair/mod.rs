@@ -333,7 +333,10 @@ impl Repairer {
         let Some(open) = partner.requests.iter().position(|open| open.id == id) else { return };
         let slot = partner.requests[open].slot;
         partner.stale_offers += 1;
-        if slot >= partner.survey.tail() || partner.stale_offers > MOST_STALE_OFFERS {
+        // Or it would count among the peers whose holdings the node has.
+        let is_owed =
+            self.catch_up.is_some() && partner.debt.iter().any(|it| it.contains_key(&slot));
+        if is_owed || slot >= partner.survey.tail() || partner.stale_offers > MOST_STALE_OFFERS {
             return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
         }
         partner.requests.remove(open);

@@ -147,6 +147,8 @@ impl Node {
         self.cluster.stop();
         // A panic has already become the node's failure.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        // A job that still waits in the pool would keep the port and the folder taken.
+        keelway_pool::settle();
     }
 
     fn start_ledger(&mut self, ledger: Ledger) -> Result<(), NodeError> {

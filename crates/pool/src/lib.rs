@@ -11,8 +11,10 @@ mod task;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use queues::Pool;
 pub use task::Task;
 use tokio::sync::oneshot;
@@ -21,6 +23,14 @@ use tokio::sync::oneshot;
 pub const USUAL_THREADS: usize = 8;
 
 static POOL: Pool = Pool::new();
+static BATCH: Mutex<Option<Arc<Batch>>> = Mutex::new(None);
+
+/// Shared by the jobs that were queued between two calls of [`settle`]. It holds the next batch, so
+/// that batches end in order.
+#[derive(Default)]
+struct Batch {
+    on_end: OnceLock<(mpsc::Sender<()>, Arc<Batch>)>,
+}
 
 /// Whom a job is for. The queues take turns, and no one of them gets over 3/4 of the threads.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +54,27 @@ pub fn reserve(threads: usize) -> io::Result<()> {
 
 /// Queues a job that nobody waits for.
 pub fn spawn(queue: Queue, job: impl FnOnce() + Send + 'static) {
-    POOL.push(queue, None, Box::new(job));
+    let batch = BATCH.lock().get_or_insert_default().clone();
+    POOL.push(
+        queue,
+        None,
+        Box::new(move || {
+            job();
+            drop(batch);
+        }),
+    );
+}
+
+/// Waits until every job that is queued or running now has ended, and has let go of what it holds.
+/// No job may call it.
+pub fn settle() {
+    let (ended, has_ended) = mpsc::channel();
+    {
+        let (mut batch, next) = (BATCH.lock(), Arc::<Batch>::default());
+        let last = batch.replace(next.clone()).unwrap_or_default();
+        last.on_end.get_or_init(|| (ended, next));
+    }
+    let _hung_up = has_ended.recv();
 }
 
 /// Queues a job at once, and resolves to its result or passes on its panic. If the future is dropped
@@ -69,6 +99,23 @@ fn spawn_after(pause: Duration, queue: Queue, job: impl FnOnce() + Send + 'stati
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn settling_outlasts_earlier_jobs_for_every_caller() {
+        let held = Arc::new(());
+        for _ in 0..2 * USUAL_THREADS {
+            let held = held.clone();
+            spawn(Queue::Peers, move || {
+                std::thread::sleep(Duration::from_millis(20));
+                drop(held);
+            });
+        }
+        let settled = || {
+            settle();
+            assert_eq!(Arc::strong_count(&held), 1);
+        };
+        std::thread::scope(|scope| _ = [scope.spawn(settled), scope.spawn(settled)]);
+    }
 
     #[tokio::test]
     async fn a_panic_reaches_the_caller_and_costs_no_thread() {

@@ -28,7 +28,10 @@ async fn the_hosts_block_reaches_every_node_through_the_tree() {
     rig.all_deliver(&block).await;
     // Five copies of each fragment, and one more when the leader is not its relay.
     until("all is relayed", || rig.total(|counts| counts.relay_packets) >= 64 * 5).await;
-    assert!(rig.total(|counts| counts.relay_packets) <= 64 * 6);
+    // A node that started late may still count as dead, and then relays beside its substitute.
+    let sent = rig.total(|counts| counts.relay_packets);
+    let substituted = rig.nodes[&0].status().relay.unwrap().substituted;
+    assert!(sent <= 64 * 6 + 5 * substituted, "{sent} sent, {substituted} substituted");
 }
 
 #[tokio::test]

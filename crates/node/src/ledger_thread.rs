@@ -94,7 +94,7 @@ impl LedgerThread {
         let stepped =
             self.ledger.step(&core.shared, |ledger| core.window_after(ledger), || core.now())?;
         if let Some(window) = stepped.ticked {
-            core.feed.expire_below(window.expire_below.min(window.first));
+            core.feed.expire_below(window.lost_below);
         }
         self.announce(stepped);
         Ok(())

@@ -62,6 +62,8 @@ pub struct Window {
     pub expire_below: u64,
     /// The same, the host's root aside. A host that waits for an ancestor can't move its root.
     pub ancestors_expire_below: u64,
+    /// A consumer's slots below this one that the log lacks are lost to it. Never by the clock alone.
+    pub lost_below: u64,
     /// Unseen slots below this one may become a gap: the chain is known to have passed them.
     pub gap_below: u64,
     /// Whether repair says when to give up. A node without peers does so at once.
@@ -80,6 +82,7 @@ impl Window {
         last: u64::MAX,
         expire_below: 0,
         ancestors_expire_below: 0,
+        lost_below: 0,
         gap_below: 0,
         has_peers: false,
         host: None,
@@ -97,6 +100,7 @@ impl Window {
             last,
             expire_below: first,
             ancestors_expire_below: first,
+            lost_below: first,
             gap_below: first,
             ..Self::EVERYTHING
         }
@@ -281,14 +285,17 @@ impl WindowTracker {
         // Without peers, a slot that the root holds gets a window's length of time to come.
         let kept_from = if self.has_peers { passed } else { passed.min(root) };
         let ahead = u64::from(self.settings.ahead);
+        let first = self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX));
+        let has_only_clock = self.chain_pace.is_none() && self.host().tip.is_none();
         Window {
-            first: self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX)),
+            first,
             held_below,
             tip,
             held_above: tip.saturating_add(ahead),
             last: most.saturating_add(ahead),
             expire_below: long_past.min(root),
             ancestors_expire_below: long_past,
+            lost_below: if has_only_clock { 0 } else { long_past.min(first) },
             gap_below: (self.tail_of(self.chain_reached).min(kept_from)).max(
                 long_past.min(
                     self.chain_reached.max(self.host().tip.unwrap_or(self.surely_reached(now))),

@@ -212,7 +212,7 @@ impl Run {
         }
         let stepped = books.step(shared, window_after, || now)?;
         if let Some(window) = stepped.ticked {
-            self.expire_below = window.expire_below.min(window.first);
+            self.expire_below = window.lost_below;
         }
         self.has_committed |= !stepped.logged.is_empty();
         Ok(stepped.logged)

@@ -44,7 +44,9 @@ fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
         let now = Now { monotonic: SLOT_DURATION * elapsed, unix: SLOT_DURATION * clock };
         let window = tracker.window(now);
         assert_eq!(window.gap_below, 0, "no clock reading makes a gap");
-        Window { gap_below: window.first, ancestors_expire_below: window.first, ..window }
+        assert_eq!(window.lost_below, 0, "or loses a consumer a slot");
+        let first = window.first;
+        Window { gap_below: first, ancestors_expire_below: first, lost_below: first, ..window }
     };
     assert_eq!(window(0, 1_000), Window { expire_below: 0, ..at(1_000) });
     (1..200).for_each(|elapsed| _ = window(elapsed, 1_000 + elapsed));
@@ -113,4 +115,18 @@ fn old_slots_that_are_filled_in_either_order_are_checked_against_each_other() {
         rig.send(&everything(&block(later, &[SMALL])));
         assert_eq!(rig.proven_conflicts(), [keelway_reassembly::ConflictKind::ParentRoot]);
     }
+}
+
+#[test]
+fn a_clock_that_no_block_has_borne_out_loses_a_consumer_nothing() {
+    let source = TipSource::Clock { genesis_unix: Duration::ZERO };
+    let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+    let now = |slots: u32| Now {
+        monotonic: SLOT_DURATION * slots,
+        unix: SLOT_DURATION * (9_000 + slots),
+    };
+    let windows: Vec<_> = (0..400).map(|slots| tracker.window(now(slots))).collect();
+    assert!(windows[399].expire_below > 9_000 && windows.iter().all(|it| it.lost_below == 0));
+    tracker.set_source(TipSource::Host { tip: 9_400 });
+    assert!(tracker.window(now(400)).lost_below > 9_000);
 }

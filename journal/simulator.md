@@ -154,6 +154,7 @@ poll. Now it is held to what it had of the chain's true window. That failed 6 of
 | A peer's newest block had a conflict and was offered without its id, so a node did not learn that its tip was stale. | 1 of 1,500 | Peers name their newest undisputed block. |
 | A restored tip's age was read once, perhaps from a slow clock. | 1 of 1,500 | It is read at each tick. |
 | A peer that withheld or forged a slot at the window's tail was excused as having trimmed it, and counted for catching up. | 2 of 50,000 | What it owes is never excused. |
+| When a stale tip caught up, a peer was asked afresh, and what it had first offered was no longer owed. | 3 of 20,000 | The new answer adds to that. |
 
 ## The node's own loops
 

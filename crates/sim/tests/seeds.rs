@@ -56,6 +56,14 @@ fn a_peer_that_does_not_give_what_it_offered_does_not_count_for_catching_up() {
     }
 }
 
+/// The tip moves past the peer's newest block: by a silent host's chain, and by a jump of the clock.
+#[test]
+fn a_peer_that_is_asked_afresh_still_owes_what_it_first_offered() {
+    for seed in [81_861, 94_804, 97_511] {
+        keelway_sim::run(seed).unwrap();
+    }
+}
+
 #[test]
 fn a_seed_repeats_its_run() {
     for seed in 0..4 {

@@ -123,14 +123,14 @@ impl CatchUp {
 
 impl Repairer {
     /// A tip from before a restart can be far behind. Once it has caught up with a partner's newest
-    /// block, that partner is asked afresh for what it holds of the window.
+    /// block, that partner also owes what it holds of the window as it is then.
     pub(super) fn renew_stale_debts(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         for at in 0..self.partners.len() {
             let (Some(catch_up), partner) = (&mut self.catch_up, &mut self.partners[at]) else {
                 return;
             };
-            if partner.beyond_poll.take_if(|newest| *newest < view.polled.end).is_some() {
-                (partner.debt, catch_up.owed_from) = (None, Some(view.polled.start));
+            if partner.beyond_poll.is_some_and(|newest| newest < view.polled.end) {
+                catch_up.owed_from = Some(view.polled.start);
                 catch_up.matched.remove(&partner.identity);
                 self.poll(at, &view.polled, view, now, out);
             }
@@ -145,10 +145,9 @@ impl Repairer {
             slots_behind = slots_behind.max(owed.len());
             let may_give_more = partner.survey.listed_below < u64::MAX
                 || partner.offers.range(view.polled.end..).next().is_some();
-            if partner
-                .beyond_poll
-                .is_some_and(|newest| newest < view.past.wanted.end && may_give_more)
-            {
+            if partner.beyond_poll.is_some_and(|newest| {
+                newest < view.polled.end || (newest < view.past.wanted.end && may_give_more)
+            }) {
                 continue;
             }
             let mut polled = partner.requests.iter().filter(|r| Some(r.slot) >= catch_up.owed_from);

@@ -287,7 +287,7 @@ impl Repairer {
             };
             partner.note_answer(reply.id, now);
             partner.note_round_trip(now - poll.sent_at);
-            partner.set_offers(&poll.slots, offers);
+            partner.set_offers(&poll, offers);
             self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(poll.slots.start));
             return;
         }

@@ -222,17 +222,21 @@ impl Partner {
         lowest
     }
 
-    /// Takes the answer to a poll of `polled`.
-    pub fn set_offers(&mut self, polled: &Range<u64>, answer: Vec<(u64, Holding)>) {
+    /// Takes the answer to a poll.
+    pub fn set_offers(&mut self, poll: &OpenPoll, answer: Vec<(u64, Holding)>) {
+        let polled = &poll.slots;
         let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
         self.newest_block = blocks.fold(self.newest_block, u64::max);
         let offers: BTreeMap<_, _> =
             answer.into_iter().filter(|(slot, _)| polled.contains(slot)).collect();
-        if self.debt.is_none() {
+        let is_of_whole_window = self.polled_at == Some(poll.sent_at);
+        let has_got_there = self.beyond_poll.is_some_and(|newest| newest < polled.end);
+        if self.debt.is_none() || (is_of_whole_window && has_got_there) {
+            self.debt.get_or_insert_default().extend(offers.clone());
             self.beyond_poll = Some(self.newest_block).filter(|&newest| newest >= polled.end);
         }
         // It can't owe what it no longer offers: it has trimmed its log, or it lied.
-        self.debt.get_or_insert_with(|| offers.clone()).retain(|slot, owed| {
+        self.debt.get_or_insert_default().retain(|slot, owed| {
             let Some(offer) = offers.get(slot) else { return !polled.contains(slot) };
             let [before, now] =
                 [&*owed, offer].map(|it| it.ranges.iter().cloned().collect::<RangeSet<u32>>());

@@ -166,6 +166,7 @@ impl Repairer {
             let is_unseen = |&slot: &u64, _: &mut _| view.slot(slot).is_none_or(|it| !it.is_seen());
             let offers = self.partners[at].offers.extract_if(..window_from, is_unseen);
             let slots: Vec<_> = offers.map(|(slot, _)| slot).collect();
+            slots.iter().for_each(|&slot| self.partners[at].forget(slot, None));
             self.note_lost_offers(at, slots);
         }
     }

@@ -155,6 +155,7 @@ poll. Now it is held to what it had of the chain's true window. That failed 6 of
 | A restored tip's age was read once, perhaps from a slow clock. | 1 of 1,500 | It is read at each tick. |
 | A peer that withheld or forged a slot at the window's tail was excused as having trimmed it, and counted for catching up. | 2 of 50,000 | What it owes is never excused. |
 | When a stale tip caught up, a peer was asked afresh, and what it had first offered was no longer owed. | 3 of 20,000 | The new answer adds to that. |
+| A slow disk logged the host's last tip late, with the time of logging. After a restart under a silent host, the window ended short of the chain. | 2 of 10,000 | The record has the time at which the host set it. |
 
 ## The node's own loops
 

@@ -70,6 +70,8 @@ pub struct Window {
     pub has_peers: bool,
     /// To be logged. `None` until the host has set something in this run.
     pub host: Option<HostSlots>,
+    /// How long ago the host set that tip. A slow disk may log it much later.
+    pub host_tip_age: Duration,
 }
 
 impl Window {
@@ -86,6 +88,7 @@ impl Window {
         gap_below: 0,
         has_peers: false,
         host: None,
+        host_tip_age: Duration::ZERO,
     };
 
     /// The default window of a node without peers, long after its start.
@@ -303,6 +306,8 @@ impl WindowTracker {
             ),
             has_peers: self.has_peers,
             host: self.host_has_set.then(|| self.host()),
+            host_tip_age: (self.tip_set)
+                .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at)),
         }
     }
 

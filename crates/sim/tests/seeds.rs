@@ -65,6 +65,11 @@ fn a_peer_that_is_asked_afresh_still_owes_what_it_first_offered() {
 }
 
 #[test]
+fn a_tip_that_a_slow_disk_logged_late_has_its_true_age_after_a_restart() {
+    keelway_sim::run(17_692).unwrap();
+}
+
+#[test]
 fn a_seed_repeats_its_run() {
     for seed in 0..4 {
         assert_eq!(keelway_sim::run(seed).unwrap(), keelway_sim::run(seed).unwrap());

@@ -140,7 +140,7 @@ impl Sequencer {
     /// The part of a tick that comes before any slot is closed.
     pub(super) fn review_missed(&mut self, window: Window, turn: &mut Turn<'_>) {
         if let Some(slots) = window.host.filter(|&slots| slots != self.missed.host) {
-            let unix_us = turn.now.unix.as_micros() as u64;
+            let unix_us = turn.now.unix.saturating_sub(window.host_tip_age).as_micros() as u64;
             self.append(Record::Host { slots, unix_us }, Bytes::new(), turn);
         }
         self.adopt_old_gaps(turn);

@@ -1,7 +1,15 @@
 # What real machines showed
 
-The figures and the method are in docs/fleet.md. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
+docs/fleet.md has the latest runs, and its text at 27597a1 has the method and all figures of the older ones. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
 machines, the peak test, and 2,500 nodes again on 3-core machines.
+
+| Version 0.1.0, 2,500 nodes on 230 machines, 60 kB blocks, stakes within a factor of four, no hostile members | 2 cores | 3 cores |
+| --- | --- | --- |
+| Honest blocks, with no violation | 3,352,500 of 3,352,500 | 3,325,000 of 3,325,000 |
+| Lies reported | 344,250 of 344,250 | 342,000 of 342,000 |
+| Worst catch-up, after faults of up to 43 s | 14.4 s | 5.3 s |
+| Nodes within 50 ms at p99 in the calm, and the worst | 1,630, 94 ms | 2,431, 84 ms |
+| Leader's last send until all have a block, median | 213 ms | 190 ms |
 
 ## A leader with a slow clock lost its blocks without a word
 
@@ -71,7 +79,7 @@ large run. The code had passed the outside scenarios, and all but one of 6,000 s
 
 | What happened | Cause | Second rehearsal, on a4d26e3 |
 | --- | --- | --- |
-| 50 s after a 90 s cut healed, 10 of the cut site's 13 nodes still lacked all 130 blocks of the other side, and said nothing | They hung up on recalled peers before those could answer | All had every block in 4 to 8 s |
+| 50 s after a 90 s cut healed, 10 of the cut site's 13 nodes still lacked all 130 blocks of the other side, and said nothing | They hung up on recalled peers before those could answer | Those ten had every block in 4 to 8 s |
 | Nodes on the large side abandoned up to 14 blocks each as `expired` during the cut | They held a few fragments of a block that was whole only on the other side. A node that had heard nothing of it fetched it later | None; such a slot now waits for its leader |
 | After 90 s off, 9 nodes took 11 to 33 s to catch up, against a target of 30 | Four lossy TCP connections | 15 to 45 s, on machines with 10 to 13% of their time stolen, against 7 to 9% before. **Not shown to be fixed** |
 
@@ -87,3 +95,11 @@ syncs alone had a p99 of 35 to 53 ms. A node took under 0.1 cores, so 120 kB blo
 On five 8-core machines, 14 MB blocks kept up and 20 MB blocks did not. At 12 MB, eight power cuts, four of them of a node with two thirds of the stake, lost nothing, and nodes caught up within 2.8 s.
 The undisturbed node's p99 was 5 ms. **Slow seconds with no fault in force came again:** from second 96 on, the worst p99 was mostly 20 to 37 ms, after 5 to 15. This time each machine's stolen time was recorded. On the machine with the worst p99 it
 rose from 3 to 7% to 15 to 17% in the same stretch, and the other four had 0.1% or less. That suggests the cause of the nine slow seconds above, but can't prove it.
+
+The peak run proper, on 7764dcb, had under 0.2% stolen and no such stretch: apart from the first second and the restarts, no second's worst p99 passed 20 ms.
+
+Spread in the second rehearsal was 92 and 238 ms at p50 and p99, where the model gives 51 and 121. The model's CPUs never queue, while the machine with 30% of the stake was 73% busy with 25% stolen.
+That is the likely cause; it was not tested.
+
+**The run on 1,000 machines was not made.** The rehearsal was not clean, and the core was still changing. A run on 200 machines was planned in its place, but that many could not be started.
+Open for such a run: one hop sends from every machine to every other, which 20 machines don't test, and a fetch by id tries 8 peers at a time for 20 s, which may not find a version that two of 2,500 hold.

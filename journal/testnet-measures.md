@@ -63,3 +63,19 @@ At 400 nodes on a busy machine, all nodes fetched a split block by id at once. A
 Now four nodes ask. In the same run the senders were 6.7 s late, and two blocks went to leaders that a later fault had killed by then; such a block is now excused.
 
 A wrong clock across a restart also restarted the testnet's process on that machine, which set its own time from the wall clock. It now keeps its offset from the monotonic clock for as long as the machine is up.
+
+## 2,500 nodes on one machine: a miss
+
+`keelway testnet --nodes 2500 --seconds 30 --faults kill,pause,wipe` **failed** on 63cd5ce, on an idle 32-core machine; 500 nodes had passed. Every node started, with 6 threads and 24 MiB. But 30.8 cores were busy,
+a sync of the one disk took 2.9 s at p99, and the senders were 9.5 s late. By the deadline 52,147 of 92,500 blocks were complete, 950 of the missing ones were named by a `gap`, and 93 lies were unreported.
+
+| 200 nodes, measured side by side on a busy machine | Cores of the median node | Times 2,500 |
+| --- | --- | --- |
+| With a lie in every third slot, as in that command | 0.017 | 43 |
+| No lies | 0.011 | 28 |
+| No lies, 0.2.0 | 0.009 | 23 |
+
+In the profile, the thread for peers and the API had 40%, the worker 26%, relay 13% and the ledger 9%. The largest single part was P-384 arithmetic, at 13%: the TLS library offers that group by default.
+Putting X25519 first changed nothing (53bd737). Offering only X25519 removed it, and the thread's share fell to 30% (7764dcb). The command was not run again, and is not expected to pass.
+
+Next would be what a lie costs each node, which is a third of the total, and then the timers of a quiet node. Lightening the test's load would pass it, and was not done.

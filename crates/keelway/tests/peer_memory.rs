@@ -63,6 +63,8 @@ async fn assert_within_the_plan(sets: Vec<EncodedSet>, requests: Vec<Request>, c
     let mut connections = JoinSet::new();
     let may_call = watch::Sender::new(calls == Calls::AsEachConnects);
     for number in (1..=PEERS).cycle().take(3 * usize::from(PEERS)) {
+        // A node refuses handshakes past 1,000 a second.
+        tokio::time::sleep(Duration::from_millis(1)).await;
         let endpoint = Endpoint::new(Arc::new(key(number)), 7);
         let (mut sender, _unread) = endpoint.connect(key(0).public(), address).await.unwrap();
         let (requests, mut may_call) = (requests.clone(), may_call.subscribe());

@@ -35,6 +35,7 @@ At 2cb52eb those were 118 MB and 32,834.
 | --- | --- | --- |
 | A member whose clock was fast for over a window took the live chain for an outage, and gave up on what peers had not finished | an honest block `expired` 40 ms after its leader began it, and a gap in the true window | Fixed in 1130b94. Two seeds had passed by luck before it, so `no-early-expiry` now checks the cause. It also gave a consumer with another node's cursor `lost` for a live block |
 | With an empty log, such a clock still gives a consumer `lost` for live slots | `no-early-expiry` and `no-false-gap`, once in `long-outages` | Fixed in b8471a4 |
+| In a partition of 2.5 windows, a node on the larger side gave up on two blocks that only the other side held | `complete`, once in `long-outages` at 5f71426. Both ended as `expired` | Open. The times fit the search's 5 s of patience with failing peers. The audit's leaders are not members, so no wait for a leader applied |
 | A spare lost its primary for good when that moved | unready after 30 s | Fixed by 296703e |
 | A member that had moved heard of a second move only after 3 s | 3.2 to 3.4 s, against 2 | Fixed by 296703e: at most 0.65 s in six moves |
 | After an outage a node caught up with the window of its host's last logged tip | `caught-up`: it served 0.4 s before it had the newest blocks | Fixed in 1130b94 |

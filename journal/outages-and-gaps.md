@@ -66,3 +66,11 @@ All four nodes and the senders shared one disk and 32 cores of an EPYC VM. The s
 
 With two peers on a busy machine, 10 s took 10.7 to 11.1 s in four runs, at about 60 MB/s from each peer. A peer works on one request of a connection at a time, and `serve-rate` caps it at 100 MiB/s.
 So the ratio needs at least three peers, and four at that rate. We did not find out how much of the latency is the shared disk, the senders' bursts, or the consumer reading its backlog first.
+
+## A partition whose leaders are not members
+
+The audit's `long-outages` once had a node on the larger side expire two blocks that only the smaller side held. Its leaders are not members, so
+no wait for a leader applied. Raising the patience with failing peers from 5 s to 60 s would pass that scenario, whose window is 4 s. It was
+not done, because it mends nothing else: the same partition of 2.5 default windows outlasts it, and in a larger cluster three witnesses end the
+search with no wait at all. A node can't tell a dead peer from one that is cut off. The mend of the kind is to let a block into the stream after its
+slot has been given up on, and the stream's rule of one ending for each slot forbids that. This is open.

@@ -74,3 +74,9 @@ no wait for a leader applied. Raising the patience with failing peers from 5 s t
 not done, because it mends nothing else: the same partition of 2.5 default windows outlasts it, and in a larger cluster three witnesses end the
 search with no wait at all. A node can't tell a dead peer from one that is cut off. The mend of the kind is to let a block into the stream after its
 slot has been given up on, and the stream's rule of one ending for each slot forbids that. This is open.
+
+## Gaps on a starved machine
+
+With 2,500 nodes on 32 saturated cores (63cd5ce), 950 blocks that peers held were named by a `gap`. No record was kept. One path was then found and
+closed: a holder's timeout counted as its lacking the slot after 5 s. At af548d2, 400 nodes pinned to two cores, with syncs of up to 18 s, had
+no such gap; 68 of 18,000 blocks were still missing at the deadline, all on nodes that had been hit by a fault. The large run was not repeated, so the cause is not confirmed.

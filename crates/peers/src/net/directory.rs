@@ -178,7 +178,7 @@ impl State {
     }
 }
 
-/// See the [module](self) docs.
+/// Who this node is, and where each member is now.
 pub struct Directory {
     state: Mutex<State>,
     /// Where others reach this node. Its IP may be unspecified.

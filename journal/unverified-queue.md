@@ -57,3 +57,36 @@ about 30% in the kernel's receive path, 17% in SHA-256 and 6% in checks. Next wo
 
 After a stall the queue would overflow with full load's own forgeries, and report `overload`. As in 0.2.0 the share of unverified packets tells the two apart.
 It first counted honest packets too, which made every stall a flood. Those that pass are now taken off.
+
+## Tried and not kept: hashing less, and queueing longer
+
+Shedding by `pick` loses honest blocks in `flood:4` and with groups. Full load's losses leave a few sets with little to spare, and one lost set loses a block.
+In the trial a late flood's packets are hashed only once their signature has a second position, and queued once their root has. A refused root stays refused.
+`pick` is kept for sockets that are about to overflow.
+
+Blocks, with `KEELWAY_CPU=avx2` on a shared 32-core machine, in alternating runs. Siblings are `full:3 --attack siblings --node-cores 4`.
+These runs also skipped hashing while picking. With that, the test of far-apart sets failed 8 times in 100.
+
+| Case | Today | Trial |
+| --- | --- | --- |
+| `flood:4`, of 10 | 9, 0, 10 | 10, 10, 10, at a p99 of 12 to 24 ms |
+| Singles, of 7 | 6 | 7, 7 |
+| Pairs | 7, 5 | 6 |
+| Groups of 16; 32 | 1; 0 | 1, 1; 0 |
+| Groups of 64 | 0, 0 | 6, 4 |
+
+Three runs at a load average near 670 completed nothing, with either program, and are left out.
+
+Without that skip, one run each gave 10 of 10 in `flood:4` (today's too), 7 of 7 for singles and 0 of 7 for groups of 64. The test then failed 5 times in 300,
+against none in 344 today, so the change was not kept. Each failure lost two sets, which suggests two honest roots in one entry of the table. That is not confirmed.
+
+Groups of 16 to 64 gain either way. Their checks, about a fifth of a noisy profile, come on top of four cores that are nearly full.
+
+| Tried, in one or two noisy runs | Result |
+| --- | --- |
+| Skip each signature's first 8 or 4 positions | Groups of 16 reached 5 of 7, but singles and `flood` lost a block with no drop at the socket |
+| Skip 8 only when the sockets are two thirds full, with no `pick` | Groups of 16 left 0 of 7, and the test of far-apart sets lost one |
+| Always queue what has siblings | Groups of 16 lost 790,000 to 850,000 packets at the socket, against 350,000 |
+
+Dropping a group unhashed once its first packet fails was only reasoned about: a forger who copies an honest signature could starve that set.
+Next would be to hold packets unhashed in each worker for a few milliseconds, so that a high threshold of positions costs honest sets nothing.

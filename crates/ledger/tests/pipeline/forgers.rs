@@ -1,10 +1,9 @@
 //! Packets that no leader signed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keelway_fragment::{PARITY_BYTES, Stage, encode_set_with, offset};
-use keelway_reassembly::{Load, Outcome, Packet};
+use keelway_reassembly::{Load, Outcome};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -86,26 +85,6 @@ fn a_flood_that_there_is_no_time_to_queue_leaves_honest_sets_enough_positions() 
         rig.feed(&packets, Load::Saturated);
         rig.assert_delivered(&sets);
         assert!(rig.pipeline.shared.unverified() < 6_500, "{siblings} siblings were queued");
-    }
-}
-
-#[test]
-fn a_late_flood_costs_no_packet_of_a_set_that_comes_two_at_a_time() {
-    for siblings in [1, 2, 4, 16] {
-        let (sets, forged) = (block(9, &[EVEN]), bogus_groups(41_024, siblings, 1));
-        let (lead_in, rest) = forged.split_at(40_000);
-        // The set has only the positions that it needs.
-        let mixed = rest.chunks(64).zip(sets[0].parity().chunks(2));
-        let batches = lead_in.chunks(64).map(|forged| (forged, &[][..])).chain(mixed);
-        let mut rig = Rig::new();
-        let received_unix = rig.now.unix;
-        rig.now.unix += Duration::from_millis(10);
-        for (forged, honest) in batches {
-            let late = |bytes| Packet { received_unix, ..from_network(bytes) };
-            let batch: Vec<_> = forged.iter().chain(honest).map(Vec::as_slice).map(late).collect();
-            rig.pipeline.worker.step(&batch, rig.now, Load::Behind);
-        }
-        assert_eq!(rig.pipeline.counters().recoveries, 1, "{siblings} siblings");
     }
 }
 

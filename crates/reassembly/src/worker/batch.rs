@@ -111,28 +111,13 @@ impl Worker {
                 at_once += usize::from(may);
                 may
             };
-            let mut work = self.pick_round(&mut waiting, groups.len(), checks_at_once, round);
+            let work = self.pick_round(&mut waiting, groups.len(), checks_at_once, round);
             if load != Load::Normal {
                 checks -= std::mem::take(&mut at_once);
             }
-            let picks = (sheds && load == Load::Saturated).then_some(&mut checks);
-            // Picking already costs an honest set positions, and it may have no more to spare.
-            if sheds && picks.is_none() {
-                self.shed_unhashed(&mut work);
-            }
-            self.run_round(&work, now, sheds, picks);
+            self.run_round(&work, now, sheds.then_some(&mut checks));
         }
         checks
-    }
-
-    fn shed_unhashed(&mut self, work: &mut Vec<(Arrival<'_>, Next)>) {
-        let is_unverified = |(_, next): &(Arrival<'_>, Next)| matches!(next, Next::Queue(_));
-        let fragments = work.iter().filter(|it| is_unverified(it)).map(|(it, _)| it.fragment);
-        let sightings = self.shared.sightings.get_or_init(Default::default);
-        let (mut worth, before) = (sightings.worth_hashing(fragments).into_iter(), work.len());
-        work.retain(|it| !is_unverified(it) || worth.next() == Some(true));
-        self.recently_queued += before - work.len();
-        self.counters[Outcome::TurnedAway] += (before - work.len()) as u64;
     }
 
     /// The packets that are admitted, and each group's slot and size.
@@ -242,13 +227,12 @@ impl Worker {
         work
     }
 
-    /// With `picks`, nothing is queued: it has that many checks, and turns the rest away.
+    /// With `shedding_checks`, nothing is queued: it has that many checks, and turns the rest away.
     fn run_round(
         &mut self,
         work: &[(Arrival<'_>, Next)],
         now: Duration,
-        sheds: bool,
-        picks: Option<&mut usize>,
+        shedding_checks: Option<&mut usize>,
     ) {
         let fragments: Vec<_> = work.iter().map(|(arrival, _)| arrival.fragment).collect();
         let mut hashed = Vec::with_capacity(work.len());
@@ -281,22 +265,14 @@ impl Worker {
             }
         }
         self.recently_queued += queued.len();
-        if let Some(left) = picks {
+        if let Some(left) = shedding_checks {
             let picked = self.shared.sightings.get_or_init(Default::default).pick(&queued, left);
-            for ((rooted, (arrival, leader)), picked) in
-                queued.drain(..).zip(notes.drain(..)).zip(picked)
-            {
+            for ((rooted, (arrival, leader)), picked) in queued.into_iter().zip(notes).zip(picked) {
                 checks.extend(picked.then_some((*rooted, leader)));
                 receipts.extend(picked.then(|| arrival.receipt()));
                 self.counters[Outcome::TurnedAway] += u64::from(!picked);
             }
-        } else if sheds {
-            let worth = self.shared.sightings.get_or_init(Default::default).worth_queueing(&queued);
-            let all = queued.into_iter().zip(notes).zip(&worth);
-            (queued, notes) = all.filter_map(|(packet, worth)| worth.then_some(packet)).unzip();
-            self.counters[Outcome::TurnedAway] += (worth.len() - queued.len()) as u64;
-        }
-        if !queued.is_empty() {
+        } else if !queued.is_empty() {
             let copies = self.shared.pool.copy_all(&queued).into_iter().zip(notes);
             let turned_away = self.shared.queue().push_all(
                 copies.map(|(copy, (arrival, leader))| (copy, arrival.receipt(), leader)),

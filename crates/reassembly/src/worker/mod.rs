@@ -32,10 +32,8 @@ const PACKETS_PER_CHECK: usize = 16;
 const FLOOD_ONE_IN: usize = 4;
 /// That share is taken over about this many packets, since honest ones come a set at a time.
 const RECENT_PACKETS: usize = 4096;
-/// Once a flood makes packets this late, those without siblings are not queued.
+/// Once a flood makes packets this late, those that can't be checked at once are not queued.
 const SHED_AFTER: Duration = Duration::from_millis(4);
-/// Groups leave the queue as fast as they come, so a flood of them is known by its length in packets.
-const LONG_FLOOD: usize = 2 * MOST_PACKETS;
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
 /// For each of the two pools.
@@ -173,8 +171,6 @@ pub struct Worker {
     counters: Counters,
     recent_packets: usize,
     recently_queued: usize,
-    /// Packets since the flood began.
-    flooded_for: usize,
 }
 
 /// Another worker for the same owner and signature tables.
@@ -206,7 +202,6 @@ impl Worker {
             counters,
             recent_packets,
             recently_queued,
-            flooded_for: 0,
         }
     }
 
@@ -219,11 +214,9 @@ impl Worker {
             // The queue loses no honest packet, so it takes the start of a flood and all of a stall.
             let sheds = self.is_flooded()
                 && (is_late || load == Load::Saturated)
-                && (self.flooded_for > LONG_FLOOD
-                    || self.shared.unverified() > MOST_PACKETS / 4 * 3);
-            self.flooded_for = if self.is_flooded() { self.flooded_for + batch.len() } else { 0 };
+                && self.shared.unverified() > MOST_PACKETS / 4 * 3;
             let checks = self.take_batch(batch, now, load, sheds);
-            self.check_next(if sheds && load == Load::Saturated { 1 } else { checks }, false, now);
+            self.check_next(if sheds { 1 } else { checks }, false, now);
             if self.recent_packets > RECENT_PACKETS {
                 self.recent_packets /= 2;
                 self.recently_queued /= 2;

@@ -62,7 +62,7 @@ It first counted honest packets too, which made every stall a flood. Those that 
 
 Shedding by `pick` loses honest blocks in `flood:4` and with groups. Full load's losses leave a few sets with little to spare, and one lost set loses a block.
 In the trial a late flood's packets are hashed only once their signature has a second position, and queued once their root has. A refused root stays refused.
-`pick` is kept for sockets that are about to overflow.
+`pick` is kept for sockets that are about to overflow. The trial is commit 6bbf968, and the next one removes it.
 
 Blocks, with `KEELWAY_CPU=avx2` on a shared 32-core machine, in alternating runs. Siblings are `full:3 --attack siblings --node-cores 4`.
 These runs also skipped hashing while picking. With that, the test of far-apart sets failed 8 times in 100.

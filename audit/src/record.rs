@@ -367,6 +367,7 @@ impl Got {
             Kind::Abandoned(it) => Some(it.slot),
             Kind::Conflict(it) => Some(it.slot),
             Kind::Drop(it) => Some(it.slot),
+            Kind::Late(late) => Some(late.slot),
             Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => None,
         }
     }

@@ -89,6 +89,7 @@ impl Kind {
             | Self::Block(Block { slot, .. })
             | Self::Abandoned(Abandoned { slot, .. })
             | Self::Conflict(Conflict { slot, .. })
+            | Self::Late(Late { slot, .. })
             | Self::Drop(DroppedSet { slot, .. }) => Some(*slot),
             Self::Overload(_) | Self::Restart(_) | Self::Gap(_) => None,
         }

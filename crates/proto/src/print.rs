@@ -99,6 +99,14 @@ enum Fields<'a> {
         first_slot: u64,
         last_slot: u64,
     },
+    Late {
+        slot: u64,
+        id: String,
+        parent_slot: u64,
+        parent_id: String,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_had: bool,
+    },
 }
 
 impl Printer {
@@ -213,6 +221,13 @@ impl Printer {
             },
             Kind::Restart(_) => Fields::Restart,
             Kind::Gap(gap) => Fields::Gap { first_slot: gap.first_slot, last_slot: gap.last_slot },
+            Kind::Late(late) => Fields::Late {
+                slot: late.slot,
+                id: hex::encode(&late.id),
+                parent_slot: late.parent_slot,
+                parent_id: hex::encode(&late.parent_id),
+                maybe_had: late.maybe_had,
+            },
         }
     }
 
@@ -270,7 +285,12 @@ impl fmt::Display for Kind {
                 write!(f, "restart    after an unclean stop; incomplete sets were lost")
             }
             Self::Gap(gap) => {
-                write!(f, "gap        slots {} to {} will not come", gap.first_slot, gap.last_slot)
+                write!(f, "gap        slots {} to {}", gap.first_slot, gap.last_slot)
+            }
+            Self::Late(late) => {
+                let (slot, parent, id) = (late.slot, late.parent_slot, hex::encode(&late.id));
+                let doubt = if late.maybe_had { ", perhaps given before" } else { "" };
+                write!(f, "late       slot {slot}, parent {parent}, id {id}{doubt}")
             }
         }
     }

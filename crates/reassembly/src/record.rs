@@ -129,12 +129,14 @@ pub enum Event {
     Overload { socket_drops: u64, turned_away: u64 },
     /// The last run stopped uncleanly, so incomplete sets were lost unlisted.
     Restart,
-    /// This stream will never give these slots, and they may have had blocks.
+    /// These slots will give no ranges, and they may have had blocks.
     Gap {
         start: u64,
         /// Exclusive.
         end: u64,
     },
+    /// A whole block of a slot that had already ended is now in the log.
+    Late { slot: u64, id: Root, parent_slot: u64, parent_id: Root },
 }
 
 /// Why a slot was given up.
@@ -216,7 +218,8 @@ impl Event {
             | Self::Block { slot, .. }
             | Self::Abandoned { slot, .. }
             | Self::Conflict { slot, .. }
-            | Self::Drop { slot, .. } => Some(slot),
+            | Self::Drop { slot, .. }
+            | Self::Late { slot, .. } => Some(slot),
             Self::Overload { .. } | Self::Restart | Self::Gap { .. } => None,
         }
     }

@@ -123,6 +123,7 @@ impl History {
             }
             Event::Gap { .. } => tally.note("gap"),
             Event::Restart => tally.note("restart"),
+            Event::Late { .. } => tally.note("late"),
             Event::Overload { .. } => tally.note("overload"),
         }
         Ok(())

@@ -230,6 +230,13 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
         Event::Overload { socket_drops, turned_away } => {
             Kind::Overload(proto::Overload { lost_at_socket: socket_drops, turned_away })
         }
+        Event::Late { slot, id, parent_slot, parent_id } => Kind::Late(proto::Late {
+            slot,
+            id: bytes_of(id),
+            parent_slot,
+            parent_id: bytes_of(parent_id),
+            maybe_had: false,
+        }),
         Event::Restart => Kind::Restart(proto::Restart {}),
         Event::Gap { start, end } => {
             let losses = (start < end).then(|| cursor.losses_in_gap(start..=end - 1));

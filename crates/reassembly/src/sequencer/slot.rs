@@ -283,7 +283,7 @@ impl Slot {
                 self.mark_conflicted(set);
             }
             Event::Drop { .. } => self.drops += 1,
-            Event::Overload { .. } | Event::Restart | Event::Gap { .. } => {}
+            Event::Overload { .. } | Event::Restart | Event::Gap { .. } | Event::Late { .. } => {}
         }
     }
 

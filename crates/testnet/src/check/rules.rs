@@ -230,7 +230,7 @@ impl StreamRules {
                 let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
                 require(was_signed, "a drop of a set that no leader signed").map(|()| None)
             }
-            Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => Ok(None),
+            Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) | Kind::Late(_) => Ok(None),
         }
     }
 

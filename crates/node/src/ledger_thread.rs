@@ -41,6 +41,7 @@ impl LedgerThread {
     pub fn run(mut self) -> Result<(), LedgerError> {
         let core = self.core.clone();
         core.ledger_thread.register();
+        keelway_pool::ask_for_short_slices();
         let (mut jobs, mut last_idle, mut last_count) =
             (Vec::new(), Instant::now(), Instant::now());
         while !core.workers_have_ended.load(SeqCst) {

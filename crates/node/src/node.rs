@@ -333,6 +333,7 @@ async fn serve(
     server: Server,
     metrics: Option<TcpListener>,
 ) -> Result<(), NodeError> {
+    keelway_pool::ask_for_short_slices();
     if let Some(listener) = metrics {
         tokio::spawn(monitor::http::serve(
             tokio::net::TcpListener::from_std(listener)?,

@@ -7,6 +7,7 @@
 //! There may be only one thread, so a job must never wait for a job that has not begun.
 
 mod queues;
+mod scheduling;
 mod task;
 
 use std::io;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use queues::Pool;
+pub use scheduling::ask_for_short_slices;
 pub use task::Task;
 use tokio::sync::oneshot;
 

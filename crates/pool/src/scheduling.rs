@@ -1,0 +1,62 @@
+//! Asks the kernel to run a thread promptly when it wakes, on cores that other programs keep busy.
+
+use std::time::Duration;
+
+/// The shortest slice that Linux grants.
+const SHORT_SLICE: Duration = Duration::from_micros(100);
+
+/// Asks for short scheduler slices for the calling thread. Threads that it starts later inherit them.
+///
+/// From Linux 6.12 on, a waking thread with a shorter slice goes ahead of the running one, and need
+/// not wait milliseconds for that one's slice to end. Its share of the CPU stays the same, so this
+/// needs no privilege. Older kernels ignore the request, and a refusal only costs that gain. The
+/// thread keeps its policy and its nice value.
+pub fn ask_for_short_slices() {
+    if let Some(mut attributes) = own_attributes()
+        && attributes.sched_policy == libc::SCHED_OTHER as u32
+    {
+        attributes.sched_runtime = SHORT_SLICE.as_nanos() as u64;
+        set_own_attributes(&attributes);
+    }
+}
+
+#[expect(unsafe_code, reason = "neither libc nor rustix wraps this call")]
+fn own_attributes() -> Option<libc::sched_attr> {
+    // SAFETY: the struct holds only integers, and the kernel writes no more than the size given.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        let size = size_of_val(&attributes);
+        (libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0)
+            .then_some(attributes)
+    }
+}
+
+#[expect(unsafe_code, reason = "as above")]
+fn set_own_attributes(attributes: &libc::sched_attr) {
+    // SAFETY: the kernel reads as many bytes as the `size` field says, which it filled in itself.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, std::ptr::from_ref(attributes), 0) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_gets_short_slices_and_keeps_its_nice_value() {
+        let check = || {
+            rustix::process::nice(1).unwrap();
+            let before = own_attributes().unwrap();
+            ask_for_short_slices();
+            let after = own_attributes().unwrap();
+            assert_eq!(
+                (after.sched_policy, after.sched_nice),
+                (before.sched_policy, before.sched_nice)
+            );
+            // Kernels that have no such slices report none.
+            if before.sched_runtime > 0 && before.sched_policy == libc::SCHED_OTHER as u32 {
+                assert_eq!(u128::from(after.sched_runtime), SHORT_SLICE.as_nanos());
+            }
+        };
+        std::thread::spawn(check).join().unwrap();
+    }
+}

@@ -49,6 +49,13 @@ pub(crate) enum Record {
     },
     /// A `block` event that passed every check: node, slot, time and the number of its last set.
     Block(usize, u64, u64, usize),
+    /// The same for a `late` event, once its block has been fetched and found exact.
+    Late(usize, u64, u64, usize),
+    /// The node refused to serve a block for which it had given `late`.
+    LateRefused {
+        node: usize,
+        slot: u64,
+    },
     /// A `conflict` event whose proof holds.
     Conflict {
         node: usize,

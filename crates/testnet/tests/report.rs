@@ -74,6 +74,23 @@ fn a_missing_block_fails_and_is_infinitely_late() {
 }
 
 #[test]
+fn a_late_block_counts_once_it_is_fetched_and_is_counted_apart() {
+    let with = |events: &[Value]| {
+        let mut records = perfect_records();
+        records.retain(|record| !record.to_string().contains("[1,1001,"));
+        records.push(json!({"gap": [1, 1001, 1001]}));
+        records.extend_from_slice(events);
+        let summary = judge(&records).unwrap();
+        (summary.passed, summary.blocks_complete, summary.blocks_late)
+    };
+    let fetched = json!({"late": [1, 1001, 9_000_000, 6]});
+    let refused = json!({"late_refused": {"node": 1, "slot": 1001}});
+    assert_eq!(with(&[]), (false, 3, 0));
+    assert_eq!(with(std::slice::from_ref(&fetched)), (true, 4, 1));
+    assert_eq!(with(&[refused, fetched]), (false, 4, 1));
+}
+
+#[test]
 fn a_block_is_owed_if_its_leader_sent_it_or_any_node_has_it() {
     assert!(!without(&[",1001,"]).passed);
     assert!(!without(&["\"slot\":1001", "[1,1001,"]).passed);

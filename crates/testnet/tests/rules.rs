@@ -1,10 +1,10 @@
 //! The checker accepts a right stream, and catches each way of being wrong.
 
 use bytes::Bytes;
-use keelway_client::proto::{Abandoned, Block, Conflict, DroppedSet, Gap, Range};
-use keelway_client::{Event, Kind};
+use keelway_client::proto::{Abandoned, Block, Conflict, DroppedSet, Gap, Late, Range};
+use keelway_client::{Event, FetchedBlock, Kind};
 use keelway_testnet::CHAIN_VERSION;
-use keelway_testnet::check::StreamRules;
+use keelway_testnet::check::{StreamRules, fetched_version};
 use keelway_testnet::traffic::{Chain, Lie, Seed};
 
 const HONEST: u64 = 11;
@@ -208,4 +208,72 @@ fn a_missed_ancestor_on_a_fork_is_a_hole_and_a_skipped_slot_is_not() {
     assert_eq!(holes(StreamRules::from_slot(11), gap(13, 13)), [11]);
     assert_eq!(holes(StreamRules::default(), vec![]), [13]);
     assert_eq!(holes(StreamRules::joining_before(14), vec![]), [0; 0]);
+}
+
+fn late(slot: u64, maybe_had: bool) -> Vec<Kind> {
+    vec![Kind::Late(Late { slot, maybe_had, ..Late::default() })]
+}
+
+#[test]
+fn late_comes_once_and_only_after_a_gap_or_an_expiry() {
+    let chain = chain(Lie::Chain);
+    let expired = |slot| {
+        vec![Kind::Abandoned(Abandoned { slot, reason: "expired".into(), ..Abandoned::default() })]
+    };
+    let whole = deliver(&chain, HONEST, &[0, 1, 2]);
+    for ending in [gap(10, 11), [whole[..1].to_vec(), expired(HONEST)].concat()] {
+        let stream = [ending, late(HONEST, false)].concat();
+        let mut rules = StreamRules::default();
+        assert_eq!(check(&chain, &mut rules, &numbered(stream.clone())), Ok(()));
+        assert_caught(&chain, [stream, late(HONEST, false)].concat(), "twice");
+        rules.log_changed();
+        assert!(check(&chain, &mut rules.clone(), &numbered(late(HONEST, false))).is_err());
+        assert!(check(&chain, &mut rules.clone(), &numbered(gap(11, 11))).is_err());
+        assert_eq!(check(&chain, &mut rules, &numbered(late(HONEST, true))), Ok(()));
+    }
+    assert_caught(&chain, late(HONEST, false), "no gap or abandoned");
+    assert_caught(&chain, [whole[..1].to_vec(), late(HONEST, false)].concat(), "no gap");
+    assert_caught(&chain, [whole, late(HONEST, false)].concat(), "it has the block");
+    assert_caught(&chain, [gap(10, 11), late(HONEST, true)].concat(), "never changed");
+    let accused = [expired(LYING), vec![conflict(LYING, "chain")], late(LYING, false)];
+    assert_caught(&chain, accused.concat(), "after a conflict");
+
+    let mut rules = StreamRules::default();
+    check(&chain, &mut rules, &numbered(vec![conflict(LYING, "chain"), abandoned(LYING)])).unwrap();
+    rules.log_changed();
+    assert!(check(&chain, &mut rules, &numbered(late(LYING, false))).is_err());
+}
+
+#[test]
+fn a_fetched_block_must_be_whole_valid_and_exact() {
+    let version = |lie, slot, sets: &[usize], fault: fn(&mut FetchedBlock)| {
+        let (chain, mut fetched) = (chain(lie), FetchedBlock::default());
+        for kind in deliver(&chain, slot, sets) {
+            match kind {
+                Kind::Range(range) => {
+                    let offset = fetched.pieces.concat().len() as u32;
+                    fetched.batch_ends.extend(range.batch_ends.iter().map(|end| offset + end));
+                    fetched.pieces.push(range.data);
+                }
+                Kind::Block(block) => fetched.block = block,
+                _ => unreachable!(),
+            }
+        }
+        fault(&mut fetched);
+        let signed = chain.signer().sign(slot).unwrap();
+        let roots = signed.sets.iter().map(|set| set.root).zip(signed.chained_roots);
+        fetched_version(&fetched, &signed.plan, &roots.collect::<Vec<_>>())
+    };
+    assert_eq!(version(Lie::Split, LYING, &[3, 4, 5], |_| {}), Some(5));
+    assert_eq!(version(Lie::Split, LYING, &[3, 4], |_| {}), None);
+    assert_eq!(version(Lie::Parent, LYING, &[0, 1, 2], |_| {}), None);
+    let faults: [fn(&mut FetchedBlock); 4] = [
+        |it| it.pieces[1] = flipped(&it.pieces[1]),
+        |it| it.block.parent_id = flipped(&it.block.parent_id),
+        |it| it.block.parent_slot -= 1,
+        |it| it.batch_ends.push(5),
+    ];
+    for fault in faults {
+        assert_eq!(version(Lie::Chain, HONEST, &[0, 1, 2], fault), None);
+    }
 }

@@ -1,12 +1,14 @@
 //! Reads one node's events, times them and puts them through the rules.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_client::{EventBatch, Kind, Start};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 
+use super::fetch::{LateBlock, late_block};
 use super::{Note, StreamRules};
 use crate::clock::{micros, unix_now};
 use crate::plan::{Fault, Feed};
@@ -22,6 +24,8 @@ const STALL: Duration = Duration::from_secs(60);
 pub(crate) struct Bookmark {
     cursor: Option<String>,
     rules: StreamRules,
+    /// The late blocks that it has yet to fetch. The first is being fetched.
+    unfetched: VecDeque<LateBlock>,
     pub at_us: u64,
 }
 
@@ -60,15 +64,28 @@ pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>)
         ready_us: HashMap::new(),
         live_from_slot: 0,
     };
-    while let Some(batch) = run.stop.run_until_cancelled(events.next_batch()).await {
-        match batch {
-            Ok(batch) => consumer.take(batch),
-            Err(error) => {
-                run.violation(node, format!("the subscription failed: {error}"));
-                break;
+    // One at a time and beside the stream, so that no fetch delays the events that are being timed.
+    let mut fetching = JoinSet::new();
+    loop {
+        if let Some(&late) = consumer.bookmark.unfetched.front().filter(|_| fetching.is_empty()) {
+            fetching.spawn(late_block(run.clone(), node, late));
+        }
+        tokio::select! {
+            () = run.stop.cancelled() => break,
+            Some(Ok(again)) = fetching.join_next() => {
+                consumer.bookmark.unfetched.pop_front();
+                consumer.bookmark.unfetched.extend(again);
             }
+            batch = events.next_batch() => match batch {
+                Ok(batch) => consumer.take(batch),
+                Err(error) => {
+                    run.violation(node, format!("the subscription failed: {error}"));
+                    break;
+                }
+            },
         }
     }
+    fetching.shutdown().await;
     consumer.close_interval();
 }
 
@@ -138,6 +155,15 @@ impl Consumer<'_> {
                     // Machines' clocks agree to a millisecond at best, and round numbers compress better.
                     let at_us = if plan.is_local() { at_us } else { at_us.next_multiple_of(1000) };
                     run.record(Record::Block(node, block.slot, at_us, last_set));
+                }
+                (Some(Kind::Late(late)), _) => {
+                    self.count("late", 1);
+                    match LateBlock::of(late.slot, &late.id, late.parent_slot, &late.parent_id) {
+                        Some(late) => self.bookmark.unfetched.push_back(late),
+                        None => {
+                            run.violation(node, format!("slot {}: a malformed late", late.slot))
+                        }
+                    }
                 }
                 (Some(Kind::Abandoned(abandoned)), _) => {
                     self.ready_us.remove(&abandoned.slot);

@@ -5,5 +5,6 @@ pub(crate) mod fetch;
 pub(crate) mod judge;
 mod rules;
 
+pub use fetch::fetched_version;
 pub(crate) use judge::Note;
 pub use rules::StreamRules;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelway_client::proto::{Block, Gap, Range};
+use keelway_client::proto::{Block, Gap, Late, Range};
 use keelway_client::{Event, Kind};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,12 @@ pub struct StreamRules {
     /// Slots with a `block` or an `abandoned`.
     ended: RangeInclusiveSet<u64>,
     blocks: RangeInclusiveSet<u64>,
+    /// Slots with a `late`, and those of them that had it since the last change of log.
+    late: RangeInclusiveSet<u64>,
+    late_of_this_log: RangeInclusiveSet<u64>,
+    /// Slots abandoned for `conflict` or `too_many_sets`, which no `late` may follow.
+    refused: RangeInclusiveSet<u64>,
+    has_changed_log: bool,
     /// The blocks that it has in a second version with a parent of its own.
     rivals: BTreeSet<u64>,
     gaps: RangeInclusiveSet<u64>,
@@ -31,7 +37,7 @@ pub struct StreamRules {
     floor: u64,
     /// The chain's true current slot, where the caller knows it.
     tip: Option<u64>,
-    /// Slots with a conflict that have not ended yet.
+    /// Slots for which this log has reported a conflict that abandons.
     doomed: BTreeSet<u64>,
 }
 
@@ -66,6 +72,11 @@ impl StreamRules {
     /// Whether the consumer has had this slot's `block`.
     pub fn has_block(&self, slot: u64) -> bool {
         self.blocks.contains(&slot)
+    }
+
+    /// Whether the consumer has had a `late` for this slot.
+    pub fn has_late(&self, slot: u64) -> bool {
+        self.late.contains(&slot)
     }
 
     /// Whether `slot` is at or after the consumer's start.
@@ -104,7 +115,8 @@ impl StreamRules {
 
     /// The node has another log, whose events are numbered afresh.
     pub fn log_changed(&mut self) {
-        (self.last_seq, self.may_skip) = (None, true);
+        (self.last_seq, self.may_skip, self.has_changed_log) = (None, true, true);
+        self.late_of_this_log.clear();
         self.doomed.clear();
         self.gaps_of_this_log.clear();
     }
@@ -136,7 +148,8 @@ impl StreamRules {
     }
 
     fn check_seq(&mut self, event: &Event) -> Result<(), String> {
-        let may_be_its_own = matches!(event.kind, Some(Kind::Abandoned(_) | Kind::Gap(_)));
+        let may_be_its_own =
+            matches!(event.kind, Some(Kind::Abandoned(_) | Kind::Gap(_) | Kind::Late(_)));
         if event.seq == 0 && self.may_skip && may_be_its_own {
             return Ok(());
         }
@@ -157,6 +170,7 @@ impl StreamRules {
         self.gaps_of_this_log.insert(slots.clone());
         require(self.tip.is_none_or(|tip| gap.last_slot < tip), "a slot of it is still to come")?;
         require(!self.ended.overlaps(&slots), "a slot of it has ended otherwise")?;
+        require(!self.late.overlaps(&slots), "a slot of it has come late")?;
         require(self.open.range(slots).next().is_none(), "a slot of it is being delivered")?;
         require(!is_repeat, "a slot of it was in an earlier gap")
     }
@@ -174,7 +188,7 @@ impl StreamRules {
             require(!self.gaps.contains(&slot), "false gap: an earlier gap named this slot")?;
             self.start.get_or_insert(slot);
         }
-        if matches!(kind, Kind::Range(_) | Kind::Block(_)) {
+        if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Late(_)) {
             require(!self.doomed.contains(&slot), "delivery goes on after a conflict")?;
         }
         // The caller made this plan, and its lie has no name. Only a proof can show what it broke.
@@ -192,6 +206,9 @@ impl StreamRules {
             Kind::Abandoned(abandoned) => {
                 let was_doomed = self.doomed.contains(&slot);
                 self.end(slot);
+                if ["conflict", "too_many_sets"].contains(&abandoned.reason.as_str()) {
+                    self.refused.insert(slot..=slot);
+                }
                 let is_due = match abandoned.reason.as_str() {
                     "conflict" => was_doomed || (self.may_skip && plan.lie.is_some()),
                     "too_many_sets" => is_any_lie || plan.lie == Some(Lie::TooManySets),
@@ -211,9 +228,7 @@ impl StreamRules {
                 .map(|()| None)
             }
             Kind::Conflict(conflict) => {
-                if !has_ended {
-                    self.doomed.insert(slot);
-                }
+                self.doomed.insert(slot);
                 let told = plan.lie.and_then(Lie::conflict_kind);
                 // Between two versions, a set can also fail to chain to its rival's neighbour.
                 let fits = is_any_lie
@@ -226,17 +241,36 @@ impl StreamRules {
                 )
                 .map(|()| None)
             }
+            Kind::Late(late) => self.check_late(late).map(|()| None),
             Kind::Drop(drop) => {
                 let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
                 require(was_signed, "a drop of a set that no leader signed").map(|()| None)
             }
-            Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) | Kind::Late(_) => Ok(None),
+            Kind::Overload(_) | Kind::Restart(_) | Kind::Gap(_) => Ok(None),
         }
+    }
+
+    /// Its id and parent are checked by fetching it: see [`super::fetched_version`].
+    fn check_late(&mut self, late: &Late) -> Result<(), String> {
+        let slot = late.slot;
+        require(self.is_settled(slot), "late, though no gap or abandoned has named the slot")?;
+        require(!self.late_of_this_log.contains(&slot), "late twice in one log")?;
+        if late.maybe_had {
+            require(self.has_changed_log, "maybe_had, though the log has never changed")?;
+        } else {
+            require(
+                !self.has_block(slot) && !self.has_late(slot),
+                "late, though it has the block",
+            )?;
+            require(!self.refused.contains(&slot), "late after conflict or too_many_sets")?;
+        }
+        self.late.insert(slot..=slot);
+        self.late_of_this_log.insert(slot..=slot);
+        Ok(())
     }
 
     fn end(&mut self, slot: u64) -> Option<OpenSlot> {
         self.ended.insert(slot..=slot);
-        self.doomed.remove(&slot);
         self.open.remove(&slot)
     }
 
@@ -281,7 +315,7 @@ fn parent_slot(plan: &BlockPlan, spec: &SetSpec) -> u64 {
 }
 
 /// Whether a node may deliver `next` straight after set number `last`.
-fn may_follow(plan: &BlockPlan, last: Option<usize>, next: &SetSpec) -> bool {
+pub(super) fn may_follow(plan: &BlockPlan, last: Option<usize>, next: &SetSpec) -> bool {
     let agrees_with = |number: usize| {
         let last = &plan.sets[number];
         next.link == Link::Set(number)

@@ -56,6 +56,7 @@ pub struct Summary {
     pub node_cores: f64,
     pub node_rss_mib: f64,
     pub passed: bool,
+    pub blocks_late: usize,
     pub blocks_excused: usize,
     pub conflicts_expected: usize,
     pub conflicts_reported: usize,
@@ -215,6 +216,9 @@ impl Tally {
             node_rss_mib: Spread::of(figures.iter().map(|node| node.peak_rss_kib as f64 / 1024.0))
                 .max,
             passed: problems.is_empty(),
+            blocks_late: (self.nodes.iter().flat_map(|node| &node.late))
+                .filter(|&&slot| plan.chain.is_honest(slot))
+                .count(),
             blocks_excused: honest_slots * plan.honest - blocks_expected,
             conflicts_expected: lies().count(),
             conflicts_reported: lies().filter(|(.., is_exposed)| *is_exposed).count(),

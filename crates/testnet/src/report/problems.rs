@@ -16,6 +16,9 @@ impl Tally {
             if node.log_changed && !node.lost_its_log() {
                 add("its log lost events that a consumer had seen");
             }
+            for slot in node.late_refused.iter().filter(|_| !node.lost_its_log()) {
+                add(&format!("slot {slot}: its late block could not be fetched"));
+            }
             for (slot, lie, _) in self.lies_owed(node).filter(|(.., is_exposed)| !is_exposed) {
                 add(&format!("slot {slot}: the lie {lie:?} was not reported"));
             }

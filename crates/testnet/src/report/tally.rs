@@ -74,6 +74,9 @@ pub(super) struct NodeTally {
     pub watched: bool,
     /// When each slot completed, and with which last set.
     pub blocks: BTreeMap<u64, (u64, usize)>,
+    /// Those of them that came as `late`.
+    pub late: BTreeSet<u64>,
+    pub late_refused: BTreeSet<u64>,
     /// Slots whose lie was reported as what it is.
     exposed: BTreeSet<u64>,
     pub abandoned: BTreeMap<u64, String>,
@@ -183,6 +186,13 @@ impl Tally {
                 let first = nodes.get_mut(node)?.blocks.entry(slot).or_insert((at_us, last_set));
                 first.0 = first.0.min(at_us);
                 self.completed.insert(slot);
+            }
+            Record::Late(node, slot, at_us, last_set) => {
+                nodes.get_mut(node)?.late.insert(slot);
+                self.try_add(Record::Block(node, slot, at_us, last_set))?;
+            }
+            Record::LateRefused { node, slot } => {
+                _ = nodes.get_mut(node)?.late_refused.insert(slot)
             }
             Record::Conflict { node, slot, kind } => {
                 let lie = self.plan.chain.lie(slot);
@@ -331,9 +341,8 @@ impl Tally {
     pub(crate) fn is_settled(&self) -> bool {
         self.backlogs.len() >= self.backlogs_owed()
             && self.nodes.iter().all(|node| {
-                self.blocks_owed(node).all(|slot| {
-                    node.blocks.contains_key(&slot) || node.abandoned.contains_key(&slot)
-                }) && self.lies_owed(node).all(|(.., is_exposed)| is_exposed)
+                self.blocks_owed(node).all(|slot| node.blocks.contains_key(&slot))
+                    && self.lies_owed(node).all(|(.., is_exposed)| is_exposed)
             })
     }
 

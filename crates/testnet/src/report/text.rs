@@ -52,9 +52,13 @@ impl Display for Summary {
             0 => String::new(),
             count => format!("; {count} more were not sent, or not to anyone who was up"),
         };
+        let late = match self.blocks_late {
+            0 => String::new(),
+            count => format!(", {count} of them late"),
+        };
         row(
             "Blocks complete",
-            format!("{} of {}{excused}", self.blocks_complete, self.blocks_expected),
+            format!("{} of {}{late}{excused}", self.blocks_complete, self.blocks_expected),
         )?;
         if self.conflicts_expected > 0 {
             row(

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_log::LogReader;
+use keelway_stream::proto::Late;
 use keelway_stream::{Event, IfTooOld, Kind, Refusal, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use rand::Rng;
@@ -58,6 +59,10 @@ impl Consumer {
         self.earlier.iter().chain([&self.rules]).any(|rules| rules.has_block(slot))
     }
 
+    pub fn has_late(&self, slot: u64) -> bool {
+        self.earlier.iter().chain([&self.rules]).any(|rules| rules.has_late(slot))
+    }
+
     pub fn disconnect(&mut self) {
         self.subscription = None;
     }
@@ -92,7 +97,7 @@ impl Consumer {
             }
             let hangs_up_after = rng.random_range(0..20 * batch.events.len().max(1));
             for event in batch.events.iter().take(hangs_up_after + 1) {
-                self.take(event, at).with_context(|| describe(event))?;
+                self.take(event, log, at).with_context(|| describe(event))?;
             }
             let cursor = match batch.events.get(hangs_up_after) {
                 Some(event) => {
@@ -156,10 +161,10 @@ impl Consumer {
         Ok(())
     }
 
-    fn take(&mut self, event: &Event, at: &mut Surroundings<'_>) -> Result<()> {
+    fn take(&mut self, event: &Event, log: &LogReader, at: &mut Surroundings<'_>) -> Result<()> {
         let kind = event.kind.as_ref().context("no kind")?;
-        if event.seq == 0 || matches!(kind, Kind::Gap(_)) {
-            crate::trace(at.node, at.now, format_args!("a consumer got {kind:?}"));
+        if event.seq == 0 || matches!(kind, Kind::Gap(_) | Kind::Late(_)) {
+            crate::trace(at.node, at.now, format_args!("a consumer got {}", describe(event)));
         }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
         // A small log can end current and early slots, and trim them before the consumer reads.
@@ -182,11 +187,26 @@ impl Consumer {
             (Kind::Abandoned(abandoned), _) if event.seq == 0 => {
                 at.tally.note(format_args!("consumer's slot {}", abandoned.reason));
             }
+            (Kind::Late(late), _) => fetch_late(late, log, at)?,
             (Kind::Gap(_), _) if event.seq == 0 => at.tally.note("consumer's gap"),
             _ => {}
         }
         Ok(())
     }
+}
+
+/// A late block is in the log, unless it has been trimmed or damaged since.
+fn fetch_late(late: &Late, log: &LogReader, at: &mut Surroundings<'_>) -> Result<()> {
+    let Some(fetched) = crate::fetch::from_log(log, late.slot, late.id[..].try_into()?)? else {
+        let is_trimmed = log.segments().start > 0
+            && !at.history.keeps(&at.truth.blocks[&late.slot], &log.segments());
+        ensure!(is_trimmed || at.history.has_rotted, "its block can't be fetched");
+        return Ok(());
+    };
+    at.tally.note("late block fetched");
+    let (block, parent) = (&fetched.block, (late.parent_slot, &late.parent_id));
+    ensure!((block.parent_slot, &block.parent_id) == parent, "it names the wrong parent");
+    at.truth.check_block(&fetched)
 }
 
 fn describe(event: &Event) -> String {

@@ -35,6 +35,7 @@ pub(crate) enum Fault {
     StallConsumer,
     /// Splits a cluster in two at random, in both directions or in one.
     Partition,
+    SlowLink,
     /// The machine is destroyed, and one with an empty disk and another address takes its place.
     Replace,
     /// One run, between two clean stops, has a wrong clock from its start.
@@ -45,13 +46,24 @@ pub(crate) enum Fault {
     MoveConsumer,
 }
 
+/// In bytes a second. A set takes from a third of a second to half a minute.
+pub(crate) const SLOW_LINK_RATES: [u32; 4] = [1_000, 5_000, 20_000, 100_000];
 const MOST_CONSUMERS: usize = 5;
 
 impl Node {
     pub fn suffer(&mut self, fault: Fault, at: &mut Moment<'_>) -> Result<()> {
-        at.tally.note(format_args!("fault: {fault:?}"));
         let slots = pick(at.rng, &[0.1, 1.0, 3.0, 12.0]);
         let until = at.now + SLOT_DURATION.mul_f64(slots * at.rng.random::<f64>());
+        self.suffer_until(fault, until, at)
+    }
+
+    pub fn suffer_until(
+        &mut self,
+        fault: Fault,
+        until: Duration,
+        at: &mut Moment<'_>,
+    ) -> Result<()> {
+        at.tally.note(format_args!("fault: {fault:?}"));
         crate::trace(self.index, at.now, format_args!("{fault:?} for {:?}", until - at.now));
         match fault {
             Fault::Stop => self.stop(until, at)?,
@@ -119,6 +131,10 @@ impl Node {
                 let side = at.rng.random();
                 at.network.partition(side, until, at.rng);
             }
+            Fault::SlowLink => {
+                let until = until.min(at.scenario.start_of(at.scenario.storm_ends));
+                at.network.slow_down(self.index, pick(at.rng, &SLOW_LINK_RATES), until);
+            }
             Fault::Pause => self.ailments.paused_until = until,
             Fault::FallBehind => self.ailments.behind_until = until,
             Fault::StallConsumer => {
@@ -147,9 +163,11 @@ impl Node {
         // Neither of these can be called off, so they are put out of reach.
         self.disk.crash_after(u64::MAX / 2);
         self.disk.fail_sync_after(u64::MAX / 2);
-        // A sync that has already failed in the background stops the node at its next commit.
-        self.ailments =
-            Ailments { sync_may_fail: self.ailments.sync_may_fail, ..Ailments::default() };
+        // A sync that has failed in the background would stop the node at its next commit, in the calm.
+        if self.ailments.sync_may_fail > 0 {
+            self.kill(now);
+        }
+        self.ailments = Ailments::default();
         self.consumers.iter_mut().for_each(Consumer::heal);
     }
 }

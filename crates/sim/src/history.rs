@@ -9,6 +9,8 @@ use keelway_fragment::{Root, SetKey};
 use keelway_log::LogReader;
 use keelway_reassembly::{ConflictKind, DropReason, Event, Record};
 use keelway_stream::Kind;
+use keelway_stream::proto::{Block, Late};
+use keelway_testnet::traffic::SignedBlock;
 
 use crate::Tally;
 
@@ -19,10 +21,14 @@ pub(crate) struct History {
     pub has_rotted: bool,
     /// The sets that were recovered or failed. Neither is worked on again.
     sets: BTreeSet<SetKey>,
-    roots: BTreeSet<Root>,
+    /// The segment that has each set.
+    roots: BTreeMap<Root, u64>,
+    /// Where the log begins: the true tip at its first start with a right clock, or its lowest set.
+    pub first_slot: Option<u64>,
     next_index: BTreeMap<u64, u32>,
     first_segments: BTreeMap<u64, u64>,
     ended: BTreeSet<u64>,
+    /// Of each `block` and `late`.
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
     first_of_their_kind: BTreeSet<u64>,
@@ -56,7 +62,8 @@ impl History {
         match record {
             Record::Set(set) => {
                 ensure!(self.sets.insert(set.claim.key), "{:?} was logged twice", set.claim.key);
-                self.roots.insert(set.claim.root);
+                self.roots.insert(set.claim.root, position.segment());
+                self.reach_back_to(set.claim.key.slot);
             }
             Record::Remnant { claim, failed: true } => {
                 ensure!(self.sets.insert(claim.key), "{:?} was tried again", claim.key);
@@ -102,7 +109,7 @@ impl History {
                 );
             }
             Event::Block { slot, id, .. } => {
-                self.block_ids.insert(slot, id);
+                ensure!(self.block_ids.insert(slot, id).is_none(), "block {slot} was logged twice");
                 ensure!(self.ended.insert(slot), "slot {slot} ended twice");
                 ensure!(!self.is_conflicted(slot), "slot {slot} completed after a conflict");
                 tally.note("block");
@@ -123,7 +130,15 @@ impl History {
             }
             Event::Gap { .. } => tally.note("gap"),
             Event::Restart => tally.note("restart"),
-            Event::Late { .. } => tally.note("late"),
+            Event::Late { slot, id, .. } => {
+                ensure!(self.block_ids.insert(slot, id).is_none(), "block {slot} was logged twice");
+                ensure!(!self.is_conflicted(slot), "slot {slot} came late after a conflict");
+                tally.note(if self.has_ended(slot) {
+                    "late after expiry"
+                } else {
+                    "late after a gap"
+                });
+            }
             Event::Overload { .. } => tally.note("overload"),
         }
         Ok(())
@@ -161,7 +176,17 @@ impl History {
     }
 
     pub fn has_logged(&self, root: &Root) -> bool {
-        self.roots.contains(root)
+        self.roots.contains_key(root)
+    }
+
+    /// Whether these segments have every set of the block.
+    pub fn keeps(&self, block: &SignedBlock, segments: &Range<u64>) -> bool {
+        let is_kept = |root| self.roots.get(root).is_some_and(|it| *it >= segments.start);
+        !self.has_rotted && block.sets.iter().all(|set| is_kept(&set.root))
+    }
+
+    pub fn reach_back_to(&mut self, slot: u64) {
+        self.first_slot = Some(self.first_slot.map_or(slot, |first| first.min(slot)));
     }
 
     /// The stream reads the same for every consumer, before and after any crash.
@@ -170,8 +195,16 @@ impl History {
         if matches!(event.kind, Some(Kind::Gap(_))) {
             return Ok(());
         }
-        let first = self.given.entry(event.seq).or_insert_with(|| event.kind.clone());
-        ensure!(*first == event.kind, "another event had this number before");
+        // A consumer for which the slot has ended gets a `block` as `late`.
+        let kind = match event.kind.clone() {
+            Some(Kind::Block(Block { slot, id, parent_slot, parent_id, .. }))
+            | Some(Kind::Late(Late { slot, id, parent_slot, parent_id, .. })) => {
+                Some(Kind::Block(Block { slot, id, parent_slot, parent_id, bytes: 0 }))
+            }
+            kind => kind,
+        };
+        let first = self.given.entry(event.seq).or_insert_with(|| kind.clone());
+        ensure!(*first == kind, "another event had this number before");
         Ok(())
     }
 

@@ -4,18 +4,22 @@
 //! the nodes. In the calm phase after it, every honest block must complete. Then the window passes,
 //! and every slot must have ended. The same seed gives the same run on every machine and CPU path.
 
+#[cfg(test)]
+mod cases;
 mod cluster;
 mod conduct;
 mod consumer;
 mod drops;
 mod expiry;
 mod faults;
+mod fetch;
 mod history;
 mod host;
 mod member;
 mod network;
 mod node;
 mod outage;
+mod owed;
 mod run;
 mod scenario;
 pub mod search;

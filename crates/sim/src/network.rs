@@ -7,9 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_peers::{Call, PeerList, Reply};
+use keelway_peers::{Answer, Call, PeerList, Reply};
 use keelway_reassembly::Origin;
 use rand::Rng;
+
+/// What a slow link loses of its datagrams.
+const SLOW_LINK_LOSS: f64 = 0.9;
+/// What a message without fragments counts as.
+const SMALL_MESSAGE_BYTES: usize = 200;
 
 /// One connection, numbered across the whole run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +30,24 @@ pub(crate) enum Delivery {
     Reply(Link, Reply),
     /// The server is not running.
     Refused(Link),
+}
+
+impl Delivery {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Reply(_, Reply { answer: Answer::Fragments(all) | Answer::Chain(all), .. }) => {
+                SMALL_MESSAGE_BYTES + all.iter().map(Bytes::len).sum::<usize>()
+            }
+            _ => SMALL_MESSAGE_BYTES,
+        }
+    }
+}
+
+/// Each connection of the node carries this much each way, and most of its datagrams are lost.
+#[derive(Clone, Copy)]
+struct SlowLink {
+    bytes_per_s: u32,
+    until: Duration,
 }
 
 struct Partition {
@@ -48,6 +71,9 @@ pub(crate) struct Network {
     /// The share of relayed datagrams lost.
     pub loss: f64,
     partitions: Vec<Partition>,
+    slow_links: BTreeMap<usize, SlowLink>,
+    /// For a connection and a receiver, when the last message on a slow link is through.
+    busy_until: BTreeMap<(u64, usize), Duration>,
     broken: BTreeSet<u64>,
     links: u64,
     /// For the checks: the blocks that a server held when a link brought its first poll.
@@ -112,7 +138,8 @@ impl Network {
         now: Duration,
         rng: &mut impl Rng,
     ) {
-        if !self.separates(from, to, now) && !rng.random_bool(self.loss) {
+        let loss = self.slow_link([from, to], now).map_or(self.loss, |_| SLOW_LINK_LOSS);
+        if !self.separates(from, to, now) && !rng.random_bool(loss) {
             let arrives = now + self.one_way.mul_f64(rng.random_range(1.0..2.0));
             self.inject(to, arrives, Delivery::Packet(bytes, Origin::Network(address(from))));
         }
@@ -131,7 +158,13 @@ impl Network {
         }
         if !self.broken.contains(&link.id) {
             let to = if matches!(delivery, Delivery::Call(..)) { server } else { asker };
-            self.inject(to, now + self.one_way, delivery);
+            let mut sent = self.busy_until.get(&(link.id, to)).map_or(now, |&busy| busy.max(now));
+            if let Some(SlowLink { bytes_per_s, until }) = self.slow_link([asker, server], now) {
+                let takes = Duration::from_secs(delivery.bytes() as u64) / bytes_per_s;
+                sent = until.clamp(sent, sent + takes);
+                self.busy_until.insert((link.id, to), sent);
+            }
+            self.inject(to, sent + self.one_way, delivery);
         }
     }
 
@@ -149,9 +182,18 @@ impl Network {
         self.partitions.push(Partition { side, is_one_way: rng.random_ratio(1, 4), until });
     }
 
-    /// Ends loss, partitions and stale lists, and forgets the packets that the storm delayed.
+    pub fn slow_down(&mut self, node: usize, bytes_per_s: u32, until: Duration) {
+        self.slow_links.insert(node, SlowLink { bytes_per_s, until });
+    }
+
+    fn slow_link(&self, ends: [usize; 2], now: Duration) -> Option<SlowLink> {
+        let links = ends.into_iter().filter_map(|end| self.slow_links.get(&end).copied());
+        links.filter(|link| now < link.until).min_by_key(|link| link.bytes_per_s)
+    }
+
+    /// Ends loss, partitions, slow links and stale lists, and forgets the packets that the storm delayed.
     pub fn calm(&mut self) {
-        (self.loss, self.partitions) = Default::default();
+        (self.loss, self.partitions, self.slow_links) = Default::default();
         self.list_due.fill(Duration::ZERO);
         let deliveries = self.in_flight.iter_mut().flat_map(BTreeMap::values_mut);
         deliveries.for_each(|due| {

@@ -1,6 +1,7 @@
 //! One simulated machine: a disk, the production pipeline while it runs, and its consumers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use keelway_reassembly::{
     WindowTracker,
 };
 use keelway_stream::Start;
+use keelway_testnet::traffic::SignedBlock;
 use rand::Rng;
 
 use crate::consumer::{Consumer, Surroundings};
@@ -42,8 +44,8 @@ pub(crate) struct Node {
     pub run: Option<Run>,
     /// The slot in which it first logged a set. Until then it is like a new node.
     pub first_logged_in: Option<u64>,
-    /// The blocks that it had while they were well within its window.
-    pub timely_blocks: BTreeSet<u64>,
+    /// For each block, the slot in which it first had it.
+    pub completed_in: BTreeMap<u64, u64>,
     largest_commit_bytes: u64,
 }
 
@@ -61,7 +63,7 @@ impl Node {
             consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, lineage)).into(),
             run: None,
             first_logged_in: None,
-            timely_blocks: BTreeSet::new(),
+            completed_in: BTreeMap::new(),
             largest_commit_bytes: 0,
         }
     }
@@ -178,6 +180,17 @@ impl Node {
 
     pub fn status(&self, slot: u64) -> Option<SlotStatus> {
         Some(self.run.as_ref()?.pipeline.books.sequencer().status(slot))
+    }
+
+    /// The segments of its log, which are none while it is down.
+    pub fn segments(&self) -> Range<u64> {
+        let running = self.run.as_ref().map(|run| run.pipeline.books.log().reader().segments());
+        running.unwrap_or(u64::MAX..u64::MAX)
+    }
+
+    /// Whether it runs, and its log has every set of the block.
+    pub fn keeps(&self, block: &SignedBlock) -> bool {
+        self.history.keeps(block, &self.segments())
     }
 
     /// How a slot stands here, for a failure's message.
@@ -311,11 +324,12 @@ impl Node {
             }
             self.history.note(position, record, at.tally)?;
             match record {
+                Record::Started { .. } if at.now >= self.ailments.clock_wrong_until => {
+                    self.history.reach_back_to(tip);
+                }
                 Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
-                Record::Event { event: Event::Block { slot, .. }, .. }
-                    if tip <= slot + u64::from(at.scenario.window.behind) / 2 =>
-                {
-                    self.timely_blocks.insert(slot);
+                Record::Event { event: Event::Block { slot, .. }, .. } => {
+                    self.completed_in.entry(slot).or_insert(tip);
                 }
                 Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
                     run.drops
@@ -340,9 +354,7 @@ impl Node {
 
     /// An error stops the node. It is a violation unless a fault explains it.
     fn fail(&mut self, error: LedgerError, at: &mut Moment<'_>) -> Result<()> {
-        // A sync that failed in the background may stop it after the storm, which ends all downtime.
-        let storm_ends = at.scenario.start_of(at.scenario.storm_ends);
-        let until = (at.now + Duration::from_millis(at.rng.random_range(0..500))).min(storm_ends);
+        let until = at.now + Duration::from_millis(at.rng.random_range(0..500));
         if self.disk.has_crashed() {
             at.tally.note("crash at a write or sync");
             if self.ailments.power_goes_after_restart || at.rng.random() {

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use crate::Scenario;
 use crate::conduct::Conduct;
-use crate::faults::Fault;
+use crate::faults::{Fault, SLOW_LINK_RATES};
 use crate::host::Host;
 use crate::node::Node;
 use crate::scenario::{FIRST_SLOT, pick};
@@ -27,6 +27,7 @@ const GENTLE_FAULTS: [Fault; 9] = [
     Fault::StartWithWrongClock,
     Fault::Pause,
 ];
+const LONE_HOLDER_ONE_IN: u32 = 5;
 const CONSUMER_FAULTS: [Fault; 2] = [Fault::StallConsumer, Fault::NewConsumer];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
@@ -36,6 +37,11 @@ pub(crate) enum OutageKind {
     Pause,
     /// In a cluster both sides go on leading. A lone node hears nothing.
     CutOff,
+    /// The same, but the other side builds on this side's blocks, of which it gets a part at most.
+    /// It lasts until such a slot has ended there.
+    LoneHolder,
+    /// The node's connections crawl, and most of its datagrams are lost.
+    SlowLink,
     /// The node comes back on an empty disk.
     Wipe,
     /// The host stops setting the tip, and the chain runs on.
@@ -49,7 +55,7 @@ pub(crate) struct Outage {
     pub kind: OutageKind,
     pub slots: Range<u64>,
     /// The first so many nodes are hit.
-    nodes: usize,
+    pub nodes: usize,
     /// Only those nodes have other faults, and none that loses data. So no block may be missed.
     pub is_gentle: bool,
 }
@@ -59,15 +65,22 @@ impl Outage {
     pub fn add_to(scenario: &mut Scenario, rng: &mut impl Rng) {
         let behind = pick(rng, &[16, 24]);
         (scenario.window.behind, scenario.log_bytes) = (behind, 64 << 20);
-        scenario.chain.block_bytes /= 8;
+        let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
+        let kind = match pick(rng, OutageKind::VARIANTS) {
+            _ if honest > 1 && rng.random_ratio(1, LONE_HOLDER_ONE_IN) => OutageKind::LoneHolder,
+            OutageKind::LoneHolder | OutageKind::SlowLink if honest == 1 => OutageKind::CutOff,
+            kind => kind,
+        };
+        // Those need blocks of several sets.
+        let needs_parts = matches!(kind, OutageKind::LoneHolder | OutageKind::SlowLink);
+        scenario.chain.block_bytes /= if needs_parts { 2 } else { 8 };
         scenario.chain.lie_every += 3;
         scenario.faults_per_slot /= 4.0;
 
         let start = rng.random_range(FIRST_SLOT..scenario.storm_ends);
-        let length = u64::from(rng.random_range(behind + 2..4 * behind));
+        let shortest = if kind == OutageKind::LoneHolder { 2 * behind } else { behind + 2 };
+        let length = u64::from(rng.random_range(shortest..4 * behind));
         scenario.lengthen_storm(length);
-        let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
-        let kind = pick(rng, OutageKind::VARIANTS);
         let is_about_host = matches!(kind, OutageKind::SilentHost | OutageKind::Halt);
         // A host that is silent from the start has never set the tip.
         let start = start.max(FIRST_SLOT + 2 * u64::from(is_about_host));
@@ -81,7 +94,7 @@ impl Outage {
             clock_lead: SLOT_DURATION * pick(rng, &[0, 0, 700]) * u32::from(sets_tip),
         };
         if outage.is_gentle {
-            let has_steady_peer = honest > 1 && kind != OutageKind::CutOff;
+            let has_steady_peer = honest > 1 && !outage.is_partition();
             scenario.faults.retain(|fault| {
                 CONSUMER_FAULTS.contains(fault) || has_steady_peer && GENTLE_FAULTS.contains(fault)
             });
@@ -99,16 +112,29 @@ impl Outage {
         node < self.nodes
     }
 
+    fn is_partition(&self) -> bool {
+        matches!(self.kind, OutageKind::CutOff | OutageKind::LoneHolder)
+    }
+
+    /// Whether only the side that is hit gets all of this slot, though the whole chain builds on it.
+    pub fn has_lone_holder(&self, chain: &Chain, slot: u64) -> bool {
+        self.kind == OutageKind::LoneHolder
+            && self.slots.contains(&slot)
+            && chain.leader_node(slot).is_some_and(|node| self.hits(node))
+    }
+
     /// In a partition, whether the leader of `slot` is on the side that is hit.
     pub fn side_of_leader(&self, chain: &Chain, slot: u64) -> Option<bool> {
         let is_split = self.kind == OutageKind::CutOff && self.slots.contains(&slot);
         chain.leader_node(slot).filter(|_| is_split).map(|node| self.hits(node))
     }
 
-    pub fn keeps_down(&self, node: usize, at: &Moment<'_>) -> bool {
+    fn stops_nodes(&self) -> bool {
         matches!(self.kind, OutageKind::Stop | OutageKind::Kill | OutageKind::Wipe)
-            && self.hits(node)
-            && self.slots.contains(&at.scenario.tip(at.now))
+    }
+
+    pub fn keeps_down(&self, node: usize, at: &Moment<'_>) -> bool {
+        self.stops_nodes() && self.hits(node) && self.slots.contains(&at.scenario.tip(at.now))
     }
 
     /// Does what is due at the start of `slot`.
@@ -121,7 +147,7 @@ impl Outage {
         if is_first {
             at.tally.note(format_args!("outage: {:?}", self.kind));
         }
-        if is_first && self.kind == OutageKind::CutOff {
+        if is_first && self.is_partition() {
             at.network.partition((1 << self.nodes) - 1, until, at.rng);
         }
         for node in &mut nodes[..self.nodes] {
@@ -129,6 +155,9 @@ impl Outage {
                 OutageKind::Stop if is_first => node.stop(until, at)?,
                 OutageKind::Kill if is_first => node.kill(until),
                 OutageKind::Wipe if is_first => node.wipe(until),
+                OutageKind::SlowLink if is_first => {
+                    at.network.slow_down(node.index, pick(at.rng, &SLOW_LINK_RATES), until);
+                }
                 OutageKind::Pause => node.ailments.paused_until = until,
                 OutageKind::CutOff if is_lone => node.ailments.deaf_until = until,
                 _ => {}
@@ -137,12 +166,27 @@ impl Outage {
         Ok(())
     }
 
-    /// Whether the consumers of `node` must get this honest block.
-    pub fn owes_block(&self, node: usize, slot: u64, all: &[Node], scenario: &Scenario) -> bool {
+    /// Whether the consumers of `node` must get this honest block as ranges, and not as `late`.
+    pub fn owes_ranges(&self, node: usize, slot: u64, all: &[Node], scenario: &Scenario) -> bool {
         let is_clear_of_it = slot + 1 < self.slots.start || slot > self.slots.end;
-        let is_steady = |peer: &&Node| self.kind == OutageKind::CutOff || !self.hits(peer.index);
-        // A replay can bring a peer a block at any time, even after this node has given up on it.
-        let is_held = all.iter().filter(is_steady).any(|peer| peer.timely_blocks.contains(&slot));
+        // A node can't tell a slow or cut-off peer from a dead one. But it knows when it reaches none.
+        let is_alone = self.is_partition() && self.nodes == 1 && self.hits(node);
+        let is_in_reach = |peer: &&Node| match self.kind {
+            _ if is_alone => true,
+            OutageKind::CutOff | OutageKind::LoneHolder => {
+                is_clear_of_it || self.hits(peer.index) == self.hits(node)
+            }
+            OutageKind::SlowLink => !self.hits(peer.index) && (is_clear_of_it || !self.hits(node)),
+            _ => !self.hits(peer.index),
+        };
+        // A replay can bring a peer a block at any time, even after the slot has rightly ended here.
+        let mut in_time = slot + u64::from(scenario.window.behind) / 2;
+        if self.hits(node) && self.slots.contains(&slot) && (is_alone || self.stops_nodes()) {
+            in_time = in_time.max(self.slots.end);
+        }
+        let mut peers = all.iter().filter(is_in_reach);
+        let is_held =
+            peers.any(|peer| peer.completed_in.get(&slot).is_some_and(|&it| it <= in_time));
         self.is_gentle
             && all[node].first_logged_in.is_some_and(|first| first <= slot)
             && match self.kind {

@@ -64,6 +64,8 @@ pub struct Scenario {
     /// Each run has only some kinds, so that the rare ones get to go deep.
     pub(crate) faults: Vec<Fault>,
     pub(crate) faults_per_slot: f64,
+    /// For a fixed case: what happens to node 0, and for which slots.
+    pub(crate) script: Vec<(Range<u64>, Fault)>,
 }
 
 impl Scenario {
@@ -112,6 +114,7 @@ impl Scenario {
             log_bytes: pick(rng, &[768 << 10, 2 << 20, 64 << 20]),
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(0.4)).collect(),
             faults_per_slot: pick(rng, &[0.2, 1.0, 3.0]),
+            script: Vec::new(),
         };
         if rng.random_ratio(1, OUTAGE_ONE_IN) {
             if rng.random() {
@@ -125,7 +128,6 @@ impl Scenario {
         }
         scenario.choose_leaders(rng);
         scenario.choose_parents(rng);
-        scenario.end_with_two_leaders();
         scenario.give_split_blocks_two_parents(rng);
         scenario
     }
@@ -151,6 +153,7 @@ impl Scenario {
             log_bytes: 16 << 30,
             faults: Vec::new(),
             faults_per_slot: 0.0,
+            script: Vec::new(),
         }
     }
 
@@ -163,18 +166,6 @@ impl Scenario {
         if self.conduct.len() > 1 {
             self.chain.leaders =
                 self.chain.slots.clone().map(|_| rng.random_range(0..honest)).collect();
-        }
-    }
-
-    /// A real chain goes on. One leader's last slots alone can't show a node that it has passed others.
-    fn end_with_two_leaders(&mut self) {
-        let blocks = self.calm_slots().filter(|&slot| self.chain.has_block(slot));
-        if let [.., before, last] =
-            blocks.map(|slot| (slot - FIRST_SLOT) as usize).collect::<Vec<_>>()[..]
-            && let Some(&leader) = self.chain.leaders.get(before)
-            && self.chain.leaders[last] == leader
-        {
-            self.chain.leaders[last] = usize::from(leader == 0);
         }
     }
 

@@ -30,6 +30,11 @@ pub(crate) fn lead(slot: u64, at: &mut Moment<'_>) {
         at.tally.note("flood from an upcoming leader");
         send(slot + 1, at);
     }
+    let (chain, outage) = (&at.scenario.chain, at.scenario.outage.as_ref());
+    if outage.is_some_and(|it| it.has_lone_holder(chain, slot)) && chain.is_honest(slot) {
+        at.tally.note("block with a lone holder");
+        send_head(slot, at);
+    }
     // The furthest leader in the window sends one fragment early, just before an outage too.
     let is_eve = at.scenario.outage.as_ref().is_some_and(|outage| outage.slots.start == slot + 1);
     if at.rng.random_ratio(1, if is_eve { 2 } else { EARLY_FRAGMENT_ONE_IN })
@@ -38,6 +43,19 @@ pub(crate) fn lead(slot: u64, at: &mut Moment<'_>) {
         && let Some(bytes) = at.truth.blocks.get(&early).and_then(|block| fragments(block).last())
     {
         at.tally.note("early fragment");
+        let nodes = 0..at.scenario.conduct.len();
+        nodes.for_each(|to| at.network.inject(to, at.now + SENDING, from_outside(bytes, 0)));
+    }
+}
+
+/// Now and then every node gets the start of a block, but never enough of its last set.
+fn send_head(slot: u64, at: &mut Moment<'_>) {
+    let block = &at.truth.blocks[&slot];
+    let before_last = block.sets.iter().rev().skip(1).map(|set| set.fragments.len()).sum::<usize>();
+    let is_one_enough = block.plan.sets.last().is_some_and(|last| last.coding.shape.k == 1);
+    let most = before_last + usize::from(!is_one_enough);
+    let count = if at.rng.random() { at.rng.random_range(0..=most) } else { 0 };
+    for bytes in fragments(block).take(count) {
         let nodes = 0..at.scenario.conduct.len();
         nodes.for_each(|to| at.network.inject(to, at.now + SENDING, from_outside(bytes, 0)));
     }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keelway_fragment::Schedule;
 use keelway_reassembly::{ConflictKind, verify_proof};
-use keelway_stream::proto::Conflict;
+use keelway_stream::proto::{Conflict, FetchedBlock};
+use keelway_testnet::check::fetched_version;
 use keelway_testnet::traffic::{Chain, SignedBlock};
 
 use crate::Scenario;
@@ -51,6 +52,17 @@ impl Truth {
     pub fn was_signed(&self, slot: u64, position: u8, bytes: &[u8]) -> bool {
         let mut sets = self.blocks.get(&slot).into_iter().flat_map(|block| &block.sets);
         sets.any(|set| set.fragments.get(usize::from(position)).is_some_and(|real| real == bytes))
+    }
+
+    /// A fetched block is a whole and valid version of what its leader signed.
+    pub fn check_block(&self, fetched: &FetchedBlock) -> Result<()> {
+        let slot = fetched.block.slot;
+        let version = self.blocks.get(&slot).and_then(|signed| {
+            let roots = signed.sets.iter().map(|set| set.root).zip(signed.chained_roots.clone());
+            fetched_version(fetched, &signed.plan, &roots.collect::<Vec<_>>())
+        });
+        ensure!(version.is_some(), "a fetched block of slot {slot} is not what its leader signed");
+        Ok(())
     }
 
     pub fn check_proof(&self, conflict: &Conflict, needs_proof: bool) -> Result<()> {

@@ -89,38 +89,11 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Whether a slot has yet to end for the node or one of its consumers.
-pub(crate) fn is_waiting(node: &Node, at: &Moment<'_>) -> bool {
-    check_all_ended(node).is_err() || check_no_silent_hole(node, at).is_err()
-}
-
 /// Each consumer can tell every missed slot from a skipped one.
 pub(crate) fn check_no_silent_hole(node: &Node, at: &Moment<'_>) -> Result<()> {
     for (number, consumer) in node.consumers.iter().enumerate() {
         let holes = consumer.rules.holes(&at.scenario.chain);
         ensure!(holes.is_empty(), "silent hole: consumer {number} has no event for {holes:?}");
-    }
-    Ok(())
-}
-
-/// An outage costs no block that could be had.
-pub(crate) fn check_outage_is_filled(node: &Node, all: &[Node], at: &mut Moment<'_>) -> Result<()> {
-    let Some(outage) = &at.scenario.outage else { return Ok(()) };
-    for slot in at.scenario.chain.slots.clone().filter(|&slot| at.scenario.chain.is_honest(slot)) {
-        let is_calm = at.scenario.calm_slots().contains(&slot) && !at.scenario.is_cramped;
-        if !is_calm && !outage.owes_block(node.index, slot, all, at.scenario) {
-            continue;
-        }
-        for (number, consumer) in node.consumers.iter().enumerate() {
-            ensure!(
-                consumer.has_block(slot) || !(is_calm || consumer.rules.is_owed(slot)),
-                "outage not filled: consumer {number} lacks block {slot}, which had {}",
-                if consumer.rules.is_settled(slot) { "a gap or was abandoned" } else { "no event" }
-            );
-        }
-        if outage.hits(node.index) && outage.slots.contains(&slot) {
-            at.tally.note(format_args!("block kept through an outage: {:?}", outage.kind));
-        }
     }
     Ok(())
 }

@@ -18,11 +18,11 @@ use crate::consumer::Consumer;
 use crate::faults::Fault;
 use crate::network::{Network, address};
 use crate::node::Node;
+use crate::owed::{check_none_lost, check_ranges, kept_by_any};
 use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
 use crate::verdict::{
     check_all_ended, check_calm, check_delivered, check_fetches, check_no_silent_hole,
-    check_outage_is_filled, is_waiting,
 };
 use crate::{Scenario, Tally, senders};
 
@@ -32,8 +32,8 @@ const STEPS_PER_SLOT: u32 = 16;
 const REPAIR_SLOTS: u64 = 50;
 /// Time for two slow answers: 4.8 s.
 const DAWDLER_SLOTS: u32 = 12;
-/// A member may wait this long for peers that are gone before it gives up on what it has missed.
-const LONGEST_SEARCH: Duration = Duration::from_secs(180);
+/// Once the way to a block is open, it takes 25 s and its transfer.
+const LONGEST_SEARCH: Duration = Duration::from_secs(25 + 3);
 /// One fault in this many hits every node at once.
 const COMMON_FAULT_ONE_IN: u32 = 10;
 const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
@@ -78,11 +78,18 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 
     let slots = scenario.chain.slots.clone();
     let judged = slots.end + if nodes.len() > 1 { REPAIR_SLOTS } else { 0 };
-    let mut known_halfway = BTreeSet::new();
+    let (mut known_halfway, mut kept_in_calm) = (BTreeSet::new(), BTreeSet::new());
+    let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
     for slot in slots.start..=judged {
         at.now = scenario.start_of(slot);
         if let Some(outage) = &scenario.outage {
             outage.apply(slot, &mut nodes, at)?;
+        }
+        for (slots, fault) in scenario.script.iter().filter(|(slots, _)| slots.start == slot) {
+            nodes[0].suffer_until(*fault, scenario.start_of(slots.end), at)?;
+        }
+        if slot == scenario.calm_slots().start {
+            kept_in_calm = kept_by_any(&nodes[..honest], at);
         }
         if slot == scenario.storm_ends {
             nodes.iter_mut().for_each(|node| node.heal(at.now));
@@ -104,7 +111,11 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
         while at.now < scenario.start_of(slot + 1) {
             if slot < scenario.storm_ends {
+                // With draws of their own, a seed's faults outlast changes to the product.
+                let own = scenario.seed.rng("faults", at.now.as_millis() as u64);
+                let usual = std::mem::replace(at.rng, own);
                 cause_faults(&mut nodes, at)?;
+                *at.rng = usual;
             }
             step(&mut nodes, at, STEP)?;
         }
@@ -120,7 +131,19 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
 
-    for slot in slots.filter(|&slot| scenario.chain.lie(slot) == Some(Lie::Split)) {
+    let is_strict = std::env::var_os("KEELWAY_SIM_LATE").is_some();
+    let deadline = scenario.start_of(scenario.calm_slots().start) + LONGEST_SEARCH;
+    while let Err(lost) = check_none_lost(&nodes, &kept_in_calm, at) {
+        if !is_strict {
+            break;
+        }
+        if at.now >= deadline {
+            return Err(lost.context("after 28 s of calm"));
+        }
+        (0..STEPS_PER_SLOT).try_for_each(|_| step(&mut nodes, at, STEP))?;
+    }
+
+    for slot in slots.clone().filter(|&slot| scenario.chain.lie(slot) == Some(Lie::Split)) {
         let ids = nodes.iter().filter_map(|node| node.history.block_id(slot));
         if ids.collect::<BTreeSet<_>>().len() > 1 {
             at.tally.note("both versions of a split block completed");
@@ -134,14 +157,22 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     for _ in 0..2 * scenario.window.behind + 2 {
         step(&mut nodes, at, SLOT_DURATION)?;
     }
-    let patience_ends = at.now + LONGEST_SEARCH;
-    while at.now < patience_ends && nodes.len() > 1 && nodes.iter().any(|node| is_waiting(node, at))
-    {
-        at.tally.note("slot of waiting for a search of peers");
-        step(&mut nodes, at, SLOT_DURATION)?;
+    if !is_strict && nodes.len() > 1 {
+        (0..450).try_for_each(|_| step(&mut nodes, at, SLOT_DURATION))?;
+    }
+    // This covers the blocks that first reached an honest node in the calm, as from a slow peer.
+    let deadline = at.now + LONGEST_SEARCH;
+    while let Err(lost) = check_none_lost(&nodes, &slots.clone().collect(), at) {
+        if !is_strict {
+            break;
+        }
+        if at.now >= deadline {
+            return Err(lost.context("at the end"));
+        }
+        step(&mut nodes, at, STEP)?;
     }
     for node in &nodes {
-        (check_no_silent_hole(node, at).and_then(|()| check_outage_is_filled(node, &nodes, at)))
+        (check_no_silent_hole(node, at).and_then(|()| check_ranges(node, &nodes, at)))
             .with_context(|| format!("node {}", node.index))?;
     }
     for node in &mut nodes {

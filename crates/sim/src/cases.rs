@@ -1,0 +1,51 @@
+//! Runs that once failed, written out so that they don't depend on what a seed draws.
+
+use keelway_reassembly::WindowSettings;
+use keelway_testnet::traffic::{Chain, Lie, Seed};
+
+use crate::faults::Fault;
+use crate::outage::{Outage, OutageKind};
+use crate::scenario::FIRST_SLOT;
+use crate::{CHAIN_VERSION, Scenario, world};
+
+/// A storm of `stormy` slots without any fault, and then the calm. Only slot `split` has a lie.
+fn scenario(seed: u64, nodes: usize, stormy: u64, split: u64) -> Scenario {
+    let slots = FIRST_SLOT..FIRST_SLOT + stormy + 6;
+    let mut chain = Chain::honest(Seed(seed), CHAIN_VERSION, slots.clone(), 40_000);
+    (chain.lies, chain.lie_every) = (vec![Lie::Split], split + 1 - FIRST_SLOT);
+    if nodes > 1 {
+        chain.leaders = slots.map(|slot| 1 + slot as usize % (nodes - 1)).collect();
+    }
+    let window = WindowSettings { behind: 24, ahead: 4 };
+    Scenario { storm_ends: FIRST_SLOT + stormy, window, ..Scenario::calm(chain, nodes) }
+}
+
+/// The sync of a spare segment fails in the storm's last slot, and the two slots after it are skipped.
+/// The node must not first notice in the calm, where a lone node would lose the slot that it is sent.
+#[test]
+fn a_sync_that_fails_in_the_background_costs_nothing_in_the_calm() {
+    for seed in 0..40 {
+        let stormy = 4 + seed % 10;
+        let last = FIRST_SLOT + stormy - 1;
+        let mut scenario = scenario(seed, 1, stormy, last + 3);
+        scenario.chain.parents.extend([(last + 1, None), (last + 2, None), (last + 3, Some(last))]);
+        (scenario.log_bytes, scenario.script) = (768 << 10, vec![(last..last, Fault::FailedSync)]);
+        world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+/// A node restarts under a silent host, so its first poll ends before the chain's tip. Of the slots
+/// beyond that poll its peers hold only one, which has a conflict. It is ready only with that proof.
+#[test]
+#[ignore = "catching up does not yet notice such a slot"]
+fn a_stale_tip_does_not_hide_the_proof_of_the_newest_slot() {
+    for (seed, beyond) in (0..4).flat_map(|seed| (3..7).map(move |beyond| (seed, beyond))) {
+        let (killed, split) = (FIRST_SLOT + 8, FIRST_SLOT + 8 + beyond);
+        let mut scenario = scenario(seed, 6, 20, split);
+        let slots = killed + 1..split + 4;
+        scenario.outage =
+            Some(Outage { kind: OutageKind::SilentHost, slots, nodes: 1, is_gentle: true });
+        (scenario.host.sets_tip, scenario.script) = (true, vec![(killed..split + 1, Fault::Kill)]);
+        world::run(&scenario).unwrap_or_else(|error| panic!("{seed}, {beyond}: {error:#}"));
+    }
+}

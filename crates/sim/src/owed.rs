@@ -1,0 +1,84 @@
+//! Which blocks each consumer is owed, by what the honest nodes' disks really hold.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use keelway_testnet::traffic::Lie;
+
+use crate::node::Node;
+use crate::world::Moment;
+
+/// The blocks without a conflict of which some node's log has every set.
+pub(crate) fn kept_by_any(honest: &[Node], at: &Moment<'_>) -> BTreeSet<u64> {
+    let chain = &at.scenario.chain;
+    let is_sound = |slot| chain.is_honest(slot) || chain.lie(slot) == Some(Lie::ParentRoot);
+    let is_kept = |slot| honest.iter().any(|node| node.keeps(&at.truth.blocks[&slot]));
+    chain.slots.clone().filter(|&slot| is_sound(slot) && is_kept(slot)).collect()
+}
+
+/// No timer costs a block: each of `slots` that is still kept has come as `block` or `late`.
+pub(crate) fn check_none_lost(
+    honest: &[Node],
+    slots: &BTreeSet<u64>,
+    at: &Moment<'_>,
+) -> Result<()> {
+    let kept = kept_by_any(honest, at);
+    honest.iter().try_for_each(|node| {
+        (kept.intersection(slots).try_for_each(|&slot| check_block(node, slot, at)))
+            .with_context(|| format!("node {}", node.index))
+    })
+}
+
+fn check_block(node: &Node, slot: u64, at: &Moment<'_>) -> Result<()> {
+    if looks_for(node, slot, at) {
+        ensure!(
+            node.history.block_id(slot).is_some(),
+            "block {slot} is lost, though a peer keeps it: {}",
+            node.describe(slot)
+        );
+    } else if node.history.block_id(slot).is_none() || !node.keeps(&at.truth.blocks[&slot]) {
+        return Ok(());
+    }
+    for (number, consumer) in node.consumers.iter().enumerate() {
+        ensure!(
+            consumer.has_block(slot) || consumer.has_late(slot) || !consumer.rules.is_owed(slot),
+            "block {slot} is in the log, and consumer {number} got neither `block` nor `late`"
+        );
+    }
+    Ok(())
+}
+
+/// A member looks back to where its log begins, or to its host's root. What would take over half
+/// of its log is left to History.
+fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
+    let after_root = at.scenario.host.word(node.index, at).root.map(|root| root + 1);
+    let first = node.history.first_slot.into_iter().chain(after_root).min();
+    let has_room = node.segments().start == 0 && node.disk.used_bytes() < at.scenario.log_bytes / 2;
+    node.peers.is_some() && has_room && first.is_some_and(|first| first <= slot)
+}
+
+/// An ordinary outage still comes as ranges, and so does every block of the calm.
+pub(crate) fn check_ranges(node: &Node, honest: &[Node], at: &mut Moment<'_>) -> Result<()> {
+    let Some(outage) = &at.scenario.outage else { return Ok(()) };
+    for slot in at.scenario.chain.slots.clone().filter(|&slot| at.scenario.chain.is_honest(slot)) {
+        let is_calm = at.scenario.calm_slots().contains(&slot) && !at.scenario.is_cramped;
+        if !is_calm && !outage.owes_ranges(node.index, slot, honest, at.scenario) {
+            continue;
+        }
+        for (number, consumer) in node.consumers.iter().enumerate() {
+            ensure!(
+                consumer.has_block(slot) || !(is_calm || consumer.rules.is_owed(slot)),
+                "outage not filled with ranges: consumer {number} lacks block {slot}, which had {}",
+                match (consumer.has_late(slot), consumer.rules.is_settled(slot)) {
+                    (true, _) => "a late",
+                    (_, true) => "a gap or was abandoned",
+                    _ => "no event",
+                }
+            );
+        }
+        if outage.hits(node.index) && outage.slots.contains(&slot) {
+            at.tally.note(format_args!("block kept through an outage: {:?}", outage.kind));
+        }
+    }
+    Ok(())
+}

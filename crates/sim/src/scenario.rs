@@ -27,7 +27,7 @@ const RARE_CLUSTER_ONE_IN: u32 = 10;
 const LONG_PARTITION_SLOTS: u64 = 75;
 const FLOODS: [Lie; 4] = [Lie::NeverFinish, Lie::WithholdFirst, Lie::TinySets, Lie::DataPrefixes];
 const FLOODS_ONE_IN: u32 = 3;
-const OUTAGE_ONE_IN: u32 = 4;
+const OUTAGE_ONE_IN: u32 = 3;
 const FORKS_ONE_IN: u32 = 2;
 /// How many blocks back a fork may start.
 const DEEPEST_FORK: usize = 4;
@@ -117,7 +117,7 @@ impl Scenario {
             script: Vec::new(),
         };
         if rng.random_ratio(1, OUTAGE_ONE_IN) {
-            if rng.random() {
+            if rng.random_ratio(2, 3) {
                 scenario.add_peers(rng.random_range(2..7), rng);
             }
             Outage::add_to(&mut scenario, rng);

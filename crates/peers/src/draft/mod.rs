@@ -6,15 +6,15 @@ mod spool;
 use std::io;
 use std::path::PathBuf;
 
-use keelway_fragment::{Root, WholeSet};
+use bytes::{Bytes, BytesMut};
+use keelway_fragment::{PublicKey, Root, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 pub use self::spool::Spool;
-use crate::fetch::BlockCheck;
+use crate::fetch::{BlockCheck, Gain, proven_sets};
 
 /// The end of a block, as far back as it has been found.
 pub struct Draft {
@@ -22,11 +22,13 @@ pub struct Draft {
     archive: Archive,
     /// Locked while the disk is waited for. `None` once it is finished.
     work: Mutex<Option<Work>>,
-    progress: watch::Sender<Progress>,
+    wanted: Mutex<Option<Root>>,
 }
 
 struct Work {
     check: BlockCheck,
+    /// Whether the spool takes whole sets, or only the block's bytes.
+    keeps_images: bool,
     /// An error here ends the fetch.
     spool: io::Result<Spool>,
     bytes: u32,
@@ -36,14 +38,6 @@ struct Work {
     sets: Vec<SetEnd>,
     indices: u32,
     log_error: Option<LedgerError>,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Progress {
-    /// `None` once no further set is of any use.
-    pub wanted: Option<Root>,
-    /// How many data indices have been found.
-    pub indices: u32,
 }
 
 /// A whole block that keeps every rule.
@@ -76,8 +70,30 @@ pub enum Unfound {
 impl Draft {
     /// Starts with what the log has, and keeps the bytes in `folder`. It waits for the disk.
     pub fn new(archive: Archive, folder: PathBuf, chain_version: u16, slot: u64, id: Root) -> Self {
+        Self::start(archive, folder, BlockCheck::new(chain_version, slot, id), slot, false)
+    }
+
+    /// The same for a block that is to be logged. It ends with [`Self::finish_late`].
+    pub fn late(
+        archive: Archive,
+        folder: PathBuf,
+        chain_version: u16,
+        slot: u64,
+        id: Root,
+    ) -> Self {
+        Self::start(archive, folder, BlockCheck::new(chain_version, slot, id), slot, true)
+    }
+
+    fn start(
+        archive: Archive,
+        folder: PathBuf,
+        check: BlockCheck,
+        slot: u64,
+        keeps_images: bool,
+    ) -> Self {
         let work = Work {
-            check: BlockCheck::new(chain_version, slot, id),
+            check,
+            keeps_images,
             spool: Ok(Spool::new(folder)),
             bytes: 0,
             batch_ends: Vec::new(),
@@ -85,21 +101,25 @@ impl Draft {
             indices: 0,
             log_error: None,
         };
-        let progress = watch::Sender::new(work.progress());
-        let draft = Self { slot, archive, work: Mutex::new(Some(work)), progress };
+        let draft = Self { slot, archive, work: Mutex::new(Some(work)), wanted: Mutex::new(None) };
         draft.add(&[]);
         draft
     }
 
     /// Whether peers could be of any use.
     pub fn wants_more(&self) -> bool {
-        self.progress().wanted.is_some()
+        self.wanted().is_some()
+    }
+
+    /// The root of the next set. `None` once no further set is of any use.
+    pub fn wanted(&self) -> Option<Root> {
+        *self.wanted.lock()
     }
 
     /// The block, if it is whole. Nothing is added afterwards. It may wait for the disk.
     pub fn finish(&self) -> Result<Found, Unfound> {
         let work = self.work.lock().take().ok_or(Unfound::Missing)?;
-        let log_error = work.progress().wanted.and(work.log_error);
+        let log_error = work.wanted().and(work.log_error);
         let parts = work.spool.map_err(Unfound::Unwritable)?;
         let (parent_slot, parent_id) =
             work.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
@@ -108,47 +128,59 @@ impl Draft {
         Ok(Found { parent_slot, parent_id, bytes: work.bytes, batch_ends, sets, parts })
     }
 
-    /// Adds those of a peer's proven sets that nobody gave first, and returns how many indices they
-    /// cover. Then it goes on from the log, since two versions of a block often share their first
-    /// sets. It waits for the disk.
-    pub(crate) fn add(&self, sets: &[WholeSet]) -> u32 {
+    /// The sets of a draft from [`Self::late`], in index order. They are read back from the disk.
+    pub fn finish_late(
+        &self,
+    ) -> Result<impl Iterator<Item = io::Result<WholeSet>> + use<>, Unfound> {
+        let Found { sets, mut parts, .. } = self.finish()?;
+        let mut read = BytesMut::new();
+        Ok(sets.into_iter().map(move |set| {
+            while read.len() < set.bytes as usize {
+                read.extend_from_slice(&parts.next().ok_or(io::ErrorKind::UnexpectedEof)??);
+            }
+            WholeSet::from_image(read.split_to(set.bytes as usize).freeze())
+                .map_err(io::Error::other)
+        }))
+    }
+
+    /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.
+    pub fn add_images(&self, images: Vec<Bytes>, root: Root, leader: Option<PublicKey>) -> Gain {
+        let sets: Vec<_> = proven_sets(images, root, leader).collect();
+        let proven = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
+        Gain { proven, added: if sets.is_empty() { 0 } else { self.add(&sets) } }
+    }
+
+    /// Adds the sets that nobody gave first, and returns how many indices they cover. Then it goes
+    /// on from the log, since two versions of a block often share their first sets.
+    fn add(&self, sets: &[WholeSet]) -> u32 {
         let Some(work) = &mut *self.work.lock() else { return 0 };
         let before = work.indices;
         sets.iter().for_each(|set| work.add(set));
         let added = work.indices - before;
         work.log_error = work.add_from_log(&self.archive, self.slot).err();
-        self.progress.send_replace(work.progress());
+        *self.wanted.lock() = work.wanted();
         added
     }
 
     pub(crate) fn slot(&self) -> u64 {
         self.slot
     }
-
-    pub(crate) fn progress(&self) -> Progress {
-        *self.progress.borrow()
-    }
-
-    /// Resolves once the fetch has got past `seen`.
-    pub(crate) async fn moved_on_from(&self, seen: Progress) {
-        let _ = self.progress.subscribe().wait_for(|now| now.wanted != seen.wanted).await;
-    }
 }
 
 impl Work {
-    fn progress(&self) -> Progress {
-        let wanted = self.check.wanted_root().filter(|_| self.spool.is_ok());
-        Progress { wanted, indices: self.indices }
+    fn wanted(&self) -> Option<Root> {
+        self.check.wanted_root().filter(|_| self.spool.is_ok())
     }
 
     fn add(&mut self, set: &WholeSet) {
         if let Ok(spool) = &mut self.spool
             && self.check.add(set)
         {
-            if let Err(error) = spool.prepend(&set.payload()) {
+            let kept = if self.keeps_images { set.image() } else { set.payload() };
+            if let Err(error) = spool.prepend(&kept) {
                 self.spool = Err(error);
             }
-            let (bytes, batch_ends) = (set.payload_len() as u32, set.batch_ends());
+            let (bytes, batch_ends) = (kept.len() as u32, set.batch_ends());
             self.bytes += bytes;
             self.batch_ends.extend(batch_ends.iter().rev().map(|end| self.bytes - end));
             let (root, batches) = (set.root().to_vec().into(), batch_ends.len() as u32);
@@ -158,9 +190,9 @@ impl Work {
     }
 
     fn add_from_log(&mut self, archive: &Archive, slot: u64) -> Result<(), LedgerError> {
-        let Some(root) = self.progress().wanted else { return Ok(()) };
+        let Some(root) = self.wanted() else { return Ok(()) };
         let mut sets = archive.chain(slot, root, u32::MAX)?;
-        while self.progress().wanted.is_some()
+        while self.wanted().is_some()
             && let Some(set) = sets.next()
         {
             self.add(&set?);

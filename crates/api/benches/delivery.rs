@@ -48,7 +48,7 @@ impl Backend for NoHost {
     fn set_root(&self, _: Option<u64>) -> Result<proto::Window, Refusal> {
         Err(Refusal::Stopping)
     }
-    fn set_identity(&self, _: [u8; 32]) -> Result<proto::MemberStatus, Refusal> {
+    fn set_identity(&self, _: [u8; 32], _: bool) -> Result<proto::MemberStatus, Refusal> {
         Err(Refusal::Stopping)
     }
 

@@ -71,6 +71,6 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads the schedule and peer files again. A bad file is [`Refusal::Invalid`] and changes nothing.
     fn reload(&self) -> impl Future<Output = Result<proto::ReloadReply, Refusal>> + Send;
 
-    /// Switches the node to the key with this seed.
-    fn set_identity(&self, seed: [u8; 32]) -> Result<proto::MemberStatus, Refusal>;
+    /// Switches the node to the key with this seed. Without `force`, it must have caught up.
+    fn set_identity(&self, seed: [u8; 32], force: bool) -> Result<proto::MemberStatus, Refusal>;
 }

@@ -127,9 +127,10 @@ impl<B: Backend> Keelway for Service<B> {
     }
 
     async fn set_identity(&self, request: Request<SetIdentityRequest>) -> Reply<MemberStatus> {
-        let seed = request.into_inner().seed[..].try_into();
+        let SetIdentityRequest { seed, force } = request.into_inner();
+        let seed = seed[..].try_into();
         let seed = seed.map_err(|_| Refusal::Invalid("a seed is 32 bytes".into()))?;
-        Ok(Response::new(self.backend.set_identity(seed)?))
+        Ok(Response::new(self.backend.set_identity(seed, force)?))
     }
 }
 

@@ -161,8 +161,22 @@ impl Client {
     }
 
     /// Switches the node to the key with this secret seed. With a listed key it becomes that member.
+    /// A node refuses if it has no tip, or has not caught up since it started.
     pub async fn set_identity(&self, seed: [u8; 32]) -> Result<proto::MemberStatus, Error> {
-        let request = proto::SetIdentityRequest { seed: Bytes::copy_from_slice(&seed) };
+        self.switch_identity(seed, false).await
+    }
+
+    /// Like [`Self::set_identity`], even if the node has no tip or has not caught up.
+    pub async fn force_identity(&self, seed: [u8; 32]) -> Result<proto::MemberStatus, Error> {
+        self.switch_identity(seed, true).await
+    }
+
+    async fn switch_identity(
+        &self,
+        seed: [u8; 32],
+        force: bool,
+    ) -> Result<proto::MemberStatus, Error> {
+        let request = proto::SetIdentityRequest { seed: Bytes::copy_from_slice(&seed), force };
         Ok(self.connect().await?.set_identity(request).await?.into_inner())
     }
 

@@ -86,11 +86,14 @@ fn a_key_is_rotated_at_one_address_without_a_restart() {
     let _node = start(&folder, &["--peers=peers", &format!("--listen={at}")]);
     assert!((0..1000).any(|_| status(&folder)["identity"] == old.to_string()));
 
-    let (code, text) = control(&folder, &["set-identity", "unlisted.json"]);
+    // The node has no peer to catch up with.
+    let (code, text) = control(&folder, &["set-identity", "new.json"]);
+    assert!(code == 1 && text.contains("--force"), "{text}");
+    let (code, text) = control(&folder, &["set-identity", "--force", "unlisted.json"]);
     assert!(code == 1 && text.contains("no line for this node"), "{text}");
     assert_eq!(control(&folder, &["set-identity", "peers"]).0, 2);
     assert_eq!(status(&folder)["identity"], old.to_string());
-    assert_eq!(control(&folder, &["set-identity", "new.json"]).0, 0);
+    assert_eq!(control(&folder, &["set-identity", "--force", "new.json"]).0, 0);
     let after = status(&folder);
     assert_eq!(after["identity"], new.public().to_string());
     assert_eq!(after["member"]["role"], "member");

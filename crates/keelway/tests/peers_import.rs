@@ -118,9 +118,35 @@ fn an_update_keeps_a_listed_port_unless_one_is_given() {
 }
 
 #[test]
+fn an_update_keeps_a_line_of_stake_0() {
+    let folder = tempfile::tempdir().unwrap();
+    let list = format!("{} 192.0.2.1:8002 5\n{} 192.0.2.2:8002 0\n", key(1), key(2));
+    std::fs::write(folder.path().join("list"), &list).unwrap();
+    for stakes in [&[(1, 5)][..], &[(1, 5), (2, 0)]] {
+        let updated = import(&folder, &[validators(stakes)], "--update list --from-slot 9");
+        assert_eq!(updated.as_ref(), Ok(&list));
+    }
+}
+
+#[test]
+fn a_validator_that_changes_its_identity_keeps_its_address_under_both() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("list");
+    std::fs::write(&path, format!("{} 192.0.2.1:8002 5", key(1))).unwrap();
+    let expected = format!("{} 192.0.2.1:8002 5 none@9\n{} 192.0.2.1:8002 5@9\n", key(1), key(2));
+    // Gossip has the old identity for a while, and then forgets it.
+    for (nodes, slot) in [(&[(1, 1), (2, 1)][..], 9), (&[(2, 1)], 9), (&[(2, 1)], 19)] {
+        let flags = format!("--update list --from-slot {slot} --out list");
+        import(&folder, &[validators(&[(2, 5)]), gossip(nodes)], &flags).unwrap();
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    }
+}
+
+#[test]
 fn a_wrong_file_is_named_with_its_cause() {
     let folder = tempfile::tempdir().unwrap();
     let (stakes, nodes) = (validators(&[(1, 1)]), gossip(&[(1, 1)]));
+    let labelled = json!({"identityPubkey": "ours (4vJ9..kLKi)", "activatedStake": 1});
     for (files, cause) in [
         (vec![stakes.clone()], "solana gossip"),
         (vec![nodes.clone()], "solana validators"),
@@ -128,6 +154,7 @@ fn a_wrong_file_is_named_with_its_cause() {
         (vec![nodes.clone(), "Identity   Vote Account".into()], "--output json"),
         (vec![json!({"error": {"message": "Node is behind"}})], "Node is behind"),
         (vec![json!({"validators": [{"identityPubkey": "0", "activatedStake": 1}]})], "entry 1"),
+        (vec![json!({"validators": [labelled]})], "--no-address-labels"),
         (vec![nodes, validators(&[(1, 0)])], "no validator has any stake"),
     ] {
         let message = import(&folder, &files, "").unwrap_err();

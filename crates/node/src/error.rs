@@ -32,6 +32,9 @@ pub enum NodeError {
     /// A node that stands alone has no identity to switch, and can't gain or lose its list.
     #[error("the node must be started with `peers`, and keep it, for that")]
     NoPeers,
+    /// A switch of identity was not forced, and the node could not do a member's work. Holds the cause.
+    #[error("it has not caught up since it started: {0}; wait, or switch anyway with `--force`")]
+    NotCaughtUp(String),
     /// The data folder can't be used, or a write to it failed.
     #[error(transparent)]
     Ledger(#[from] LedgerError),

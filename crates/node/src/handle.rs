@@ -100,9 +100,18 @@ impl NodeHandle {
     }
 
     /// Switches the node's key. With a listed key it takes that member's place, from any node that
-    /// has it. With another it follows its `primary` as a spare.
+    /// has it. With another it follows its `primary` as a spare. It fails if the node has no tip, or
+    /// has not caught up since it started.
     pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<proto::MemberStatus, NodeError> {
-        self.cluster.set_identity(signer)
+        self.cluster.set_identity(signer, false)
+    }
+
+    /// Like [`Self::set_identity`], even if the node has no tip or has not caught up.
+    pub fn force_identity(
+        &self,
+        signer: Arc<dyn Signer>,
+    ) -> Result<proto::MemberStatus, NodeError> {
+        self.cluster.set_identity(signer, true)
     }
 
     /// Counts, latencies and state. It never waits for the disk.
@@ -208,8 +217,8 @@ impl Backend for ApiBackend {
         Ok(self.0.set_root(slot))
     }
 
-    fn set_identity(&self, seed: [u8; 32]) -> Result<proto::MemberStatus, Refusal> {
-        let switched = self.0.set_identity(Arc::new(Keypair::from_seed(seed)));
+    fn set_identity(&self, seed: [u8; 32], force: bool) -> Result<proto::MemberStatus, Refusal> {
+        let switched = self.0.cluster.set_identity(Arc::new(Keypair::from_seed(seed)), force);
         switched.map_err(|error| Refusal::Invalid(error.to_string()))
     }
 

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write as _};
 use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -221,13 +222,16 @@ impl PeerList {
         Self { peers, trees: self.trees.clone() }
     }
 
-    /// A hash of all that decides the trees from `from_slot` on. Addresses and past stakes don't.
-    pub fn fingerprint(&self, from_slot: u64) -> u64 {
+    /// A hash of all that decides the trees of these slots. Addresses and other stakes don't.
+    pub fn fingerprint(&self, slots: RangeInclusive<u64>) -> u64 {
+        let (first, last) = slots.into_inner();
         let mut bytes = Vec::new();
         for peer in &self.peers {
-            let current = StakeChange { from_slot: 0, stake: peer.stake_at(from_slot) };
+            let current = StakeChange { from_slot: 0, stake: peer.stake_at(first) };
             let mut stakes = vec![current];
-            stakes.extend(peer.stakes.iter().filter(|change| change.from_slot > from_slot));
+            stakes.extend(
+                peer.stakes.iter().filter(|it| it.from_slot > first && it.from_slot <= last),
+            );
             stakes.dedup_by_key(|change| change.stake);
             if stakes.iter().any(|change| change.stake.is_some()) {
                 let stakes: Vec<_> = stakes.iter().map(|it| (it.from_slot, it.stake)).collect();

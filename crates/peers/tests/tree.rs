@@ -144,7 +144,7 @@ fn a_bad_list_names_its_cause() {
 #[test]
 fn the_fingerprint_covers_what_decides_coming_trees() {
     let [a, b] = [1, 2].map(|n| PublicKey([n; 32]));
-    let print = |text: String| PeerList::parse(&text).unwrap().fingerprint(100);
+    let print = |text: String| PeerList::parse(&text).unwrap().fingerprint(100..=u64::MAX);
     let plain = print(format!("{a} 127.0.0.1:1 5"));
     assert_eq!(plain, print(format!("{a} 127.0.0.1:2 5@50 5@200\n{b} 127.0.0.1:2 1 none@50")));
     for other in ["6", "5 6@101", "5 none@101", "5 upload=1Gbit"] {

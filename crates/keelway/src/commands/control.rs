@@ -20,6 +20,9 @@ pub struct SetIdentityArgs {
     /// A Solana keypair file
     #[arg(value_name = "FILE")]
     keypair: PathBuf,
+    /// Switch even if the node has no tip, or has not caught up since it started
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     node: NodeArgs,
 }
@@ -43,7 +46,10 @@ pub fn reload(args: ReloadArgs) -> anyhow::Result<ExitCode> {
 pub fn set_identity(args: SetIdentityArgs) -> anyhow::Result<ExitCode> {
     let (keypair, client) = (Keypair::read(&args.keypair)?, args.node.client()?);
     report(async {
-        let role = client.set_identity(keypair.seed()).await?.role;
+        let role = match args.force {
+            true => client.force_identity(keypair.seed()).await?.role,
+            false => client.set_identity(keypair.seed()).await?.role,
+        };
         Ok(format!(
             "the node is now {}, as a {role}\nto keep that after a restart, set `identity` to this file",
             keypair.public()

@@ -16,8 +16,11 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
 use super::host::PeerHost;
+use super::takeover;
 use crate::core::Core;
 use crate::{NodeError, Settings};
+
+const NO_TIP: &str = "the host has not set the tip yet";
 
 pub struct Member {
     pub directory: Arc<Directory>,
@@ -39,9 +42,14 @@ impl Member {
     ) -> Result<(Self, Run), NodeError> {
         let settings = &core.settings;
         let address = settings.peer_listen.unwrap_or(core.port.address);
-        let membership = Membership::new(endpoint(core, signer), read_list(settings)?);
-        let membership =
-            Membership { primary: settings.primary, spares: settings.spares.clone(), ..membership };
+        let membership = Membership {
+            takeover: takeover::read(&settings.data_dir, signer.public()),
+            endpoint: endpoint(core, signer),
+            list: read_list(settings)?,
+            primary: settings.primary,
+            spares: settings.spares.clone(),
+            advertised_ip: settings.advertise.map(|at| at.ip()).filter(|ip| !ip.is_unspecified()),
+        };
         let directory = Directory::new(membership, settings.advertise.unwrap_or(core.port.address))
             .map_err(in_list(settings))?;
         let listener = listen_on("peer-listen", address)?;
@@ -52,7 +60,7 @@ impl Member {
         match knows_tip {
             true => publish(core, &changes.borrow()),
             false => core.change_readiness(|readiness| {
-                readiness.peers = Err("the host has not set the tip yet".into());
+                readiness.peers = Err(NO_TIP.into());
             }),
         }
         let parts = Parts {
@@ -96,20 +104,35 @@ impl Member {
             .map_err(in_list(settings))
     }
 
-    pub fn set_identity(&self, core: &Core, signer: Arc<dyn Signer>) -> Result<(), NodeError> {
-        self.directory.take_over(endpoint(core, signer)).map_err(in_list(&core.settings))
+    /// A node that has no tip, or has not caught up, would take the member's duty and do none of it.
+    pub fn set_identity(
+        &self,
+        core: &Core,
+        signer: Arc<dyn Signer>,
+        force: bool,
+    ) -> Result<(), NodeError> {
+        if !force {
+            let knows_tip = core.tip.lock().is_tip_known();
+            let caught_up = core.readiness.lock().peers.clone();
+            if knows_tip { caught_up } else { Err(NO_TIP.into()) }
+                .map_err(NodeError::NotCaughtUp)?;
+        }
+        self.directory.take_over(endpoint(core, signer)).map_err(in_list(&core.settings))?;
+        takeover::store(core.settings.data_dir.clone(), self.directory.clone());
+        Ok(())
     }
 
     pub fn place(&self, tip: u64) -> MemberStatus {
         let it = self.directory.summary();
         let placement = self.directory.placement().borrow().clone();
         MemberStatus {
-            role: placement.role.to_string(),
+            role: it.role.to_string(),
+            member_identity: it.member.to_string(),
             member_address: it.member_address.to_string(),
             listed_address: it.listed_address.to_string(),
             spares: placement.spares.iter().map(ToString::to_string).collect(),
             moved_members: it.moved_members as u32,
-            stakes_fingerprint: format!("{:016x}", placement.list.fingerprint(tip)),
+            stakes_fingerprint: format!("{:016x}", placement.list.fingerprint(tip..=tip)),
             differing_peers: it.differing_peers.iter().map(ToString::to_string).collect(),
         }
     }

@@ -3,6 +3,7 @@
 mod host;
 mod member;
 mod relay;
+mod takeover;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -79,9 +80,13 @@ impl Cluster {
         Ok(self.member.as_ref().map_or(0, |member| member.status().listed))
     }
 
-    pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<MemberStatus, NodeError> {
+    pub fn set_identity(
+        &self,
+        signer: Arc<dyn Signer>,
+        force: bool,
+    ) -> Result<MemberStatus, NodeError> {
         let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
-        member.set_identity(&self.core, signer)?;
+        member.set_identity(&self.core, signer, force)?;
         Ok(member.place(self.core.window().tip))
     }
 

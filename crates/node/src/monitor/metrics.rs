@@ -115,6 +115,7 @@ impl Snapshot {
     fn peers(&self, page: &mut Page) -> fmt::Result {
         let Some(peers) = &self.status.peers else { return Ok(()) };
         if let Some(member) = &self.status.member {
+            page.labelled_gauge("member", "1 while the node says that it is the member.", ("identity", &member.member_identity), u64::from(member.role == "member"))?;
             page.gauge("spare", "1 while the node follows a member.", u64::from(member.role == "spare"))?;
             page.gauge("spares_following", "Spares that follow this node.", member.spares.len() as u64)?;
             page.gauge("peers_moved", "Members that are not at their listed address.", u64::from(member.moved_members))?;
@@ -176,6 +177,18 @@ impl Page<'_> {
         counts.into_iter().try_for_each(|(value, &count)| {
             ConstCounter::new(count).encode(family.encode_family(&[(label, value.as_str())])?)
         })
+    }
+
+    fn labelled_gauge(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: (&str, &str),
+        value: u64,
+    ) -> fmt::Result {
+        let name = full_name(name);
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+        family.encode_family(&[label])?.encode_gauge(&value)
     }
 
     /// Of subscriptions with one name, the largest value counts.

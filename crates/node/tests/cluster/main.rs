@@ -6,6 +6,7 @@ mod moves;
 mod outages;
 mod promises;
 mod rig;
+mod roles;
 mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;

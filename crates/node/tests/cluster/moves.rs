@@ -1,34 +1,53 @@
 //! Members that move, spares that take over, and those who may do neither.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_node::proto::MemberStatus;
 use keelway_node::{Settings, Start};
+use keelway_peers::StakeChange;
 use keelway_peers::net::{Greeting, Protocol, Role};
-use tokio::net::{TcpListener, UdpSocket};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::rig::{Block, Rig, TIP, delivered, endpoint, is_block, key, read_until, until};
 
+fn greeting(member: usize, at: SocketAddr, takeover: u64) -> Greeting {
+    Greeting {
+        instance: 1,
+        role: Role::Member { takeover },
+        member: key(member).public().0,
+        port: at.port(),
+        slot: TIP,
+        stakes: 0,
+        sees_you_at: at.ip(),
+        knows_you_at: None,
+        moves: Vec::new(),
+        postscript: None,
+    }
+}
+
 impl Rig {
-    fn start_as(&mut self, node: usize, identity: usize, settings: Settings) {
+    pub fn start_as(&mut self, node: usize, identity: usize, settings: Settings) {
         let started = self.try_start_as(node, identity, settings).unwrap();
         started.set_tip(Some(TIP));
         self.nodes.insert(node, started);
     }
 
-    fn member(&self, node: usize) -> MemberStatus {
+    pub fn member(&self, node: usize) -> MemberStatus {
         self.nodes[&node].status().member.unwrap()
     }
 
-    async fn until_moved(&self, nodes: &[usize], count: u32) {
+    pub async fn until_moved(&self, nodes: &[usize], count: u32) {
         let have_followed = || nodes.iter().all(|&node| self.member(node).moved_members == count);
         until("peers have followed", have_followed).await;
     }
 
     /// Leads `slot` from `leader`. Every node must get the block, and datagrams that suffice for it.
-    async fn relays_to_all(&self, leader: usize, slot: u64) {
+    pub async fn relays_to_all(&self, leader: usize, slot: u64) {
         self.until_ready().await;
         let not_repaired = |node: &usize| {
             let packets: u64 = self.nodes[node].status().outcomes.values().sum();
@@ -42,6 +61,16 @@ impl Rig {
         until("the tree has reached every node", has_come).await;
     }
 
+    /// Greets `peer` from the address `from`, as the member with node 2's key.
+    async fn claim(&self, peer: usize, from: SocketAddr, takeover: u64) {
+        let caller = endpoint(2).with_source(from.ip());
+        let stream = caller.dial(self.address(peer)).await.unwrap();
+        let connection = caller.open(stream, key(peer).public(), Protocol::Greeting).await.unwrap();
+        let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
+        sender.send(&greeting(2, from, takeover)).await.unwrap();
+        receiver.receive().await.unwrap();
+    }
+
     /// Three members, and node 3 as the spare of node 2.
     async fn with_spare() -> Self {
         let mut rig = Self::new(3);
@@ -49,6 +78,7 @@ impl Rig {
         rig.settings.primary = Some(key(2).public());
         (0..4).for_each(|node| rig.start(node));
         until("the spare follows", || rig.member(2).spares.len() == 1).await;
+        rig.until_ready().await;
         rig
     }
 }
@@ -158,24 +188,8 @@ async fn a_member_can_not_aim_fragments_at_a_third_party() {
     (0..2).for_each(|node| rig.start(node));
     let victim = rig.address(8);
     let (calls, fragments) = (TcpListener::bind(victim).await, UdpSocket::bind(victim).await);
-    let greeting = Greeting {
-        instance: 1,
-        role: Role::Member { takeover: u64::MAX },
-        member: key(2).public().0,
-        port: victim.port(),
-        slot: TIP,
-        stakes: 0,
-        sees_you_at: rig.address(0).ip(),
-        knows_you_at: None,
-        moves: Vec::new(),
-    };
     // As through a proxy that the third party has left open.
-    let hostile = endpoint(2).with_source(victim.ip());
-    let stream = hostile.dial(rig.address(0)).await.unwrap();
-    let connection = hostile.open(stream, key(0).public(), Protocol::Greeting).await.unwrap();
-    let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
-    sender.send(&greeting).await.unwrap();
-    receiver.receive().await.unwrap();
+    rig.claim(0, victim, u64::MAX).await;
     drop(calls.unwrap().accept().await.unwrap());
     sleep(Duration::from_millis(200)).await;
 
@@ -183,6 +197,86 @@ async fn a_member_can_not_aim_fragments_at_a_third_party() {
     assert_eq!(rig.member(0).moved_members, 0);
     assert!(timeout(Duration::from_millis(100), fragments.unwrap().recv(&mut [0])).await.is_err());
     assert_eq!(rig.member(0).differing_peers, [key(2).public().to_string()]);
+}
+
+/// Node 2 reports that node 1 has moved to another IP address with the same port, and passes
+/// connections through from there. Node 1 has taken over, so any claim of its would be followed.
+#[tokio::test]
+async fn a_reported_address_that_passes_connections_through_is_not_followed() {
+    let mut rig = Rig::new(3);
+    let (liar, relay, victim) = (rig.address(2), rig.address(8), rig.address(5));
+    let (liar, relay) = (TcpListener::bind(liar).await, TcpListener::bind(relay).await);
+    let (liar, relay) = (liar.unwrap(), relay.unwrap());
+    let moves = vec![(key(1).public().0, relay.local_addr().unwrap(), u64::MAX)];
+    let lie = Greeting { moves, ..greeting(2, rig.address(2), 0) };
+    let (passed, mut has_passed) = watch::channel(0);
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = liar.accept().await {
+            if let Ok(connection) = endpoint(2).answer(stream).await {
+                let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
+                let _ = (receiver.receive().await, sender.send(&lie).await);
+            }
+        }
+    });
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = relay.accept().await {
+            if let Ok(mut callee) = TcpStream::connect(victim).await {
+                let _ = copy_bidirectional(&mut caller, &mut callee).await;
+                passed.send_modify(|count| *count += 1);
+            }
+        }
+    });
+    rig.start_as(5, 1, rig.settings.clone());
+    rig.nodes[&5].force_identity(Arc::new(key(1))).unwrap();
+    // Its announcement must be over, so that node 0 hears of it only from the liar.
+    sleep(Duration::from_millis(300)).await;
+    rig.start(0);
+    has_passed.changed().await.unwrap();
+    rig.until_moved(&[0], 1).await;
+    sleep(Duration::from_millis(300)).await;
+    rig.relays_to_all(0, TIP).await;
+}
+
+#[tokio::test]
+async fn a_claim_that_failed_does_not_delay_a_takeover() {
+    let rig = Rig::with_spare().await;
+    // As when the primary calls out from a second address.
+    for peer in 0..2 {
+        rig.claim(peer, rig.address(8), 0).await;
+    }
+    rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
+    timeout(Duration::from_secs(2), rig.until_moved(&[0, 1], 1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_second_spare_follows_the_spare_that_took_over() {
+    let mut rig = Rig::new(3);
+    (0..2).for_each(|node| rig.start(node));
+    let spares = vec![key(3).public(), key(4).public()];
+    rig.start_as(2, 2, Settings { spares, ..rig.settings.clone() });
+    rig.settings.primary = Some(key(2).public());
+    (3..5).for_each(|node| rig.start(node));
+    until("both follow", || rig.member(2).spares.len() == 2).await;
+    rig.relays_to_all(0, TIP).await;
+    rig.stop(2);
+    rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
+    until("the other follows", || rig.member(3).spares == [rig.address(4).to_string()]).await;
+    rig.relays_to_all(0, TIP + 1).await;
+}
+
+#[tokio::test]
+async fn stakes_differ_only_once_they_are_in_force() {
+    let mut rig = Rig::new(2);
+    rig.start(0);
+    let next_epoch = StakeChange { from_slot: TIP + 10, stake: Some(2) };
+    rig.peers[0].stakes = [rig.peers[0].stakes[0], next_epoch].into();
+    rig.write_list();
+    rig.start(1);
+    until("they have met", || (0..2).all(|node| rig.member(node).role == "member")).await;
+    assert!((0..2).all(|node| rig.member(node).differing_peers.is_empty()));
+    assert_eq!(rig.member(0).stakes_fingerprint, rig.member(1).stakes_fingerprint);
+    rig.nodes.values().for_each(|node| _ = node.set_tip(Some(TIP + 10)));
+    until("they differ", || (0..2).all(|node| rig.member(node).differing_peers.len() == 1)).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@
 //! what members prove, and the directory holds the result for the relay, repair and the server.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -33,12 +33,16 @@ pub struct Membership {
     pub primary: Option<PublicKey>,
     /// Unlisted keys that may follow this node.
     pub spares: Vec<PublicKey>,
+    /// The IP address at which peers reach the node, if the operator has named one.
+    pub advertised_ip: Option<IpAddr>,
+    /// The node's takeover of its key in an earlier run, or 0.
+    pub takeover: u64,
 }
 
 impl Membership {
     /// A member with no spares.
     pub fn new(endpoint: Endpoint, list: Arc<PeerList>) -> Self {
-        Self { endpoint, list, primary: None, spares: Vec::new() }
+        Self { endpoint, list, primary: None, spares: Vec::new(), advertised_ip: None, takeover: 0 }
     }
 
     /// The listed identity that the node has or follows.
@@ -59,7 +63,7 @@ impl Membership {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum Role {
-    /// It has a listed key, and has not yet heard where its peers know that key.
+    /// It has a listed key, but its peers are not known to look for that member here.
     Joining,
     /// It is the member with its key.
     Member {
@@ -70,8 +74,15 @@ pub enum Role {
     Spare,
 }
 
+impl Role {
+    /// A member's takeover, or else 0.
+    pub fn takeover(self) -> u64 {
+        if let Self::Member { takeover } = self { takeover } else { 0 }
+    }
+}
+
 /// Where a member has proved its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Location {
     pub address: SocketAddr,
     pub takeover: u64,
@@ -79,6 +90,10 @@ pub(super) struct Location {
 
 /// What operators see of a [`Directory`].
 pub struct Summary {
+    /// The node's role.
+    pub role: Role,
+    /// The listed identity that the node has or follows.
+    pub member: PublicKey,
     /// Where the member with this node's key, or else its primary, is known to be.
     pub member_address: SocketAddr,
     /// Where the list has that member.
@@ -109,12 +124,18 @@ pub(super) struct State {
     /// See [`Membership::member`].
     pub member: PublicKey,
     pub role: Role,
+    /// False while peers look elsewhere for a node that claims to be the member.
+    pub is_followed: bool,
+    /// Where the member was before this node took over.
+    displaced: Option<SocketAddr>,
+    /// The spares of the member that this node followed. They may follow this node in turn.
+    pub fellow_spares: Vec<PublicKey>,
     /// Only listed members, and only those that differ from the list.
     pub moves: BTreeMap<PublicKey, Location>,
     /// Peers whose last greeting had another fingerprint of the stakes.
     pub differing: BTreeSet<PublicKey>,
-    /// When each spare's lease ends.
-    leases: BTreeMap<SocketAddr, Instant>,
+    /// Each spare's key, and when its lease ends.
+    leases: BTreeMap<SocketAddr, (PublicKey, Instant)>,
     is_changed: bool,
 }
 
@@ -127,6 +148,28 @@ impl State {
         let listed =
             || Some(Location { address: self.membership.list.find(member)?.address, takeover: 0 });
         self.moves.get(member).copied().or_else(listed)
+    }
+
+    /// Whether `address` would be a move. Only a spare follows another node with its own key.
+    pub fn is_news(&self, member: PublicKey, address: SocketAddr) -> bool {
+        (member != self.identity() || self.role == Role::Spare)
+            && self.location(&member).is_some_and(|at| at.address != address)
+    }
+
+    /// Where to ask a member or a follower.
+    pub fn address_of(&self, key: &PublicKey) -> Option<SocketAddr> {
+        let follower = self.leases.iter().find(|(_, lease)| lease.0 == *key).map(|(at, _)| *at);
+        follower.or_else(|| Some(self.location(key)?.address))
+    }
+
+    /// Where another node may still believe that it is the member.
+    pub fn addresses_left(&self) -> BTreeSet<SocketAddr> {
+        let listed = self.membership.list.find(&self.member).map(|peer| peer.address);
+        let is_left = |at: &SocketAddr| {
+            let here = self.location(&self.member).map(|here| here.address);
+            self.role != Role::Spare && here != Some(*at) && !self.leases.contains_key(at)
+        };
+        listed.into_iter().chain(self.displaced).filter(is_left).collect()
     }
 
     pub fn set_location(&mut self, member: PublicKey, new: Location) {
@@ -142,20 +185,44 @@ impl State {
         self.is_changed |= std::mem::replace(&mut self.role, role) != role;
     }
 
-    /// Whether `key` may follow this node.
-    pub fn has_spare(&self, key: &PublicKey) -> bool {
-        *key == self.identity() || self.membership.spares.contains(key)
+    pub fn step_down(&mut self) {
+        tracing::warn!("another node is the member with this key; following it as a spare");
+        self.set_role(Role::Spare);
     }
 
-    pub fn renew_lease(&mut self, spare: SocketAddr) {
-        if self.leases.len() < MOST_SPARES || self.leases.contains_key(&spare) {
-            self.is_changed |= self.leases.insert(spare, Instant::now() + SPARE_LEASE).is_none();
+    /// The role that the host and the operator are told.
+    pub fn shown_role(&self) -> Role {
+        if self.is_followed || self.role == Role::Spare { self.role } else { Role::Joining }
+    }
+
+    /// The takeover that this node holds, or will hold again once it has joined.
+    pub fn takeover(&self) -> u64 {
+        self.role.takeover().max(self.membership.takeover)
+    }
+
+    /// The other keys that may follow this node.
+    pub fn spares(&self) -> impl Iterator<Item = &PublicKey> {
+        let own = &self.membership.spares;
+        let is_inherited = |key: &&_| self.role != Role::Spare && !own.contains(key);
+        own.iter().chain(self.fellow_spares.iter().filter(is_inherited))
+    }
+
+    /// Whether `key` may follow this node.
+    pub fn has_spare(&self, key: &PublicKey) -> bool {
+        *key == self.identity() || self.spares().any(|spare| spare == key)
+    }
+
+    pub fn renew_lease(&mut self, key: PublicKey, at: SocketAddr) {
+        let has_room = self.leases.len() < MOST_SPARES || self.leases.contains_key(&at);
+        if has_room && self.has_spare(&key) {
+            self.is_changed |=
+                self.leases.insert(at, (key, Instant::now() + SPARE_LEASE)).is_none();
         }
     }
 
     pub fn end_lapsed_leases(&mut self) {
         let (before, now) = (self.leases.len(), Instant::now());
-        self.leases.retain(|_, end| *end > now);
+        self.leases.retain(|_, (_, end)| *end > now);
         self.is_changed |= self.leases.len() < before;
     }
 
@@ -198,8 +265,18 @@ impl Directory {
         let member = membership.member()?;
         let is_listed = member == membership.endpoint.identity();
         let role = if is_listed { Role::Joining } else { Role::Spare };
-        let (moves, differing, leases, is_changed) = Default::default();
-        let state = State { membership, member, role, moves, differing, leases, is_changed };
+        let state = State {
+            membership,
+            member,
+            role,
+            is_followed: false,
+            displaced: None,
+            fellow_spares: Vec::new(),
+            moves: BTreeMap::new(),
+            differing: BTreeSet::new(),
+            leases: BTreeMap::new(),
+            is_changed: false,
+        };
         Ok(Arc::new(Self {
             address,
             instance: rand::random(),
@@ -222,7 +299,7 @@ impl Directory {
 
     /// Takes a new key. If it is listed, this node takes the identity over from any other.
     pub fn take_over(&self, endpoint: Endpoint) -> Result<(), PeerListError> {
-        self.replace(|membership| membership.endpoint = endpoint, true)
+        self.replace(|it| (it.endpoint, it.takeover) = (endpoint, 0), true)
     }
 
     fn replace(
@@ -234,6 +311,9 @@ impl Directory {
             let mut new = state.membership.clone();
             change(&mut new);
             let (member, was_listed) = (new.member()?, state.member == state.identity());
+            if new.spares != state.membership.spares || member != state.member {
+                state.fellow_spares.clear();
+            }
             let old = std::mem::replace(&mut state.membership, new).list;
             let new = &state.membership.list;
             let address_in = |list: &PeerList, key| list.find(&key).map(|peer| peer.address);
@@ -244,8 +324,10 @@ impl Directory {
             } else if is_takeover {
                 // The clock orders takeovers by nodes that have not heard of each other.
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-                let known = state.location(&member).map_or(0, |at| at.takeover);
-                state.role = Role::Member { takeover: now.max(known.saturating_add(1)) };
+                let known = state.location(&member);
+                let next = known.map_or(0, |at| at.takeover).saturating_add(1);
+                (state.role, state.is_followed) = (Role::Member { takeover: now.max(next) }, true);
+                state.displaced = known.map(|at| at.address);
             } else if !was_listed {
                 state.role = Role::Joining;
             }
@@ -272,6 +354,11 @@ impl Directory {
         self.state().identity()
     }
 
+    /// The keys of the spares that follow this node. A primary that was displaced has this node's own.
+    pub fn followers(&self) -> Vec<PublicKey> {
+        self.state().leases.values().map(|(key, _)| *key).collect()
+    }
+
     /// The member that this node follows, if it is a spare.
     pub(super) fn following(&self) -> Option<(PublicKey, SocketAddr)> {
         let state = self.state();
@@ -285,6 +372,8 @@ impl Directory {
         let list = &state.membership.list;
         let listed = |key| list.find(key).map_or(Peer::UNKNOWN, |peer| peer.address);
         Summary {
+            role: state.shown_role(),
+            member: state.member,
             member_address: state.location(&state.member).map_or(Peer::UNKNOWN, |at| at.address),
             listed_address: listed(&state.member),
             other_members: list.peers().len() - usize::from(state.member == state.identity()),

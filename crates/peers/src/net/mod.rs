@@ -5,9 +5,11 @@ mod directory;
 mod driver;
 mod fetcher;
 mod greeter;
+mod greeting;
 mod links;
 mod permits;
 mod server;
+mod standing;
 mod tls;
 
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use tokio::time::Instant;
 
 pub use self::directory::{Directory, Membership, Placement, Role, Summary};
 use self::greeter::Greeter;
-pub use self::greeter::Greeting;
+pub use self::greeting::{Greeting, Postscript};
 pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};
 use crate::counters::{Counter, Counters};
 use crate::list::PeerList;
@@ -118,7 +120,7 @@ impl<H: Host> Service<H> {
     }
 
     async fn connect(&self, peer: PublicKey) -> std::io::Result<(Sender<Call>, Receiver<Reply>)> {
-        let address = self.parts.directory.state().location(&peer).map(|at| at.address);
+        let address = self.parts.directory.state().address_of(&peer);
         let address = address.ok_or_else(|| std::io::Error::other("it has left the list"))?;
         self.parts.directory.endpoint().connect(peer, address).await
     }

@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,7 +101,7 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
         let server = server.clone();
         tasks.spawn(async move {
             let admitted = tokio::select! {
-                admitted = timeout(HANDSHAKE_TIME, server.admit(stream, from.ip())) => admitted.ok().flatten(),
+                admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
                 _ = permit => None,
             };
             match admitted {
@@ -129,7 +128,7 @@ fn prefer_bbr(listener: &TcpListener) {
 
 impl<H: Host> Server<H> {
     /// A greeting is answered under the handshake's permit, and never takes repair's place.
-    async fn admit(&self, stream: TcpStream, from: IpAddr) -> Option<Admitted> {
+    async fn admit(&self, stream: TcpStream) -> Option<Admitted> {
         let directory = &self.service.parts.directory;
         let connection = directory.endpoint().answer(stream).await.ok()?;
         if connection.protocol == Protocol::Repair {
@@ -137,7 +136,7 @@ impl<H: Host> Server<H> {
                 .admits(&connection.key)
                 .then(|| Admitted::Repair(Box::new(connection)));
         }
-        self.service.greeter.welcome(connection, from).await.ok().map(|()| Admitted::Greeted)
+        self.service.greeter.welcome(connection).await.ok().map(|()| Admitted::Greeted)
     }
 
     async fn attend(self: &Arc<Self>, connection: Connection) {

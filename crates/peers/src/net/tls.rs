@@ -34,6 +34,8 @@ const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
 const GREETING_SUFFIX: &str = "/greeting";
+/// Offered first. Version 0.3.0 does not know it, and picks the other.
+const POSTSCRIPT_SUFFIX: &str = "/postscript/greeting";
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// What a connection is for. The handshake names it, with the chain and the protocol's version.
@@ -45,24 +47,39 @@ pub enum Protocol {
     Greeting,
 }
 
+/// What a greeting needs to know of its connection.
+#[derive(Clone, Copy)]
+pub(super) struct Ends {
+    pub local: IpAddr,
+    pub remote: IpAddr,
+    pub takes_postscript: bool,
+}
+
 /// A connection whose other end has proved `key`.
 pub struct Connection {
     /// The other end's identity.
     pub key: PublicKey,
     /// What it is for.
     pub protocol: Protocol,
+    pub(super) ends: Ends,
     stream: Stream,
 }
 
 impl Connection {
     fn new(stream: Stream) -> io::Result<Self> {
-        let (_, state) = stream.get_ref();
+        let (socket, state) = stream.get_ref();
         let name = state.alpn_protocol();
         let name = name.ok_or_else(|| io::Error::other("it names no protocol version"))?;
         let is_greeting = name.ends_with(GREETING_SUFFIX.as_bytes());
         let protocol = if is_greeting { Protocol::Greeting } else { Protocol::Repair };
         let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
-        Ok(Self { key: key.ok_or_else(|| io::Error::other("it proved no key"))?, protocol, stream })
+        let key = key.ok_or_else(|| io::Error::other("it proved no key"))?;
+        let ends = Ends {
+            local: socket.local_addr()?.ip().to_canonical(),
+            remote: socket.peer_addr()?.ip().to_canonical(),
+            takes_postscript: name.ends_with(POSTSCRIPT_SUFFIX.as_bytes()),
+        };
+        Ok(Self { key, protocol, ends, stream })
     }
 
     /// Its two halves.
@@ -89,7 +106,7 @@ impl Endpoint {
         let identity = signer.public();
         let key = CertificateDer::from([&KEY_PREFIX[..], &identity.0].concat());
         let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer.clone()))));
-        let protocols = ["", GREETING_SUFFIX].map(|suffix| {
+        let protocols = ["", POSTSCRIPT_SUFFIX, GREETING_SUFFIX].map(|suffix| {
             format!("keelway/{PROTOCOL_VERSION}/chain/{chain_version}{suffix}").into_bytes()
         });
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
@@ -107,8 +124,8 @@ impl Endpoint {
                 key.clone(),
             )));
         client.resumption = Resumption::disabled();
-        let connectors = protocols.clone().map(|protocol| {
-            client.alpn_protocols = vec![protocol];
+        let connectors = [&protocols[..1], &protocols[1..]].map(|offered| {
+            client.alpn_protocols = offered.into();
             Arc::new(client.clone()).into()
         });
 

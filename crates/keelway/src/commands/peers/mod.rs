@@ -47,7 +47,7 @@ struct Import {
     /// Use a member's `tvu` address instead, where getClusterNodes gives one
     #[arg(long)]
     tvu: bool,
-    /// Keep this list's stakes up to --from-slot, its ports and uploads, and addresses that gossip lacks
+    /// Keep this list's stakes up to --from-slot, its lines of stake 0, its ports and uploads, and addresses that gossip lacks
     #[arg(long, value_name = "LIST", requires = "from_slot")]
     update: Option<PathBuf>,
     /// The first slot with the imported stakes
@@ -88,10 +88,10 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     }
     let lacks_address = |key| list.find(key).is_some_and(|peer| peer.address == Peer::UNKNOWN);
     eprintln!(
-        "{} members from slot {from_slot}, {} of them without an address; stakes fingerprint from that slot on: {:016x}",
+        "{} members from slot {from_slot}, {} of them without an address; stakes fingerprint in that slot: {:016x}",
         stakes.len(),
         stakes.keys().filter(|key| lacks_address(key)).count(),
-        list.fingerprint(from_slot),
+        list.fingerprint(from_slot..=from_slot),
     );
     Ok(ExitCode::SUCCESS)
 }
@@ -112,7 +112,10 @@ fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) 
             from_slot: if nth == 0 { 0 } else { slot },
             stake: peer.stake_at(slot),
         });
-        let next = StakeChange { from_slot, stake: stakes.get(&peer.identity).copied() };
+        // Solana knows nothing of a member that an operator has listed only to get fragments.
+        let listener = peer.stake_at(from_slot).filter(|stake| *stake == 0);
+        let next =
+            StakeChange { from_slot, stake: stakes.get(&peer.identity).copied().or(listener) };
         let mut changes: Vec<_> = kept.chain([next]).skip_while(|it| it.stake.is_none()).collect();
         changes.dedup_by_key(|change| change.stake);
         Peer { stakes: changes.into(), ..peer }
@@ -120,14 +123,19 @@ fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) 
     updated.filter(|peer| !peer.stakes.is_empty()).collect()
 }
 
-/// Where two members would share an address, the larger stake gets it. The other is found once its
-/// node greets this one.
+/// Where two members would share an address in some slot, the larger stake gets it. The other is
+/// found once its node greets this one. A validator that changes its identity keeps it under both.
 fn set_addresses(peers: &mut [Peer], slot: u64, gossiped: impl Fn(&Peer) -> Option<SocketAddr>) {
     peers.sort_by_key(|peer| Reverse((gossiped(peer).is_some(), peer.stake_at(slot))));
+    let changes = peers.iter().flat_map(|peer| &peer.stakes);
+    let first_slots: BTreeSet<_> = changes.map(|change| change.from_slot).collect();
     let mut taken = BTreeSet::new();
     for peer in peers {
         let address = gossiped(peer).unwrap_or(peer.address);
-        peer.address = if taken.insert(address) { address } else { Peer::UNKNOWN };
+        let staked = first_slots.iter().filter(|slot| peer.stake_at(**slot).is_some());
+        let needed: BTreeSet<_> = staked.map(|&slot| (address, slot)).collect();
+        peer.address = if taken.is_disjoint(&needed) { address } else { Peer::UNKNOWN };
+        taken.extend(needed.into_iter().filter(|_| peer.address == address));
     }
 }
 

@@ -72,7 +72,13 @@ impl Snapshot {
         let stakes = self.stakes.insert(BTreeMap::new());
         lists.into_iter().try_for_each(|list| {
             each(list, |account: VoteAccount| {
-                let stake = stakes.entry(account.identity_pubkey.parse()?).or_default();
+                let identity = account.identity_pubkey;
+                // Solana prints a labelled key as `label (ABCD..WXYZ)`, which has lost the key.
+                ensure!(
+                    !(identity.ends_with(')') && identity.contains("..")),
+                    "{identity:?} is an address label, not a key; run `solana validators` with `--no-address-labels`"
+                );
+                let stake = stakes.entry(identity.parse()?).or_default();
                 *stake = stake.checked_add(account.activated_stake).context("too much stake")?;
                 Ok(())
             })

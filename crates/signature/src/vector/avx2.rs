@@ -1,10 +1,14 @@
-//! Four lanes of ten limbs, of 26 and 25 bits in turn, on AVX2. Limbs of a product stay below 2^59.1.
+//! Four lanes on AVX2, multiplied exactly with floats, after Emmart, Zheng and Weems.
+//!
+//! AVX2 multiplies integers of only 32 bits, which would take 100 products of limbs in place of 25.
+//! A fused multiply-add works out the whole product of two 51-bit limbs before it rounds. So one
+//! gives the product's high half, and a second, which subtracts that half, gives the rest exactly.
 
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
 
-use super::field::{Lanes, MAX_LANES, Mask, carry_up, unroll};
+use super::field::{LIMB_BITS, LIMBS, Lanes, Limbs, MAX_LANES, Mask, limb_of_p, unroll};
 use super::words::Words;
 
 #[derive(Clone, Copy)]
@@ -17,32 +21,67 @@ macro_rules! vector {
     };
 }
 
+/// A float from 2^52 to 2^53 has a unit of 1, so its bits are those of 2^52 plus an integer.
+const UNITS: f64 = (1_u64 << 52) as f64;
+/// Adding this to a product of two limbs rounds it to a multiple of 2^51.
+const HIGH_BIAS: f64 = UNITS * (1_u64 << LIMB_BITS) as f64;
+/// Adding this to what that rounding left, at most 2^50 either way, gives a float with a unit of 1.
+const LOW_BIAS: f64 = 1.5 * UNITS;
+/// A product has `p << OFFSET_BITS` added, since its low halves can sum to -39 * 2^51 in a limb.
+const OFFSET_BITS: usize = 6;
+
+/// What to add to each limb of a product: the offset, less the bits of the biases of its halves.
+const CORRECTIONS: [u64; LIMBS] = {
+    let (mut corrections, mut limb) = ([0; LIMBS], 0);
+    while limb < LIMBS {
+        // A half from a column above the limbs counts 19 times.
+        let (lows, highs) = (limb + 1 + 19 * (LIMBS - 1 - limb), limb + 19 * (LIMBS - limb));
+        corrections[limb] = limb_of_p(limb, OFFSET_BITS)
+            .wrapping_sub(LOW_BIAS.to_bits().wrapping_mul(lows as u64))
+            .wrapping_sub(HIGH_BIAS.to_bits().wrapping_mul(highs as u64));
+        limb += 1;
+    }
+    corrections
+};
+
 impl Avx2 {
-    /// Multiplies the low 32 bits of each lane.
     #[inline(always)]
-    fn times(self, other: Self) -> Self {
-        vector!(_mm256_mul_epu32(self.0, other.0))
+    fn floats(self) -> __m256d {
+        bytemuck::cast(self.0)
     }
 
-    /// The share of `a[i] * b[j]` in limb `(i + j) % 10`, shifted left by `extra_bits`.
+    /// `self * factor + addend` of floats, rounded once.
     #[inline(always)]
-    fn term(a: &[Self; 10], i: usize, b: &[Self; 10], j: usize, extra_bits: usize) -> Self {
-        // Two odd limbs each start half a bit late. 2^255 = 19.
-        let right = if i + j >= 10 { b[j].times(Self::splat(19)) } else { b[j] };
-        a[i].shl((i & j & 1) + extra_bits).times(right)
+    fn multiply_add(self, factor: Self, addend: Self) -> Self {
+        vector!(_mm256_castpd_si256(_mm256_fmadd_pd(
+            self.floats(),
+            factor.floats(),
+            addend.floats()
+        )))
+    }
+
+    #[inline(always)]
+    fn float_sub(self, other: Self) -> Self {
+        vector!(_mm256_castpd_si256(_mm256_sub_pd(self.floats(), other.floats())))
+    }
+
+    #[inline(always)]
+    fn to_float(self) -> Self {
+        let units = Self::splat(UNITS.to_bits());
+        self.or(units).float_sub(units)
+    }
+
+    /// The low and the high half of the product of two floats, each as an integer plus the bits of its bias.
+    #[inline(always)]
+    fn halves(self, other: Self) -> (Self, Self) {
+        let high = self.multiply_add(other, Self::splat(HIGH_BIAS.to_bits()));
+        let less_high = Self::splat((HIGH_BIAS + LOW_BIAS).to_bits()).float_sub(high);
+        (self.multiply_add(other, less_high), high)
     }
 }
 
 impl Lanes for Avx2 {
     const LANES: usize = 4;
-    const LIMBS: usize = 10;
-    const BIAS_BITS: usize = 36;
-    type Limbs = [Self; 10];
-
-    #[inline(always)]
-    fn zero_limbs() -> [Self; 10] {
-        [Self::splat(0); 10]
-    }
 
     #[inline(always)]
     fn splat(value: u64) -> Self {
@@ -113,38 +152,34 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    fn multiply(a: &[Self; 10], b: &[Self; 10]) -> [Self; 10] {
-        let mut limbs = Self::zero_limbs();
-        unroll!(i in [0 1 2 3 4 5 6 7 8 9] {
-            unroll!(j in [0 1 2 3 4 5 6 7 8 9] {
-                limbs[(i + j) % 10] = limbs[(i + j) % 10].add(Self::term(a, i, b, j, 0));
+    fn add_19_times(self, small: Self) -> Self {
+        self.add(vector!(_mm256_mul_epu32(small.0, _mm256_set1_epi64x(19))))
+    }
+
+    #[inline(always)]
+    fn multiply(a: &Limbs<Self>, b: &Limbs<Self>) -> Limbs<Self> {
+        let (mut limbs, mut factors, mut upper) = (*a, *b, [Self::splat(0); LIMBS]);
+        unroll!(j in [0 1 2 3 4] { factors[j] = b[j].to_float() });
+        // Each limb of `a` gives way to the lowest column that it adds to. `upper` holds the next five.
+        // This must stay a loop: unrolled, the compiler puts off all sums and spills each half.
+        for limb in std::hint::black_box(&mut limbs[..]) {
+            let row = limb.to_float();
+            unroll!(j in [0 1 2 3 4] {
+                let (low, high) = row.halves(factors[j]);
+                let column = std::mem::replace(&mut upper[j], high).add(low);
+                if j == 0 { *limb = column } else { upper[j - 1] = upper[j - 1].add(column) }
             });
+        }
+        // 2^255 = 19.
+        unroll!(i in [0 1 2 3 4] {
+            let folded = upper[i].add(upper[i].shl(1)).add(upper[i].shl(4));
+            limbs[i] = limbs[i].add(Self::splat(CORRECTIONS[i])).add(folded);
         });
         limbs
     }
 
     #[inline(always)]
-    fn square(a: &[Self; 10]) -> [Self; 10] {
-        let mut limbs = Self::zero_limbs();
-        unroll!(i in [0 1 2 3 4 5 6 7 8 9] {
-            unroll!(j in [0 1 2 3 4 5 6 7 8 9] {
-                if i <= j {
-                    limbs[(i + j) % 10] = limbs[(i + j) % 10].add(Self::term(a, i, a, j, usize::from(i < j)));
-                }
-            });
-        });
-        limbs
-    }
-
-    #[inline(always)]
-    fn carry(loose: &[Self; 10]) -> [Self; 10] {
-        // Two chains side by side, for half the latency.
-        let mut limbs = *loose;
-        unroll!(limb in [0 4 1 5 2 6 3 7 4 8] { carry_up::<Self>(&mut limbs, limb) });
-        let excess = limbs[9].shr(25);
-        limbs[9] = limbs[9].and(Self::splat((1 << 25) - 1));
-        limbs[0] = limbs[0].add(excess).add(excess.shl(1)).add(excess.shl(4));
-        carry_up::<Self>(&mut limbs, 0);
-        limbs
+    fn square(a: &Limbs<Self>) -> Limbs<Self> {
+        Self::multiply(a, a)
     }
 }

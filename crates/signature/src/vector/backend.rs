@@ -24,10 +24,12 @@ macro_rules! dispatch {
     ($backend:expr, $module:ident::$function:ident($($argument:ident: $type:ty),*) -> $output:ty) => {{
         #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512ifma,avx512vbmi2,bmi1,bmi2")]
         fn on_ifma($($argument: $type),*) -> $output {
+            align_stack();
             $module::$function::<Ifma>($($argument),*)
         }
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,fma")]
         fn on_avx2($($argument: $type),*) -> $output {
+            align_stack();
             $module::$function::<Avx2>($($argument),*)
         }
         // SAFETY: `Backend::new` detected these instructions.
@@ -43,7 +45,8 @@ impl Backend {
             && is_x86_feature_detected!("avx512vbmi2")
             && is_x86_feature_detected!("bmi1")
             && is_x86_feature_detected!("bmi2");
-        (path >= CpuPath::Avx2 && CpuPath::Avx2.is_supported()).then_some(Self { has_ifma })
+        let has_avx2 = CpuPath::Avx2.is_supported() && is_x86_feature_detected!("fma");
+        (path >= CpuPath::Avx2 && has_avx2).then_some(Self { has_ifma })
     }
 
     pub fn lanes(self) -> usize {
@@ -88,4 +91,13 @@ impl Backend {
 pub fn prefetch<T>(target: &T) {
     // SAFETY: every x86-64 CPU has SSE, and a prefetch changes nothing.
     unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(target).cast()) }
+}
+
+/// Makes the caller align its stack for vectors. The compiler does not do so for spilled registers
+/// alone, and a spill that straddles two pages costs as much as a multiplication.
+#[inline(always)]
+fn align_stack() {
+    #[repr(align(64))]
+    struct Aligned(#[expect(dead_code, reason = "only its place matters")] u8);
+    std::hint::black_box(&Aligned(std::hint::black_box(0)));
 }

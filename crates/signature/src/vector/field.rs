@@ -6,7 +6,7 @@
 //! Everything generic over [`Lanes`] is `inline(always)` and keeps vectors out of closures. It gets
 //! its instruction set from the entry point in `backend` that it is inlined into.
 
-use std::ops::{Add, Index, IndexMut, Mul, Sub};
+use std::ops::{Add, Mul, Sub};
 
 use super::words::{self, Words};
 
@@ -16,18 +16,21 @@ pub const MAX_LANES: usize = 8;
 /// A set of lanes, lane 0 in the lowest bit.
 pub type Mask = u8;
 
+pub const LIMBS: usize = 5;
+pub const LIMB_BITS: usize = 51;
+const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
+/// `p << BIAS_BITS` exceeds a sum of three products in every limb, and leaves room for four more.
+const BIAS_BITS: usize = 10;
+
+/// A number for each lane, lowest limb first.
+pub type Limbs<V> = [V; LIMBS];
+
 /// A vector of 64-bit lanes, with the multiplication that suits its instructions.
 ///
 /// The methods use those instructions unchecked, so only `backend` names a type that has them.
 pub trait Lanes: Copy {
     const LANES: usize;
-    /// Limb `i` of a number starts at bit `ceil(255 i / LIMBS)`.
-    const LIMBS: usize;
-    /// `p << BIAS_BITS` exceeds a sum of three products in every limb, and leaves room for four more.
-    const BIAS_BITS: usize;
-    type Limbs: Copy + Index<usize, Output = Self> + IndexMut<usize>;
 
-    fn zero_limbs() -> Self::Limbs;
     fn splat(value: u64) -> Self;
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
@@ -43,40 +46,25 @@ pub trait Lanes: Copy {
     fn transpose(numbers: [&Words; MAX_LANES]) -> [Self; 4];
     fn to_array(self) -> [u64; MAX_LANES];
 
-    fn multiply(a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs;
-    fn square(a: &Self::Limbs) -> Self::Limbs;
-    /// Brings each limb to within 1% of its width.
-    fn carry(loose: &Self::Limbs) -> Self::Limbs;
+    /// Adds 19 times a number below 2^32.
+    fn add_19_times(self, small: Self) -> Self;
+    /// Takes limbs that are within 1% of their width, and gives limbs below 2^59.1.
+    fn multiply(a: &Limbs<Self>, b: &Limbs<Self>) -> Limbs<Self>;
+    fn square(a: &Limbs<Self>) -> Limbs<Self>;
 }
 
 /// A number whose limbs are small enough to multiply.
 #[derive(Clone, Copy)]
-pub struct Element<V: Lanes>(V::Limbs);
+pub struct Element<V: Lanes>(Limbs<V>);
 
 /// A product, or a sum of at most four terms that are products, with at most one subtraction.
 #[derive(Clone, Copy)]
-pub struct Loose<V: Lanes>(V::Limbs);
+pub struct Loose<V: Lanes>(Limbs<V>);
 
+/// A limb of p, shifted left.
 #[inline(always)]
-fn limb_start<V: Lanes>(limb: usize) -> usize {
-    (255 * limb).div_ceil(V::LIMBS)
-}
-
-#[inline(always)]
-fn limb_bits<V: Lanes>(limb: usize) -> usize {
-    limb_start::<V>(limb + 1) - limb_start::<V>(limb)
-}
-
-#[inline(always)]
-fn limb_mask<V: Lanes>(limb: usize) -> u64 {
-    (1 << limb_bits::<V>(limb)) - 1
-}
-
-/// Moves the excess of a limb into the next one.
-#[inline(always)]
-pub fn carry_up<V: Lanes>(limbs: &mut V::Limbs, limb: usize) {
-    limbs[limb + 1] = limbs[limb + 1].add(limbs[limb].shr(limb_bits::<V>(limb)));
-    limbs[limb] = limbs[limb].and(V::splat(limb_mask::<V>(limb)));
+pub const fn limb_of_p(limb: usize, shift: usize) -> u64 {
+    (LIMB_MASK - if limb == 0 { 18 } else { 0 }) << shift
 }
 
 /// Repeats a block for each listed value. The optimiser gives up on unrolling nested loops.
@@ -104,17 +92,17 @@ impl<V: Lanes> Element<V> {
 
     #[inline(always)]
     fn from_word_vectors(words: [V; 4]) -> Self {
-        let mut limbs = V::zero_limbs();
-        for limb in 0..V::LIMBS {
-            let (word, shift) = (limb_start::<V>(limb) / 64, limb_start::<V>(limb) % 64);
+        let mut limbs = [V::splat(0); LIMBS];
+        unroll!(limb in [0 1 2 3 4] {
+            let (word, shift) = (limb * LIMB_BITS / 64, limb * LIMB_BITS % 64);
             limbs[limb] = words[word].shr(shift);
-            if shift + limb_bits::<V>(limb) > 64 {
+            if shift + LIMB_BITS > 64 {
                 limbs[limb] = limbs[limb].or(words[word + 1].shl(64 - shift));
             }
-            if limb + 1 < V::LIMBS {
-                limbs[limb] = limbs[limb].and(V::splat(limb_mask::<V>(limb)));
+            if limb + 1 < LIMBS {
+                limbs[limb] = limbs[limb].and(V::splat(LIMB_MASK));
             }
-        }
+        });
         Self(limbs)
     }
 
@@ -123,13 +111,14 @@ impl<V: Lanes> Element<V> {
     pub fn to_words(self) -> [Words; MAX_LANES] {
         let mut limbs = self.0;
         let mut words = [V::splat(0); 4];
-        for limb in 0..V::LIMBS {
-            if limb + 1 < V::LIMBS {
-                carry_up::<V>(&mut limbs, limb);
+        for limb in 0..LIMBS {
+            if limb + 1 < LIMBS {
+                limbs[limb + 1] = limbs[limb + 1].add(limbs[limb].shr(LIMB_BITS));
+                limbs[limb] = limbs[limb].and(V::splat(LIMB_MASK));
             }
-            let (word, shift) = (limb_start::<V>(limb) / 64, limb_start::<V>(limb) % 64);
+            let (word, shift) = (limb * LIMB_BITS / 64, limb * LIMB_BITS % 64);
             words[word] = words[word].or(limbs[limb].shl(shift));
-            if shift + limb_bits::<V>(limb) > 64 {
+            if shift + LIMB_BITS > 64 {
                 words[word + 1] = limbs[limb].shr(64 - shift);
             }
         }
@@ -158,13 +147,13 @@ impl<V: Lanes> Element<V> {
 
     #[inline(always)]
     pub fn negated(self) -> Self {
-        (Loose(V::zero_limbs()) - self.loose()).carry()
+        (Loose([V::splat(0); LIMBS]) - self.loose()).carry()
     }
 
     /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
     pub fn blend(mut self, mask: Mask, other: Self) -> Self {
-        for limb in 0..V::LIMBS {
+        for limb in 0..LIMBS {
             self.0[limb] = self.0[limb].blend(mask, other.0[limb]);
         }
         self
@@ -173,7 +162,7 @@ impl<V: Lanes> Element<V> {
     /// See [`Lanes::permute`].
     #[inline(always)]
     pub fn permute(mut self, flip: usize, set: usize) -> Self {
-        for limb in 0..V::LIMBS {
+        for limb in 0..LIMBS {
             self.0[limb] = self.0[limb].permute(flip, set);
         }
         self
@@ -217,9 +206,14 @@ impl<V: Lanes> Element<V> {
 }
 
 impl<V: Lanes> Loose<V> {
+    /// Brings each limb to within 1% of its width.
     #[inline(always)]
     pub fn carry(self) -> Element<V> {
-        Element(V::carry(&self.0))
+        let (loose, mask) = (self.0, V::splat(LIMB_MASK));
+        let mut limbs = loose;
+        limbs[0] = loose[0].and(mask).add_19_times(loose[4].shr(LIMB_BITS));
+        unroll!(i in [1 2 3 4] { limbs[i] = loose[i].and(mask).add(loose[i - 1].shr(LIMB_BITS)) });
+        Element(limbs)
     }
 
     #[inline(always)]
@@ -248,7 +242,7 @@ impl<V: Lanes> Add for Loose<V> {
 
     #[inline(always)]
     fn add(mut self, other: Self) -> Self {
-        for limb in 0..V::LIMBS {
+        for limb in 0..LIMBS {
             self.0[limb] = self.0[limb].add(other.0[limb]);
         }
         self
@@ -260,9 +254,9 @@ impl<V: Lanes> Sub for Loose<V> {
 
     #[inline(always)]
     fn sub(mut self, other: Self) -> Self {
-        for limb in 0..V::LIMBS {
-            let limb_of_p = limb_mask::<V>(limb) - if limb == 0 { 18 } else { 0 };
-            self.0[limb] = self.0[limb].add(V::splat(limb_of_p << V::BIAS_BITS)).sub(other.0[limb]);
+        for limb in 0..LIMBS {
+            self.0[limb] =
+                self.0[limb].add(V::splat(limb_of_p(limb, BIAS_BITS))).sub(other.0[limb]);
         }
         self
     }

@@ -1,10 +1,10 @@
-//! Eight lanes of five 51-bit limbs, on AVX-512 IFMA. Limbs of a product stay below 2^59.1.
+//! Eight lanes on AVX-512 IFMA, which multiplies integers of 52 bits.
 
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
 
-use super::field::{Lanes, MAX_LANES, Mask, unroll};
+use super::field::{LIMBS, Lanes, Limbs, MAX_LANES, Mask, unroll};
 use super::words::Words;
 
 #[derive(Clone, Copy)]
@@ -40,8 +40,8 @@ impl Ifma {
 
     /// Folds ten columns into five, as 2^255 = 19.
     #[inline(always)]
-    fn fold(columns: [Self; 10]) -> [Self; 5] {
-        let mut limbs = Self::zero_limbs();
+    fn fold(columns: [Self; 10]) -> Limbs<Self> {
+        let mut limbs = [Self::splat(0); LIMBS];
         unroll!(i in [0 1 2 3 4] {
             limbs[i] = columns[i].add(vector!(_mm512_mullo_epi64(columns[i + 5].0, _mm512_set1_epi64(19))));
         });
@@ -51,14 +51,6 @@ impl Ifma {
 
 impl Lanes for Ifma {
     const LANES: usize = 8;
-    const LIMBS: usize = 5;
-    const BIAS_BITS: usize = 10;
-    type Limbs = [Self; 5];
-
-    #[inline(always)]
-    fn zero_limbs() -> [Self; 5] {
-        [Self::splat(0); 5]
-    }
 
     #[inline(always)]
     fn splat(value: u64) -> Self {
@@ -128,7 +120,12 @@ impl Lanes for Ifma {
     }
 
     #[inline(always)]
-    fn multiply(a: &[Self; 5], b: &[Self; 5]) -> [Self; 5] {
+    fn add_19_times(self, small: Self) -> Self {
+        self.add_low(small, Self::splat(19))
+    }
+
+    #[inline(always)]
+    fn multiply(a: &Limbs<Self>, b: &Limbs<Self>) -> Limbs<Self> {
         // The instructions split at bit 52 and the limbs at bit 51, so high halves count double.
         let mut columns = [Self::splat(0); 10];
         unroll!(i in [0 1 2 3 4] {
@@ -142,7 +139,7 @@ impl Lanes for Ifma {
     }
 
     #[inline(always)]
-    fn square(a: &[Self; 5]) -> [Self; 5] {
+    fn square(a: &Limbs<Self>) -> Limbs<Self> {
         // Terms that count four times, then twice, then once.
         let mut columns = [Self::splat(0); 10];
         unroll!(i in [0 1 2 3] {
@@ -156,14 +153,5 @@ impl Lanes for Ifma {
         unroll!(i in [1 2 3 4 5 6 7 8 9] { columns[i] = columns[i].shl(1) });
         unroll!(i in [0 1 2 3 4] { columns[2 * i] = columns[2 * i].add_low(a[i], a[i]) });
         Self::fold(columns)
-    }
-
-    #[inline(always)]
-    fn carry(loose: &[Self; 5]) -> [Self; 5] {
-        let mask = Self::splat((1 << 51) - 1);
-        let mut limbs = Self::zero_limbs();
-        limbs[0] = loose[0].and(mask).add_low(loose[4].shr(51), Self::splat(19));
-        unroll!(i in [1 2 3 4] { limbs[i] = loose[i].and(mask).add(loose[i - 1].shr(51)) });
-        limbs
     }
 }

@@ -10,8 +10,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha512};
 
+use super::avx2::Avx2;
 use super::backend::Backend;
 use super::equation::{Equation, negated};
+use super::field::{LIMB_BITS, LIMBS, Lanes, Limbs};
+use super::ifma::Ifma;
 use super::table::{BASE_COMBS, Combs, Entry, KEY_COMBS};
 use super::words::{self, Words};
 use super::{Engine, scalar};
@@ -44,6 +47,37 @@ fn table_of(backend: Backend, point: &[u8; 32], combs: Combs) -> Vec<Entry> {
     let mut entries = Vec::new();
     assert!(backend.fill(point, combs, &mut entries));
     entries
+}
+
+#[test]
+fn products_are_exact_and_bounded_for_extreme_limbs() {
+    fn check<V: Lanes>() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let p = (BigUint::from(1_u8) << 255) - 19_u8;
+        let (width, root) = (1_u64 << LIMB_BITS, 1 << (LIMB_BITS / 2));
+        let value = |limbs: Limbs<V>| -> BigUint {
+            let limbs = limbs.map(|limb| limb.to_array()[0]);
+            assert!(limbs.iter().all(|&limb| (limb as f64) < 59.1_f64.exp2()), "{limbs:x?}");
+            (0..LIMBS).map(|limb| BigUint::from(limbs[limb]) << (limb * LIMB_BITS)).sum()
+        };
+        for _ in 0..20_000 {
+            // Near the root, products round to a high half of 1 and leave the most negative low half.
+            let ends = [2, root + 2, width / 2 + 2, width + 2, width + width / 100];
+            let usual = ends[random.random_range(..ends.len())];
+            let [a, b] = [(); 2].map(|()| {
+                [(); LIMBS].map(|()| match random.random_range(0..8) {
+                    0 => V::splat(random.random_range(..width)),
+                    1 => V::splat(ends[random.random_range(..ends.len())] - 2),
+                    _ => V::splat(usual - random.random_range(0..3)),
+                })
+            });
+            assert_eq!(value(V::multiply(&a, &b)) % &p, value(a) * value(b) % &p);
+            assert_eq!(value(V::square(&a)) % &p, value(a) * value(a) % &p);
+        }
+    }
+    for backend in backends() {
+        if backend.lanes() == Ifma::LANES { check::<Ifma>() } else { check::<Avx2>() }
+    }
 }
 
 #[test]

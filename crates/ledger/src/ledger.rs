@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
-use keelway_reassembly::{Event, MemoryLimits, Now, Record, Sequencer, Store, Window};
+use keelway_reassembly::{
+    Event, LateBlocks, LatePart, MemoryLimits, Now, Record, Sequencer, SlotSet, Store, Window,
+};
 
 use crate::step::Pace;
 use crate::{Checkpoint, Mark, decode_record};
@@ -109,6 +111,7 @@ impl Ledger {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }
         ledger.tick(window, now);
+        ledger.note_oldest();
         ledger.sequencer.restore_owners();
         Ok(ledger)
     }
@@ -118,9 +121,19 @@ impl Ledger {
         self.sequencer.tick(window, now, &mut self.journal);
     }
 
-    /// Gives up on overdue slots, once repair has found that no peer holds them.
+    /// For a repairer that still searches before it gives up.
     pub fn give_up(&mut self, slots: &[u64], window: Window, now: Now) {
         self.sequencer.give_up(slots, window, now, &mut self.journal);
+    }
+
+    /// See [`Sequencer::hold_open`].
+    pub fn hold_open(&mut self, slots: SlotSet) {
+        self.sequencer.hold_open(slots);
+    }
+
+    /// See [`Sequencer::log_late`]. Commit after about a megabyte of parts.
+    pub fn log_late(&mut self, part: LatePart, now: Now) -> bool {
+        self.sequencer.log_late(part, now, &mut self.journal)
     }
 
     /// Logs an `overload` event. The caller keeps them to one a second.
@@ -206,8 +219,16 @@ impl Ledger {
         self.sequencer.release_segment(segment, margin, now, &mut self.journal);
     }
 
+    fn note_oldest(&mut self) {
+        let reader = self.log().reader();
+        let oldest = reader.segments().start;
+        let trimmed = (oldest > 0).then(|| Checkpoint::read(&reader, oldest).ok()).flatten();
+        self.sequencer.note_oldest(oldest, &trimmed.unwrap_or_default().sequencer);
+    }
+
     fn start_segment_if_due(&mut self) {
         if self.journal.log.wants_new_segment() {
+            self.note_oldest();
             let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");
             self.journal.log.start_segment(stored.into());
@@ -227,10 +248,17 @@ fn restore(
 ) -> Result<(Sequencer, Vec<Mark>, Option<Record>), LedgerError> {
     let segments = reader.segments();
     let newest = segments.clone().next_back();
-    let Checkpoint { mut marks, sequencer: snapshot } = match newest {
+    let Checkpoint { mut marks, sequencer: mut snapshot } = match newest {
         Some(newest) => Checkpoint::read(reader, newest)?,
         None => Checkpoint::default(),
     };
+    // An earlier version kept no list of the slots that ended without a block.
+    if snapshot.late.is_none() {
+        let late: &mut LateBlocks = snapshot.late.insert(LateBlocks::default());
+        reader.visit_entries(segments.start, |entry| {
+            decode_record(entry).map(|record| late.note(&record, entry.position))
+        })?;
+    }
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
     let mut sequencer = Sequencer::new(settings.log.chain_version, settings.memory, snapshot);
     let mut last_record = None;

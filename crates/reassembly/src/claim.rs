@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_fragment::{Coding, Fragment, Root, SetKey, Signature, WholeSet};
+use keelway_fragment::{Coding, Fragment, FragmentBuf, Root, SetKey, Signature, WholeSet};
 
 use crate::Tag;
 
@@ -74,6 +74,11 @@ impl Claim {
             parent_offset: Some(set.parent_offset()),
             ends_block: set.ends_block(),
         }
+    }
+
+    /// The two fragments that show all of a recovered set's claim: its last data and first parity.
+    pub fn witnesses_of(set: &WholeSet) -> Vec<FragmentBuf> {
+        set.fragments().into_iter().skip(usize::from(set.coding().shape.k) - 1).take(2).collect()
     }
 
     /// The form that is kept in memory.

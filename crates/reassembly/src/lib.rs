@@ -10,6 +10,7 @@
 mod claim;
 mod conflict;
 mod fair;
+mod holes;
 mod limits;
 mod memory;
 mod message;
@@ -27,6 +28,7 @@ mod worker;
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::{FairQueue, is_at_tip};
+pub use holes::{ANCHOR_SLOTS, holes_under};
 pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
 pub use memory::MemoryLimits;
 pub use message::{Command, KnownSet, Report, Witnessed};
@@ -35,8 +37,8 @@ pub use owner::{Owner, RelayFilter, RelaySource, Relayed};
 pub use proof::{ProofError, authenticate_all, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use sequencer::{
-    ANCHOR_SLOTS, IncompleteSet, MOST_ROWS_PER_SLOT, Missed, Overdue, ROW_BYTES, Sequencer,
-    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, Overdue, ROW_BYTES,
+    Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use set_table::SetTable;
 pub use slot_set::SlotSet;

@@ -27,7 +27,7 @@ pub enum Record {
         /// A failed set is never tried again.
         failed: bool,
     },
-    /// An ended slot is no longer tracked. No later record names it.
+    /// An ended slot is no longer tracked. Only the records of a late block may name it again.
     Closed {
         /// The slot.
         slot: u64,
@@ -73,6 +73,20 @@ pub enum Record {
         /// When.
         unix_us: u64,
     },
+    /// The next set of a block whose slot has ended. It counts only once a `LateEnd` follows.
+    LateSet {
+        /// The set. The blob is its `WholeSet` image, unless an earlier record holds that.
+        set: LoggedSet,
+        /// That earlier record.
+        logged_at: Option<Position>,
+    },
+    /// The next record is the slot's last: its `late`, or the `conflict` that its late block showed.
+    LateEnd {
+        /// The slot.
+        slot: u64,
+        /// The segment of the block's first `LateSet`. `None` before a `conflict`.
+        first_segment: Option<u64>,
+    },
 }
 
 /// A recovered set without its bytes.
@@ -110,7 +124,7 @@ pub enum Event {
     },
     /// Every index up to the end marker has been delivered.
     Block { slot: u64, id: Root, parent_slot: u64, parent_id: Root, end: u32, bytes: u64 },
-    /// The slot will never complete in this stream.
+    /// The slot will give no more ranges.
     Abandoned { slot: u64, reason: AbandonReason },
     /// The first of a kind in a slot has a proof as its blob, for
     /// [`decode_fragments`](crate::decode_fragments).
@@ -202,7 +216,9 @@ impl Record {
             Self::Set(LoggedSet { claim, .. }) | Self::Remnant { claim, .. } => {
                 Some(claim.key.slot)
             }
+            Self::LateSet { set, .. } => Some(set.claim.key.slot),
             Self::Closed { slot } | Self::Parked { slot } | Self::Resumed { slot } => Some(*slot),
+            Self::LateEnd { slot, .. } => Some(*slot),
             Self::Event { event, .. } => event.slot(),
             Self::Started { .. } | Self::Stopped => None,
             Self::Floor { .. } | Self::GivenUp { .. } | Self::Host { .. } => None,

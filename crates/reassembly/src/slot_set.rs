@@ -5,42 +5,51 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use rangemap::RangeInclusiveSet;
 
-/// With one slot in twenty skipped, this many runs reach back nine hours.
-const MAX_RUNS: usize = 4096;
+/// How many runs [`SlotSet::fill_holes_below`] leaves. With one slot in twenty skipped, they reach back nine hours.
+const MOST_RUNS: usize = 4096;
 
 /// An exact set of slots, not a high-water mark: one slot far ahead says nothing of those before it.
 /// Clones are cheap.
-///
-/// Past 4,096 runs, the narrowest hole among the lower half is filled in. So the set only ever errs
-/// towards holding a slot that lies below thousands of others. The wide hole that an outage or a
-/// jump of the clock leaves stays open.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SlotSet(Arc<RangeInclusiveSet<u64>>);
 
 impl SlotSet {
     /// Adds one slot.
     pub fn insert(&mut self, slot: u64) {
-        self.add(slot..=slot);
+        Arc::make_mut(&mut self.0).insert(slot..=slot);
     }
 
     /// Adds consecutive slots.
     pub fn insert_run(&mut self, slots: Range<u64>) {
         if !slots.is_empty() {
-            self.add(slots.start..=slots.end - 1);
+            Arc::make_mut(&mut self.0).insert(slots.start..=slots.end - 1);
         }
     }
 
-    fn add(&mut self, slots: RangeInclusive<u64>) {
-        let runs = Arc::make_mut(&mut self.0);
-        runs.insert(slots);
-        if runs.len() > MAX_RUNS {
-            let neighbours = runs.iter().zip(runs.iter().skip(1)).take(MAX_RUNS / 2);
-            let holes = neighbours.map(|(below, above)| (*below.end(), *above.start()));
-            let narrowest = holes.min_by_key(|(below, above)| above - below);
-            runs.extend(narrowest.map(|(below, above)| below..=above));
+    /// Takes out consecutive slots.
+    pub fn remove_run(&mut self, slots: Range<u64>) {
+        if self.within(slots.clone()).next().is_some() {
+            Arc::make_mut(&mut self.0).remove(slots.start..=slots.end - 1);
         }
+    }
+
+    /// Bounds the set's size by filling in its narrowest holes under `slot`, and returns whether it
+    /// filled any. The newest holes stay, and so does the wide one that a jump of the clock leaves.
+    pub fn fill_holes_below(&mut self, slot: u64) -> bool {
+        let Some(excess) = self.0.len().checked_sub(MOST_RUNS) else { return false };
+        let end = slot.min(self.start_of_newest_runs(MOST_RUNS / 2));
+        let holes = self.holes(self.first().unwrap_or(0)..end).filter(|hole| hole.end < slot);
+        let narrowest = holes.k_smallest_by_key(excess, |hole| hole.end - hole.start);
+        narrowest.map(|hole| self.insert_run(hole)).count() > 0
+    }
+
+    /// Where the highest `count` runs start, or 0 if the set has no more than that.
+    pub fn start_of_newest_runs(&self, count: usize) -> u64 {
+        let older = self.0.len().checked_sub(count).filter(|&older| older > 0);
+        older.and_then(|older| self.0.iter().nth(older)).map_or(0, |run| *run.start())
     }
 
     /// Whether the slot is in the set.
@@ -65,12 +74,18 @@ impl SlotSet {
     }
 
     /// The stretches of `slots` that are not in the set, lowest first.
-    pub fn holes(&self, slots: Range<u64>) -> Vec<Range<u64>> {
-        if slots.is_empty() {
-            return Vec::new();
-        }
-        let slots = slots.start..=slots.end - 1;
-        self.0.gaps(&slots).map(|hole| *hole.start()..hole.end() + 1).collect()
+    pub fn holes(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let mut start = slots.start;
+        let runs = self.within(slots.clone()).chain(std::iter::once(slots.end..slots.end));
+        let holes = runs.map(move |run| std::mem::replace(&mut start, run.end)..run.start);
+        holes.filter(|hole| !hole.is_empty())
+    }
+
+    /// The stretches of `slots` that are in the set, lowest first.
+    pub fn within(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_> {
+        let runs = (!slots.is_empty()).then(|| self.0.overlapping(slots.start..=slots.end - 1));
+        (runs.into_iter().flatten())
+            .map(move |run| slots.start.max(*run.start())..(slots.end - 1).min(*run.end()) + 1)
     }
 
     /// The runs of consecutive slots, lowest first.

@@ -1,6 +1,5 @@
 //! Time, and the slots that a node takes packets for.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +19,9 @@ const SHARE_SLOTS: u64 = 64;
 
 /// The search for a stretch that most leaders have signed goes back through this many seen slots.
 const MOST_SLOTS_SEARCHED: usize = 4096;
+
+/// A member's timers run on for this long after a peer's last answer. Repair polls more often.
+const CONTACT_LASTS: Duration = Duration::from_secs(2);
 
 pub(crate) fn slots_in(time: Duration) -> u64 {
     (time.as_millis() / SLOT_DURATION.as_millis()) as u64
@@ -58,15 +60,17 @@ pub struct Window {
     pub held_above: u64,
     /// The newest slot admitted.
     pub last: u64,
-    /// Open slots below this one may expire. It trails after a start or a jump of the tip.
+    /// An open slot below this one expires once its timer has run out.
     pub expire_below: u64,
-    /// The same, the host's root aside. A host that waits for an ancestor can't move its root.
-    pub ancestors_expire_below: u64,
+    /// The chain has passed the slots below this one, so an owed one ends once its timer has run out.
+    pub gap_below: u64,
     /// A consumer's slots below this one that the log lacks are lost to it. Never by the clock alone.
     pub lost_below: u64,
-    /// Unseen slots below this one may become a gap: the chain is known to have passed them.
-    pub gap_below: u64,
-    /// Whether repair says when to give up. A node without peers does so at once.
+    /// The clock of the slots' timers: monotonic time, less that in which a member reached no peer.
+    pub waited: Duration,
+    /// How long a slot's timer runs: a window's length.
+    pub patience: Duration,
+    /// Whether repair still says when to give up.
     pub has_peers: bool,
     /// To be logged. `None` until the host has set something in this run.
     pub host: Option<HostSlots>,
@@ -83,15 +87,16 @@ impl Window {
         held_above: u64::MAX,
         last: u64::MAX,
         expire_below: 0,
-        ancestors_expire_below: 0,
-        lost_below: 0,
         gap_below: 0,
+        lost_below: 0,
+        waited: Duration::ZERO,
+        patience: Duration::ZERO,
         has_peers: false,
         host: None,
         host_tip_age: Duration::ZERO,
     };
 
-    /// The default window of a node without peers, long after its start.
+    /// The default window, with timers that run out at once and gaps only behind it.
     pub fn around(tip: u64) -> Self {
         let WindowSettings { behind, ahead } = WindowSettings::default();
         let (first, last) = (tip.saturating_sub(behind.into()), tip + u64::from(ahead));
@@ -102,7 +107,6 @@ impl Window {
             held_above: last,
             last,
             expire_below: first,
-            ancestors_expire_below: first,
             lost_below: first,
             gap_below: first,
             ..Self::EVERYTHING
@@ -169,12 +173,12 @@ pub struct WindowTracker {
     most_leaders_reached: u64,
     /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
     chain_pace: Option<(u64, Duration)>,
-    has_peers: bool,
     repair_from: Option<u64>,
-    /// When this run began, or the root last reached further back.
-    started: Option<Duration>,
-    /// Rising tips of the last window's length of monotonic time, each with when it was last seen.
-    recent_tips: VecDeque<(u64, Duration)>,
+    /// See [`Window::waited`], and the monotonic time up to which that is counted.
+    waited: Duration,
+    counted_to: Duration,
+    /// The monotonic time at which the timers stop, unless a peer answers.
+    timers_stop: Duration,
 }
 
 impl WindowTracker {
@@ -193,16 +197,28 @@ impl WindowTracker {
             chain_tip: 0,
             most_leaders_reached: 0,
             chain_pace: None,
-            has_peers: false,
             repair_from: None,
-            started: Some(now.monotonic),
-            recent_tips: VecDeque::new(),
+            waited: Duration::ZERO,
+            counted_to: now.monotonic,
+            timers_stop: Duration::MAX,
         }
     }
 
-    /// Leaves giving up to repair. Call it before the first [`Self::window`].
+    /// With peers, the slots' timers run only while [`Self::note_contact`] is being called.
     pub fn with_peers(self, has_peers: bool) -> Self {
-        Self { has_peers, ..self }
+        Self { timers_stop: if has_peers { Duration::ZERO } else { Duration::MAX }, ..self }
+    }
+
+    /// Notes that a peer answered at this monotonic time.
+    pub fn note_contact(&mut self, at: Duration) {
+        self.run_timers(at);
+        self.timers_stop = self.timers_stop.max(at + CONTACT_LASTS);
+    }
+
+    fn run_timers(&mut self, now: Duration) {
+        let stop = if self.timers_stop.is_zero() { now } else { self.timers_stop };
+        self.waited += now.min(stop).saturating_sub(self.counted_to);
+        self.counted_to = self.counted_to.max(now);
     }
 
     /// Takes the host's new tip, or hands the tip back to the clock.
@@ -213,14 +229,10 @@ impl WindowTracker {
 
     /// Holds the window's tail at the host's last rooted slot, or lets it go.
     pub fn set_root(&mut self, root: Option<u64>) {
-        let tail = self.recent_tips.back().map_or(u64::MAX, |&(tip, _)| self.tail_of(tip));
-        if root.is_some_and(|root| root < tail.min(self.root.unwrap_or(u64::MAX))) {
-            self.started = None;
-        }
         (self.root, self.host_has_set) = (root, true);
     }
 
-    /// Holds the window's tail at the oldest slot that repair is fetching, or lets it go.
+    /// Admits packets from the oldest slot that repair is fetching on, or lets go of that.
     pub fn hold_for_repair(&mut self, from: Option<u64>) {
         self.repair_from = from;
     }
@@ -277,34 +289,33 @@ impl WindowTracker {
     pub fn window(&mut self, now: Now) -> Window {
         let (least, most) = self.possible_tips(now);
         let tip = self.chain_tip.clamp(least, most);
-        let (held_below, root) = (self.tail_of(tip), self.root.unwrap_or(u64::MAX));
         // Two liars can move the tip while the host is silent, so nothing final may rest on it.
         let passed = self.tail_of(self.most_leaders_reached.clamp(least, tip));
-        // A clock can stay fast for longer than a window, while repair brings the live slots.
-        let by_chain = self.chain_pace.filter(|_| self.host().tip.is_none());
-        let passed =
-            by_chain.map_or(passed, |_| passed.min(self.tail_of(self.surely_reached(now))));
-        let long_past = self.lowest_recent_tip(tip, now.monotonic).min(passed);
-        // Without peers, a slot that the root holds gets a window's length of time to come.
-        let kept_from = if self.has_peers { passed } else { passed.min(root) };
-        let ahead = u64::from(self.settings.ahead);
+        // A clock can be fast, so it counts only as far as signatures and monotonic time bear it out.
+        let (passed, gap_below) = match (self.host().tip, self.chain_pace) {
+            (Some(_), _) => (passed, passed.max(least)),
+            (None, None) => (passed, 0),
+            (None, Some(_)) => {
+                let reached = tip.min(self.surely_reached(now));
+                (self.tail_of(reached), reached)
+            }
+        };
+        self.run_timers(now.monotonic);
+        let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
         let first = self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX));
-        let has_only_clock = self.chain_pace.is_none() && self.host().tip.is_none();
+        let patience = SLOT_DURATION * self.settings.behind;
         Window {
             first,
-            held_below,
+            held_below: self.tail_of(tip),
             tip,
             held_above: tip.saturating_add(ahead),
             last: most.saturating_add(ahead),
-            expire_below: long_past.min(root),
-            ancestors_expire_below: long_past,
-            lost_below: if has_only_clock { 0 } else { long_past.min(first) },
-            gap_below: (self.tail_of(self.chain_reached).min(kept_from)).max(
-                long_past.min(
-                    self.chain_reached.max(self.host().tip.unwrap_or(self.surely_reached(now))),
-                ),
-            ),
-            has_peers: self.has_peers,
+            expire_below: passed.min(root),
+            gap_below,
+            lost_below: if self.waited < patience { 0 } else { passed.min(gap_below).min(first) },
+            waited: self.waited,
+            patience,
+            has_peers: self.timers_stop.is_zero(),
             host: self.host_has_set.then(|| self.host()),
             host_tip_age: (self.tip_set)
                 .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at)),
@@ -338,20 +349,6 @@ impl WindowTracker {
                 let slots = if is_silent { slots_in(silence) } else { 0 };
                 (tip, tip.saturating_add(slots + slots / CHAIN_SLACK_ONE_IN))
             }
-        }
-    }
-
-    /// A slot below the result has been behind the tip for a whole window's length of monotonic
-    /// time, so a clock that jumps and comes back sooner expires nothing.
-    fn lowest_recent_tip(&mut self, tip: u64, now: Duration) -> u64 {
-        let length = SLOT_DURATION * self.settings.behind;
-        let started = *self.started.get_or_insert(now);
-        while self.recent_tips.pop_back_if(|(earlier, _)| *earlier >= tip).is_some() {}
-        self.recent_tips.push_back((tip, now));
-        while self.recent_tips.pop_front_if(|(_, seen)| *seen + length < now).is_some() {}
-        match self.recent_tips.front() {
-            Some(&(lowest, _)) if now >= started + length => lowest,
-            _ => 0,
         }
     }
 }

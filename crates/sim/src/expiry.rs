@@ -10,8 +10,8 @@ use keelway_reassembly::{Now, SLOT_DURATION, WindowSettings};
 pub(crate) struct Expiry {
     window: WindowSettings,
     started: Duration,
-    /// For each slot, the monotonic time at which it was last the tip.
-    last_current: BTreeMap<u64, Duration>,
+    /// The rising tips, each with the monotonic time at which it was first reached.
+    first_current: BTreeMap<u64, Duration>,
     /// The host's last tip in this run, and when it set it.
     host: Option<(u64, Duration)>,
     /// Whether an earlier run's host may have set the tip.
@@ -25,7 +25,7 @@ impl Expiry {
         Self {
             window,
             started: now,
-            last_current: BTreeMap::new(),
+            first_current: BTreeMap::new(),
             host: None,
             may_have_host,
             now,
@@ -47,16 +47,21 @@ impl Expiry {
             None => by_clock,
         };
         self.now = now.monotonic;
-        self.last_current.insert(self.tip, now.monotonic);
+        let highest = self.first_current.last_key_value().map_or(0, |(&tip, _)| tip);
+        let since = if self.first_current.is_empty() { self.started } else { now.monotonic };
+        self.first_current.entry(highest.max(self.tip).max(true_tip)).or_insert(since);
     }
 
-    /// A slot must be behind the window, and have been past for a window's length of monotonic time.
-    pub fn check(&self, slot: u64) -> Result<()> {
-        let behind = self.window.behind;
-        ensure!(slot + u64::from(behind) < self.tip, "slot {slot} expired in the window");
-        let not_past = self.last_current.range(..=slot).map(|(_, &at)| at);
-        let past_for = self.now - not_past.max().unwrap_or(self.started);
-        ensure!(past_for >= SLOT_DURATION * behind, "slot {slot} expired after only {past_for:?}");
+    /// A window's length of monotonic time must have passed since the slot could first be seen. It
+    /// must also be behind the window, or else be past and have a later block that is that old.
+    pub fn check(&self, slot: u64, later_block_at: Option<Duration>) -> Result<()> {
+        let WindowSettings { behind, ahead } = self.window;
+        let is_owed = later_block_at.is_some_and(|at| self.now >= at + SLOT_DURATION * behind);
+        let margin = if is_owed { 0 } else { behind.into() };
+        ensure!(slot + margin < self.tip, "slot {slot} expired in the window");
+        let admitted = self.first_current.range(slot.saturating_sub(ahead.into())..).next();
+        let open_for = self.now - admitted.map_or(self.now, |(_, &at)| at);
+        ensure!(open_for >= SLOT_DURATION * behind, "slot {slot} expired after only {open_for:?}");
         Ok(())
     }
 }

@@ -65,6 +65,9 @@ impl History {
                 self.roots.insert(set.claim.root, position.segment());
                 self.reach_back_to(set.claim.key.slot);
             }
+            Record::LateSet { set, logged_at } => {
+                self.roots.insert(set.claim.root, logged_at.unwrap_or(position).segment());
+            }
             Record::Remnant { claim, failed: true } => {
                 ensure!(self.sets.insert(claim.key), "{:?} was tried again", claim.key);
             }

@@ -46,6 +46,8 @@ pub(crate) struct Node {
     pub first_logged_in: Option<u64>,
     /// For each block, the slot in which it first had it.
     pub completed_in: BTreeMap<u64, u64>,
+    /// When it first logged each block, late or not.
+    block_times: BTreeMap<u64, Duration>,
     largest_commit_bytes: u64,
 }
 
@@ -64,6 +66,7 @@ impl Node {
             run: None,
             first_logged_in: None,
             completed_in: BTreeMap::new(),
+            block_times: BTreeMap::new(),
             largest_commit_bytes: 0,
         }
     }
@@ -330,6 +333,10 @@ impl Node {
                 Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
                 Record::Event { event: Event::Block { slot, .. }, .. } => {
                     self.completed_in.entry(slot).or_insert(tip);
+                    self.block_times.entry(slot).or_insert(at.now);
+                }
+                Record::Event { event: Event::Late { slot, .. }, .. } => {
+                    self.block_times.entry(slot).or_insert(at.now);
                 }
                 Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
                     run.drops
@@ -339,7 +346,8 @@ impl Node {
                     event: Event::Abandoned { slot, reason: AbandonReason::Expired },
                     ..
                 } if !was_stalled && !self.history.may_have_been_trimmed(slot, &segments) => {
-                    run.expiry.check(slot)?;
+                    let later = self.block_times.range(slot + 1..).map(|(_, &at)| at).min();
+                    run.expiry.check(slot, later)?;
                 }
                 _ => {}
             }

@@ -8,6 +8,7 @@
 //! disk. No lock is held meanwhile, so those two never wait.
 
 mod audit;
+mod late;
 mod search;
 mod slot_index;
 mod slots;
@@ -23,9 +24,10 @@ use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_reassembly::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
-use rangemap::RangeInclusiveSet;
 
 pub use self::audit::{Audit, audit_checksums, audit_segment};
+pub use self::late::LateCheck;
+use self::late::read_late;
 use self::search::{Need, end_of_hole, index_slots};
 use self::slot_index::SlotIndex;
 pub use self::slot_index::{ArchivedSet, Ending, Holdings};
@@ -79,7 +81,15 @@ impl Archive {
 
     /// Takes in the records that have become durable.
     pub fn refresh(&self) -> Result<(), LedgerError> {
-        unless_overtaken(|| self.read_on(&self.reader))
+        unless_overtaken(|| {
+            self.read_on(&self.reader)?;
+            let oldest = self.reader.segments().start;
+            if self.with_slots(|slots| slots.oldest < oldest) == Some(true) {
+                let trimmed = Checkpoint::read(&self.reader, oldest)?.sequencer.closed;
+                self.with_slots(|slots| slots.note_oldest(oldest, trimmed));
+            }
+            Ok(())
+        })
     }
 
     /// Refreshes as far as the log's memory allows, which is all the way if it is called often.
@@ -94,7 +104,7 @@ impl Archive {
             let next = self.with_slots(|slots| slots.next);
             let Some(from) = next.filter(|next| *next >= self.oldest()) else {
                 let snapshot = Checkpoint::read(reader, newest)?.sequencer;
-                let fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot.closed);
+                let fresh = Slots::new(replay_start(reader, newest, &snapshot), snapshot);
                 let mut slots = self.slots.lock();
                 if slots.as_ref().map(|slots| slots.next) == next {
                     *slots = Some(fresh);
@@ -154,7 +164,7 @@ impl Archive {
                     }
                 }
             });
-            for (slot, index) in index_slots(&self.reader, on_disk, Need::Sets)? {
+            for (slot, index) in self.read_indexes(on_disk, Need::Sets)? {
                 held.slots.insert(slot, index.holdings());
                 self.with_slots(|slots| slots.cache(slot, index));
             }
@@ -172,15 +182,33 @@ impl Archive {
         Ok(unless_overtaken(|| self.begun_among(everything))?.first().copied())
     }
 
-    /// The lowest of these slots that have begun, and were not closed before the oldest segment.
+    /// Starts checking a late block of this slot against what the log has of it.
+    pub fn check_late(&self, slot: u64) -> Result<LateCheck, LedgerError> {
+        LateCheck::new(&self.reader, slot)
+    }
+
+    /// Indexes from the disk those of these slots that the log has records of.
+    fn read_indexes(
+        &self,
+        wanted: BTreeSet<u64>,
+        need: Need,
+    ) -> Result<BTreeMap<u64, SlotIndex>, LedgerError> {
+        let late = self.with_slots(|slots| {
+            wanted.iter().filter_map(|&slot| Some((slot, slots.late.segment_of(slot)?))).collect()
+        });
+        let mut indexes = index_slots(&self.reader, wanted, need)?;
+        read_late(&self.reader, late.unwrap_or_default(), |slot, late: SlotIndex| {
+            let index = late.following(indexes.remove(&slot));
+            indexes.insert(slot, index);
+        })?;
+        Ok(indexes)
+    }
+
+    /// The lowest of these slots that may have a record in the log.
     fn begun_among(&self, ranges: &[Range<u64>]) -> Result<Vec<u64>, LedgerError> {
         self.refresh()?;
-        let Some(oldest) = self.reader.segments().next() else { return Ok(Vec::new()) };
         let ranges = ranges.iter().filter(|range| !range.is_empty());
-        let mut wanted: RangeInclusiveSet<u64> =
-            ranges.map(|range| range.start..=range.end - 1).collect();
-        let trimmed = Checkpoint::read(&self.reader, oldest)?.sequencer.closed;
-        trimmed.runs().for_each(|run| wanted.remove(run));
+        let wanted = ranges.map(|range| range.start..=range.end - 1).collect();
         let begun = self.with_slots(|slots| slots.begun_among(&wanted, MOST_SLOTS_PER_LOOK_UP));
         Ok(begun.unwrap_or_default())
     }
@@ -305,7 +333,7 @@ impl Archive {
         if let Some(found) = from_memory.flatten() {
             return Ok(found);
         }
-        let mut indexes = unless_overtaken(|| index_slots(&self.reader, [slot].into(), need))?;
+        let mut indexes = unless_overtaken(|| self.read_indexes([slot].into(), need))?;
         let Some(index) = indexes.remove(&slot) else { return Ok(T::default()) };
         let found = answer(&index).unwrap_or_default();
         if was_closed {

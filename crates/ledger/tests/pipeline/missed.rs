@@ -8,13 +8,14 @@ use keelway_fragment::{Keypair, Schedule};
 use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_reassembly::{
-    Event, HostSlots, Now, Outcome, Overdue, Record, SLOT_DURATION, SlotSet, TipSource, Window,
+    Event, HostSlots, Now, Outcome, Record, SLOT_DURATION, SlotSet, TipSource, Window,
     WindowSettings, WindowTracker,
 };
 
 use crate::rig::*;
 
 const ID: [u8; 32] = [1; 32];
+const WINDOW: Duration = Duration::from_secs(60);
 
 fn rig_at(tip: u64) -> Rig {
     Rig::with(Setup { window: Window::around(tip), ..Setup::default() })
@@ -37,7 +38,7 @@ fn send_child(rig: &mut Rig, slot: u64, parent: u64) {
 /// Each slot in its own time, on the one before.
 fn lead(rig: &mut Rig, slots: Range<u64>) {
     for slot in slots {
-        rig.move_window(Window { has_peers: rig.setup.window.has_peers, ..Window::around(slot) });
+        rig.move_window(Window { patience: rig.setup.window.patience, ..Window::around(slot) });
         send_child(rig, slot, slot - 1);
     }
 }
@@ -200,7 +201,7 @@ fn a_version_is_held_against_its_childs_link_though_one_of_them_is_closed() {
 
         let mut rig = rig_with_a_narrow_hole();
         rig.send(&child_of_version(1_004, 1_003, named).fragments);
-        rig.move_window(Window { has_peers: true, ..Window::around(1_200) });
+        rig.move_window(Window { patience: WINDOW, ..Window::around(1_200) });
         rig.move_window(Window::around(1_004));
         rig.send(&version.fragments);
         rig.move_window(Window::around(1_200));
@@ -260,20 +261,14 @@ fn a_version_with_a_false_parent_hides_no_outage() {
 
 #[test]
 fn a_link_outlasts_the_trimming_of_its_block() {
-    let window = Window { has_peers: true, ..Window::around(1_000) };
+    let window = Window { patience: WINDOW, ..Window::around(1_000) };
     let mut rig = Rig::with(Setup { window, log_bytes: 4 << 20, ..Setup::default() });
     lead(&mut rig, 1_000..1_001);
     lead(&mut rig, 1_010..2_200);
     assert!(rig.pipeline.books.log().reader().segments().start > 0);
     rig.crash_and_start();
-    let window = rig.setup.window;
-    let overdue = rig.pipeline.books.sequencer().overdue(window);
-    assert_eq!(
-        (overdue, gaps(&rig)),
-        (vec![Overdue { slot: 1_009, gaps_from: Some(1_001) }], vec![])
-    );
-    rig.pipeline.books.give_up(&[1_009], window, rig.now);
-    rig.commit();
+    assert_eq!(gaps(&rig), []);
+    rig.move_window(Window { waited: WINDOW, ..rig.setup.window });
     assert_eq!(gaps(&rig), [(1_001, 1_010)]);
 }
 
@@ -323,7 +318,7 @@ fn a_fast_clock_and_one_leader_can_not_make_the_future_a_gap() {
 }
 
 #[test]
-fn under_a_clock_that_stays_fast_nothing_within_a_window_of_the_chain_is_given_up() {
+fn a_clock_that_stays_fast_neither_expires_live_slots_nor_makes_a_gap_of_coming_ones() {
     let mut rig = rig_at(1_000);
     let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
     for elapsed in 0..200 {
@@ -332,7 +327,7 @@ fn under_a_clock_that_stays_fast_nothing_within_a_window_of_the_chain_is_given_u
         tracker.follow(rig.pipeline.books.sequencer(), &rotation(), now);
         let window = tracker.window(now);
         assert!(
-            elapsed < 8 || window.expire_below.max(window.gap_below) <= slot - 150,
+            elapsed < 8 || (window.expire_below <= slot - 150 && window.gap_below <= slot),
             "{window:?}"
         );
     }
@@ -410,7 +405,8 @@ fn the_hosts_tip_and_root_outlast_a_restart() {
 fn thousands_of_closed_slots_ahead_shut_out_neither_live_slots_nor_an_outage() {
     let mut closed: SlotSet = (0..1_000).chain(5_000..5_010).collect();
     (0..10_000).for_each(|n| closed.insert(100_000 + 2 * n));
-    assert_eq!(closed.holes(0..100_000), [1_000..5_000, 5_010..100_000]);
+    assert!(closed.fill_holes_below(u64::MAX));
+    assert_eq!(Vec::from_iter(closed.holes(0..100_000)), [1_000..5_000, 5_010..100_000]);
     assert!(
         closed.runs().count() <= 4_096 && (0..10_000).all(|n| closed.contains(100_000 + 2 * n))
     );

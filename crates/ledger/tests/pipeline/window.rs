@@ -1,5 +1,6 @@
 //! Slots that leave the window, and clocks that jump.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keelway_reassembly::{
@@ -40,21 +41,23 @@ fn an_open_slot_expires_with_a_drop_for_each_incomplete_set() {
 fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
     let source = TipSource::Clock { genesis_unix: Duration::ZERO };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
-    let mut window = |elapsed: u32, clock: u32| {
-        let now = Now { monotonic: SLOT_DURATION * elapsed, unix: SLOT_DURATION * clock };
-        let window = tracker.window(now);
-        assert_eq!(window.gap_below, 0, "no clock reading makes a gap");
-        assert_eq!(window.lost_below, 0, "or loses a consumer a slot");
-        let first = window.first;
-        Window { gap_below: first, ancestors_expire_below: first, lost_below: first, ..window }
+    let mut rig = Rig::with(Setup { window: at(1_000), ..Setup::default() });
+    let mut story_after = |elapsed: Range<u32>, clock: u32, slot: u64| {
+        rig.send(&block(slot, &[SMALL; 2])[0].fragments);
+        for slots in elapsed {
+            let unix = SLOT_DURATION * (clock + slots);
+            let window = tracker.window(Now { monotonic: SLOT_DURATION * slots, unix });
+            assert_eq!(window.gap_below, 0, "no clock reading makes a gap");
+            assert_eq!(window.lost_below, 0, "or loses a consumer a slot");
+            rig.move_window(window);
+        }
+        rig.story(slot)
     };
-    assert_eq!(window(0, 1_000), Window { expire_below: 0, ..at(1_000) });
-    (1..200).for_each(|elapsed| _ = window(elapsed, 1_000 + elapsed));
-    assert_eq!(window(200, 1_200), at(1_200));
-    (201..300).for_each(|elapsed| assert!(window(elapsed, 9_000 + elapsed).expire_below <= 1_150));
-    assert_eq!(window(300, 1_300), at(1_300));
-    (301..460).for_each(|elapsed| _ = window(elapsed, 9_000 + elapsed));
-    assert_eq!(window(460, 9_460), at(9_460));
+    assert_eq!(story_after(0..200, 1_000, 1_000), "rA");
+    assert_eq!(story_after(200..300, 9_000, 1_200), "r");
+    assert_eq!(story_after(300..301, 1_000, 1_200), "r");
+    assert_eq!(story_after(301..450, 9_000, 1_300), "r");
+    assert_eq!(story_after(450..452, 9_000, 1_300), "rA");
 }
 
 #[test]
@@ -67,7 +70,7 @@ fn the_hosts_root_holds_the_tail() {
         let window = tracker.window(Now { monotonic: SLOT_DURATION * elapsed, ..Now::default() });
         (window.first, window.held_below, window.expire_below)
     };
-    assert_eq!(tail(0, Some(500), None), (500, 850, 0));
+    assert_eq!(tail(0, Some(500), None), (500, 850, 500));
     assert_eq!(tail(200, Some(500), None), (500, 850, 500));
     assert_eq!(tail(201, Some(900), Some(300)), (300, 850, 850));
     assert_eq!(tail(202, None, None), (850, 850, 850));
@@ -111,7 +114,7 @@ fn old_slots_that_are_filled_in_either_order_are_checked_against_each_other() {
         let mut rig =
             Rig::with(Setup { window: Window { first: 500, ..at(1_000) }, ..Setup::default() });
         rig.send(&everything(&block(sooner, &[SMALL])));
-        rig.move_window(Window { first: later, has_peers: true, ..at(1_000) });
+        rig.move_window(Window { first: later, ..at(1_000) });
         rig.send(&everything(&block(later, &[SMALL])));
         assert_eq!(rig.proven_conflicts(), [keelway_reassembly::ConflictKind::ParentRoot]);
     }

@@ -144,10 +144,7 @@ impl Sequencer {
         };
         if row.logged == Logged::Whole {
             let whole = store.blob(row.position).and_then(|blob| WholeSet::from_image(blob).ok());
-            return whole.map_or_else(Vec::new, |whole| {
-                let last_data = usize::from(whole.coding().shape.k) - 1;
-                whole.fragments().into_iter().skip(last_data).take(2).collect()
-            });
+            return whole.as_ref().map_or_else(Vec::new, Claim::witnesses_of);
         }
         let later = slot.later_remnants.iter().filter(|(index, _)| *index == key.index);
         let held = slot.collecting.get(&key.index).map_or(&[][..], |set| &set.facts.witnesses);

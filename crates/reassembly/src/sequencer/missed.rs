@@ -1,14 +1,13 @@
 //! What the node has missed, going by the parent links of its blocks.
 //!
-//! A slot that was never seen may have been skipped by its leader. It is *missed* only if a
-//! delivered block descends from it, or a peer held it. No clock reading makes a slot missed.
+//! A slot that was never seen may have been skipped by its leader. It is *owed* only if a logged
+//! block descends from it, and the node lacks the very version that this block names.
 //!
-//! A missed block's own parent is unknown, and a liar's slot or a fork may lie above it. So its gap
-//! takes in every unseen slot down to the next long run of seen ones. A block counts as missed unless
-//! the node has the very version that its child names, since another may name another parent.
+//! Each slot has one timer of a window's length, from when it is seen and again once it is owed. When
+//! that has run out, an open slot expires and an owed one becomes a gap, with the
+//! [holes under](holes_under) it. No peer is asked, because the block can still come late.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,21 +17,17 @@ use keelway_fragment::Root;
 use rangemap::RangeSet;
 
 use super::slot::{Ending, Slot};
-use super::{Sequencer, Store, Turn};
+use super::{Sequencer, Turn};
 use crate::window::slots_in;
 use crate::{
-    AbandonReason, Command, ConflictKind, Event, HostSlots, Now, Record, SlotSet, Window,
-    WindowSettings,
+    ANCHOR_SLOTS, AbandonReason, Command, ConflictKind, Event, HostSlots, Record, SlotSet, Window,
+    WindowSettings, holes_under,
 };
 
-/// No one leader can sign this many slots in a row, and a fork seldom reaches across them.
-pub const ANCHOR_SLOTS: u64 = 32;
-/// Past this many ancestors, the lowest is given up on without waiting for peers.
+/// Past this many ancestors, the lowest ends without waiting for its timer.
 const MOST_ANCESTORS: usize = 4096;
 const MOST_UNSOUND: usize = 1024;
 const MOST_CLOSED_IDS: usize = 256;
-/// The most ancestors, and the most open slots, that are overdue at one time.
-const MOST_OVERDUE: usize = 256;
 
 /// Which slots the log accounts for, and what the host has set. It is part of each checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,81 +50,20 @@ pub struct Missed {
     host_unix_us: u64,
 }
 
-impl Missed {
-    /// The checkpoints of version 0.2.0 end before it.
-    pub(super) fn read_if_present(reader: &mut impl Read) -> io::Result<Self> {
-        let mut first = [0];
-        match reader.read(&mut first)? {
-            0 => Ok(Self::default()),
-            _ => Self::deserialize_reader(&mut first.chain(reader)),
-        }
-    }
-}
-
-/// A slot that the node is ready to give up on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Overdue {
-    /// The slot.
-    pub slot: u64,
-    /// Where the gaps would start that come of it. `None` if it would only be abandoned.
-    pub gaps_from: Option<u64>,
-}
-
 impl Sequencer {
-    /// The slots that take no packets, and those that a gap has named.
-    pub fn finished_slots(&self) -> [SlotSet; 2] {
-        [self.closed.clone(), self.missed.gaps.clone()]
-    }
-
     /// The lowest slot that the log accounts for.
     pub fn floor(&self) -> Option<u64> {
         self.missed.floor
     }
 
-    /// The lowest slots that have left the window while missed or open, in order.
-    pub fn overdue(&self, window: Window) -> Vec<Overdue> {
-        let missed = self
-            .due_ancestors(window)
-            .filter(|slot| !self.slots.get(slot).is_some_and(is_open))
-            .filter_map(|slot| {
-                Some(Overdue { slot, gaps_from: Some(self.holes_under(slot).last()?.start) })
-            });
-        let behind = self.slots.range(..window.expire_below.max(window.ancestors_expire_below));
-        let open = behind.filter(|(slot, _)| self.may_expire(**slot, window));
-        let mut overdue: Vec<_> = missed
-            .take(MOST_OVERDUE)
-            .chain(open.map(|(&slot, _)| Overdue { slot, gaps_from: None }).take(MOST_OVERDUE))
-            .collect();
-        overdue.sort_unstable();
-        overdue
-    }
-
-    /// Gives up on slots that were overdue, or that a peer held. One that has come since is left be.
-    pub fn give_up(&mut self, slots: &[u64], window: Window, now: Now, store: &mut dyn Store) {
-        let turn = &mut Turn { now, store };
-        let is_missed = |&slot: &u64| {
-            !self.is_accounted(slot)
-                || (self.missed.ancestors.contains_key(&slot)
-                    && !self.slots.get(&slot).is_some_and(is_open))
-        };
-        let due = slots.iter().copied().filter(|&slot| slot < window.gap_below);
-        let missed = due.filter(is_missed).collect();
-        for &slot in slots {
-            let is_delivering = self.backlog.cost_of(slot) > 0;
-            if self.may_expire(slot, window) && !is_delivering {
-                self.close(slot, AbandonReason::Expired, turn);
-            }
-        }
-        self.log_gaps(missed, turn);
+    /// Keeps these slots from ending, in place of the last ones: a partner is delivering them.
+    pub fn hold_open(&mut self, slots: SlotSet) {
+        self.held_open = slots;
     }
 
     /// The slots with an authentic fragment.
     pub(crate) fn seen_slots_newest_first(&self) -> impl Iterator<Item = u64> {
-        let below = |slot| {
-            let tracked = self.slots.range(..slot).next_back().map(|(&slot, _)| slot);
-            tracked.max(self.closed.last_below(slot))
-        };
-        std::iter::successors(below(u64::MAX), move |&slot| below(slot))
+        std::iter::successors(self.seen_below(u64::MAX), |&slot| self.seen_below(slot))
     }
 
     /// The host's tip and root as the log has them, and when they were logged.
@@ -149,19 +83,72 @@ impl Sequencer {
         let ancestors = self.missed.ancestors.keys().copied();
         let seen: Vec<_> = ancestors.filter(|slot| self.slots.contains_key(slot)).collect();
         seen.into_iter().for_each(|slot| self.name_ancestor(slot, None));
-        let is_settled = |slot: &u64| {
-            !self.slots.get(slot).is_some_and(is_open) && self.holes_under(*slot).is_empty()
-        };
-        self.log_gaps(self.due_ancestors(window).filter(is_settled).collect(), turn);
 
-        let excess = self.missed.ancestors.len().saturating_sub(MOST_ANCESTORS);
-        let lowest: Vec<_> = self.missed.ancestors.keys().copied().take(excess).collect();
-        self.give_up(&lowest, window, turn.now, turn.store);
-        // The holes under an open slot are overdue only once it is abandoned.
-        for _ in (0..2).filter(|_| !window.has_peers) {
-            let due: Vec<_> = self.overdue(window).iter().map(|overdue| overdue.slot).collect();
-            self.give_up(&due, window, turn.now, turn.store);
+        let (floor, ancestors) = (self.missed.floor.unwrap_or(u64::MAX), &self.missed.ancestors);
+        let timed = self.slots.keys().chain(ancestors.range(floor..).map(|(slot, _)| slot));
+        let started = |&slot| (slot, self.timers.get(&slot).copied().unwrap_or(window.waited));
+        self.timers = timed.map(started).collect();
+        if !window.has_peers {
+            self.end_overdue(window, turn);
         }
+    }
+
+    /// For a repairer that still searches before it gives up.
+    pub fn overdue(&self, window: Window) -> Vec<crate::Overdue> {
+        let due = self.timers.keys().copied().filter(|&slot| self.is_overdue(slot, window));
+        let overdue = |slot| {
+            let is_owed = slot < window.gap_below && self.missed.ancestors.contains_key(&slot);
+            let gaps_from = match self.is_open(slot) {
+                true => (is_owed || slot < window.expire_below).then_some(None)?,
+                false => Some(is_owed.then(|| self.holes_under(slot).last())??.start),
+            };
+            Some(crate::Overdue { slot, gaps_from })
+        };
+        due.filter_map(overdue).take(512).collect()
+    }
+
+    /// For a repairer that still searches before it gives up.
+    pub fn give_up(
+        &mut self,
+        slots: &[u64],
+        window: Window,
+        now: crate::Now,
+        store: &mut dyn crate::Store,
+    ) {
+        let mut timers: BTreeMap<_, _> =
+            self.timers.extract_if(.., |slot, _| !slots.contains(slot)).collect();
+        let turn = &mut Turn { now, store };
+        self.end_overdue(window, turn);
+        self.timers.append(&mut timers);
+        let unseen = |&slot: &u64| slot < window.gap_below && !self.is_accounted(slot);
+        let unseen: BTreeSet<_> = slots.iter().copied().filter(unseen).collect();
+        self.log_gaps(&Vec::from_iter(unseen), &SlotSet::default(), turn);
+    }
+
+    /// Whether a slot's timer has run out, and no partner is delivering it.
+    pub(super) fn is_overdue(&self, slot: u64, window: Window) -> bool {
+        self.timers.get(&slot).is_some_and(|&started| window.waited >= started + window.patience)
+            && !self.held_open.contains(slot)
+    }
+
+    fn end_overdue(&mut self, window: Window, turn: &mut Turn<'_>) {
+        let floor = self.missed.floor.unwrap_or(u64::MAX).min(window.gap_below);
+        let excess = self.missed.ancestors.len().saturating_sub(MOST_ANCESTORS);
+        let passed = self.missed.ancestors.range(floor..window.gap_below).enumerate();
+        let due =
+            passed.filter(|&(place, (&slot, _))| place < excess || self.is_overdue(slot, window));
+        let mut owed: Vec<u64> = due.map(|(_, (&slot, _))| slot).collect();
+
+        let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
+        let behind: Vec<u64> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
+        for &slot in behind.iter().chain(&owed) {
+            if self.is_open(slot) && self.backlog.cost_of(slot) == 0 {
+                self.close(slot, AbandonReason::Expired, turn);
+            }
+        }
+        owed.retain(|&slot| !self.is_open(slot));
+        let held = if excess == 0 { self.held_open.clone() } else { SlotSet::default() };
+        self.log_gaps(&owed, &held, turn);
     }
 
     /// Takes on what any record says of links, gaps and the host.
@@ -176,40 +163,42 @@ impl Sequencer {
             Record::Closed { slot } if self.slots.contains_key(&slot) => {
                 let parent = self.sole_parent(slot);
                 self.missed.unsound.entry(slot).and_modify(|known| *known = parent);
-                if let Some(id) = self.block_id(slot).filter(|_| !self.holes_under(slot).is_empty())
-                {
-                    insert_latest(&mut self.missed.closed_ids, slot, id, MOST_CLOSED_IDS);
-                }
+                self.block_id(slot).inspect(|&id| self.keep_id(slot, id));
             }
             Record::GivenUp { start, end } => self.missed.gaps.insert_run(start..end),
-            Record::Event { event, .. } if event.slot().is_some_and(|it| !self.is_closed(it)) => {
-                self.note_links_of_event(event);
+            Record::Event { event: Event::Late { slot, id, parent_slot, parent_id }, .. } => {
+                self.missed.unsound.remove(&slot);
+                self.keep_id(slot, id);
+                self.note_block(slot, id, parent_slot, parent_id);
+            }
+            // A restart reads some records of closed slots again.
+            Record::Event { event, .. } if event.slot().is_some_and(|it| self.is_closed(it)) => {}
+            Record::Event {
+                event: Event::Block { slot, id, parent_slot, parent_id, .. }, ..
+            } => {
+                self.note_block(slot, id, parent_slot, parent_id);
+            }
+            Record::Event { event: Event::Abandoned { slot, .. }, .. } => {
+                let parent = self.sole_parent(slot);
+                insert_latest(&mut self.missed.unsound, slot, parent, MOST_UNSOUND);
             }
             _ => {}
         }
     }
 
-    fn note_links_of_event(&mut self, event: Event) {
-        match event {
-            Event::Block { slot, id, parent_slot, parent_id, .. } => {
-                if self
-                    .missed
-                    .ancestors
-                    .get(&slot)
-                    .is_some_and(|ids| ids.iter().all(|it| *it == id))
-                {
-                    self.missed.ancestors.remove(&slot);
-                }
-                let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
-                if parent_slot < slot && !starts_chain {
-                    self.name_ancestor(parent_slot, Some(parent_id));
-                }
-            }
-            Event::Abandoned { slot, .. } => {
-                let parent = self.sole_parent(slot);
-                insert_latest(&mut self.missed.unsound, slot, parent, MOST_UNSOUND);
-            }
-            _ => {}
+    fn keep_id(&mut self, slot: u64, id: Root) {
+        if self.holes_under(slot).next().is_some() {
+            insert_latest(&mut self.missed.closed_ids, slot, id, MOST_CLOSED_IDS);
+        }
+    }
+
+    fn note_block(&mut self, slot: u64, id: Root, parent_slot: u64, parent_id: Root) {
+        if self.missed.ancestors.get(&slot).is_some_and(|ids| ids.iter().all(|it| *it == id)) {
+            self.missed.ancestors.remove(&slot);
+        }
+        let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
+        if parent_slot < slot && !starts_chain {
+            self.name_ancestor(parent_slot, Some(parent_id));
         }
     }
 
@@ -223,6 +212,9 @@ impl Sequencer {
                 _ if self.is_accounted(slot) => return,
                 _ => None,
             };
+            if !self.missed.ancestors.contains_key(&slot) {
+                self.timers.remove(&slot);
+            }
             let ids = self.missed.ancestors.entry(slot).or_default();
             ids.extend(id.take().filter(|_| ids.len() < 2));
             let Some(parent) = parent else { return };
@@ -242,16 +234,8 @@ impl Sequencer {
         state?.parent_slot().filter(|&parent| parent < slot)
     }
 
-    fn due_ancestors(&self, window: Window) -> impl Iterator<Item = u64> {
-        let floor = self.missed.floor.unwrap_or(u64::MAX).min(window.gap_below);
-        self.missed.ancestors.range(floor..window.gap_below).map(|(&slot, _)| slot)
-    }
-
-    fn may_expire(&self, slot: u64, window: Window) -> bool {
-        let is_ancestor = self.missed.ancestors.contains_key(&slot);
-        self.slots.get(&slot).is_some_and(is_open)
-            && (slot < window.expire_below
-                || (is_ancestor && slot < window.ancestors_expire_below.min(window.gap_below)))
+    fn is_open(&self, slot: u64) -> bool {
+        self.slots.get(&slot).is_some_and(|state| state.ending == Ending::Open)
     }
 
     fn is_accounted(&self, slot: u64) -> bool {
@@ -262,29 +246,34 @@ impl Sequencer {
         self.slots.keys().next().copied().into_iter().chain(self.closed.first()).min()
     }
 
-    /// The stretches of unseen slots that may hold `slot` and its ancestors, highest first.
-    fn holes_under(&self, slot: u64) -> Vec<Range<u64>> {
-        let floor = self.missed.floor.unwrap_or(u64::MAX);
-        let (mut holes, mut end, mut run) = (Vec::new(), slot + 1, 0);
-        while end > floor && run < ANCHOR_SLOTS {
-            let tracked = self.slots.range(..end).next_back().map(|(&slot, _)| slot);
-            let below = tracked.max(self.closed.last_below(end));
-            let below = below.max(self.missed.gaps.last_below(end));
-            let start = below.map_or(0, |below| below + 1).max(floor);
-            if start < end {
-                holes.push(start..end);
-                (end, run) = (start, 0);
-            } else {
-                (end, run) = (end - 1, run + 1);
-            }
-        }
-        holes
+    fn seen_below(&self, slot: u64) -> Option<u64> {
+        let tracked = self.slots.range(..slot).next_back().map(|(&slot, _)| slot);
+        tracked.max(self.closed.last_below(slot))
     }
 
-    /// Settles these ancestors, with a gap for each hole under them.
-    fn log_gaps(&mut self, slots: Vec<u64>, turn: &mut Turn<'_>) {
-        let holes: RangeSet<u64> = slots.iter().flat_map(|&slot| self.holes_under(slot)).collect();
-        slots.iter().for_each(|slot| _ = self.missed.ancestors.remove(slot));
+    fn holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
+        let known_below = |end| self.seen_below(end).max(self.missed.gaps.last_below(end));
+        holes_under(slot, self.missed.floor.unwrap_or(u64::MAX), known_below)
+    }
+
+    /// Logs a gap for each hole under these ancestors, which are in order. An ancestor stays owed
+    /// while a slot of its holes is `held`.
+    fn log_gaps(&mut self, slots: &[u64], held: &SlotSet, turn: &mut Turn<'_>) {
+        let (mut holes, mut settled) = (RangeSet::new(), Vec::new());
+        let (mut walked_to, mut is_held) = (u64::MAX, false);
+        for &slot in slots.iter().rev() {
+            // The holes under a higher ancestor may reach past this one, and then include its own.
+            if slot < walked_to {
+                is_held = false;
+                for hole in self.holes_under(slot) {
+                    walked_to = hole.start;
+                    is_held |= held.within(hole.clone()).next().is_some();
+                    holes.extend(held.holes(hole));
+                }
+            }
+            settled.extend((!is_held).then_some(slot));
+        }
+        settled.iter().for_each(|slot| _ = self.missed.ancestors.remove(slot));
         // Slots that are left out because they were seen must still have been seen after a crash.
         let ends = slots.iter().copied().chain(holes.iter().map(|hole| hole.start));
         let passed = ends.flat_map(|end| self.slots.range(end.saturating_sub(ANCHOR_SLOTS)..end));
@@ -363,8 +352,4 @@ fn insert_latest<T>(map: &mut BTreeMap<u64, T>, slot: u64, value: T, most: usize
     if map.len() > most {
         map.pop_first();
     }
-}
-
-fn is_open(state: &Slot) -> bool {
-    state.ending == Ending::Open
 }

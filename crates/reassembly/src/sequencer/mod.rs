@@ -5,10 +5,12 @@
 //! Sets that wait for an earlier one wait in the log.
 //!
 //! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
-//! the fact that it was there. An ended slot still logs its sets and reports conflicts.
+//! the fact that it was there. An ended slot still logs its sets and reports conflicts. A closed one
+//! that had no block and no conflict can still get a *late* block.
 
 mod conflicts;
 mod deliver;
+mod late;
 mod missed;
 mod needs;
 mod restore;
@@ -24,8 +26,10 @@ use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
 use keelway_log::Position;
 
-pub use self::missed::{ANCHOR_SLOTS, Missed, Overdue};
-pub use self::needs::{IncompleteSet, SlotNeeds, SlotStatus};
+use self::late::Arriving;
+pub use self::late::{LateBlocks, LatePart};
+pub use self::missed::Missed;
+pub use self::needs::{IncompleteSet, Lacking, Overdue, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
 pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};
 use self::row::Logged;
@@ -91,6 +95,13 @@ pub struct Sequencer {
     unsettled: Vec<SetKey>,
     closed: SlotSet,
     missed: Missed,
+    /// When each tracked or owed slot's timer started, as a [`Window::waited`](crate::Window::waited).
+    timers: BTreeMap<u64, Duration>,
+    held_open: SlotSet,
+    late: LateBlocks,
+    arriving: Option<Arriving>,
+    /// Trimming has taken the slots below this one, so they are no longer looked for.
+    begins_at: u64,
     gaps_reported_below: u64,
     /// The regular window's tail at the last tick.
     held_below: u64,

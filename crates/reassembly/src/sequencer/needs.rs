@@ -1,11 +1,14 @@
-//! What the window lacks, for repair to ask for.
+//! What the log lacks, for repair to ask for.
 
+use std::ops::Range;
+
+use itertools::Itertools;
 use keelway_fragment::{Positions, SetKey};
 
 use super::Sequencer;
 use super::row::Logged;
 use super::slot::{Ending, Slot};
-use crate::Window;
+use crate::{SlotSet, Window};
 
 /// How a slot stands here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +45,73 @@ pub struct SlotNeeds {
     pub incomplete: Vec<IncompleteSet>,
 }
 
+/// The slots that a log lacks a block for, at one moment. Clones are cheap.
+#[derive(Clone, Debug, Default)]
+pub struct Lacking {
+    /// From where the log begins, or the window if that is lower, to the newest slot admitted.
+    pub slots: Range<u64>,
+    closed: SlotSet,
+    gaps: SlotSet,
+    /// Slots that have a block or a conflict, and are not closed yet.
+    decided: SlotSet,
+    ended: SlotSet,
+}
+
+impl Lacking {
+    /// Of `slots`, the `closed` ones take no packets, and the `ended` ones among those want a late block.
+    pub fn new(slots: Range<u64>, closed: SlotSet, ended: SlotSet) -> Self {
+        Self { slots, closed, ended, ..Self::default() }
+    }
+
+    /// Whether the slot has neither a block nor a conflict.
+    pub fn contains(&self, slot: u64) -> bool {
+        self.has_ended(slot) || (self.takes_packets(slot) && !self.decided.contains(slot))
+    }
+
+    /// The stretches of slots from `first` on that have neither a block nor a conflict, lowest first.
+    /// Skipped slots are among them, since no node can tell them from missed ones.
+    pub fn ranges(&self, first: u64) -> impl Iterator<Item = Range<u64>> {
+        let slots = first.max(self.slots.start)..self.slots.end;
+        let unended = (self.closed.holes(slots.clone()))
+            .flat_map(|hole| self.gaps.holes(hole))
+            .flat_map(|hole| self.decided.holes(hole));
+        let all = unended.merge_by(self.ended.within(slots), |a, b| a.start < b.start);
+        all.coalesce(|a, b| match b.start <= a.end {
+            true => Ok(a.start..a.end.max(b.end)),
+            false => Err((a, b)),
+        })
+    }
+
+    /// Whether the slot's fragments are taken, so that its block would come as ranges.
+    pub fn takes_packets(&self, slot: u64) -> bool {
+        self.slots.contains(&slot) && !self.closed.contains(slot) && !self.gaps.contains(slot)
+    }
+
+    /// Whether the slot has ended without a block, so that only a late one can help.
+    pub fn has_ended(&self, slot: u64) -> bool {
+        self.slots.contains(&slot) && self.ended.contains(slot)
+    }
+
+    /// The highest closed slot below `slot`.
+    pub fn last_closed_below(&self, slot: u64) -> Option<u64> {
+        self.closed.last_below(slot)
+    }
+}
+
 impl Sequencer {
+    /// What repair should look for.
+    pub fn lacking(&self, window: Window) -> Lacking {
+        let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(self.begins_at));
+        let decided = self.slots.iter().filter(|(_, state)| state.ending != Ending::Open);
+        Lacking {
+            slots: begins_at.min(window.first)..window.last.saturating_add(1),
+            closed: self.closed.clone(),
+            gaps: self.missed.gaps.clone(),
+            decided: decided.map(|(&slot, _)| slot).collect(),
+            ended: self.late.wanted.clone(),
+        }
+    }
+
     /// Whether a set was dropped or has failed, and is not being collected again.
     pub fn is_let_go(&self, key: SetKey) -> bool {
         self.slots.get(&key.slot).is_some_and(|slot| {
@@ -80,4 +149,20 @@ fn needs_of(slot: u64, state: &Slot) -> SlotNeeds {
     let incomplete =
         state.collecting.iter().map(|(&index, set)| IncompleteSet { index, held: set.held });
     SlotNeeds { slot, next_index: state.next_index, incomplete: incomplete.collect() }
+}
+
+/// A slot that the node is ready to give up on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Overdue {
+    /// The slot.
+    pub slot: u64,
+    /// Where the gaps would start that come of it.
+    pub gaps_from: Option<u64>,
+}
+
+impl Sequencer {
+    /// The slots that take no packets, and those that a gap has named.
+    pub fn finished_slots(&self) -> [SlotSet; 2] {
+        [self.closed.clone(), self.missed.gaps.clone()]
+    }
 }

@@ -1,12 +1,14 @@
 //! Rebuilding a sequencer from a snapshot and the records around it.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::SetKey;
 use keelway_log::Position;
 
 use super::row::Logged;
 use super::slot::{Ending, Slot};
-use super::{Missed, Sequencer, Store, Turn};
+use super::{LateBlocks, Missed, Sequencer, Store, Turn};
 use crate::{
     AbandonReason, Claim, Command, Event, KnownSet, LoggedSet, MemoryLimits, Now, Record, SlotSet,
     Tag,
@@ -30,9 +32,21 @@ pub struct SequencerSnapshot {
     pub replay_from_segment: Option<u64>,
     /// No `gap` before this point names this slot or a higher one.
     pub gaps_reported_below: u64,
-    /// Which slots the log accounts for. It must stay the last field of a checkpoint.
-    #[borsh(deserialize_with = "Missed::read_if_present")]
+    /// Which slots the log accounts for. Version 0.2.0 did not write it.
+    #[borsh(deserialize_with = "read_if_present")]
     pub missed: Missed,
+    /// `None` if version 0.3.0 or an earlier one wrote the snapshot.
+    #[borsh(deserialize_with = "read_if_present")]
+    pub late: Option<LateBlocks>,
+}
+
+/// A snapshot is the last field of a checkpoint, and an earlier version's ends sooner.
+fn read_if_present<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+    let mut first = [0];
+    match reader.read(&mut first)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(reader)),
+    }
 }
 
 impl Default for SequencerSnapshot {
@@ -45,6 +59,7 @@ impl Default for SequencerSnapshot {
             replay_from_segment: None,
             gaps_reported_below: 0,
             missed: Missed::default(),
+            late: Some(LateBlocks::default()),
         }
     }
 }
@@ -68,7 +83,8 @@ impl Sequencer {
     pub fn new(chain_version: u16, limits: MemoryLimits, snapshot: SequencerSnapshot) -> Self {
         let SequencerSnapshot { closed, missed, gaps_reported_below, next_seq, .. } = snapshot;
         let empty = Self { chain_version, limits, ..Self::default() };
-        Self { closed, missed, gaps_reported_below, next_seq, ..empty }
+        let late = snapshot.late.unwrap_or_default();
+        Self { closed, missed, late, gaps_reported_below, next_seq, ..empty }
     }
 
     /// Takes on a record of an earlier run.
@@ -101,7 +117,7 @@ impl Sequencer {
             }
         }
         self.note_links(record);
-        let Some(slot) = record.slot().filter(|&slot| !self.is_closed(slot)) else { return };
+        self.late.note(record, position);
         if let Record::Closed { slot } = *record {
             let rows = self.slots.remove(&slot).unwrap_or_default().rows;
             for (index, row) in rows.from(0).filter(|(_, row)| row.logged != Logged::Whole) {
@@ -110,6 +126,7 @@ impl Sequencer {
             self.closed.insert(slot);
             return;
         }
+        let Some(slot) = record.slot().filter(|&slot| !self.is_closed(slot)) else { return };
         self.slots.entry(slot).or_insert_with(|| Slot::new(slot)).note_record(record, position);
         if let Record::Set(LoggedSet { claim, .. }) | Record::Remnant { claim, .. } = record {
             match record {
@@ -167,6 +184,7 @@ impl Sequencer {
             replay_from_segment: self.slots.values().filter_map(|it| it.first_segment).min(),
             gaps_reported_below: self.gaps_reported_below,
             missed: self.missed.clone(),
+            late: Some(self.late.clone()),
         }
     }
 }

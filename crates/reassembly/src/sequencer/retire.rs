@@ -21,12 +21,15 @@ impl Sequencer {
         let room = (window.held_above - window.held_below).saturating_add(1);
         let mut excess = (self.slots.len() as u64).saturating_sub(room);
         let kept = self.awaiting_neighbours(window);
+        let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
+        let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
         self.close_all(turn, |slot, state| {
             if kept.binary_search(&slot).is_ok() {
                 return false;
             }
             let makes_way = excess > 0 && slot < window.held_below;
-            let is_due = state.ending != Ending::Open && (slot < window.expire_below || makes_way);
+            let is_due =
+                state.ending != Ending::Open && (overdue.binary_search(&slot).is_ok() || makes_way);
             excess = excess.saturating_sub(is_due.into());
             is_due
         });
@@ -56,6 +59,7 @@ impl Sequencer {
     /// Open slots go `margin` segments sooner. Otherwise a late fragment could release a range whose
     /// bytes are next to go, and throw even a prompt consumer out of the log.
     pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
+        self.release_late(segment);
         self.close_all(&mut Turn { now, store }, |_, state| {
             let last = segment + if state.ending == Ending::Open { margin } else { 0 };
             state.first_segment.is_some_and(|first| first <= last)

@@ -80,7 +80,7 @@ impl Audit {
         chain_version: u16,
     ) -> Result<(), String> {
         match *record {
-            Record::Set(logged) => {
+            Record::Set(logged) | Record::LateSet { set: logged, logged_at: None } => {
                 let set = WholeSet::from_image(blob).map_err(|error| error.to_string())?;
                 let slot = set.key().slot;
                 if Claim::of_whole(&set) != logged.claim || set.chain_version() != chain_version {

@@ -10,6 +10,7 @@ use keelway_fragment::{Root, Shape};
 use keelway_log::Position;
 use keelway_reassembly::{AbandonReason, Claim, ConflictKind, Event, LoggedSet, Record};
 
+use super::late::SlotRecords;
 use crate::lookahead::IMAGE_OVERHEAD_BYTES;
 
 /// A full block of 32:32 sets has 1,300. A list longer than this is the first to be let go.
@@ -20,7 +21,7 @@ const LARGEST_GROWTH_SETS: usize = 256;
 /// How a slot ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Ending {
-    /// Its block was delivered.
+    /// Its block is whole in the log: it was delivered, or came late.
     Complete {
         /// The root of its last set.
         id: Root,
@@ -32,7 +33,7 @@ pub enum Ending {
 impl Ending {
     pub(super) fn of(event: &Event) -> Option<Self> {
         match *event {
-            Event::Block { id, .. } => Some(Self::Complete { id }),
+            Event::Block { id, .. } | Event::Late { id, .. } => Some(Self::Complete { id }),
             Event::Abandoned { reason, .. } => Some(Self::Abandoned(reason)),
             _ => None,
         }
@@ -113,6 +114,8 @@ pub struct SlotIndex {
     pub proofs: Vec<(ConflictKind, Position)>,
     /// Its records were read only as far as its block.
     pub lacks_late_conflicts: bool,
+    /// It takes in the slot's late block, or the conflict that this showed.
+    pub is_late: bool,
 }
 
 impl SlotIndex {
@@ -124,6 +127,7 @@ impl SlotIndex {
             facts: Holdings::default(),
             proofs: Vec::new(),
             lacks_late_conflicts: false,
+            is_late: false,
         }
     }
 
@@ -135,7 +139,8 @@ impl SlotIndex {
     /// Takes in one of the slot's records.
     pub fn note(&mut self, position: Position, record: &Record) {
         match record {
-            Record::Set(LoggedSet { claim, bytes, .. }) => {
+            Record::Set(LoggedSet { claim, bytes, .. })
+            | Record::LateSet { set: LoggedSet { claim, bytes, .. }, .. } => {
                 self.facts.bytes += u64::from(*bytes);
                 if !self.is_complete() {
                     self.note_claim(claim);
@@ -157,6 +162,15 @@ impl SlotIndex {
         }
     }
 
+    /// Joins the index of a slot's late records to that of its earlier ones, which a block replaces.
+    pub fn following(self, earlier: Option<Self>) -> Self {
+        let Some(earlier) = earlier else { return self };
+        let proofs = [&earlier.proofs[..], &self.proofs].concat();
+        let (lacks_late_conflicts, is_late) = (earlier.lacks_late_conflicts, self.is_late);
+        let main = if self.is_complete() { self } else { earlier };
+        Self { proofs, lacks_late_conflicts, is_late, ..main }
+    }
+
     fn note_claim(&mut self, claim: &Claim) {
         let facts = &mut self.facts;
         facts.parent_slot = facts.parent_slot.or(claim.parent_slot());
@@ -172,6 +186,15 @@ impl SlotIndex {
     }
 
     fn list_set(&mut self, position: Position, claim: &Claim) {
+        // A late block can reuse sets that were logged long before it.
+        if position < self.first {
+            let sooner = self.first.segment() - position.segment();
+            let moved = |row: &mut SetRow| {
+                u16::try_from(u64::from(row.segment) + sooner).map(|it| row.segment = it).is_ok()
+            };
+            self.sets.take_if(|sets| !sets.iter_mut().all(moved));
+            self.first = position;
+        }
         let segment = u16::try_from(position.segment() - self.first.segment());
         let (Some(sets), Ok(segment)) = (&mut self.sets, segment) else { return self.sets = None };
         let row = SetRow {
@@ -239,6 +262,19 @@ impl SlotIndex {
     pub fn bytes(&self) -> usize {
         let sets = self.sets.as_ref().map_or(0, Vec::capacity) * size_of::<SetRow>();
         size_of::<Self>() + sets + size_of_val(self.covered.as_slice())
+    }
+}
+
+impl SlotRecords for SlotIndex {
+    fn for_late(_: u64, first: Position, is_partial: bool) -> Self {
+        Self { is_late: !is_partial, ..Self::new(first) }
+    }
+
+    fn note_late(&mut self, position: Position, record: &Record) {
+        match *record {
+            Record::LateSet { logged_at: Some(earlier), .. } => self.note(earlier, record),
+            _ => self.note(position, record),
+        }
     }
 }
 

@@ -1,11 +1,13 @@
 //! The archive's memory: every slot that is not closed, and a cache of closed ones.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
 
 use keelway_log::Position;
-use keelway_reassembly::{Record, SlotSet};
+use keelway_reassembly::{LateBlocks, Record, SequencerSnapshot, SlotSet};
 use rangemap::RangeInclusiveSet;
 
+use super::late::LateRecords;
 use super::slot_index::{SlotIndex, SlotIndexes};
 
 /// Lists the sets of a default window in which a third of the slots have 16,384 and the rest are full.
@@ -18,6 +20,11 @@ pub struct Slots {
     /// Where to read on from.
     pub next: Position,
     pub closed: SlotSet,
+    /// The oldest segment as of [`Self::note_oldest`], and the slots that were closed before it.
+    pub oldest: u64,
+    trimmed: SlotSet,
+    pub late: LateBlocks,
+    arriving: LateRecords<SlotIndex>,
     unclosed: SlotIndexes,
     cached: BTreeMap<u64, SlotIndex>,
     /// The keys of `cached`, oldest first.
@@ -26,10 +33,14 @@ pub struct Slots {
 }
 
 impl Slots {
-    pub fn new(next: Position, closed: SlotSet) -> Self {
+    pub fn new(next: Position, snapshot: SequencerSnapshot) -> Self {
         Self {
             next,
-            closed,
+            closed: snapshot.closed,
+            oldest: 0,
+            trimmed: SlotSet::default(),
+            late: snapshot.late.unwrap_or_default(),
+            arriving: LateRecords::default(),
             unclosed: SlotIndexes::new(MOST_UNCLOSED_BYTES),
             cached: BTreeMap::new(),
             cache_order: VecDeque::new(),
@@ -45,16 +56,23 @@ impl Slots {
         self.unclosed.bytes() + self.cached_bytes
     }
 
-    /// The lowest `most` of the `wanted` slots that have begun.
+    /// Forgets what a trim has made useless, given the slots that were closed before `segment`.
+    pub fn note_oldest(&mut self, segment: u64, trimmed: SlotSet) {
+        self.late.forget_before(u64::MAX, segment);
+        self.closed.fill_holes_below(trimmed.last().unwrap_or(0));
+        (self.oldest, self.trimmed) = (segment, trimmed);
+    }
+
+    /// The lowest `most` of the `wanted` slots that have begun. Trimmed ones count only if late.
     pub fn begun_among(&self, wanted: &RangeInclusiveSet<u64>, most: usize) -> Vec<u64> {
-        let closed = self.closed.runs().flat_map(|run| {
-            let (first, last) = (*run.start(), *run.end());
-            wanted
-                .overlapping(run)
-                .flat_map(move |part| first.max(*part.start())..=last.min(*part.end()))
-        });
+        let runs = || wanted.iter().map(|run| *run.start()..run.end().saturating_add(1));
+        let kept = runs().flat_map(|run| self.trimmed.holes(run));
+        let closed = kept.flat_map(|run| self.closed.within(run)).flatten();
+        let late = (self.late.slots())
+            .flat_map(|late| late.runs().flatten().filter(|slot| wanted.contains(slot)).take(most));
         let unclosed = self.unclosed.by_slot().keys().copied().filter(|slot| wanted.contains(slot));
-        let mut begun: Vec<u64> = closed.take(most).chain(unclosed.take(most)).collect();
+        let mut begun: Vec<u64> =
+            closed.take(most).chain(unclosed.take(most)).chain(late).collect();
         begun.sort_unstable();
         begun.dedup();
         begun.truncate(most);
@@ -62,6 +80,19 @@ impl Slots {
     }
 
     pub fn note(&mut self, position: Position, record: &Record) {
+        self.late.note(record, position);
+        if let ControlFlow::Break(late) = self.arriving.note(position, record) {
+            if let Some((slot, late)) = late {
+                let earlier = self.take_cached(slot);
+                // Without the slot's earlier records, only a whole block is worth keeping.
+                if earlier.is_some() || late.is_complete() {
+                    let mut index = late.following(earlier);
+                    index.lacks_late_conflicts = true;
+                    self.cache(slot, index);
+                }
+            }
+            return;
+        }
         let Some(slot) = record.slot().filter(|&slot| !self.closed.contains(slot)) else { return };
         self.unclosed.note(slot, position, record);
         if matches!(record, Record::Closed { .. })
@@ -74,17 +105,26 @@ impl Slots {
 
     /// Keeps the index of a closed slot, at the cost of the oldest.
     pub fn cache(&mut self, slot: u64, index: SlotIndex) {
-        self.cached_bytes += index.bytes();
-        if let Some(replaced) = self.cached.insert(slot, index) {
-            self.cached_bytes -= replaced.bytes();
-            self.cache_order.retain(|cached| *cached != slot);
+        // A search of the disk can be overtaken by the slot's late block.
+        if !index.is_late && self.late.segment_of(slot).is_some() {
+            return;
         }
+        self.take_cached(slot);
+        self.cached_bytes += index.bytes();
+        self.cached.insert(slot, index);
         self.cache_order.push_back(slot);
         while (self.cached.len() > MOST_CACHED_SLOTS || self.cached_bytes > MOST_CACHED_BYTES)
             && let Some(oldest) = self.cache_order.pop_front()
         {
             self.cached_bytes -= self.cached.remove(&oldest).map_or(0, |index| index.bytes());
         }
+    }
+
+    fn take_cached(&mut self, slot: u64) -> Option<SlotIndex> {
+        let index = self.cached.remove(&slot)?;
+        self.cached_bytes -= index.bytes();
+        self.cache_order.retain(|cached| *cached != slot);
+        Some(index)
     }
 }
 

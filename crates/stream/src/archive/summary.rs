@@ -4,10 +4,11 @@ use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::PublicKey;
-use keelway_ledger::LedgerError;
+use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{LogReader, Position};
-use keelway_reassembly::{ConflictKind, DropReason, Event, LoggedSet, Record};
+use keelway_reassembly::{AbandonReason, ConflictKind, DropReason, Event, LoggedSet, Record};
 
+use super::late::{SlotRecords, read_late};
 use super::read_fragments;
 use super::slot_index::{Ending, SlotIndex};
 use crate::walk::{first_segment_of, walk};
@@ -87,13 +88,43 @@ pub struct ConflictSummary {
 }
 
 impl SlotSummary {
+    /// Whether its block came after it had ended, and so was never delivered as ranges.
+    pub fn is_late(&self) -> bool {
+        matches!(self.ending, Some((Ending::Complete { .. }, _))) && self.delivered_end == 0
+    }
+
     /// Sums up what the log holds of a slot. `None` if it holds nothing.
     pub fn from_log(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
+        let mut draft = Draft::of_late_records(reader, slot)?;
+        if draft.is_none() {
+            draft = Draft::of_first_records(reader, slot)?;
+        }
+        Ok(draft.map(|mut draft| {
+            draft.read_proofs(reader, usize::MAX);
+            draft.finish(None)
+        }))
+    }
+}
+
+impl Draft {
+    fn of_late_records(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
+        let Some(newest) = reader.segments().next_back() else { return Ok(None) };
+        let mut late = Checkpoint::read(reader, newest)?.sequencer.late.unwrap_or_default();
+        walk(reader, &mut Position::start_of(newest), |position, record| {
+            late.note(record, position);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let (segments, mut found) = (late.segment_of(slot).map(|segment| (slot, segment)), None);
+        read_late(reader, segments.into_iter().collect(), |_, draft| found = Some(draft))?;
+        Ok(found)
+    }
+
+    fn of_first_records(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
         let Some(first) = first_segment_of(reader, slot)? else { return Ok(None) };
         let mut draft = first.head_is_trimmed.then(|| Draft::new(slot, first.segment, true));
         walk(reader, &mut Position::start_of(first.segment), |position, record| {
             let mut is_last = false;
-            if record.slot() == Some(slot) {
+            if record.slot() == Some(slot) && !matches!(record, Record::LateSet { .. }) {
                 is_last = draft
                     .get_or_insert_with(|| Draft::new(slot, first.segment, false))
                     .note(position, record);
@@ -102,10 +133,21 @@ impl SlotSummary {
             }
             Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        Ok(draft.map(|mut draft| {
-            draft.read_proofs(reader, usize::MAX);
-            draft.finish(None)
-        }))
+        Ok(draft)
+    }
+}
+
+/// The summary of a late block takes the place of its slot's earlier one.
+impl SlotRecords for Draft {
+    fn for_late(slot: u64, first: Position, is_partial: bool) -> Self {
+        Self::new(slot, first.segment(), is_partial)
+    }
+
+    fn note_late(&mut self, position: Position, record: &Record) {
+        self.note(position, record);
+        if let Record::Event { event: Event::Conflict { .. }, unix_us, .. } = *record {
+            self.summary.ending = Some((Ending::Abandoned(AbandonReason::Conflict), unix_us));
+        }
     }
 }
 
@@ -129,7 +171,8 @@ impl Draft {
     pub fn note(&mut self, position: Position, record: &Record) -> bool {
         let summary = &mut self.summary;
         match *record {
-            Record::Set(LoggedSet { claim, bytes, repaired, received_unix_us: at }) => {
+            Record::Set(set) | Record::LateSet { set, .. } => {
+                let LoggedSet { claim, bytes, repaired, received_unix_us: at } = set;
                 let (first, last) = summary.received_unix_us.unwrap_or((at, at));
                 summary.received_unix_us = Some((first.min(at), last.max(at)));
                 summary.parent_slot = summary.parent_slot.or(claim.parent_slot());

@@ -17,6 +17,7 @@ use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
 use keelway_pool::Task;
 use keelway_reassembly::{Event, Record, SlotSet};
 
+use super::late::LateRecords;
 use super::summary::{Draft, SlotSummary};
 use super::unless_overtaken;
 use crate::walk::{replay_start, walk};
@@ -178,6 +179,7 @@ struct Follower {
     /// Where to read on from. `None` before the first read, and once a trim has overtaken it.
     next: Option<Position>,
     drafts: BTreeMap<u64, Draft>,
+    late: LateRecords<Draft>,
     /// Slots that were closed before the point where reading began.
     closed_earlier: SlotSet,
     /// What was closed before this is in the store.
@@ -206,8 +208,18 @@ impl Follower {
         })?;
         // A position past the end is from a log that has been wiped or rolled back.
         let summed_up_to = saved.filter(|saved| *saved <= log.end()).unwrap_or_default();
-        let (next, drafts, closed_earlier, unsaved) = Default::default();
-        Ok(Self { log, store, leader_of, next, drafts, closed_earlier, summed_up_to, unsaved })
+        let (next, drafts, late, closed_earlier, unsaved) = Default::default();
+        Ok(Self {
+            log,
+            store,
+            leader_of,
+            next,
+            drafts,
+            late,
+            closed_earlier,
+            summed_up_to,
+            unsaved,
+        })
     }
 
     fn step(&mut self, is_last: bool) -> Result<Option<Duration>, LedgerError> {
@@ -252,13 +264,19 @@ impl Follower {
         let headless = begun.filter(|&slot| !snapshot.closed.contains(slot));
         self.drafts =
             headless.map(|slot| (slot, Draft::new(slot, start.segment(), true))).collect();
-        self.closed_earlier = snapshot.closed;
+        (self.closed_earlier, self.late) = (snapshot.closed, LateRecords::default());
         Ok(start)
     }
 
     fn note(&mut self, position: Position, record: &Record) {
         let is_new = position >= self.summed_up_to;
         self.summed_up_to = self.summed_up_to.max(position.after());
+        if let ControlFlow::Break(late) = self.late.note(position, record) {
+            if let Some((slot, draft)) = late.filter(|_| is_new) {
+                self.add_summary(slot, draft);
+            }
+            return;
+        }
         match (record.slot(), record) {
             (Some(slot), _) if self.closed_earlier.contains(slot) => {}
             (Some(slot), _) => {
@@ -271,14 +289,11 @@ impl Follower {
                     .entry(slot)
                     .or_insert_with(|| Draft::new(slot, position.segment(), false));
                 let is_last = draft.note(position, record);
-                if is_last || has_room_for_proof {
+                if has_room_for_proof {
                     draft.read_proofs(&self.log, MOST_PROOF_BYTES);
                 }
                 if is_last && let Some(draft) = self.drafts.remove(&slot).filter(|_| is_new) {
-                    let first_segment = draft.first_segment;
-                    let summary = borsh::to_vec(&draft.finish((self.leader_of)(slot)))
-                        .expect("writing to memory");
-                    self.add(&Key::Slot(slot), summary.into(), SAVE_EVERY, first_segment);
+                    self.add_summary(slot, draft);
                 }
             }
             (None, &Record::Event { event: Event::Gap { start, end }, .. }) if is_new => {
@@ -287,6 +302,14 @@ impl Follower {
             }
             (None, _) => self.drafts.values_mut().for_each(|draft| draft.note_trouble(record)),
         }
+    }
+
+    fn add_summary(&mut self, slot: u64, mut draft: Draft) {
+        draft.read_proofs(&self.log, MOST_PROOF_BYTES);
+        let first_segment = draft.first_segment;
+        let summary = borsh::to_vec(&draft.finish((self.leader_of)(slot)));
+        let summary = summary.expect("writing to memory").into();
+        self.add(&Key::Slot(slot), summary, SAVE_EVERY, first_segment);
     }
 
     fn add(&mut self, key: &Key, blob: Bytes, save_within: Duration, first_segment: u64) {

@@ -104,7 +104,7 @@ fn a_look_up_reads_little_of_a_long_log() {
 #[test]
 fn a_hostile_window_stays_within_the_limit_and_costs_honest_slots_nothing() {
     for hostile_one_in in [3, 1] {
-        let mut slots = Slots::new(Position::default(), SlotSet::default());
+        let mut slots = Slots::new(Position::default(), Default::default());
         let is_hostile = |slot: u64| slot.is_multiple_of(hostile_one_in) && slot != 100;
         for slot in 0..167 {
             let sets = if is_hostile(slot) { MAX_SETS_PER_SLOT as u32 } else { 1300 };

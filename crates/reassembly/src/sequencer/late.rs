@@ -1,0 +1,194 @@
+//! Blocks that come after their slot has ended in a `gap` or has expired.
+//!
+//! The caller has the whole block and has checked it, so its sets need no rows. They are logged in
+//! order, over as many commits as they take, and count only once `late` follows them. After a crash
+//! in between, the slot is still wanted and its block is logged anew.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keelway_fragment::{FragmentBuf, Root, SetKey, WholeSet};
+use keelway_log::Position;
+
+use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
+use crate::proof::pick_proof;
+use crate::{
+    AbandonReason, Claim, ConflictKind, Event, LoggedSet, Now, Record, SlotSet, encode_fragments,
+};
+
+/// A log with more holes than this counts as beginning at the newest ones. They span at least
+/// twice as many slots as a node keeps of past schedules.
+const MOST_HOLES: usize = 65_536;
+
+/// One step in logging a late block.
+#[derive(Debug)]
+pub enum LatePart {
+    /// The block's next set.
+    Set {
+        /// The set, checked against its leader's signature and the rest of the block.
+        set: WholeSet,
+        /// An earlier record that holds its bytes, if they are not to be logged again.
+        logged_at: Option<Position>,
+    },
+    /// The block contradicts what the log has of its slot.
+    Conflict {
+        /// The late set that shows it.
+        key: SetKey,
+        /// The rule that is broken.
+        kind: ConflictKind,
+        /// Two fragments that show it.
+        proof: Vec<FragmentBuf>,
+    },
+}
+
+impl LatePart {
+    /// The conflict, if any, between a late set and the authentic fragments of a logged one.
+    pub fn conflict(set: &WholeSet, logged: Vec<FragmentBuf>) -> Option<Self> {
+        let (key, fragments) = (set.key(), [logged, Claim::witnesses_of(set)].concat());
+        ConflictKind::ALL.iter().find_map(|&kind| {
+            let proof = pick_proof(kind, key.slot, &fragments);
+            (!proof.is_empty()).then_some(Self::Conflict { key, kind, proof })
+        })
+    }
+}
+
+/// Which ended slots still want a block, and where the late ones lie. It is part of each checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LateBlocks {
+    /// Slots that ended in a gap or expired, and have had neither a block nor a conflict since.
+    pub(super) wanted: SlotSet,
+    /// For each segment, the slots whose late records start in it.
+    by_segment: BTreeMap<u64, SlotSet>,
+}
+
+impl LateBlocks {
+    /// Takes on what a record says. Reading a stretch of the log again changes nothing.
+    pub fn note(&mut self, record: &Record, position: Position) {
+        match *record {
+            Record::GivenUp { start, end } => self.wanted.insert_run(start..end),
+            Record::Event {
+                event: Event::Abandoned { slot, reason: AbandonReason::Expired },
+                ..
+            } => self.wanted.insert(slot),
+            Record::LateEnd { slot, first_segment } => {
+                self.wanted.remove_run(slot..slot + 1);
+                let segment = first_segment.unwrap_or(position.segment());
+                self.by_segment.entry(segment).or_default().insert(slot);
+            }
+            _ => {}
+        }
+    }
+
+    /// The segment in which a slot's late block, or the conflict that it showed, starts.
+    pub fn segment_of(&self, slot: u64) -> Option<u64> {
+        self.by_segment.iter().find(|(_, slots)| slots.contains(slot)).map(|(&segment, _)| segment)
+    }
+
+    /// The slots that have late records, segment by segment.
+    pub fn slots(&self) -> impl Iterator<Item = &SlotSet> {
+        self.by_segment.values()
+    }
+
+    /// Forgets the slots under `slot`, and the records before `segment`.
+    pub fn forget_before(&mut self, slot: u64, segment: u64) {
+        self.wanted.remove_run(0..slot);
+        self.by_segment = self.by_segment.split_off(&segment);
+    }
+}
+
+/// The late block whose sets are being logged.
+pub(super) struct Arriving {
+    first: Claim,
+    first_segment: u64,
+    /// The name and the chained root that its next set must have.
+    next: (SetKey, Root),
+}
+
+impl Sequencer {
+    /// Logs one part of a late block. A set at index 0 starts it, and its last set logs `late`.
+    /// Returns false if no further part is of use: the slot wants none, or the part is out of order.
+    pub fn log_late(&mut self, part: LatePart, now: Now, store: &mut dyn Store) -> bool {
+        let turn = &mut Turn { now, store };
+        match part {
+            LatePart::Set { set, logged_at } => self.log_late_set(&set, logged_at, turn).is_some(),
+            LatePart::Conflict { key: SetKey { slot, index }, kind, proof } => {
+                if self.wants_late(slot) {
+                    self.counters.conflicts += 1;
+                    self.end_late(slot, None, turn);
+                    let conflict = Event::Conflict { slot, set: index, kind };
+                    self.emit(conflict, encode_fragments(&proof), turn);
+                }
+                false
+            }
+        }
+    }
+
+    fn wants_late(&self, slot: u64) -> bool {
+        self.late.wanted.contains(slot) && self.is_closed(slot)
+    }
+
+    fn log_late_set(
+        &mut self,
+        whole: &WholeSet,
+        logged_at: Option<Position>,
+        turn: &mut Turn<'_>,
+    ) -> Option<()> {
+        let (claim, slot) = (Claim::of_whole(whole), whole.key().slot);
+        self.wants_late(slot).then_some(())?;
+        let earlier = match claim.key.index {
+            0 => None,
+            _ => Some(self.arriving.take_if(|it| it.next == (claim.key, claim.chained_root))?),
+        };
+        let (bytes, received_unix_us) =
+            (whole.payload_len() as u32, turn.now.unix.as_micros() as u64);
+        let set = LoggedSet { claim, bytes, repaired: claim.least_k, received_unix_us };
+        let image = if logged_at.is_none() { whole.image() } else { Bytes::new() };
+        let position = self.append(Record::LateSet { set, logged_at }, image, turn);
+        self.counters.filled_bytes += u64::from(bytes) + SET_OVERHEAD_BYTES;
+
+        let (first, first_segment) =
+            earlier.map_or((claim, position.segment()), |it| (it.first, it.first_segment));
+        let next = (SetKey { slot, index: claim.end() }, claim.root);
+        self.arriving = (!claim.ends_block).then_some(Arriving { first, first_segment, next });
+        if claim.ends_block {
+            let (parent_slot, parent_id) = (first.parent_slot()?, first.chained_root);
+            self.end_late(slot, Some(first_segment), turn);
+            let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
+            self.emit(late, Bytes::new(), turn);
+        }
+        Some(())
+    }
+
+    fn end_late(&mut self, slot: u64, first_segment: Option<u64>, turn: &mut Turn<'_>) {
+        // A slot of a gap has no record yet. Readers of the log find slots among the closed ones.
+        if !self.closed.contains(slot) {
+            self.append(Record::Closed { slot }, Bytes::new(), turn);
+        }
+        self.append(Record::LateEnd { slot, first_segment }, Bytes::new(), turn);
+    }
+
+    /// A late block that a trim overtakes does not fit in the log, so it is left to History.
+    pub(super) fn release_late(&mut self, segment: u64) {
+        if let Some(arriving) = self.arriving.take_if(|it| it.first_segment <= segment) {
+            let slot = arriving.first.key.slot;
+            self.late.wanted.remove_run(slot..slot + 1);
+        }
+    }
+
+    /// Notes where the log begins, given its oldest segment and the snapshot that this opens with.
+    /// Slots from there on are known exactly, and older ones only well enough never to be given twice.
+    pub fn note_oldest(&mut self, segment: u64, before: &SequencerSnapshot) {
+        let tracked = [before.open.first(), before.ended.first()].into_iter().flatten().min();
+        // A clock that was ahead can leave only future slots tracked.
+        let trimmed_below = tracked.unwrap_or(0).min(self.held_below);
+        let crowded = [&self.closed, &self.missed.gaps, &self.late.wanted]
+            .map(|slots| slots.start_of_newest_runs(MOST_HOLES));
+        self.begins_at = crowded.into_iter().fold(trimmed_below.max(self.begins_at), u64::max);
+        self.late.forget_before(self.begins_at, segment);
+        let closed = self.closed.fill_holes_below(self.begins_at);
+        if self.missed.gaps.fill_holes_below(self.begins_at) || closed {
+            self.commands.push(self.restore_closed());
+        }
+    }
+}

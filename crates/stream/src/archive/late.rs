@@ -1,0 +1,172 @@
+//! Late blocks, whose records lie apart from the rest of their slot's: holding a new one against
+//! what the log has, and reading a logged one back.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use keelway_fragment::{Fragment, FragmentBuf, WholeSet};
+use keelway_ledger::LedgerError;
+use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
+use keelway_reassembly::{Claim, Event, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
+
+use super::{read_fragments, unless_overtaken};
+use crate::walk::{first_segment_of, walk};
+
+/// Holds a late block's sets, in index order, against what the log has of their slot.
+pub struct LateCheck {
+    reader: LogReader,
+    /// The records that are yet to be compared, highest set index first.
+    logged: Vec<LoggedClaim>,
+    /// A copy of each set keeps the block whole for longest, but could take this slot past its limit.
+    avoids_copies: bool,
+}
+
+struct LoggedClaim {
+    index: u32,
+    root: Tag,
+    position: Position,
+    is_whole: bool,
+}
+
+impl LateCheck {
+    pub(super) fn new(reader: &LogReader, slot: u64) -> Result<Self, LedgerError> {
+        unless_overtaken(|| {
+            let (mut logged, mut slot_bytes) = (Vec::new(), 0);
+            let mut note = |position, record: &Record| {
+                let (Claim { key, root, .. }, bytes) = match *record {
+                    Record::Set(set) => (set.claim, Some(set.bytes)),
+                    Record::Remnant { claim, .. } => (claim, None),
+                    _ => return,
+                };
+                // Each may have had a commit of its own, and a remnant has up to two fragments.
+                slot_bytes += u64::from(bytes.unwrap_or(0)) + BLOCK_BYTES as u64;
+                let (root, is_whole) = (Tag::of(&root), bytes.is_some());
+                logged.push(LoggedClaim { index: key.index, root, position, is_whole });
+            };
+            if let Some(first) = first_segment_of(reader, slot)? {
+                walk(reader, &mut Position::start_of(first.segment), |position, record| {
+                    if record.slot() == Some(slot) {
+                        note(position, record);
+                    }
+                    Ok(stop_if(*record == Record::Closed { slot }))
+                })?;
+            }
+            logged.sort_unstable_by_key(|it| std::cmp::Reverse(it.index));
+            let avoids_copies = slot_bytes > MAX_LOG_BYTES_PER_SLOT / 2;
+            Ok(Self { reader: reader.clone(), logged, avoids_copies })
+        })
+    }
+
+    /// What the ledger must log for the block's next set. It may wait for the disk.
+    ///
+    /// The block's sets tile the slot, so a logged set that is none of them breaks a rule.
+    pub fn next(&mut self, set: WholeSet) -> Result<LatePart, LedgerError> {
+        let (own, mut logged_at) = ((set.key().index, Tag::of(set.root())), None);
+        while let Some(other) = self.logged.pop_if(|it| it.index < set.end() || set.ends_block()) {
+            if (other.index, other.root) == own {
+                let is_kept = self.reader.segments().contains(&other.position.segment());
+                let is_reused = self.avoids_copies && other.is_whole && is_kept;
+                logged_at = logged_at.or(is_reused.then_some(other.position));
+            } else if let Some(conflict) = LatePart::conflict(&set, self.witnesses(&other)?) {
+                return Ok(conflict);
+            }
+        }
+        Ok(LatePart::Set { set, logged_at })
+    }
+
+    /// None if a trim has taken them meanwhile.
+    fn witnesses(&self, claim: &LoggedClaim) -> Result<Vec<FragmentBuf>, LedgerError> {
+        let (reader, position) = (&self.reader, claim.position);
+        let read = || {
+            let fragments = match claim.is_whole {
+                true => WholeSet::from_image(reader.blob(position)?)
+                    .ok()
+                    .map(|set| Claim::witnesses_of(&set)),
+                false => (read_fragments(reader, position)?.iter())
+                    .map(|it| Some(Fragment::parse(it, reader.chain_version()).ok()?.to_buf()))
+                    .collect(),
+            };
+            fragments.ok_or(LedgerError::Undecodable(position))
+        };
+        match read() {
+            Err(LedgerError::Log(LogError::Trimmed { .. })) => Ok(Vec::new()),
+            outcome => outcome,
+        }
+    }
+}
+
+/// Gathers late records into a `T` for each block. Tries that a crash cut short come to nothing.
+pub struct LateRecords<T> {
+    /// The slot of the latest try, and whether its next record is its last.
+    latest: Option<(u64, T, bool)>,
+}
+
+impl<T> Default for LateRecords<T> {
+    fn default() -> Self {
+        Self { latest: None }
+    }
+}
+
+/// What is made of the records of one slot.
+pub trait SlotRecords {
+    /// Starts at a slot's first late record. Earlier ones of its block were missed if `is_partial`.
+    fn for_late(slot: u64, first: Position, is_partial: bool) -> Self;
+    /// Takes in the next record.
+    fn note_late(&mut self, position: Position, record: &Record);
+}
+
+impl<T: SlotRecords> LateRecords<T> {
+    /// Takes in any record. `Break` says that it was a late one, with the result if it was the last.
+    pub fn note(&mut self, position: Position, record: &Record) -> ControlFlow<Option<(u64, T)>> {
+        let (slot, starts, is_end) = match (*record, &self.latest) {
+            (Record::LateSet { set, .. }, _) => {
+                (set.claim.key.slot, set.claim.key.index == 0, false)
+            }
+            (Record::LateEnd { slot, first_segment }, _) => (slot, first_segment.is_none(), true),
+            (
+                Record::Event { event: Event::Late { .. } | Event::Conflict { .. }, .. },
+                Some((.., true)),
+            ) => {
+                return ControlFlow::Break(self.latest.take().map(|(slot, mut made, _)| {
+                    made.note_late(position, record);
+                    (slot, made)
+                }));
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        let earlier = self.latest.take().filter(|(of, ..)| *of == slot && !starts);
+        let mut made = earlier.map_or_else(|| T::for_late(slot, position, !starts), |it| it.1);
+        made.note_late(position, record);
+        self.latest = Some((slot, made, is_end));
+        ControlFlow::Break(None)
+    }
+}
+
+/// Reads the late records of these slots, given the segment in which each one's start.
+pub fn read_late<T: SlotRecords>(
+    reader: &LogReader,
+    mut segments: BTreeMap<u64, u64>,
+    mut found: impl FnMut(u64, T),
+) -> Result<(), LedgerError> {
+    while let Some(&first) = segments.values().min() {
+        let mut records = LateRecords::default();
+        if first >= reader.segments().start {
+            walk(reader, &mut Position::start_of(first), |position, record| {
+                if record.slot().is_some_and(|slot| segments.get(&slot) == Some(&first))
+                    && let ControlFlow::Break(Some((slot, made))) = records.note(position, record)
+                {
+                    segments.remove(&slot);
+                    found(slot, made);
+                    return Ok(stop_if(segments.values().all(|&segment| segment != first)));
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+        }
+        segments.retain(|_, segment| *segment != first);
+    }
+    Ok(())
+}
+
+fn stop_if(is_last: bool) -> ControlFlow<()> {
+    if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}

@@ -164,7 +164,7 @@ impl Greeter {
     fn take_claim(self: &Arc<Self>, peer: PublicKey, address: SocketAddr, call: &Greeting) {
         let is_probe = call.postscript.as_ref().is_some_and(|it| it.is_probe);
         let is_news = self.directory.update(|state| {
-            if call.role == Role::Spare && !is_probe {
+            if call.role == Role::Spare && call.member == state.member.0 && !is_probe {
                 state.renew_lease(peer, address);
             }
             matches!(call.role, Role::Member { .. }) && state.is_news(peer, address)
@@ -254,13 +254,12 @@ impl Greeter {
             },
         });
         let last_slot = if ends.takes_postscript { slot } else { u64::MAX };
+        // Version 0.3.0 ignores a key for 5 s after a claim that failed, even for a takeover.
+        let may_claim =
+            state.role == Role::Joining && (ends.takes_postscript || state.has_found_vacancy);
         Greeting {
             instance: self.directory.instance,
-            role: if state.role == Role::Joining {
-                Role::Member { takeover: 0 }
-            } else {
-                state.role
-            },
+            role: if may_claim { Role::Member { takeover: 0 } } else { state.role },
             member: state.member.0,
             port: self.directory.address.port(),
             slot,

@@ -28,7 +28,7 @@ const VOTERS: usize = 8;
 /// A spare that has lost its member asks this many peers where it is.
 const GUIDES: usize = 3;
 /// A peer takes up to 0.6 s to check this node's claim, so it is asked again a few times.
-const ASKS: usize = 6;
+const ASKS: usize = 8;
 const ASK_GAP: Duration = Duration::from_millis(150);
 const ANNOUNCEMENTS_AT_ONCE: usize = 128;
 /// Doubles each time, or a lying peer could have this node call everyone again and again.
@@ -189,6 +189,7 @@ impl Greeter {
                     Vote::Rival
                 });
             }
+            self.directory.update(|state| state.has_found_vacancy = true);
             sleep(ASK_GAP).await;
         }
         Some(Vote::Elsewhere { is_later_takeover })

@@ -70,6 +70,9 @@ impl Connection {
         let (socket, state) = stream.get_ref();
         let name = state.alpn_protocol();
         let name = name.ok_or_else(|| io::Error::other("it names no protocol version"))?;
+        if name.starts_with(b"keelway/1/") {
+            return Err(io::Error::other("it speaks peer protocol 1, as Keelway 0.2.0 does"));
+        }
         let is_greeting = name.ends_with(GREETING_SUFFIX.as_bytes());
         let protocol = if is_greeting { Protocol::Greeting } else { Protocol::Repair };
         let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
@@ -102,13 +105,20 @@ pub struct Endpoint {
 impl Endpoint {
     /// An endpoint that proves `signer`'s key, and talks only to nodes of the same chain.
     pub fn new(signer: Arc<dyn Signer>, chain_version: u16) -> Self {
+        Self::speaking(PROTOCOL_VERSION, signer, chain_version)
+    }
+
+    /// Like [`Self::new`], but its handshakes name this `version` of the peer protocol.
+    pub fn speaking(version: u16, signer: Arc<dyn Signer>, chain_version: u16) -> Self {
         const SUPPORTED: &str = "ring has cipher suites for TLS 1.3";
         let identity = signer.public();
         let key = CertificateDer::from([&KEY_PREFIX[..], &identity.0].concat());
         let key = Arc::new(CertifiedKey::new(vec![key], Arc::new(IdentitySigner(signer.clone()))));
-        let protocols = ["", POSTSCRIPT_SUFFIX, GREETING_SUFFIX].map(|suffix| {
-            format!("keelway/{PROTOCOL_VERSION}/chain/{chain_version}{suffix}").into_bytes()
-        });
+        let name = |version, suffix| {
+            format!("keelway/{version}/chain/{chain_version}{suffix}").into_bytes()
+        };
+        let [repair, greeting, postscript] =
+            ["", GREETING_SUFFIX, POSTSCRIPT_SUFFIX].map(|it| name(version, it));
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -124,7 +134,9 @@ impl Endpoint {
                 key.clone(),
             )));
         client.resumption = Resumption::disabled();
-        let connectors = [&protocols[..1], &protocols[1..]].map(|offered| {
+        // Protocol 1 is offered only to tell such a peer from one of another chain.
+        let offers = [[repair.clone(), name(1, "")], [postscript.clone(), greeting.clone()]];
+        let connectors = offers.map(|offered| {
             client.alpn_protocols = offered.into();
             Arc::new(client.clone()).into()
         });
@@ -134,7 +146,7 @@ impl Endpoint {
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = protocols.into();
+        server.alpn_protocols = vec![repair, postscript, greeting];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -218,7 +230,7 @@ type Stream = TlsStream<TcpStream>;
 fn in_plain_words(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-            io::Error::other("it has another chain version or peer protocol version")
+            io::Error::other("it has another chain version, or is of a later release")
         }
         _ => error,
     }

@@ -33,6 +33,10 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         // No block completes and packets are turned away, whatever the network does.
         return vec![schedule, stall];
     }
+    if status.not_ready_reason.contains("peer protocol") {
+        let fix = "upgrade the peers too, without waiting for this node to be ready";
+        return vec![schedule, Finding::fail("other_protocol", &status.not_ready_reason, fix)];
+    }
     let troubles = [
         not_ready(status),
         slow_consumer(status),
@@ -47,7 +51,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
     let fix = if status.member.as_ref().is_some_and(|member| member.role == "spare") {
-        "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity`"
+        "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
     } else {
         "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
     };

@@ -156,6 +156,16 @@ fn a_synchronised_clock_is_not_blamed_for_slots_that_drift() {
 }
 
 #[test]
+fn a_peers_older_protocol_is_named_in_place_of_the_network() {
+    let change = |status: &mut NodeStatus| {
+        status.ready = false;
+        status.not_ready_reason = "last try: it speaks peer protocol 1".into();
+        status.peers.get_or_insert_default().connected = 0;
+    };
+    assert_eq!(names(&[], change), ["other_protocol"]);
+}
+
+#[test]
 fn late_sets_and_other_stakes_are_named() {
     let change = |status: &mut NodeStatus| {
         block_of(TIP)(status);

@@ -1,5 +1,7 @@
 # Moves, spares and takeovers
 
+Superseded in part by [Who is the member](who-is-the-member.md): how a role is settled, and when an address counts.
+
 ## The problem
 
 A node at a new address lived on repair until 2,499 other operators edited a file: the shared scenario measured

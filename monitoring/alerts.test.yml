@@ -94,3 +94,18 @@ tests:
           - {labels: '{alertname="KeelwayReloadRefused", instance="ReloadRefused"}', value: 1}
           - {labels: '{alertname="KeelwayDutyUndone", instance="DutyUndone"}', value: 1}
           - {labels: '{alertname="KeelwayRestarting", instance="Restarting"}', value: 1}
+
+  - name: an identity with two members or none raises an alert, and a failover does not
+    interval: 15s
+    input_series:
+      - {series: 'keelway_member{instance="a", identity="failover"}', values: 1x19 1 0x5}
+      - {series: 'keelway_member{instance="b", identity="failover"}', values: 0x19 1 1x5}
+      - {series: 'keelway_member{instance="c", identity="two"}', values: 1x25}
+      - {series: 'keelway_member{instance="d", identity="two"}', values: 1x25}
+      - {series: 'keelway_member{instance="e", identity="none"}', values: 0x25}
+    promql_expr_test:
+      - expr: count by (alertname, identity) (max_over_time(ALERTS{alertstate="firing"}[6m]))
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="KeelwayTwoMembers", identity="two"}', value: 1}
+          - {labels: '{alertname="KeelwayNoMember", identity="none"}', value: 1}

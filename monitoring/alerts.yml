@@ -37,6 +37,21 @@ groups:
         annotations:
           summary: The leader schedule ends within two hours. Add the next epoch's and reload.
 
+      # These two need one Prometheus to scrape a member and all its spares.
+      - alert: KeelwayTwoMembers
+        expr: sum by (identity) (keelway_member) > 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Two nodes say that they are this member. Make sure that only one validator leads, and stop the other node.
+
+      - alert: KeelwayNoMember
+        expr: sum by (identity) (keelway_member) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node is this member, and no spare takes over by itself. Start the primary, or run `keelway set-identity`.
+
       - alert: KeelwayLagging
         expr: abs(keelway_lag_slots) > 10 and increase(keelway_blocks_total[1m]) > 0
         for: 5m

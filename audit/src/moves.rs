@@ -98,7 +98,8 @@ impl Audit {
 
     async fn give_primarys_key(&self, node: usize) -> Result<()> {
         let seed = self.setup.chain.key("node", PRIMARY as u64).to_bytes().into();
-        self.nodes[node].link.client().set_identity(SetIdentityRequest { seed }).await?;
+        let request = SetIdentityRequest { seed, force: false };
+        self.nodes[node].link.client().set_identity(request).await?;
         Ok(())
     }
 

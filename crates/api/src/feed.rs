@@ -19,6 +19,8 @@ pub struct Feed {
     expired_below_slot: watch::Sender<u64>,
     /// Kept apart, so that those who only wait for this are not woken by each commit.
     serving: watch::Sender<Result<(), Refusal>>,
+    /// New subscriptions wait until it has no receiver.
+    delays: watch::Sender<()>,
     consumers: Arc<Consumers>,
 }
 
@@ -31,6 +33,7 @@ impl Feed {
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
             ))),
+            delays: watch::Sender::default(),
             consumers: Arc::default(),
         }
     }
@@ -44,6 +47,11 @@ impl Feed {
     /// the slots that a consumer began on another log and that this one never saw.
     pub fn expire_below(&self, slot: u64) {
         self.expired_below_slot.send_if_modified(|below| std::mem::replace(below, slot) != slot);
+    }
+
+    /// Makes new subscriptions wait until the result is dropped, for a record that they must see.
+    pub fn delay_subscriptions(&self) -> impl Send + use<> {
+        self.delays.subscribe()
     }
 
     /// Starts serving consumers, or refuses them as catching up, with the reason.
@@ -95,6 +103,7 @@ impl Feed {
         let start = Start::from(request);
         self.check_serving()?;
         let consumer = self.consumers.admit(caller)?;
+        self.delays.closed().await;
         let log = self.log.clone();
         let opening = keelway_pool::run(Queue::Host, move || {
             Subscription::open_with(log, &start, if_too_old)

@@ -86,7 +86,20 @@ impl NodeHandle {
 
     /// Holds the window's tail at the host's last rooted slot. `None` lets go of it.
     pub fn set_root(&self, slot: Option<u64>) -> proto::Window {
-        self.core.set_by_host(|tip| tip.set_root(slot));
+        let mut before = None;
+        self.core.set_by_host(|tip| {
+            before = tip.host().root;
+            tip.set_root(slot);
+        });
+        // Until the lower floor is durable, the log says that it will never give those slots.
+        if slot.is_some_and(|root| root < before.unwrap_or(u64::MAX)) {
+            let (core, delay) = (self.core.clone(), self.core.feed.delay_subscriptions());
+            self.core.on_ledger(move |_, _| {
+                core.feed.expire_below(core.window().lost_below);
+                // A job that is queued from another runs after the next commit.
+                core.on_ledger(move |_, _| drop(delay));
+            });
+        }
         status::window(&self.core)
     }
 

@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use keelway_node::{Keypair, Node, Refusal, Schedule, Settings};
+use keelway_node::proto::Kind;
+use keelway_node::{Keypair, Node, Refusal, Schedule, Settings, Start};
 
 use crate::rig::{Block, Rig, TIP, counted, events_until, is_block};
 
@@ -128,5 +129,19 @@ async fn the_metrics_port_answers_and_its_names_are_documented() {
         "keelway_schedule_slots_left 11",
     ] {
         assert!(page.lines().any(|found| found == line), "no {line} in {page}");
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_right_after_a_lower_root_gets_no_gap_over_the_slots_that_it_holds() {
+    let rig = Rig::new(1);
+    let node = rig.start();
+    rig.send(&node, &rig.block(TIP, 1).fragments());
+    node.flush().await.unwrap();
+    for root in (1..=10).map(|step| TIP - 200 - step * 10) {
+        node.set_root(Some(root));
+        let mut events = node.subscribe(Start::Slot(root + 1)).await.unwrap();
+        let first = events.next_batch().await.unwrap().events;
+        assert!(!first.iter().any(|it| matches!(it.kind, Some(Kind::Gap(_)))), "{first:?}");
     }
 }

@@ -1,5 +1,7 @@
 //! Look-ups by slot, summaries and audits, over a log that the real pipeline wrote.
 
+#[path = "archive/late.rs"]
+mod late;
 #[path = "subscription/rig.rs"]
 mod rig;
 

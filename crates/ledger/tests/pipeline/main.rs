@@ -11,4 +11,5 @@ mod rig;
 mod room;
 mod saved_up;
 mod shares;
+mod timers;
 mod window;

@@ -17,12 +17,12 @@ use crate::rig::*;
 const ID: [u8; 32] = [1; 32];
 const WINDOW: Duration = Duration::from_secs(60);
 
-fn rig_at(tip: u64) -> Rig {
+pub fn rig_at(tip: u64) -> Rig {
     Rig::with(Setup { window: Window::around(tip), ..Setup::default() })
 }
 
 /// A block of one set. Its parent's id is right if `rig` has delivered that block.
-fn child(rig: &Rig, slot: u64, parent: u64) -> Set {
+pub fn child(rig: &Rig, slot: u64, parent: u64) -> Set {
     let id = rig.events().into_iter().find_map(|event| match event {
         Event::Block { slot, id, .. } if slot == parent => Some(id),
         _ => None,
@@ -31,28 +31,28 @@ fn child(rig: &Rig, slot: u64, parent: u64) -> Set {
     first.edited(|plan| plan.parent_offset = (slot - parent) as u16)
 }
 
-fn send_child(rig: &mut Rig, slot: u64, parent: u64) {
+pub fn send_child(rig: &mut Rig, slot: u64, parent: u64) {
     rig.send(&child(rig, slot, parent).fragments);
 }
 
 /// Each slot in its own time, on the one before.
-fn lead(rig: &mut Rig, slots: Range<u64>) {
+pub fn lead(rig: &mut Rig, slots: Range<u64>) {
     for slot in slots {
         rig.move_window(Window { patience: rig.setup.window.patience, ..Window::around(slot) });
         send_child(rig, slot, slot - 1);
     }
 }
 
-fn gaps(rig: &Rig) -> Vec<(u64, u64)> {
+pub fn gaps(rig: &Rig) -> Vec<(u64, u64)> {
     let gap = |event| if let Event::Gap { start, end } = event { Some((start, end)) } else { None };
     rig.events().into_iter().filter_map(gap).collect()
 }
 
-fn tracker(source: TipSource) -> WindowTracker {
+pub fn tracker(source: TipSource) -> WindowTracker {
     WindowTracker::new(WindowSettings::default(), source, Now::default())
 }
 
-fn after(slots: u32, clock: u32) -> Now {
+pub fn after(slots: u32, clock: u32) -> Now {
     Now { monotonic: SLOT_DURATION * slots, unix: SLOT_DURATION * clock }
 }
 

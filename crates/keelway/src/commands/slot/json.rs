@@ -35,6 +35,7 @@ fn fields_of(summary: &SlotSummary) -> Value {
     let drops = summary.drops.iter().map(|drop| json!({"set": drop.set, "reason": drop.reason.to_string(), "held": drop.held, "k": drop.k}));
     json!({
         "verdict": verdict,
+        "late": summary.is_late(),
         "id": id,
         "reason": reason,
         "parent_slot": summary.parent_slot,

@@ -37,13 +37,16 @@ fn verdict(finding: &Finding) -> String {
             "was seen here, but its records and its summary are no longer kept.".into()
         }
         Finding::Remembered(Remembered::Gap(slots)) => format!(
-            "was never seen: slots {} to {} left the window while the node was down or cut off.",
+            "was never seen: slots {} to {} ended in a gap, and no block of it has come since.",
             slots.start,
             slots.end - 1
         ),
         Finding::Remembered(Remembered::Summary(summary)) => match summary.ending {
             None => "is still open. Sets that a running node is still collecting count as missing."
                 .into(),
+            Some(_) if summary.is_late() => {
+                "came late: it had already ended when its block was logged.".into()
+            }
             Some((Ending::Complete { .. }, _)) => "completed.".into(),
             Some((Ending::Abandoned(AbandonReason::Conflict), _)) => {
                 "was abandoned: its leader signed fragments that conflict.".into()

@@ -1,0 +1,115 @@
+//! The one timer that ends a slot, what holds it, and what the log then lacks.
+
+use std::ops::Range;
+
+use keelway_fragment::Shape;
+use keelway_reassembly::{SlotSet, TipSource, Window, WindowTracker, holes_under};
+
+use crate::missed::{after, child, gaps, lead, rig_at, send_child, tracker};
+use crate::rig::*;
+
+/// Slot 1,001 is open, slots 1,002 to 1,004 are unseen, and slot 1,005 descends from the last.
+struct Outage {
+    rig: Rig,
+    tracker: WindowTracker,
+}
+
+impl Outage {
+    fn new(has_peers: bool) -> Self {
+        let mut rig = rig_at(1_000);
+        lead(&mut rig, 1_000..1_001);
+        rig.send(&child(&rig, 1_001, 1_000).data()[..1]);
+        send_child(&mut rig, 1_005, 1_004);
+        Self { rig, tracker: tracker(TipSource::Host { tip: 0 }).with_peers(has_peers) }
+    }
+
+    /// Ticks at these times, in slots, and returns whether the open slot and the missed ones have ended.
+    fn run(&mut self, times: Range<u32>, reaches_peers: bool) -> (bool, Vec<(u64, u64)>) {
+        for time in times {
+            self.tracker.set_source(TipSource::Host { tip: 1_005 + u64::from(time) });
+            if reaches_peers {
+                self.tracker.note_contact(after(time, 0).monotonic);
+            }
+            self.rig.move_window(self.tracker.window(after(time, 0)));
+        }
+        (self.rig.story(1_001) == "dA", gaps(&self.rig))
+    }
+}
+
+#[test]
+fn an_owed_slot_ends_a_windows_length_after_its_descendant_and_no_sooner() {
+    for has_peers in [false, true] {
+        let mut outage = Outage::new(has_peers);
+        assert_eq!(outage.run(0..150, has_peers), (false, vec![]));
+        assert_eq!(outage.run(150..151, has_peers), (true, vec![(1_002, 1_005)]));
+    }
+}
+
+#[test]
+fn the_timers_of_a_member_stop_while_it_is_cut_off_or_paused() {
+    let mut outage = Outage::new(true);
+    outage.run(0..1, true);
+    assert_eq!(outage.run(1..1_000, false), (false, vec![]));
+    outage.run(1_000..1_050, true);
+    assert_eq!(outage.run(1_050..2_000, false), (false, vec![]));
+    outage.run(2_000..2_050, true);
+    assert_eq!(outage.run(9_000..9_030, true), (false, vec![]));
+    assert_eq!(outage.run(9_030..9_045, true), (true, vec![(1_002, 1_005)]));
+}
+
+#[test]
+fn a_slot_that_a_partner_is_delivering_does_not_end_until_it_stops() {
+    let cases = [
+        (1_001, (false, vec![(1_002, 1_005)])),
+        (1_003, (true, vec![(1_002, 1_003), (1_004, 1_005)])),
+        (1_004, (true, vec![])),
+    ];
+    for (held, expected) in cases {
+        let mut outage = Outage::new(true);
+        outage.rig.pipeline.books.hold_open([held].into_iter().collect());
+        assert_eq!(outage.run(0..400, true), expected);
+        outage.rig.pipeline.books.hold_open(SlotSet::default());
+        let (has_expired, gaps) = outage.run(400..401, true);
+        assert!(has_expired && gaps.iter().map(|(start, end)| end - start).sum::<u64>() == 3);
+    }
+}
+
+#[test]
+fn slots_that_have_ended_without_a_block_are_still_lacking() {
+    let mut outage = Outage::new(false);
+    let lacking = |rig: &Rig| rig.pipeline.books.sequencer().lacking(Window::around(1_200));
+    let expected = [1_001..1_005, 1_006..1_217];
+    assert!(lacking(&outage.rig).ranges(0).eq(expected.clone()));
+    assert!(lacking(&outage.rig).takes_packets(1_003) && !lacking(&outage.rig).has_ended(1_003));
+    outage.run(0..200, false);
+    outage.rig.crash_and_start();
+    let lacking = lacking(&outage.rig);
+    assert!(lacking.ranges(0).eq(expected));
+    assert!((1_001..1_005).all(|slot| lacking.has_ended(slot) && !lacking.takes_packets(slot)));
+}
+
+#[test]
+fn no_hole_is_forgotten_while_the_log_reaches_back_to_it() {
+    let mut rig = rig_at(1_000);
+    for slot in (1_000..12_000).step_by(2) {
+        rig.setup.window = Window { gap_below: 0, ..Window::around(slot) };
+        rig.pipeline.worker.window = rig.setup.window;
+        rig.pipeline.books.tick(rig.setup.window, rig.now);
+        rig.send(&everything(&block(slot, &[Shape { k: 1, m: 1 }])));
+    }
+    rig.crash_and_start();
+    let lacking = rig.pipeline.books.sequencer().lacking(rig.setup.window);
+    assert!((1_001..12_000).step_by(2).all(|slot| lacking.takes_packets(slot)));
+}
+
+/// Closing a slot asks whether there is any hole under it.
+#[test]
+fn the_first_hole_under_a_slot_is_found_without_walking_the_history() {
+    let steps = std::cell::Cell::new(0);
+    let known_below = |slot: u64| {
+        steps.set(steps.get() + 1);
+        (0..slot).rev().find(|slot| slot % 32 >= 4)
+    };
+    assert_eq!(holes_under(32_031, 0, known_below).next(), Some(32_000..32_004));
+    assert!(steps.get() <= 32);
+}

@@ -5,6 +5,8 @@
 
 mod print;
 mod refusal;
+#[doc(hidden)]
+pub mod runs;
 mod socket;
 
 #[allow(missing_docs, clippy::all)]

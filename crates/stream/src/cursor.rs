@@ -4,9 +4,10 @@
 //! mark and sequence number say where to read on. The positions in slots say what to pass on, and are
 //! what is left to go by when the log turns out to be another one.
 //!
-//! Its size is about 50 bytes, plus 2 for each run of ended slots or missing parent, 7 for each slot with a conflict and
+//! Its size is about 50 bytes, plus 2 for each run of slots that it remembers, 7 for each slot with a conflict and
 //! 30 for each open slot. The first two are capped here. The node's window caps the third.
 
+mod blockless;
 mod owed;
 
 use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
@@ -14,11 +15,12 @@ use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keelway_ledger::Checkpoint;
 use keelway_proto::Refusal;
+use keelway_proto::runs::{self, Runs};
 use serde::{Deserialize, Serialize};
 
+use self::blockless::Blockless;
 use self::owed::Owed;
 pub(crate) use self::owed::{Loss, finished_runs};
-use crate::runs::{self, Runs};
 
 /// Names the format, and keeps a cursor from looking like a command-line flag.
 const PREFIX: &str = "k1.";
@@ -53,6 +55,12 @@ pub struct Cursor {
     /// Written after the rest, where the cursors of version 0.2.0 end.
     #[serde(skip)]
     owed: Owed,
+    /// Written last, where those of version 0.3.0 end. That version reads past it.
+    #[serde(skip)]
+    blockless: Blockless,
+    /// The text was an older version's.
+    #[serde(skip)]
+    is_of_older_version: bool,
 }
 
 /// A stretch of the log that is read only for the sake of slots, because it is not news to the consumer.
@@ -188,7 +196,10 @@ impl Cursor {
             self.owed.missing_parents.remove(run.clone());
             self.ended.insert(run);
         }
-        runs::fill_lowest_holes(&mut self.ended, &self.owed.missing_parents);
+        for runs in [&mut self.ended, &mut self.closed] {
+            let filled_below = runs::fill_lowest_holes(runs, &self.owed.missing_parents);
+            self.blockless.forgotten_below = self.blockless.forgotten_below.max(filled_below);
+        }
     }
 
     pub(crate) fn end_slot(&mut self, slot: u64) {
@@ -226,8 +237,9 @@ impl Cursor {
     /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.
     pub(crate) fn leave_log(&mut self) {
         self.closed.extend(std::mem::take(&mut self.ended));
-        self.orphan_missing_parents();
-        runs::fill_lowest_holes(&mut self.closed, &self.owed.missing_parents);
+        self.note_ended([]);
+        self.blockless.has_left_a_log = true;
+        self.owed.orphaned_parents = self.owed.missing_parents.clone();
         for position in self.open.values_mut() {
             position.orphaned = true;
         }
@@ -236,9 +248,17 @@ impl Cursor {
         }
     }
 
+    /// The fill of version 0.3.0 left no trace in its cursors, so any of their gaps may have been filled.
+    pub(crate) fn doubt_old_gaps(&mut self) {
+        if self.is_of_older_version {
+            self.closed.extend(self.ended.iter().cloned());
+        }
+    }
+
     pub(crate) fn encode(&self) -> String {
-        let mut bytes = postcard::to_extend(&(self, &self.owed), Vec::with_capacity(512))
-            .expect("every length is known");
+        let parts = (self, &self.owed, &self.blockless);
+        let mut bytes =
+            postcard::to_extend(&parts, Vec::with_capacity(512)).expect("every length is known");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         let mut text = String::with_capacity(PREFIX.len() + bytes.len().div_ceil(3) * 4);
         text.push_str(PREFIX);
@@ -250,10 +270,25 @@ impl Cursor {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, checksum) = bytes.split_last_chunk()?;
         (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(())?;
-        let (mut cursor, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
-        match rest {
-            [] => cursor.infer_owed(),
-            _ => cursor.owed = postcard::from_bytes(rest).ok()?,
+        let (mut cursor, mut rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+        let over = || cursor.closed.iter().chain(cursor.ended.iter());
+        let newest = over().map(|run| *run.end()).max();
+        let lowest = over().map(|run| *run.start()).chain(cursor.open.keys().copied()).min();
+        if rest.is_empty() {
+            // Version 0.2.0 kept no links, so any of its holes may hold a missing parent.
+            cursor.owed.from_slot = Some(cursor.from_slot).filter(|&slot| slot > 0).or(lowest);
+            let holes = cursor.holes_in(cursor.owed.from_slot.unwrap_or(1)..=newest.unwrap_or(0));
+            cursor.owed.missing_parents.extend(holes.last().cloned());
+        } else {
+            (cursor.owed, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        cursor.is_of_older_version = rest.is_empty();
+        if cursor.is_of_older_version {
+            cursor.blockless.has_left_a_log = true;
+            cursor.blockless.forgotten_below = newest.map_or(0, |slot| slot.saturating_add(1));
+            cursor.start_after(cursor.owed.from_slot.and_then(|slot| slot.checked_sub(1)));
+        } else {
+            cursor.blockless = postcard::from_bytes(rest).ok()?;
         }
         Some(cursor)
     }
@@ -286,12 +321,13 @@ mod tests {
 
     use super::*;
 
-    /// A cursor after `slots` slots, every other one skipped and all the rest with conflicts.
+    /// A cursor after `slots` slots, every other one skipped, all the rest with conflicts, and half of those without a block.
     fn worn_cursor(slots: u64) -> Cursor {
         let mut cursor =
             Cursor { chain_version: 7, mark: u64::MAX, next_seq: 1 << 40, ..Cursor::default() };
         for slot in (400_000_000..400_000_000 + slots).step_by(2) {
-            cursor.note_ended([slot..=slot]);
+            cursor.close_slots(slot..=slot);
+            cursor.note_told(slot..=slot, slot % 4 == 0);
             cursor.repeats_conflict(slot, 0, true);
             if slot % 1000 == 0 {
                 cursor.leave_log();
@@ -324,7 +360,7 @@ mod tests {
 
     #[test]
     fn size_does_not_grow_with_history() {
-        assert!(worn_cursor(100_000).to_string().len() < 1000);
+        assert!(worn_cursor(100_000).to_string().len() < 1250);
     }
 
     #[test]
@@ -343,7 +379,7 @@ mod tests {
     fn any_body_with_a_right_checksum_is_refused_or_reads_back() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
         let worn = worn_cursor(20);
-        let body = postcard::to_extend(&(&worn, &worn.owed), Vec::new()).unwrap();
+        let body = postcard::to_extend(&(&worn, &worn.owed, &worn.blockless), Vec::new()).unwrap();
         for _ in 0..20_000 {
             let mut bytes = body.clone();
             for _ in 0..rng.random_range(1..6) {
@@ -352,6 +388,7 @@ mod tests {
             bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
             if let Some(mut cursor) = Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes)) {
                 cursor.leave_log();
+                cursor.is_of_older_version = false;
                 assert_eq!(cursor.to_string().parse(), Ok(cursor));
             }
         }

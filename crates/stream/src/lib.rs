@@ -7,7 +7,6 @@ pub mod archive;
 mod cursor;
 mod fault;
 mod lookahead;
-mod runs;
 mod select;
 mod start;
 mod subscription;

@@ -1,7 +1,8 @@
 //! What one consumer gets of one logged event.
 //!
 //! On the log that its cursor came from, that is the event itself. On another, ranges that it already
-//! has are left out, and a slot that can't go on from its position is abandoned for it alone.
+//! has are left out, and a slot that can't go on from its position is abandoned for it alone. A
+//! block of a slot that has ended for it without one becomes `late`.
 //!
 //! A call that fails leaves the cursor as it was.
 
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use keelway_fragment::{Root, WholeSet};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
-use keelway_reassembly::{Event, decode_fragments};
+use keelway_reassembly::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
     cursor::{Backlog, Cursor, Fit, Loss, OpenSlot},
@@ -57,15 +58,35 @@ pub(crate) fn select(
     })
 }
 
-/// A logged gap can mean several things to a consumer that has some of its slots from another log.
-/// This tells it one of them, unless all that is left is one gap, which [`select`] gives.
-pub(crate) fn split_gap(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Event> {
-    let Event::Gap { start, end } = logged.event else { return None };
-    (start < end && is_wanted(cursor, logged)).then_some(())?;
-    match &cursor.losses_in_gap(start..=end - 1)[..] {
-        [] | [Loss::Gap(_)] => None,
-        [first, ..] => Some(tell_loss(cursor, first.clone())),
-    }
+/// The next event of its own that the consumer must get before [`select`] may give it `logged`.
+pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Event> {
+    is_wanted(cursor, logged).then_some(())?;
+    let own_gap = |cursor: &mut Cursor, slot| {
+        cursor.wants_block(slot)?;
+        cursor.unnamed_above(slot).map(Loss::Gap)
+    };
+    let loss = match logged.event {
+        // The consumer may have some of its slots from another log. `select` gives the last piece.
+        Event::Gap { start, end } if start < end => {
+            match &cursor.losses_in_gap(start..=end - 1)[..] {
+                [] | [Loss::Gap(_)] => None,
+                [first, ..] => Some(first.clone()),
+            }
+        }
+        Event::Block { slot, id, end, .. } => match cursor.open.get(&slot) {
+            Some(at) if (!at.is_untouched() || at.orphaned) && !at.is_at(end, &id) => {
+                let reason = if at.is_before(end) { LOST } else { DIVERGED };
+                return Some(abandon(cursor, slot, reason));
+            }
+            _ => own_gap(cursor, slot),
+        },
+        // A consumer that came from another log may have missed the slot's ending here.
+        Event::Late { slot, .. } => {
+            cursor.losses_in(slot..=slot).pop().or_else(|| own_gap(cursor, slot))
+        }
+        _ => None,
+    };
+    Some(tell_loss(cursor, loss?))
 }
 
 /// Ends slots for this consumer alone.
@@ -91,14 +112,30 @@ fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
 fn note_links(cursor: &mut Cursor, kind: &Kind) {
     match kind {
         Kind::Range(range) => cursor.owe_from(range.slot),
-        Kind::Block(block) if *block.parent_id != Root::default() => {
-            cursor.note_parent(block.parent_slot);
+        Kind::Late(late) if late.maybe_had => {}
+        Kind::Block(proto::Block { slot, parent_slot, parent_id, .. })
+        | Kind::Late(proto::Late { slot, parent_slot, parent_id, .. }) => {
+            cursor.note_told(*slot..=*slot, false);
+            if **parent_id != Root::default() {
+                cursor.note_parent(*parent_slot);
+            }
         }
-        Kind::Abandoned(abandoned) => cursor.note_unknown_parent(abandoned.slot),
+        Kind::Abandoned(proto::Abandoned { slot, reason, .. }) => {
+            let may_come_late =
+                [AbandonReason::Expired.into(), LOST, DIVERGED].contains(&&reason[..]);
+            note_blockless(cursor, *slot..=*slot, may_come_late);
+        }
+        Kind::Gap(gap) => note_blockless(cursor, gap.first_slot..=gap.last_slot, true),
+        // The chain may run through a version with another parent.
         Kind::Conflict(conflict) => cursor.suspect_holes_under(conflict.slot),
-        Kind::Gap(gap) => cursor.note_unknown_parent(gap.first_slot),
         _ => {}
     }
+}
+
+fn note_blockless(cursor: &mut Cursor, slots: RangeInclusive<u64>, may_come_late: bool) {
+    cursor.owe_from(*slots.start());
+    cursor.suspect_holes_under(*slots.start());
+    cursor.note_told(slots, may_come_late);
 }
 
 fn unnumbered(cursor: &mut Cursor, kind: Kind) -> proto::Event {
@@ -118,9 +155,8 @@ pub(crate) fn may_read_set(cursor: &Cursor, logged: &Logged) -> bool {
 fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
     let is_from_slot = event.slot().is_none_or(|slot| slot >= cursor.from_slot);
     let cursor_can_tell = match *event {
-        Event::Range { .. } | Event::Block { .. } | Event::Abandoned { .. } | Event::Gap { .. } => {
-            true
-        }
+        Event::Range { .. } | Event::Block { .. } | Event::Abandoned { .. } => true,
+        Event::Gap { .. } | Event::Late { .. } => true,
         Event::Conflict { slot, .. } => cursor.remembers_conflicts_of(slot),
         _ => false,
     };
@@ -139,10 +175,22 @@ fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
 fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choice, Fault> {
     let trimmed = Fault::Trimmed { seq: logged.seq };
     Ok(Choice::Give(match logged.event {
-        Event::Range { slot, .. } | Event::Block { slot, .. } | Event::Abandoned { slot, .. }
-            if cursor.is_closed(slot) =>
-        {
+        Event::Range { slot, .. } | Event::Abandoned { slot, .. } if cursor.is_closed(slot) => {
             return Ok(Choice::Skip);
+        }
+        Event::Block { slot, id, parent_slot, parent_id, bytes, .. } if !cursor.is_closed(slot) => {
+            if cursor.open.get(&slot).is_none_or(OpenSlot::is_untouched) {
+                return Err(trimmed);
+            }
+            cursor.end_slot(slot);
+            let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
+            Kind::Block(proto::Block { slot, id, parent_slot, parent_id, bytes })
+        }
+        Event::Block { slot, id, parent_slot, parent_id, .. }
+        | Event::Late { slot, id, parent_slot, parent_id } => {
+            let Some(maybe_had) = cursor.wants_block(slot) else { return Ok(Choice::Skip) };
+            let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
+            Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had })
         }
         Event::Range {
             slot,
@@ -188,21 +236,6 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                 data: whole.payload(),
             })
         }
-        Event::Block { slot, id, parent_slot, parent_id, end, bytes } => {
-            match cursor.open.get(&slot).filter(|at| !at.is_untouched() || at.orphaned) {
-                None => return Err(trimmed),
-                Some(at) if at.is_at(end, &id) => cursor.end_slot(slot),
-                Some(at) if at.is_before(end) => return Ok(Choice::Abandon { slot, reason: LOST }),
-                Some(_) => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
-            }
-            Kind::Block(proto::Block {
-                slot,
-                id: bytes_of(id),
-                parent_slot,
-                parent_id: bytes_of(parent_id),
-                bytes,
-            })
-        }
         Event::Abandoned { slot, reason } => {
             cursor.end_slot(slot);
             Kind::Abandoned(proto::Abandoned {
@@ -214,6 +247,9 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
         Event::Conflict { slot, set, kind } => {
             let proof = decode_fragments(&log.blob(logged.position)?)
                 .map_err(|_| log.damaged(logged.position))?;
+            if kind != ConflictKind::ParentRoot {
+                cursor.rule_out_late(slot);
+            }
             if cursor.repeats_conflict(slot, kind as u8, !proof.is_empty()) {
                 return Ok(Choice::Skip);
             }
@@ -230,13 +266,6 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
         Event::Overload { socket_drops, turned_away } => {
             Kind::Overload(proto::Overload { lost_at_socket: socket_drops, turned_away })
         }
-        Event::Late { slot, id, parent_slot, parent_id } => Kind::Late(proto::Late {
-            slot,
-            id: bytes_of(id),
-            parent_slot,
-            parent_id: bytes_of(parent_id),
-            maybe_had: false,
-        }),
         Event::Restart => Kind::Restart(proto::Restart {}),
         Event::Gap { start, end } => {
             let losses = (start < end).then(|| cursor.losses_in_gap(start..=end - 1));

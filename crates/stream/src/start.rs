@@ -3,7 +3,10 @@
 //! Each segment opens with a checkpoint that says which events and slots came before it. So a start
 //! costs a binary search over checkpoints and the metas of two segments, however long the log is.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{
+    collections::BTreeSet,
+    ops::{ControlFlow, RangeInclusive},
+};
 
 use keelway_ledger::{Checkpoint, Mark};
 use keelway_log::{LogReader, Position};
@@ -82,6 +85,7 @@ fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
     cursor.closed.extend(before.open.runs());
     cursor.note_ended(finished_runs(&before));
+    cursor.start_after(before.highest_begun());
     seek(log, segment, before.next_seq, cursor)
 }
 
@@ -103,8 +107,9 @@ pub(crate) fn past_trim(
 fn at_live(log: &LogReader, head: &Head) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
     cursor.note_ended(finished_runs(&head.before));
-    cursor.note_ended(head.ended.iter().map(|&slot| slot..=slot));
-    let newest = head.ended.iter().copied().chain(head.before.highest_begun()).max();
+    cursor.note_ended(head.ended.iter().cloned());
+    let newest = head.ended.iter().map(|run| *run.end()).chain(head.before.highest_begun()).max();
+    cursor.start_after(newest);
     let next = newest.map(|slot| slot.saturating_add(1));
     head.open.iter().copied().chain(next).for_each(|slot| cursor.owe_from(slot));
     if head.open.is_empty() {
@@ -153,6 +158,9 @@ fn at_cursor(
         let why = format!("the cursor is from chain version {theirs}, and this node is on {ours}");
         return Err(Fault::Refused(Refusal::OtherChain(why)));
     }
+    if if_too_old == IfTooOld::Gap {
+        cursor.doubt_old_gaps();
+    }
     let shared_until_seq = head.end_of_run(cursor.mark);
     let (_, trimmed) = oldest_checkpoint(log)?;
     if shared_until_seq.is_some_and(|end| cursor.next_seq <= end) {
@@ -187,7 +195,7 @@ struct Head {
     /// Slots that may have ranges and have not ended.
     open: BTreeSet<u64>,
     /// Slots that ended since `before`.
-    ended: Vec<u64>,
+    ended: Vec<RangeInclusive<u64>>,
     /// The log will give no slot below this.
     final_below: u64,
 }
@@ -217,8 +225,9 @@ impl Head {
                     Event::Range { slot, .. } => _ = self.open.insert(slot),
                     Event::Block { slot, .. } | Event::Abandoned { slot, .. } => {
                         self.open.remove(&slot);
-                        self.ended.push(slot);
+                        self.ended.push(slot..=slot);
                     }
+                    Event::Gap { start, end } if start < end => self.ended.push(start..=end - 1),
                     _ => {}
                 }
             }

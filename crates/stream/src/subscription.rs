@@ -9,7 +9,7 @@ use crate::{
     cursor::{Cursor, Loss},
     fault::{Fault, oldest_checkpoint},
     lookahead::Lookahead,
-    select::{Logged, select, split_gap, tell_loss},
+    select::{Logged, precede, select, tell_loss},
     start::{IfTooOld, Place, locate, past_trim},
 };
 
@@ -207,7 +207,7 @@ impl Subscription {
             }
             Record::Event { seq, unix_us, event } => {
                 let logged = Logged { position, seq, unix_us, event };
-                while let Some(event) = split_gap(&mut self.cursor, &logged) {
+                while let Some(event) = precede(&mut self.cursor, &logged) {
                     batch.push(event, self.cursor_text());
                 }
                 if let Some(event) = select(log, &mut self.cursor, &logged)? {

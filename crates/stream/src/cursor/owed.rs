@@ -2,15 +2,15 @@
 //!
 //! A log accounts for each slot from its floor on with a block, an `abandoned` or a `gap`. A consumer
 //! can be owed older ones: it started from an older slot, or its cursor is from another log. Those
-//! end in a `gap` of its own, and are closed for it, so the gap is final whatever the log does later.
+//! end in a `gap` of its own, and are closed for it. If the log gets one after all, it comes as `late`.
 
 use std::ops::RangeInclusive;
 
-use keelway_reassembly::{ANCHOR_SLOTS, SequencerSnapshot};
+use keelway_proto::runs::{self, Runs};
+use keelway_reassembly::{SequencerSnapshot, holes_under};
 use serde::{Deserialize, Serialize};
 
 use super::Cursor;
-use crate::runs::{self, Runs};
 
 /// A third of a default window's leaders could name 56. The log answers each with a block or a gap.
 const MOST_MISSING_PARENTS: usize = 128;
@@ -19,21 +19,18 @@ const LONGEST_WAIT_SLOTS: u64 = 18_000;
 
 /// The part of a cursor that version 0.2.0 did not write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Owed {
+pub(super) struct Owed {
     /// The consumer's start slot, or the lowest that it was given since.
-    from_slot: Option<u64>,
+    pub from_slot: Option<u64>,
     /// Slots that have not ended for it, and are or may be the parent of one that has.
     #[serde(with = "runs")]
-    pub(super) missing_parents: Runs,
+    pub missing_parents: Runs,
     /// Those of them that an earlier log named. This one may never see their children.
     #[serde(with = "runs")]
-    orphaned_parents: Runs,
+    pub orphaned_parents: Runs,
     /// Slots that the log will not give. It is yet to be told of those that have not ended for it.
     #[serde(with = "runs")]
     unavailable: Runs,
-    /// The cursor is from version 0.2.0, so any of its holes may hold a missing parent.
-    #[serde(skip)]
-    lacks_parent_links: bool,
 }
 
 /// What a consumer must be told of slots that it will not get.
@@ -49,25 +46,6 @@ impl Cursor {
     /// From here on the consumer is owed this slot and all higher ones.
     pub(crate) fn owe_from(&mut self, slot: u64) {
         self.owed.from_slot = Some(self.owed.from_slot.map_or(slot, |from| from.min(slot)));
-    }
-
-    /// Works out what a cursor of version 0.2.0 is owed.
-    pub(super) fn infer_owed(&mut self) {
-        let lowest = [self.closed.first(), self.ended.first()].map(|run| Some(*run?.start()));
-        let lowest = lowest.into_iter().flatten().chain(self.open.keys().copied()).min();
-        self.owed.from_slot = Some(self.from_slot).filter(|&slot| slot > 0).or(lowest);
-        self.owed.lacks_parent_links = true;
-    }
-
-    /// For a change of log, after which only the cursor knows what the consumer is waiting for.
-    pub(super) fn orphan_missing_parents(&mut self) {
-        if std::mem::take(&mut self.owed.lacks_parent_links)
-            && let (Some(first), Some(newest)) = (self.owed.from_slot, self.closed.last())
-        {
-            let holes = self.holes_in(first..=*newest.end());
-            self.owed.missing_parents.extend(holes.last().map(|hole| *hole.end()..=*hole.end()));
-        }
-        self.owed.orphaned_parents = self.owed.missing_parents.clone();
     }
 
     /// Gives up on the orphaned parents that the log no longer takes, and on the holes below them.
@@ -91,6 +69,10 @@ impl Cursor {
         if !self.has_ended(slot) {
             self.owed.missing_parents.insert(slot..=slot);
         }
+        self.forget_old_parents(slot);
+    }
+
+    fn forget_old_parents(&mut self, slot: u64) {
         let missing = &mut self.owed.missing_parents;
         while let Some(lowest) = missing.first().cloned()
             && (missing.len() > MOST_MISSING_PARENTS
@@ -100,19 +82,18 @@ impl Cursor {
         }
     }
 
-    /// Notes that slots from this one on ended without a block, so nothing shows that the holes near
-    /// below them were skipped. Blocks of another fork may lie in between, or come later.
-    pub(crate) fn note_unknown_parent(&mut self, slot: u64) {
-        self.owe_from(slot);
-        self.suspect_holes_under(slot);
-    }
-
-    /// For a slot with a conflict too: the chain may run through a version with another parent.
+    /// Notes that the parent of `slot` is unknown, so that the holes under it may not have been skipped.
     pub(crate) fn suspect_holes_under(&mut self, slot: u64) {
-        let near = self.holes_in(slot.saturating_sub(ANCHOR_SLOTS)..=slot.saturating_sub(1));
-        let highest = near.last().map(|hole| *hole.end());
-        self.owed.missing_parents.extend(near);
-        highest.inspect(|&slot| self.note_parent(slot));
+        let floor = self.owed.from_slot.unwrap_or(slot).max(self.from_slot);
+        let holes = self.holes_in(floor..=slot);
+        let known_below = |end: u64| match holes.get(&end.checked_sub(1)?) {
+            Some(hole) => hole.start().checked_sub(1),
+            None => Some(end - 1),
+        };
+        for hole in holes_under(slot, floor, known_below) {
+            self.owed.missing_parents.insert(hole.start..=hole.end - 1);
+        }
+        self.forget_old_parents(slot);
     }
 
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across
@@ -135,9 +116,12 @@ impl Cursor {
         let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(self.lacked_of(begun)).collect();
         self.owed.unavailable.extend(lost);
         // Those from before the consumer's time are no loss, but can't be given from index 0 either.
-        let open = before.open.runs().flatten();
-        let too_early = open.filter(|slot| !self.owed.unavailable.contains(slot));
-        self.closed.extend(too_early.map(|slot| slot..=slot));
+        for slot in before.open.runs().flatten() {
+            if !self.owed.unavailable.contains(&slot) && !self.has_ended(slot) {
+                self.blockless.before_start.insert(slot..=slot);
+            }
+            self.closed.extend((!self.owed.unavailable.contains(&slot)).then_some(slot..=slot));
+        }
     }
 
     /// Whether the consumer has yet to hear of a slot that ended before this point.
@@ -180,7 +164,8 @@ impl Cursor {
         self.losses_in(slots)
     }
 
-    fn losses_in(&self, slots: RangeInclusive<u64>) -> Vec<Loss> {
+    /// Those of these slots that have not ended for the consumer, lowest first.
+    pub(crate) fn losses_in(&self, slots: RangeInclusive<u64>) -> Vec<Loss> {
         let open = self.open.range(slots.clone()).map(|(&slot, _)| (slot, Loss::OpenSlot(slot)));
         let holes = self.holes_in(slots).into_iter().map(|hole| (*hole.start(), Loss::Gap(hole)));
         let mut losses: Vec<_> = open.chain(holes).collect();
@@ -189,7 +174,7 @@ impl Cursor {
     }
 
     /// The wanted ones of these slots that are neither open nor over.
-    fn holes_in(&self, slots: RangeInclusive<u64>) -> Runs {
+    pub(super) fn holes_in(&self, slots: RangeInclusive<u64>) -> Runs {
         let slots = (*slots.start()).max(self.from_slot)..=*slots.end();
         let mut holes: Runs = (!slots.is_empty()).then_some(slots).into_iter().collect();
         let over = self.closed.iter().chain(self.ended.iter()).cloned();

@@ -50,6 +50,7 @@ fn another_version_is_abandoned_once_and_never_spliced() {
             consumer.catch_up(&node);
         }
         assert_eq!(consumer.ended[&3], Err("diverged".into()), "{rival:?}");
+        assert_eq!(consumer.late, [3], "{rival:?}");
     }
 }
 
@@ -64,9 +65,10 @@ fn a_slot_that_the_new_log_never_sees_is_lost_when_it_leaves_the_window() {
     let [lost] = &drain(&mut subscription).unwrap()[..] else { panic!("not one event") };
     consumer.take(lost);
     assert_eq!((lost.seq, &consumer.ended[&3]), (0, &Err("lost".into())));
-    // Even if the window comes back.
+    // No range comes, even if the window comes back.
     node.send_blocks([3]);
-    assert_eq!(node.read(&consumer.start).unwrap(), []);
+    consumer.catch_up(&node);
+    assert_eq!(consumer.late, [3]);
 }
 
 #[test]

@@ -10,10 +10,10 @@ use keelway_stream::{Start, Subscription};
 use crate::rig::*;
 
 /// Blocks of two sets, each the child of the one before.
-struct Chain(BTreeMap<u64, TestBlock>);
+pub struct Chain(pub BTreeMap<u64, TestBlock>);
 
 impl Chain {
-    fn of(slots: impl IntoIterator<Item = u64>) -> Self {
+    pub fn of(slots: impl IntoIterator<Item = u64>) -> Self {
         let mut parent = (0, [0; 32]);
         let link = |slot| {
             let block = child_of(parent, slot, &[(1, 0); 2]);
@@ -23,30 +23,30 @@ impl Chain {
         Self(slots.into_iter().map(link).collect())
     }
 
-    fn send(&self, node: &mut TestNode, slots: RangeInclusive<u64>) {
+    pub fn send(&self, node: &mut TestNode, slots: RangeInclusive<u64>) {
         self.0.range(slots).for_each(|(_, block)| node.send(&block.sets));
     }
 
     /// A new log that has these slots, and has given up on all before them.
-    fn after_a_wipe(&self, node: &mut TestNode, slots: RangeInclusive<u64>) {
+    pub fn after_a_wipe(&self, node: &mut TestNode, slots: RangeInclusive<u64>) {
         node.restart(SimDisk::wipe);
         self.send(node, slots.clone());
         give_up_below(node, *slots.start());
     }
 }
 
-fn give_up_below(node: &mut TestNode, first: u64) {
+pub fn give_up_below(node: &mut TestNode, first: u64) {
     node.tick(Window { first, gap_below: first, ..Window::EVERYTHING });
 }
 
 /// Resumes from its cursor after every event.
-fn step_through(consumer: &mut Consumer, node: &TestNode) {
+pub fn step_through(consumer: &mut Consumer, node: &TestNode) {
     while let Some(event) = node.read(&consumer.start).unwrap().first() {
         consumer.take(event);
     }
 }
 
-fn with_slots(chain: &Chain, slots: &[RangeInclusive<u64>]) -> (TestNode, Consumer) {
+pub fn with_slots(chain: &Chain, slots: &[RangeInclusive<u64>]) -> (TestNode, Consumer) {
     let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
     slots.iter().for_each(|slots| chain.send(&mut node, slots.clone()));
     consumer.catch_up(&node);
@@ -70,6 +70,7 @@ fn a_wiped_log_names_what_it_skips_and_that_is_final() {
     chain.after_a_wipe(&mut node, 1..=39);
     step_through(&mut consumer, &node);
     assert!(consumer.ended.into_keys().eq((1..=9).chain([12]).chain(30..=39)));
+    assert!(consumer.late.into_iter().eq((25..=26).chain(10..=24).chain(27..=29)));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod changed_log;
 mod gaps;
+mod late;
 mod no_skips;
 mod rereading;
 mod rig;

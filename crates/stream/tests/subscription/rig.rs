@@ -10,6 +10,7 @@ use keelway_fragment::{
 use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{LogReader, Options, SimDisk};
 use keelway_reassembly::{Load, MemoryLimits, Now, Origin, Packet, Window};
+use keelway_stream::archive::Archive;
 use keelway_stream::{Event, Kind, Refusal, Start, Subscription};
 
 pub const CHAIN: u16 = 7;
@@ -136,6 +137,19 @@ impl TestNode {
         slots.into_iter().for_each(|slot| self.send(&block(slot).sets));
     }
 
+    /// Logs a peer's block of a slot that has ended here.
+    pub fn send_late(&mut self, slot: u64, block: &TestBlock) {
+        let mut peer = Self::new(ROOMY_BYTES);
+        peer.send(&block.sets);
+        let theirs = Archive::new(peer.log());
+        let mut check = Archive::new(self.log()).check_late(slot).unwrap();
+        for set in theirs.read_sets(theirs.sets(slot).unwrap()) {
+            let part = check.next(set.unwrap()).unwrap();
+            assert!(self.pipeline.as_mut().unwrap().books.log_late(part, self.now));
+        }
+        self.commit();
+    }
+
     pub fn expire_below(&mut self, slot: u64) {
         self.tick(Window { expire_below: slot, ..Window::EVERYTHING });
     }
@@ -167,7 +181,7 @@ pub fn drain(subscription: &mut Subscription) -> Result<Vec<Event>, Refusal> {
     Ok(events)
 }
 
-/// Panics on a repeat, a hole, a splice, a second ending or a gap that is not final.
+/// Panics on a repeat, a hole, a splice, a second ending ranges after a gap, or a `late` out of place.
 #[derive(Default)]
 pub struct Consumer {
     pub start: Start,
@@ -178,6 +192,8 @@ pub struct Consumer {
     pub gaps: Vec<RangeInclusive<u64>>,
     pub conflicts: Vec<(u64, String)>,
     pub restarts: usize,
+    pub late: Vec<u64>,
+    pub maybe_had: Vec<u64>,
 }
 
 impl Consumer {
@@ -224,6 +240,15 @@ impl Consumer {
                 self.end(abandoned.slot, Err(abandoned.reason.clone()));
             }
             Kind::Conflict(conflict) => self.conflicts.push((conflict.slot, conflict.kind.clone())),
+            Kind::Late(late) if late.maybe_had => self.maybe_had.push(late.slot),
+            Kind::Late(late) => {
+                let is_blockless = match self.ended.get(&late.slot) {
+                    Some(ending) => ending.as_ref().is_err_and(|why| why != "conflict"),
+                    None => self.gaps.iter().any(|gap| gap.contains(&late.slot)),
+                };
+                assert!(is_blockless && !self.late.contains(&late.slot), "{kind}");
+                self.late.push(late.slot);
+            }
             Kind::Restart(_) => self.restarts += 1,
             _ => {}
         }

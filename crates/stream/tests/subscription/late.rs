@@ -1,0 +1,141 @@
+//! Blocks of slots that have ended for a consumer, and slots that ended before it began.
+
+use keelway_log::SimDisk;
+use keelway_stream::{IfTooOld, Start, Subscription};
+
+use crate::gaps::*;
+use crate::rig::*;
+
+/// A log in which slot 3 has expired and slot 5 is a gap.
+fn with_two_blockless_slots(chain: &Chain) -> TestNode {
+    let (mut node, _) = with_slots(chain, &[1..=2, 4..=4, 6..=9]);
+    node.send(&chain.0[&3].sets[..1]);
+    node.expire_below(6);
+    give_up_below(&mut node, 6);
+    node
+}
+
+fn from_another_log(fill: impl FnOnce(&mut TestNode)) -> Consumer {
+    let (mut other, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+    // A test node's marks count its starts.
+    (0..5).for_each(|_| other.restart(SimDisk::wipe));
+    fill(&mut other);
+    consumer.catch_up(&other);
+    consumer
+}
+
+#[test]
+fn a_logged_late_follows_each_consumers_own_ending_once() {
+    let chain = Chain::of(1..=9);
+    let mut node = with_two_blockless_slots(&chain);
+    let copy = node.disk.snapshot();
+    let mut same_log = Consumer::default();
+    same_log.catch_up(&node);
+    let mut has_both = from_another_log(|other| chain.send(other, 1..=9));
+    let live = Subscription::open(node.log(), &Start::Live).unwrap().poll().unwrap().unwrap();
+    let mut live = Consumer { start: Start::Cursor(live.cursor), ..Consumer::default() };
+    for _ in 0..2 {
+        [3, 5].into_iter().for_each(|slot| node.send_late(slot, &chain.0[&slot]));
+        for consumer in [&mut same_log, &mut has_both, &mut live] {
+            step_through(consumer, &node);
+        }
+        assert_eq!([&same_log.late[..], &has_both.late, &live.late], [&[3, 5][..], &[], &[]]);
+        assert!(live.gaps.is_empty() && same_log.maybe_had.is_empty());
+        node.restart(|disk| disk.rollback(&copy));
+    }
+}
+
+#[test]
+fn a_logged_late_whose_ending_was_trimmed_comes_after_an_ending_of_the_consumers_own() {
+    let mut node = TestNode::new(6 * SEGMENT_BYTES);
+    node.send([&block(100).sets[0], &block(101).sets[0]]);
+    node.send_blocks(1..=40);
+    [100, 101].into_iter().for_each(|slot| node.send_late(slot, &block(slot)));
+    let mut consumer = from_another_log(|other| {
+        other.send_blocks(1..=40);
+        other.send(&block(100).sets[..1]);
+    });
+    let subscription = Subscription::open_with(node.log(), &consumer.start, IfTooOld::Gap);
+    drain(&mut subscription.unwrap()).unwrap().iter().for_each(|event| consumer.take(event));
+    assert_eq!(consumer.late, [100, 101]);
+}
+
+#[test]
+fn another_logs_block_is_late_only_after_an_ending_that_was_not_the_leaders_fault() {
+    let chain = Chain::of(1..=9);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=2]);
+    node.send([&chain.0[&3].sets[0], &chain.0[&5].sets[0], &block(5).sets[0]]);
+    chain.send(&mut node, 6..=8);
+    node.expire_below(6);
+    give_up_below(&mut node, 6);
+    consumer.catch_up(&node);
+    assert_eq!(consumer.gaps, [4..=4]);
+    for _ in 0..2 {
+        chain.after_a_wipe(&mut node, 1..=9);
+        step_through(&mut consumer, &node);
+        assert_eq!((&consumer.late[..], &consumer.maybe_had[..]), (&[3, 4][..], &[][..]));
+    }
+}
+
+#[test]
+fn a_block_of_a_slot_that_the_cursor_forgot_is_late_with_maybe_had() {
+    let (odd, all) = (Chain::of((1..400).step_by(2)), Chain::of(1..400));
+    let (mut node, mut consumer) = with_slots(&odd, &[1..=399]);
+    all.after_a_wipe(&mut node, 1..=4);
+    odd.send(&mut node, 391..=399);
+    step_through(&mut consumer, &node);
+    assert_eq!((consumer.late, consumer.maybe_had), (vec![], vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn a_live_start_names_the_slots_between_an_old_block_and_the_new_ones() {
+    let chain = Chain::of(1..=9);
+    let (mut node, _) = with_slots(&chain, &[1..=1, 4..=6]);
+    let greeting = Subscription::open(node.log(), &Start::Live).unwrap().poll().unwrap().unwrap();
+    let mut consumer = Consumer { start: Start::Cursor(greeting.cursor), ..Consumer::default() };
+    chain.send(&mut node, 7..=7);
+    consumer.catch_up(&node);
+    assert!(consumer.gaps.is_empty());
+    chain.send(&mut node, 2..=3);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [4..=6]);
+    assert!(consumer.ended.into_keys().eq([2, 3, 7]));
+}
+
+#[test]
+fn a_start_at_the_oldest_names_the_trimmed_slots_above_its_first_block() {
+    let mut node = TestNode::new(6 * SEGMENT_BYTES);
+    node.send_blocks((101..=140).chain(91..=92));
+    let mut consumer = Consumer::default();
+    step_through(&mut consumer, &node);
+    let [gap] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
+    assert_eq!(*gap.start(), 101);
+    consumer.assert_has_blocks((91..=92).chain(gap.end() + 1..=140));
+}
+
+/// The layout of version 0.3.0: all but the last part, which is four bytes if it is empty.
+fn as_of_0_3_0(start: &Start) -> Start {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let Start::Cursor(text) = start else { panic!() };
+    let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(&text[3..]).unwrap();
+    bytes.truncate(bytes.len() - 8);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)))
+}
+
+#[test]
+fn a_cursor_of_version_0_3_0_goes_on_and_doubts_its_endings_only_on_another_log() {
+    let chain = Chain::of(1..=9);
+    for if_too_old in [IfTooOld::Refuse, IfTooOld::Gap] {
+        let (mut node, mut consumer) = with_slots(&chain, &[1..=3]);
+        consumer.start = as_of_0_3_0(&consumer.start);
+        chain.send(&mut node, 4..=5);
+        let subscription = Subscription::open_with(node.log(), &consumer.start, if_too_old);
+        drain(&mut subscription.unwrap()).unwrap().iter().for_each(|event| consumer.take(event));
+        assert_eq!((consumer.ended.len(), consumer.maybe_had.len()), (5, 0));
+        node.restart(SimDisk::wipe);
+        chain.send(&mut node, 1..=9);
+        consumer.catch_up(&node);
+        assert_eq!((consumer.ended.len(), consumer.maybe_had), (9, vec![1, 2, 3]));
+    }
+}

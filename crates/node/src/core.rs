@@ -89,7 +89,7 @@ impl Readiness {
         self.may_serve().and_then(|()| self.lag.clone().map_or(Ok(()), Err))
     }
 
-    fn may_serve(&self) -> Result<(), String> {
+    pub fn may_serve(&self) -> Result<(), String> {
         match self.mark_is_logged {
             true => self.peers.clone(),
             false => Err("the disk is too full to log this start".into()),

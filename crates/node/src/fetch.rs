@@ -12,7 +12,7 @@ use crate::NodeHandle;
 
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.
 pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
-    node.core.readiness.lock().verdict().map_err(Refusal::CatchingUp)?;
+    node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
     find_within(node, slot, id, Scope::Everyone).await
 }
 

@@ -1,6 +1,7 @@
 //! Whole blocks by slot range.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
@@ -21,7 +22,7 @@ impl History {
             let why = format!("the first slot, {first_slot}, is after the last, {last_slot}");
             return Err(Refusal::Invalid(why));
         }
-        node.core.readiness.lock().verdict().map_err(Refusal::CatchingUp)?;
+        node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
         let slots = first_slot..last_slot.saturating_add(1);
         Ok(Self { steps: history::History::new(LogAndPeers(node.clone()), slots), node })
     }
@@ -69,6 +70,23 @@ impl Sources for LogAndPeers {
 
     fn peers(&self) -> Vec<PublicKey> {
         self.0.cluster.peers_to_ask()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.core.now().monotonic
+    }
+
+    fn cut_off(&self) -> Refusal {
+        Refusal::CatchingUp(
+            "cut off: the log lacks some of those slots, and no peer answers".into(),
+        )
+    }
+
+    async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
+        let archive = self.0.core.archive.clone();
+        let held = keelway_pool::run(Queue::Host, move || archive.held_in(slot..slot + 1)).await;
+        let (_, held) = held.ok()?.slots.into_iter().next()?;
+        held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
     }
 
     async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use keelway_peers::history::{BlockName, History, Listing, Scope, Sources, Step};
 use keelway_signature::PublicKey;
@@ -34,6 +35,8 @@ enum Peer {
     Unlisted(Blocks),
     /// Lists so many blocks a page that don't exist, for ever.
     Invents(u64),
+    /// Each call waits for its timeout.
+    Mute,
     #[default]
     Dead,
 }
@@ -43,6 +46,7 @@ struct Cluster {
     log: Blocks,
     peers: Vec<Peer>,
     calls: AtomicUsize,
+    seconds: AtomicUsize,
 }
 
 impl Sources for &Cluster {
@@ -52,6 +56,12 @@ impl Sources for &Cluster {
     fn peers(&self) -> Vec<PublicKey> {
         (0..self.peers.len()).map(|number| PublicKey([number as u8; 32])).collect()
     }
+
+    fn now(&self) -> Duration {
+        Duration::from_secs(self.seconds.load(Relaxed) as u64)
+    }
+
+    fn cut_off(&self) {}
 
     async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
         self.calls.fetch_add(1, Relaxed);
@@ -63,7 +73,12 @@ impl Sources for &Cluster {
                 let blocks = (slots.start..slots.start + count).map(|slot| name(slot, 99));
                 return Some(Listing { blocks: blocks.collect(), next });
             }
-            Some(Peer::Unlisted(_) | Peer::Dead) => return None,
+            Some(Peer::Unlisted(_)) => return Some(Listing { blocks: Vec::new(), next: u64::MAX }),
+            Some(Peer::Dead) => return None,
+            Some(Peer::Mute) => {
+                self.seconds.fetch_add(2, Relaxed);
+                return None;
+            }
         };
         let mut held = blocks.keys().copied().filter(|(slot, _)| slots.contains(slot));
         let blocks = held.by_ref().take(PAGE).collect();
@@ -84,7 +99,12 @@ impl Sources for &Cluster {
             Peer::Holds(blocks) | Peer::Unlisted(blocks) => Some(blocks),
             _ => None,
         });
-        Ok(held.chain([&self.log]).find_map(|blocks| Some((block, *blocks.get(&block)?))))
+        let found = held.chain([&self.log]).find_map(|blocks| Some((block, *blocks.get(&block)?)));
+        let is_mute = |key: &PublicKey| matches!(self.peers[usize::from(key.0[0])], Peer::Mute);
+        if found.is_none() && asked.iter().any(is_mute) {
+            self.seconds.fetch_add(20, Relaxed);
+        }
+        Ok(found)
     }
 }
 
@@ -169,4 +189,48 @@ async fn a_peer_that_invents_blocks_causes_no_gap_and_is_soon_left_alone() {
     let cluster = Cluster::new(Blocks::new(), peers);
     assert_eq!(cluster.history(1..90_000).await, given(&blocks, 1..90_000));
     assert!(cluster.calls.load(Relaxed) < 1000);
+}
+
+#[tokio::test]
+async fn a_fork_hides_no_missing_parent_at_the_end_of_the_range_or_near_it() {
+    for fork_slots in [1, 4, 31] {
+        let child = 13 + fork_slots;
+        let mut log = chain((1..10).chain(13..child));
+        log.extend(chain(child..100));
+        log.insert(name(child, 0), name(12, 0));
+        let cluster = Cluster::new(log.clone(), []);
+        let gap = || missing(10..13, Some(name(12, 0)));
+        assert_eq!(cluster.history(10..13).await, [gap()]);
+        assert_eq!(cluster.history(10..12).await, [missing(10..12, None)]);
+        assert_eq!(cluster.history(10..14).await, [Step::Block(name(13, 0)), gap()]);
+    }
+}
+
+#[tokio::test]
+async fn a_fork_between_two_lost_blocks_hides_neither() {
+    let mut log = chain((1..10).chain([11]));
+    log.extend(chain(13..100));
+    let cluster = Cluster::new(log, []);
+    assert_eq!(cluster.history(10..11).await, [missing(10..11, None)]);
+    let gaps = [missing(10..11, None), missing(12..13, Some(name(12, 0)))];
+    assert_eq!(cluster.history(10..13).await[1..], gaps);
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_no_peer_gives_its_own_blocks_and_names_no_gap() {
+    let log = chain((1..100).filter(|slot| slot % 10 > 0));
+    let cluster = Cluster::new(part(&log, 20..100), [Peer::Dead, Peer::Mute]);
+    assert_eq!(cluster.history(21..51).await, given(&log, 21..51));
+    for slots in [5..10, 5..30, 100..110] {
+        assert_eq!(History::new(&cluster, slots).next().await, Err(()));
+    }
+}
+
+#[tokio::test]
+async fn a_silent_peer_costs_two_timeouts_however_many_parents_are_false() {
+    let mut log = chain((1..200).filter(|slot| slot % 10 > 0));
+    (1..20).for_each(|tens| _ = log.insert(name(10 * tens + 1, 0), name(10 * tens, 0)));
+    let cluster = Cluster::new(log.clone(), [Peer::Mute, Peer::Holds(log.clone())]);
+    assert_eq!(cluster.history(1..200).await.len(), log.len() + 19);
+    assert_eq!(cluster.seconds.load(Relaxed), 4);
 }

@@ -1,7 +1,8 @@
 """Checks read_blocks.py against a real node: `examples/python/check PATH/TO/keelway`.
 
-Both are killed in the middle of a block, twice, and the second time the node's disk is wiped. The
-example must then hold the blocks that `keelway replay` makes of the same packets.
+Both are killed in the middle of a block, twice, and the second time the node's disk is wiped. Then
+a wiped node gives up a third block, and a later one has it, so that it comes as `late`. The example
+must then hold the blocks that `keelway replay` makes of the same packets.
 """
 
 import json
@@ -59,10 +60,10 @@ def wait_until(what: str, is_so: Callable[[], Any]) -> None:
         time.sleep(0.05)
 
 
-def submit(data_dir: Path, fragments: list[bytes]) -> None:
+def submit(data_dir: Path, tip_slot: int, fragments: list[bytes]) -> None:
     with connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
-        tip = messages.SetTipRequest(slot=max(map(slot_of, fragments)))
+        tip = messages.SetTipRequest(slot=tip_slot)
         node.SetTip(tip, wait_for_ready=True, timeout=PATIENCE_SECONDS)
         for at in range(0, len(fragments), FRAGMENTS_PER_CALL):
             batch = fragments[at : at + FRAGMENTS_PER_CALL]
@@ -71,7 +72,7 @@ def submit(data_dir: Path, fragments: list[bytes]) -> None:
 
 def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
     made = subprocess.check_output(
-        [keelway, "testnet", "capture", "honest", "--blocks=2", "--out", folder]
+        [keelway, "testnet", "capture", "honest", "--blocks=3", "--out", folder]
     )
     chain = [
         f"--schedule={folder}/schedule.json",
@@ -82,26 +83,32 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
         [keelway, "replay", pcap, *chain, "--data-dir", folder / "replay", "--out", expected]
     )
     fragments = udp_payloads(pcap)
-    first, second = sorted(set(map(slot_of, fragments)))
+    first, second, third = slots = sorted(set(map(slot_of, fragments)))
 
-    def run_until(slot: int, index: int, query: str) -> None:
+    def run_until(slot: int, index: int, query: str, *more: str) -> None:
         """Sends all fragments up to that set, and kills both programs once `query` has a row."""
         settings = ["--listen=127.0.0.1:0", "--genesis-unix-ms=0", "--tip=host", "--log-level=warn"]
         example = Path(__file__).with_name("read_blocks.py")
         with (
             running(sys.executable, example, data_dir, folder / "blocks.db"),
-            running(keelway, "run", *chain, *settings, "--data-dir", data_dir),
+            running(keelway, "run", *chain, *settings, *more, "--data-dir", data_dir),
         ):
-            submit(data_dir, [f for f in fragments if (slot_of(f), set_of(f)) <= (slot, index)])
+            sent = [f for f in fragments if (slot_of(f), set_of(f)) <= (slot, index)]
+            submit(data_dir, slot, sent if slot in slots else [])
             wait_until(query, lambda: db.execute(query).fetchone())
 
     run_until(first, 9600, f"SELECT 1 FROM ranges WHERE slot = {first} AND start >= 3200")
     run_until(second, 9600, f"SELECT 1 FROM ranges WHERE slot = {second} AND start >= 3200")
     shutil.rmtree(data_dir)
     run_until(second, 1 << 16, f"SELECT 1 FROM blocks WHERE slot = {second}")
+    run_until(third, 9600, f"SELECT 1 FROM ranges WHERE slot = {third} AND start >= 3200")
+    shutil.rmtree(data_dir)
+    run_until(third + 100, 0, "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM ranges)", "--window-behind=2")
+    shutil.rmtree(data_dir)
+    run_until(third, 1 << 16, f"SELECT 1 FROM blocks WHERE slot = {third}")
 
     blocks = dict(db.execute("SELECT slot, data FROM blocks"))
-    assert blocks == {slot: (expected / f"{slot}.block").read_bytes() for slot in (first, second)}
+    assert blocks == {slot: (expected / f"{slot}.block").read_bytes() for slot in slots}
     assert db.execute("SELECT 1 FROM ranges").fetchone() is None
 
 
@@ -112,7 +119,7 @@ def main() -> None:
     ):
         db.executescript(SCHEMA)
         check(Path(sys.argv[1]).resolve(), Path(folder), db)
-    print("the Python example read every block exactly, across two kills and a wipe")
+    print("the Python example read every block exactly, across kills, wipes and a late block")
 
 
 if __name__ == "__main__":

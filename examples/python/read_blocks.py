@@ -17,7 +17,7 @@ import grpc
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "crates" / "proto"))
 messages, services = grpc.protos_and_services("keelway/v1/keelway.proto")
-Event = Any  # Made at run time by the line above.
+Event = Block = Late = Node = Any  # Made at run time by the line above.
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -30,7 +30,7 @@ TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
 RETRY_SECONDS = 0.2
 
 
-def apply(db: sqlite3.Connection, event: Event) -> str | None:
+def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
     """Stores one event, and returns a line about it if it ends a slot."""
     match event.WhichOneof("kind"):
         case "range":
@@ -39,17 +39,41 @@ def apply(db: sqlite3.Connection, event: Event) -> str | None:
                 (event.range.slot, event.range.start, event.range.data),
             )
         case "block":
-            block = event.block
-            data = take_ranges(db, block.slot)
-            row = (block.slot, block.id, block.parent_slot, block.parent_id, data)
-            db.execute("INSERT INTO blocks VALUES (?, ?, ?, ?, ?)", row)
-            return (
-                f"block {block.slot}: {len(data)} bytes, sha256 {hashlib.sha256(data).hexdigest()}"
-            )
+            return store(db, event.block, take_ranges(db, event.block.slot))
         case "abandoned":
             take_ranges(db, event.abandoned.slot)
             return f"abandoned {event.abandoned.slot}: {event.abandoned.reason}"
+        case "gap":
+            return f"gap {event.gap.first_slot} to {event.gap.last_slot}"
+        case "late":
+            return fetch_late(db, node, event.late)
     return None
+
+
+def store(db: sqlite3.Connection, block: Block, data: bytes) -> str:
+    row = (block.slot, block.id, block.parent_slot, block.parent_id, data)
+    db.execute("INSERT INTO blocks VALUES (?, ?, ?, ?, ?)", row)
+    return f"block {block.slot}: {len(data)} bytes, sha256 {hashlib.sha256(data).hexdigest()}"
+
+
+def fetch_late(db: sqlite3.Connection, node: Node, late: Late) -> str | None:
+    """Stores a block that came after its slot's `gap` or `abandoned`."""
+    if late.maybe_had and db.execute("SELECT 1 FROM blocks WHERE slot = ?", (late.slot,)).fetchone():
+        return None
+    try:
+        parts = list(node.FetchBlock(messages.FetchBlockRequest(slot=late.slot, id=late.id)))
+    except grpc.RpcError as error:
+        # Any other error undoes the batch, which then comes again.
+        if refusal_of(error) != "not_found":
+            raise
+        return f"late {late.slot}: the node has trimmed it, and no peer has it"
+    return store(db, parts[0].block, b"".join(part.data for part in parts))
+
+
+def refusal_of(error: grpc.RpcError) -> str | None:
+    trailers: Any = error.trailing_metadata() or ()
+    refusal: str | None = dict(trailers).get("keelway-error")
+    return refusal
 
 
 def take_ranges(db: sqlite3.Connection, slot: int) -> bytes:
@@ -69,9 +93,10 @@ def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     saved = db.execute("SELECT cursor FROM resume").fetchone()
     request = messages.SubscribeRequest(cursor=saved[0]) if saved else messages.SubscribeRequest()
     with connect(data_dir) as channel:
-        for batch in services.KeelwayStub(channel).Subscribe(request):
+        node = services.KeelwayStub(channel)
+        for batch in node.Subscribe(request):
             with db:
-                lines = [apply(db, event) for event in batch.events]
+                lines = [apply(db, node, event) for event in batch.events]
                 db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
             for line in filter(None, lines):
                 print(line, flush=True)
@@ -91,8 +116,7 @@ def main() -> None:
         try:
             follow(db, args.data_dir)
         except grpc.RpcError as error:
-            trailers: Any = error.trailing_metadata() or ()
-            refusal = dict(trailers).get("keelway-error")
+            refusal = refusal_of(error)
             if refusal is not None and refusal not in TEMPORARY_REFUSALS:
                 sys.exit(f"{refusal}: {error.details()}")
             if error.details() != reported:

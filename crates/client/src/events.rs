@@ -2,10 +2,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use futures_util::{FutureExt, future::BoxFuture};
 use keelway_proto::{Event, EventBatch, Start, SubscribeRequest};
 use tonic::Streaming;
 
-use crate::{Client, Error, fill::Fill};
+use crate::fill::{Fill, calls::Calls};
+use crate::{Client, Error};
 
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 /// A try costs one `connect`, and a long pause would add to the node's own time to restart.
@@ -16,38 +18,53 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(100);
 /// It waits for a node that is down, busy or catching up, and resumes where it was. An error is one that
 /// waiting can't cure, such as a cursor that is too old. Dropping a pending call loses no event.
 pub struct Events {
+    stream: NodeStream,
+    /// What [`Self::next`] has yet to give of a batch, and that batch's cursor.
+    received: (VecDeque<Event>, String),
+    has_begun: bool,
+    fill: Option<Calls>,
+}
+
+/// The node's own batches.
+struct NodeStream {
     client: Client,
     /// Where the next connection starts: after the last batch received.
     resume: Start,
-    stream: Option<Streaming<EventBatch>>,
-    /// What [`Self::next`] has yet to give of a batch, and that batch's cursor.
-    received: (VecDeque<Event>, String),
     fills_gaps: bool,
-    fill: Option<Fill>,
-    /// The rest of the batch that the gap being filled was in.
-    after_fill: Option<EventBatch>,
+    /// Kept here, since a fill's work may interrupt the wait for it.
+    opening: Option<BoxFuture<'static, Result<Streaming<EventBatch>, Error>>>,
+    batches: Option<Streaming<EventBatch>>,
+    pause: Duration,
+    /// The cause of the present wait.
+    reported: String,
     on_wait: Box<dyn FnMut(&Error) + Send>,
 }
 
 impl Events {
-    pub(crate) fn new(client: Client, start: Start) -> Self {
+    pub(crate) fn new(client: Client, resume: Start) -> Self {
         let on_wait = Box::new(|error: &Error| tracing::info!(%error, "waiting for the node"));
-        let (stream, received, fills_gaps, fill, after_fill) = Default::default();
-        Self { client, resume: start, stream, received, fills_gaps, fill, after_fill, on_wait }
+        let (fills_gaps, opening, batches, pause, reported) = Default::default();
+        let stream =
+            NodeStream { client, resume, fills_gaps, opening, batches, pause, reported, on_wait };
+        Self { stream, received: Default::default(), has_begun: false, fill: None }
     }
 
-    /// Fills each gap from the node's [history](Client::history), and so too what was trimmed, in place
-    /// of `too_old`. Its blocks come as `range` and `block` events with `seq` 0, one version of each
-    /// slot, before any later event. What nobody has is still a `gap`.
+    /// Gives late blocks, and those that the node's [history](Client::history) has for a gap or for
+    /// what was trimmed, as `range` events from index 0 and a `block`, with `seq` 0.
     ///
-    /// Only this client can resume from the cursors of those events.
-    pub fn fill_gaps(self) -> Self {
-        Self { fills_gaps: true, ..self }
+    /// A block comes at most once, and may come after its slot's `gap` or `abandoned`. A `late` is
+    /// passed on only if it has `maybe_had`, or its block can't be had.
+    ///
+    /// Only this client can resume from the cursors that it then gives.
+    pub fn fill_gaps(mut self) -> Self {
+        (self.stream.fills_gaps, self.has_begun) = (true, self.fill.is_some());
+        self.fill.iter_mut().for_each(|calls| calls.fill.takes_no_more = false);
+        self
     }
 
     /// Calls `report` when a wait for the node starts, or its cause changes.
     pub fn on_wait(mut self, report: impl FnMut(&Error) + Send + 'static) -> Self {
-        self.on_wait = Box::new(report);
+        self.stream.on_wait = Box::new(report);
         self
     }
 
@@ -68,73 +85,85 @@ impl Events {
             let (events, cursor) = std::mem::take(&mut self.received);
             return Ok(EventBatch { events: events.into(), cursor, log_changed: false });
         }
-        let (mut pause, mut reported) = (FIRST_RETRY, String::new());
+        if !self.has_begun {
+            self.begin()?;
+        }
+        let Some(calls) = &mut self.fill else { return self.stream.next().await };
         loop {
-            match self.try_next_batch().await {
-                Ok(batch) => return Ok(batch),
+            if let Some(batch) = calls.poll() {
+                return Ok(batch);
+            }
+            let wants_batch = calls.fill.wants_batch();
+            tokio::select! {
+                () = calls.work() => {}
+                batch = self.stream.next(), if wants_batch => calls.fill.on_batch(batch?),
+            }
+        }
+    }
+
+    /// A fill's cursor needs a fill, also for a consumer that has stopped asking for one.
+    fn begin(&mut self) -> Result<(), Error> {
+        let NodeStream { client, resume, fills_gaps, .. } = &mut self.stream;
+        let (mut fill, start) = Fill::new(resume.clone())?;
+        if *fills_gaps || start != *resume {
+            fill.takes_no_more = !*fills_gaps;
+            (self.fill, *resume) = (Some(Calls::new(fill, client.clone())), start);
+        }
+        self.has_begun = true;
+        Ok(())
+    }
+}
+
+impl NodeStream {
+    async fn next(&mut self) -> Result<EventBatch, Error> {
+        loop {
+            match self.receive().await {
+                Ok(batch) => {
+                    self.resume = Start::Cursor(batch.cursor.clone());
+                    self.pause = Duration::ZERO;
+                    self.reported.clear();
+                    return Ok(batch);
+                }
                 Err(error) => {
+                    self.batches = None;
                     if !error.is_temporary() {
                         return Err(error);
                     }
-                    if reported != error.to_string() {
-                        reported = error.to_string();
+                    if self.reported != error.to_string() {
+                        self.reported = error.to_string();
                         (self.on_wait)(&error);
                     }
+                    self.pause = (self.pause * 2).clamp(FIRST_RETRY, SLOWEST_RETRY);
                 }
             }
-            tokio::time::sleep(pause).await;
-            pause = SLOWEST_RETRY.min(pause * 2);
         }
-    }
-
-    async fn try_next_batch(&mut self) -> Result<EventBatch, Error> {
-        if let Start::Cursor(cursor) = &self.resume
-            && let Some(fill) = Fill::resume(cursor)?
-        {
-            (self.resume, self.fill) = (Start::Cursor(fill.then.clone()), Some(fill));
-        }
-        if let Some(fill) = &mut self.fill
-            && let Some(events) = fill.next(&self.client).await?
-        {
-            return Ok(EventBatch { events, cursor: fill.cursor(), log_changed: false });
-        }
-        self.fill = None;
-        let batch = match self.after_fill.take() {
-            Some(rest) => rest,
-            None => {
-                let batch = self.receive().await.inspect_err(|_| self.stream = None)?;
-                self.resume = Start::Cursor(batch.cursor.clone());
-                batch
-            }
-        };
-        Ok(if self.fills_gaps { self.cut_at_gap(batch) } else { batch })
-    }
-
-    /// Returns the events before the first gap, and starts to fill it.
-    fn cut_at_gap(&mut self, mut batch: EventBatch) -> EventBatch {
-        let fills = batch.events.iter().map(Fill::in_place_of);
-        let Some((at, fill)) = fills.enumerate().find_map(|(at, fill)| Some((at, fill?))) else {
-            return batch;
-        };
-        let events = batch.events.drain(at..).skip(1).collect();
-        let cursor = std::mem::replace(&mut batch.cursor, fill.cursor());
-        self.after_fill = Some(EventBatch { events, cursor, log_changed: false });
-        self.fill = Some(fill);
-        batch
     }
 
     async fn receive(&mut self) -> Result<EventBatch, Error> {
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
-            None => {
-                let request = SubscribeRequest {
-                    gap_if_too_old: self.fills_gaps,
-                    ..self.resume.clone().into()
-                };
-                self.stream
-                    .insert(self.client.connect().await?.subscribe(request).await?.into_inner())
+        let batches = match &mut self.batches {
+            Some(batches) => batches,
+            none => {
+                let opening = self.opening.get_or_insert_with(|| {
+                    let (start, gap_if_too_old) = (self.resume.clone(), self.fills_gaps);
+                    let request = SubscribeRequest { gap_if_too_old, ..start.into() };
+                    open(self.client.clone(), request, self.pause).boxed()
+                });
+                let opened = opening.await;
+                self.opening = None;
+                none.insert(opened?)
             }
         };
-        stream.message().await?.ok_or_else(|| Error::Disconnected("the stream ended".into()))
+        batches.message().await?.ok_or_else(|| Error::Disconnected("the stream ended".into()))
     }
+}
+
+async fn open(
+    client: Client,
+    request: SubscribeRequest,
+    pause: Duration,
+) -> Result<Streaming<EventBatch>, Error> {
+    if !pause.is_zero() {
+        tokio::time::sleep(pause).await;
+    }
+    Ok(client.connect().await?.subscribe(request).await?.into_inner())
 }

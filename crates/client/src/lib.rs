@@ -17,7 +17,7 @@
 //! [`Events`] waits for a node that is down or catching up. Every other call makes one try.
 
 mod events;
-mod fill;
+pub mod fill;
 mod history;
 
 use std::{

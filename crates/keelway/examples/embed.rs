@@ -9,7 +9,7 @@ use anyhow::Context;
 use keelway_node::proto::{Block, Kind};
 use keelway_node::{Node, Settings, Start};
 
-/// Calls `on_block` for each block in the log and each later one, until it breaks.
+/// Calls `on_block` for each block in the log and each later one, late ones included, until it breaks.
 pub async fn follow(
     node: &Node,
     mut on_block: impl FnMut(Block) -> ControlFlow<()>,
@@ -25,9 +25,15 @@ pub async fn follow(
     };
     loop {
         for event in events.next_batch().await?.events {
-            if let Some(Kind::Block(block)) = event.kind
-                && on_block(block).is_break()
-            {
+            let block = match event.kind {
+                Some(Kind::Block(block)) => block,
+                // Its slot had ended without it, so no ranges came.
+                Some(Kind::Late(late)) => {
+                    node.fetch_block(late.slot, late.id[..].try_into()?).await?.block
+                }
+                _ => continue,
+            };
+            if on_block(block).is_break() {
                 return Ok(());
             }
         }

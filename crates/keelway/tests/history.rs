@@ -7,7 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_client::{Client, Event, Events, Kind, Refusal, Start};
+use keelway_client::proto::Gap;
+use keelway_client::{Client, Event, Events, HistoryItem, Kind, Refusal, Start};
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -135,13 +136,17 @@ async fn history_gives_a_new_node_its_peers_old_blocks_and_names_what_is_missing
     let (folder, events_before) =
         (folder.path(), new.client.status().await.unwrap().log.unwrap().next_seq);
 
-    let (code, lines) = history(folder, "3 75 --out blocks");
-    assert_eq!((code, lines.len()), (0, chain.0.range(3..=75).count()));
+    let (code, lines) = history(folder, "3 42 --out blocks");
+    assert_eq!((code, lines.len()), (0, chain.0.range(3..=42).count()));
     for (line, (slot, (bytes, _))) in lines.iter().zip(chain.0.range(3..)) {
         assert_eq!((&line["event"], &line["slot"]), (&"block".into(), &(*slot).into()));
         assert_eq!(line["sha256"], hex::encode(Sha256::digest(bytes)));
         assert!(std::fs::read(folder.join(format!("blocks/{slot}.block"))).unwrap() == *bytes);
     }
+
+    // Slots 76 to 79 may be a fork, and the lost blocks may descend from slot 75.
+    let (code, lines) = history(folder, "71 75");
+    assert_eq!((code, lines.len(), &lines[4]["first_slot"]), (1, 5, &75.into()));
 
     let (code, lines) = history(folder, "79 90");
     let [before, gap, after] = &lines[..] else { panic!("{lines:?}") };
@@ -186,16 +191,19 @@ async fn a_client_that_fills_gaps_gets_the_events_of_the_old_log_from_any_cursor
     for events in [&filled, &expected] {
         for (seen, event) in (1..).zip(&events[..events.len() - 1]).step_by(3) {
             let mut resumed = client.subscribe(Start::Cursor(event.cursor.clone())).fill_gaps();
-            assert!(
-                contents(&events_through(&mut resumed, 12).await) == contents(&expected[seen..]),
-                "{seen}"
-            );
+            let mut got = contents(&events_through(&mut resumed, 12).await);
+            // The four blocks above these skipped slots may be a fork.
+            got.retain(|kind| *kind != Kind::Gap(Gap { first_slot: 7, last_slot: 8 }));
+            assert!(got == contents(&expected[seen..]), "{seen}");
         }
     }
     let mut rest =
         client.subscribe(Start::Cursor(filled[filled.len() - 1].cursor.clone())).fill_gaps();
-    assert!(matches!(next(&mut rest).await.kind, Some(Kind::Gap(rest)) if rest.first_slot == 13));
-    let changed = Start::Cursor(filled[0].cursor.replacen(".1.", ".2.", 1));
+    for first_slot in [7, 13] {
+        let kind = next(&mut rest).await.kind;
+        assert!(matches!(kind, Some(Kind::Gap(gap)) if gap.first_slot == first_slot), "{kind:?}");
+    }
+    let changed = Start::Cursor(filled[0].cursor.replacen(".k1.", "A.k1.", 1));
     let refused = client.subscribe(changed).next().await;
     assert!(matches!(refused, Err(keelway_client::Error::Refused(Refusal::BadCursor(_)))));
 }
@@ -218,4 +226,22 @@ async fn a_client_that_fills_gaps_gets_what_its_node_has_trimmed() {
     let expected = events_through(&mut old.subscribe(start()), TIP).await;
     let filled = events_through(&mut new.subscribe(start()).fill_gaps(), TIP).await;
     assert!(contents(&filled) == contents(&expected));
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_serves_its_own_log_and_names_no_gap() {
+    let chain = Chain::signed_by(&leader(), 1..=5);
+    let Pair { old, new, folder: _folder } =
+        pair(9, &leader(), async |old: &Client| chain.lead(old, 3..=5).await, "").await;
+    drop(new);
+    until(async || !old.client.status().await.unwrap().ready).await;
+    let (bytes, sets) = &chain.0[&4];
+    let fetched = old.client.fetch_block(4, sets[sets.len() - 1].root).await.unwrap();
+    assert!(fetched.pieces.concat() == *bytes);
+    let mut history = old.client.history(3, 5).await.unwrap();
+    for _ in 3..=5 {
+        assert!(matches!(history.next().await, Ok(Some(HistoryItem::Block(_)))));
+    }
+    let lacking = old.client.history(1, 5).await.unwrap().next().await;
+    assert!(lacking.is_err_and(|error| error.is_temporary()));
 }

@@ -124,6 +124,9 @@ struct Wanted {
     is_parent: bool,
 }
 
+/// A block, unless only its links are needed, and its parent.
+type Linked<B> = (Option<B>, BlockName);
+
 /// The blocks of some slots, one at a time. Its memory does not grow with their number.
 pub struct History<S: Sources> {
     store: S,
@@ -139,7 +142,7 @@ pub struct History<S: Sources> {
     /// How many blocks past the range have had their links read.
     blocks_past_end: u64,
     /// The last block that had to wait for its parent, and that parent.
-    waiting: Option<(BlockName, (Option<S::Block>, BlockName))>,
+    waiting: Option<(BlockName, Linked<S::Block>)>,
     is_done: bool,
 }
 
@@ -230,7 +233,7 @@ impl<S: Sources> History<S> {
         &mut self,
         name: BlockName,
         wanted: &Wanted,
-    ) -> Result<Option<(Option<S::Block>, BlockName)>, S::Error> {
+    ) -> Result<Option<Linked<S::Block>>, S::Error> {
         if let Some((_, fetched)) = self.waiting.take_if(|(waiting, _)| *waiting == name) {
             return Ok(Some(fetched));
         }

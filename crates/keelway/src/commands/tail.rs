@@ -20,7 +20,7 @@ pub struct Args {
     /// Skip the backlog
     #[arg(long, group = "start")]
     live: bool,
-    /// Fill each gap, and what the log has trimmed, from the node's history
+    /// Print late blocks, and those that the node's history has for a gap, as ranges and a block
     #[arg(long)]
     fill: bool,
     /// Print one JSON object a line, each with its cursor

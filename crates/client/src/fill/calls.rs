@@ -1,0 +1,78 @@
+//! Runs a fill's History and FetchBlock calls on a real node.
+
+use std::future::pending;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use keelway_proto::{EventBatch, FetchedBlock, HistoryItem, Refusal};
+use tokio::time::{Instant, sleep_until};
+
+use super::Fill;
+use crate::{Client, Error, History};
+
+type HistoryCall = BoxStream<'static, Result<HistoryItem, Error>>;
+type FetchCall = BoxFuture<'static, Result<FetchedBlock, Error>>;
+
+/// A fill and the calls that are running for it. They go on only while [`Self::work`] is awaited.
+pub(crate) struct Calls {
+    pub fill: Fill,
+    client: Client,
+    began: Instant,
+    history: Option<(RangeInclusive<u64>, HistoryCall)>,
+    fetch: Option<((u64, Bytes), FetchCall)>,
+}
+
+impl Calls {
+    pub fn new(fill: Fill, client: Client) -> Self {
+        Self { fill, client, began: Instant::now(), history: None, fetch: None }
+    }
+
+    pub fn poll(&mut self) -> Option<EventBatch> {
+        self.fill.poll(self.began.elapsed())
+    }
+
+    /// Returns once the fill has something new to go on. Dropping a pending call loses nothing.
+    pub async fn work(&mut self) {
+        let (slots, block) = (self.fill.history(), self.fill.fetch());
+        if self.history.as_ref().map(|(running, _)| running) != slots.as_ref() {
+            self.history = slots.map(|slots| (slots.clone(), history(self.client.clone(), slots)));
+        }
+        if self.fetch.as_ref().map(|(running, _)| running) != block.as_ref() {
+            self.fetch = block.map(|block| (block.clone(), fetch(self.client.clone(), block)));
+        }
+        let deadline = self.fill.deadline().map(|at| sleep_until(self.began + at));
+        tokio::select! {
+            biased;
+            fetched = if_any(self.fetch.as_mut().map(|(_, call)| call)) => {
+                self.fetch = None;
+                self.fill.on_fetch(fetched, self.began.elapsed());
+            }
+            item = if_any(self.history.as_mut().map(|(_, call)| call.next())) => {
+                self.history.take_if(|_| !matches!(item, Some(Ok(_))));
+                self.fill.on_history(item.transpose(), self.began.elapsed());
+            }
+            () = if_any(deadline) => {}
+        }
+    }
+}
+
+async fn if_any<T>(future: Option<impl Future<Output = T>>) -> T {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
+
+fn history(client: Client, slots: RangeInclusive<u64>) -> HistoryCall {
+    let next = async |mut history: History| Ok(history.next().await?.zip(Some(history)));
+    let call = async move { client.history(*slots.start(), *slots.end()).await };
+    call.map_ok(move |history| stream::try_unfold(history, next)).try_flatten_stream().boxed()
+}
+
+fn fetch(client: Client, (slot, id): (u64, Bytes)) -> FetchCall {
+    let id = id[..].try_into().map_err(|_| Refusal::Invalid("an id is 32 bytes".into()));
+    async move { client.fetch_block(slot, id?).await }.boxed()
+}

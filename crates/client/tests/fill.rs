@@ -1,0 +1,258 @@
+//! The fill against a node that exists only as lists, in virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_client::fill::Fill;
+use keelway_client::proto::{Abandoned, Block, Gap, HistoryGap, Late, SetEnd};
+use keelway_client::{Event, EventBatch, FetchedBlock, HistoryItem, Kind, Refusal, Start};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const TICK: Duration = Duration::from_millis(10);
+
+fn root(slot: u64, set: u32) -> Bytes {
+    [slot.to_le_bytes(), u64::from(set).to_le_bytes()].concat().repeat(2).into()
+}
+
+/// Two sets of one byte.
+fn block(slot: u64, parent_slot: u64) -> FetchedBlock {
+    let (id, parent_id) = (root(slot, 2), root(parent_slot, 2));
+    FetchedBlock {
+        block: Block { slot, id, parent_slot, parent_id, bytes: 2 },
+        sets: [1, 2].map(|end| SetEnd { end, root: root(slot, end), bytes: 1, batches: 0 }).into(),
+        pieces: vec![Bytes::from_static(b"ab")],
+        ..FetchedBlock::default()
+    }
+}
+
+fn gap(first_slot: u64, last_slot: u64) -> Kind {
+    Kind::Gap(Gap { first_slot, last_slot })
+}
+
+fn late(slot: u64, maybe_had: bool) -> Kind {
+    Kind::Late(Late { slot, id: root(slot, 2), maybe_had, ..Late::default() })
+}
+
+fn live(slot: u64) -> Kind {
+    Kind::Block(Block { slot, ..Block::default() })
+}
+
+fn abandoned(slot: u64, reason: &str, end: u32) -> Kind {
+    let root_prefix = root(slot, end).slice(..20);
+    Kind::Abandoned(Abandoned { slot, reason: reason.into(), end, root_prefix })
+}
+
+#[derive(Default)]
+struct Node {
+    /// Each event's `seq` and kind. Its cursor is its number.
+    stream: Vec<(u64, Kind)>,
+    /// The parent of each block that can be had.
+    parents: BTreeMap<u64, u64>,
+    /// Blocks that History finds only through a child.
+    unlisted: Vec<u64>,
+    /// History fails until then.
+    cut_off_until: Duration,
+}
+
+impl Node {
+    fn with_chain(slots: impl IntoIterator<Item = u64>, stream: Vec<(u64, Kind)>) -> Self {
+        let mut parent = 0;
+        let link = |slot| (slot, std::mem::replace(&mut parent, slot));
+        Self { parents: slots.into_iter().map(link).collect(), stream, ..Self::default() }
+    }
+
+    fn history(&self, slots: RangeInclusive<u64>) -> VecDeque<HistoryItem> {
+        let mut items = VecDeque::new();
+        for (&slot, &parent) in self.parents.range(slots.clone()) {
+            match self.parents.get(&parent) {
+                _ if !slots.contains(&parent) => {}
+                None => items.push_back(HistoryItem::Gap(HistoryGap {
+                    first_slot: parent,
+                    last_slot: parent,
+                    ..HistoryGap::default()
+                })),
+                Some(&older) if self.unlisted.contains(&parent) => {
+                    items.push_back(HistoryItem::Block(block(parent, older)));
+                }
+                Some(_) => {}
+            }
+            if !self.unlisted.contains(&slot) {
+                items.push_back(HistoryItem::Block(block(slot, parent)));
+            }
+        }
+        items
+    }
+
+    /// A consumer's events for 20 s, each with its time. One call is answered at each tick.
+    fn fill_from(&self, cursor: &str) -> Vec<(Duration, Event)> {
+        let (mut fill, Start::Cursor(start)) = Fill::new(Start::Cursor(cursor.into())).unwrap()
+        else {
+            unreachable!()
+        };
+        let event = |(number, (seq, kind)): (usize, (u64, Kind))| Event {
+            seq,
+            cursor: number.to_string(),
+            kind: Some(kind),
+            ..Event::default()
+        };
+        let events = (1..).zip(self.stream.clone()).skip(start.parse().unwrap()).map(event);
+        let cursor = self.stream.len().to_string();
+        fill.on_batch(EventBatch { events: events.collect(), cursor, log_changed: false });
+        let (mut got, mut call, mut items) = (Vec::new(), None, VecDeque::new());
+        for now in (0..2000).map(|tick| tick * TICK) {
+            while let Some(batch) = fill.poll(now) {
+                got.extend(batch.events.into_iter().map(|event| (now, event)));
+            }
+            if call != fill.history() {
+                call = fill.history();
+                items = call.clone().map(|slots| self.history(slots)).unwrap_or_default();
+            }
+            if let Some((slot, _)) = fill.fetch() {
+                let found = self.parents.get(&slot).map(|&parent| block(slot, parent));
+                fill.on_fetch(found.ok_or(Refusal::NotFound(String::new()).into()), now);
+            } else if call.is_some() && now < self.cut_off_until {
+                fill.on_history(Err(Refusal::CatchingUp(String::new()).into()), now);
+                call = None;
+            } else if call.is_some() {
+                call.take_if(|_| items.is_empty());
+                fill.on_history(Ok(items.pop_front()), now);
+            }
+        }
+        got
+    }
+
+    fn story(&self, cursor: &str) -> Vec<String> {
+        story(&self.fill_from(cursor))
+    }
+}
+
+fn story(events: &[(Duration, Event)]) -> Vec<String> {
+    let words = |(_, event): &(Duration, Event)| match event.kind.as_ref().unwrap() {
+        Kind::Range(range) => format!("range {}.{}", range.slot, range.start),
+        Kind::Block(block) => format!("block {}", block.slot),
+        Kind::Abandoned(it) => format!("{} {}", it.reason, it.slot),
+        Kind::Gap(gap) => format!("gap {}-{}", gap.first_slot, gap.last_slot),
+        Kind::Late(late) if late.maybe_had => format!("maybe {}", late.slot),
+        Kind::Late(late) => format!("late {}", late.slot),
+        other => panic!("{other}"),
+    };
+    events.iter().map(words).collect()
+}
+
+fn without_ranges(mut story: Vec<String>) -> Vec<String> {
+    story.retain(|words| !words.starts_with("range"));
+    story
+}
+
+#[test]
+fn a_late_block_comes_whole_and_what_can_not_be_filled_is_passed_on() {
+    let stream = [abandoned(2, "expired", 0), late(1, true), late(2, false), late(9, false)];
+    let node = Node::with_chain(1..=2, (1..).zip(stream).collect());
+    let expected = ["expired 2", "maybe 1", "range 2.0", "range 2.1", "block 2", "late 9"];
+    assert_eq!(node.story("0"), expected);
+}
+
+#[test]
+fn a_block_from_history_does_not_come_again_when_the_node_gets_it_too() {
+    let node = Node::with_chain(1..=2, vec![(0, gap(1, 2)), (1, late(1, false)), (2, live(3))]);
+    assert_eq!(without_ranges(node.story("0")), ["block 1", "block 2", "block 3"]);
+}
+
+#[test]
+fn a_lost_slot_goes_on_from_the_consumers_index() {
+    let node =
+        Node::with_chain([1], vec![(0, abandoned(1, "lost", 1)), (0, abandoned(2, "lost", 1))]);
+    assert_eq!(node.story("0"), ["range 1.1", "block 1", "lost 2"]);
+}
+
+#[test]
+fn a_parent_that_comes_out_of_order_comes_after_any_resume() {
+    for fork_slots in [1, 50] {
+        let child = 4 + fork_slots;
+        let mut node = Node::with_chain((1..=2).chain(4..=100), vec![(0, gap(1, 100))]);
+        node.parents.extend([(3, 2), (child, 3)]);
+        node.unlisted.push(3);
+        let whole = node.fill_from("0");
+        assert_eq!(whole.len(), 300);
+        for (seen, (_, event)) in (1..).zip(&whole) {
+            assert_eq!(node.story(&event.cursor), story(&whole[seen..]), "after {seen}");
+        }
+    }
+}
+
+#[test]
+fn a_search_holds_up_no_live_event_for_long_and_outlasts_a_network_that_is_down() {
+    let mut node = Node::with_chain(1..=2, vec![(0, gap(1, 2)), (1, live(3))]);
+    node.cut_off_until = Duration::from_secs(15);
+    let events = node.fill_from("0");
+    assert_eq!(without_ranges(story(&events)), ["block 3", "gap 1-2", "block 1", "block 2"]);
+    assert_eq!([events[0].0, events[1].0], [400, 2000].map(Duration::from_millis));
+}
+
+#[test]
+fn a_gap_that_a_leader_can_cause_holds_up_nothing() {
+    let stream = (1..=300).flat_map(|slot| [gap(2 * slot, 2 * slot), live(2 * slot + 1)]);
+    let mut node = Node::with_chain([], (1..).zip(stream).collect());
+    node.cut_off_until = Duration::MAX;
+    let events = node.fill_from("0");
+    assert_eq!(events.len(), 600);
+    assert!(events.iter().all(|(time, event)| time.is_zero() && event.cursor.len() < 600));
+}
+
+#[test]
+fn only_a_hole_that_history_has_gone_well_past_is_taken_for_skipped() {
+    for (tip, expected) in [(101, &["gap 80-80"][..]), (200, &[])] {
+        let stream = vec![(0, gap(1, 100)), (1, live(tip))];
+        let mut story = Node::with_chain((1..=100).filter(|slot| slot % 40 > 0), stream).story("0");
+        story.retain(|words| words.starts_with("gap"));
+        assert_eq!(story, expected);
+    }
+}
+
+/// Gaps of both kinds with many holes, late blocks, cuts, and a resume at a random event.
+#[test]
+fn no_mix_of_gaps_late_blocks_and_resumes_repeats_or_loses_a_block() {
+    for seed in 0..60 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let slots: Vec<u64> = (1..=600).filter(|_| rng.random_bool(0.7)).collect();
+        let mut node = Node::with_chain(slots.clone(), Vec::new());
+        for (number, first) in (1..).zip([201, 1, 401]) {
+            node.stream.push((number * rng.random_range(0..2), gap(first, first + 199)));
+        }
+        let lates = slots.iter().filter(|_| rng.random_bool(0.2));
+        node.stream.extend(lates.map(|&slot| (9, late(slot, false))));
+        let (mut events, mut cursor) = (Vec::new(), "0".to_owned());
+        for resumes_left in (0..6).rev() {
+            node.cut_off_until = Duration::from_secs(rng.random_range(0..2) * 3);
+            let kept = if resumes_left > 0 { rng.random_range(1..300) } else { usize::MAX };
+            events.extend(node.fill_from(&cursor).into_iter().take(kept).map(|(_, event)| event));
+            cursor.clone_from(&events.last().unwrap().cursor);
+        }
+        let (mut next_index, mut ended) = (BTreeMap::new(), BTreeMap::new());
+        for event in events {
+            assert!(event.cursor.len() < 8000, "seed {seed}");
+            match event.kind.unwrap() {
+                Kind::Range(range) => {
+                    let next = next_index.insert(range.slot, range.end).unwrap_or(0);
+                    assert_eq!(range.start, next, "seed {seed}");
+                }
+                Kind::Abandoned(lost) => assert!(next_index.remove(&lost.slot).is_some()),
+                Kind::Block(Block { slot, .. }) => {
+                    assert_eq!(next_index.remove(&slot), Some(2), "seed {seed}");
+                    assert_ne!(ended.insert(slot, "block"), Some("block"), "seed {seed}: {slot}");
+                }
+                Kind::Late(late) if !late.maybe_had => {
+                    assert_eq!(ended.insert(late.slot, "late"), None, "seed {seed}");
+                }
+                Kind::Late(late) => _ = ended.entry(late.slot).or_insert("late"),
+                _ => {}
+            }
+        }
+        assert!(next_index.is_empty(), "seed {seed}");
+        let lacking: Vec<_> = slots.iter().filter(|slot| !ended.contains_key(slot)).collect();
+        assert!(lacking.is_empty(), "seed {seed}: {lacking:?}");
+    }
+}

@@ -52,6 +52,7 @@ connection attempt, which a false report always allowed.
 - A joining node first claimed to be the member in its first greeting, which saves 0.6 s of a move. Against peers of 0.3.0, failing back then took 3.0 and 5.2 s
   in place of 0.06 s, because they ignore a key for 5 s after a claim that failed. Such peers now get a claim only once the old address has failed this node.
 - That same pause was why peers followed up to 8.7 s late when the primary had called from a second address. It now holds for one claim, not for the key.
+- The first test of a false move passed with its defence removed, because the victim greeted back before the lie took hold. Its victims now can't be called at their listed addresses.
 - A second spare did find the new member, which refused it, since only the primary's config named it. A member now tells its spares of each other.
 
 ## Measured
@@ -62,4 +63,5 @@ Three members and a spare on loopback, with nftables for cuts, polled every 50 m
 | --- | --- |
 | peers follow a takeover, or a fail back | 0.06 s |
 | peers follow a move from a silent address | 0.6 s |
+| the same, when peers run 0.3.0 | 1.2 to 1.35 s |
 | a member that lost all peers says that it is cut off | 4.2 s |

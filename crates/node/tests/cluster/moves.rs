@@ -9,11 +9,13 @@ use keelway_node::{Settings, Start};
 use keelway_peers::StakeChange;
 use keelway_peers::net::{Greeting, Protocol, Role};
 use tokio::io::copy_bidirectional;
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Block, Rig, TIP, delivered, endpoint, is_block, key, read_until, until};
+use crate::rig::{
+    Block, PATIENCE, Rig, TIP, delivered, endpoint, is_block, key, read_until, until,
+};
 
 fn greeting(member: usize, at: SocketAddr, takeover: u64) -> Greeting {
     Greeting {
@@ -200,16 +202,17 @@ async fn a_member_can_not_aim_fragments_at_a_third_party() {
 }
 
 /// Node 2 reports that node 1 has moved to another IP address with the same port, and passes
-/// connections through from there. Node 1 has taken over, so any claim of its would be followed.
+/// connections through from there, both ways. Neither victim answers at its listed address.
 #[tokio::test]
 async fn a_reported_address_that_passes_connections_through_is_not_followed() {
     let mut rig = Rig::new(3);
-    let (liar, relay, victim) = (rig.address(2), rig.address(8), rig.address(5));
-    let (liar, relay) = (TcpListener::bind(liar).await, TcpListener::bind(relay).await);
-    let (liar, relay) = (liar.unwrap(), relay.unwrap());
-    let moves = vec![(key(1).public().0, relay.local_addr().unwrap(), u64::MAX)];
+    let false_address = rig.address(8);
+    let hidden =
+        [0, 1].map(|node| SocketAddr::new(rig.address(node).ip(), false_address.port() + 1000));
+    let liar = TcpListener::bind(rig.address(2)).await.unwrap();
+    let proxy = TcpListener::bind(false_address).await.unwrap();
+    let moves = vec![(key(1).public().0, false_address, 0)];
     let lie = Greeting { moves, ..greeting(2, rig.address(2), 0) };
-    let (passed, mut has_passed) = watch::channel(0);
     tokio::spawn(async move {
         while let Ok((stream, _)) = liar.accept().await {
             if let Ok(connection) = endpoint(2).answer(stream).await {
@@ -218,28 +221,34 @@ async fn a_reported_address_that_passes_connections_through_is_not_followed() {
             }
         }
     });
+    let (passed, mut has_passed) = watch::channel(0);
     tokio::spawn(async move {
-        while let Ok((mut caller, _)) = relay.accept().await {
-            if let Ok(mut callee) = TcpStream::connect(victim).await {
-                let _ = copy_bidirectional(&mut caller, &mut callee).await;
+        while let Ok((mut caller, from)) = proxy.accept().await {
+            let (passed, to) = (passed.clone(), hidden[usize::from(from.ip() == hidden[0].ip())]);
+            tokio::spawn(async move {
+                let mut callee = endpoint(2).with_source(false_address.ip()).dial(to).await?;
                 passed.send_modify(|count| *count += 1);
-            }
+                copy_bidirectional(&mut caller, &mut callee).await
+            });
         }
     });
-    rig.start_as(5, 1, rig.settings.clone());
-    rig.nodes[&5].force_identity(Arc::new(key(1))).unwrap();
-    // Its announcement must be over, so that node 0 hears of it only from the liar.
+    for node in [1, 0] {
+        rig.start_as(
+            node,
+            node,
+            Settings { peer_listen: Some(hidden[node]), ..rig.settings.clone() },
+        );
+    }
+    // Node 0 acts on the report in one round after another.
+    timeout(PATIENCE, has_passed.wait_for(|count| *count >= 2)).await.unwrap().unwrap();
     sleep(Duration::from_millis(300)).await;
-    rig.start(0);
-    has_passed.changed().await.unwrap();
-    rig.until_moved(&[0], 1).await;
-    sleep(Duration::from_millis(300)).await;
-    rig.relays_to_all(0, TIP).await;
+    assert_eq!([0, 1].map(|node| rig.member(node).moved_members), [0, 0]);
 }
 
 #[tokio::test]
 async fn a_claim_that_failed_does_not_delay_a_takeover() {
-    let rig = Rig::with_spare().await;
+    let mut rig = Rig::with_spare().await;
+    rig.stop(2);
     // As when the primary calls out from a second address.
     for peer in 0..2 {
         rig.claim(peer, rig.address(8), 0).await;

@@ -1,5 +1,7 @@
 # Each consumer's own gap
 
+Partly superseded by [late-for-consumers.md](late-for-consumers.md): a block can now follow a gap, as `late`.
+
 ## Problem
 
 Version 0.2.0 had only the log's `gap`, and a new log has nothing to say of the slots before it. So a consumer whose node was wiped, or that

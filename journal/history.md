@@ -1,5 +1,7 @@
 # History by slot range, and archives
 
+The fill, and how gaps are told, are superseded by [late-for-consumers.md](late-for-consumers.md).
+
 ## Problem
 
 After a gap, a validator could only walk back by id, one block a call and newest first. It needs them oldest first, from whichever of 2,500 peers reaches back that far.

@@ -103,7 +103,9 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
     run_until(second, 1 << 16, f"SELECT 1 FROM blocks WHERE slot = {second}")
     run_until(third, 9600, f"SELECT 1 FROM ranges WHERE slot = {third} AND start >= 3200")
     shutil.rmtree(data_dir)
-    run_until(third + 100, 0, "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM ranges)", "--window-behind=2")
+    run_until(
+        third + 100, 0, "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM ranges)", "--window-behind=2"
+    )
     shutil.rmtree(data_dir)
     run_until(third, 1 << 16, f"SELECT 1 FROM blocks WHERE slot = {third}")
 

@@ -17,7 +17,11 @@ import grpc
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "crates" / "proto"))
 messages, services = grpc.protos_and_services("keelway/v1/keelway.proto")
-Event = Block = Late = Node = Any  # Made at run time by the line above.
+# These types are made at run time by the line above.
+Event = Any
+Block = Any
+Late = Any
+Node = Any
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -58,7 +62,10 @@ def store(db: sqlite3.Connection, block: Block, data: bytes) -> str:
 
 def fetch_late(db: sqlite3.Connection, node: Node, late: Late) -> str | None:
     """Stores a block that came after its slot's `gap` or `abandoned`."""
-    if late.maybe_had and db.execute("SELECT 1 FROM blocks WHERE slot = ?", (late.slot,)).fetchone():
+    if (
+        late.maybe_had
+        and db.execute("SELECT 1 FROM blocks WHERE slot = ?", (late.slot,)).fetchone()
+    ):
         return None
     try:
         parts = list(node.FetchBlock(messages.FetchBlockRequest(slot=late.slot, id=late.id)))

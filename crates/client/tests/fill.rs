@@ -156,6 +156,29 @@ fn a_late_block_comes_whole_and_what_can_not_be_filled_is_passed_on() {
 }
 
 #[test]
+fn an_expired_slot_is_filled_though_the_node_never_says_late() {
+    let stream = vec![(1, abandoned(1, "expired", 0)), (2, abandoned(2, "conflict", 0))];
+    let story = without_ranges(Node::with_chain(1..=2, stream).story("0"));
+    assert_eq!(story, ["expired 1", "conflict 2", "block 1"]);
+}
+
+#[test]
+fn a_cursor_that_a_fill_of_version_0_3_0_gave_goes_on_in_the_middle_of_its_block() {
+    const ROOT: &str = "b094f3e7a89a74049089442b64fcec4a5012012ea09ae7be00eada526587b6d6";
+    const NODES: &str = "k1.kiH1r-up0aCRg3cBAOkHAAAB6QcLAekHCwAB6QcAAAHpBwvJk2Ti";
+    let cursor = format!("f1.43da1e2b.1002.1012.16.{ROOT}.{NODES}");
+    let (mut fill, start) = Fill::new(Start::Cursor(cursor)).unwrap();
+    assert_eq!((start, fill.poll(TICK)), (Start::Cursor(NODES.into()), None));
+    assert_eq!(fill.history(), Some(1002..=1012));
+    let mut fetched = block(1002, 1001);
+    (fetched.sets[0].end, fetched.sets[1].end) = (16, 32);
+    fetched.sets[0].root = hex::decode(ROOT).unwrap().into();
+    fill.on_history(Ok(Some(HistoryItem::Block(fetched))), TICK);
+    let events: Vec<_> = fill.poll(TICK).unwrap().events.into_iter().map(|it| (TICK, it)).collect();
+    assert_eq!(story(&events), ["range 1002.16", "block 1002"]);
+}
+
+#[test]
 fn a_block_from_history_does_not_come_again_when_the_node_gets_it_too() {
     let node = Node::with_chain(1..=2, vec![(0, gap(1, 2)), (1, late(1, false)), (2, live(3))]);
     assert_eq!(without_ranges(node.story("0")), ["block 1", "block 2", "block 3"]);

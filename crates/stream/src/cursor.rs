@@ -358,6 +358,18 @@ mod tests {
         assert_eq!(cursor.next_loss(), Some(Loss::Gap(17..=17)));
     }
 
+    /// It had a gap of its own for slots 1001 to 1014, and then every block up to 1033.
+    #[test]
+    fn a_cursor_that_version_0_3_0_gave_has_its_place_and_doubts_its_own_gap() {
+        let text = "k1.kiH1r-up0aCRg3c6xMb4_suKmQPpBwAAAekHDQHpByAAAekHAAAAD6ptrA";
+        let mut cursor: Cursor = text.parse().unwrap();
+        assert_eq!((cursor.next_seq, cursor.ended.first()), (58, Some(&(1001..=1033))));
+        let wants = |cursor: &Cursor| [1000, 1014, 1033, 1034].map(|slot| cursor.wants_block(slot));
+        assert_eq!(wants(&cursor), [None, Some(true), Some(false), Some(false)]);
+        cursor.doubt_old_gaps();
+        assert_eq!(wants(&cursor), [None, Some(true), Some(true), Some(false)]);
+    }
+
     #[test]
     fn size_does_not_grow_with_history() {
         assert!(worn_cursor(100_000).to_string().len() < 1250);

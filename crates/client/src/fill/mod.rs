@@ -7,7 +7,7 @@
 //! | The node sends | The consumer gets |
 //! | --- | --- |
 //! | `late` | the block, or the `late` if it has `maybe_had` or the block can't be had |
-//! | the log's `gap` | that gap at once, and then whichever of its blocks History finds |
+//! | the log's `gap` or `expired` | that event at once, and then whichever of its blocks History finds |
 //! | a `gap` or `lost` of the consumer's own | the blocks in its place, and the ending for the rest |
 //!
 //! Timers decide only whether a block comes before or after its slot's ending and later events.
@@ -30,6 +30,7 @@ use self::progress::{OpenSlot, Progress, Search};
 use crate::Error;
 
 const LOST: &str = "lost";
+const EXPIRED: &str = "expired";
 /// Later events wait this long for the next block, so that a fill that flows keeps the slots in order.
 const HOLD_EVENTS: Duration = Duration::from_millis(400);
 /// An ending is held back this long after the last block. The search goes on without it.
@@ -216,7 +217,9 @@ impl Fill {
                     self.ready.get_or_insert_default();
                 }
                 // Endings of its own come together, and share one wait.
-                Some(event) if self.is_holding_events && own_ending(&event).is_none() => {
+                Some(event)
+                    if self.is_holding_events && (event.seq > 0 || fillable(&event).is_none()) =>
+                {
                     return events.push_front(event);
                 }
                 Some(event) => self.take(event),
@@ -226,16 +229,16 @@ impl Fill {
 
     /// Deals with one of the node's events.
     fn take(&mut self, mut event: Event) {
-        let has_room = !self.takes_no_more && self.progress.searches.len() < MOST_SEARCHES;
+        let Progress { searches, untold, open, .. } = &mut self.progress;
+        // A leader can cause many of the log's endings, so those leave room for the others.
+        let most = if event.seq == 0 { MOST_SEARCHES } else { MOST_SEARCHES / 4 };
+        let slots = fillable(&event).filter(|_| !self.takes_no_more && searches.len() < most);
         let mut is_passed_on = true;
-        match (own_ending(&event), &mut event.kind) {
-            (Some(slots), kind) if has_room => {
-                let Progress { searches, untold, open, .. } = &mut self.progress;
+        match (slots, &mut event.kind) {
+            (Some(slots), kind) if event.seq == 0 => {
                 if let Some(Kind::Abandoned(Abandoned { slot, end, root_prefix, .. })) = kind {
-                    open.insert(
-                        *slot,
-                        OpenSlot { next_index: *end, last_root: root_prefix.to_vec() },
-                    );
+                    let last_root = root_prefix.to_vec();
+                    open.insert(*slot, OpenSlot { next_index: *end, last_root });
                 }
                 // It goes before the searches that nothing waits for.
                 let place = searches.iter().take_while(|it| untold.overlaps(&it.slots)).count();
@@ -243,17 +246,9 @@ impl Fill {
                 searches.insert(place, Search { next: *slots.start(), slots });
                 is_passed_on = false;
             }
-            // The node is looking for these itself, unless they are past its budget. A leader can
-            // cause many, so they leave room for the others.
-            (None, Some(Kind::Gap(Gap { first_slot, last_slot })))
-                if has_room
-                    && *first_slot <= *last_slot
-                    && self.progress.searches.len() < MOST_SEARCHES / 4 =>
-            {
-                let search = Search { slots: *first_slot..=*last_slot, next: *first_slot };
-                self.progress.searches.push(search);
-            }
-            (_, Some(Kind::Late(late))) => is_passed_on = !self.take_late(late),
+            // The node is looking for these itself, unless they are past its budget.
+            (Some(slots), _) => searches.push(Search { next: *slots.start(), slots }),
+            (None, Some(Kind::Late(late))) => is_passed_on = !self.take_late(late),
             _ => {}
         }
         self.node_cursor = std::mem::take(&mut event.cursor);
@@ -381,11 +376,11 @@ impl Fill {
     }
 }
 
-/// The slots of a `gap` or `lost` that is this consumer's alone. The node does not look for those.
-fn own_ending(event: &Event) -> Option<RangeInclusive<u64>> {
-    let slots = match event.kind.as_ref().filter(|_| event.seq == 0)? {
+/// The slots of an ending whose blocks History may have.
+fn fillable(event: &Event) -> Option<RangeInclusive<u64>> {
+    let slots = match event.kind.as_ref()? {
         Kind::Gap(gap) => gap.first_slot..=gap.last_slot,
-        Kind::Abandoned(lost) if lost.reason == LOST => lost.slot..=lost.slot,
+        Kind::Abandoned(it) if [LOST, EXPIRED].contains(&&it.reason[..]) => it.slot..=it.slot,
         _ => return None,
     };
     Some(slots).filter(|slots| !slots.is_empty())

@@ -78,6 +78,7 @@ pub struct Ledger {
     commit_bytes: usize,
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
+    last_commit: Now,
 }
 
 impl Ledger {
@@ -99,6 +100,7 @@ impl Ledger {
             commit_bytes: largest_commit_bytes(settings.log),
             is_retrying: false,
             pace: Pace::default(),
+            last_commit: now,
         };
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
@@ -144,6 +146,7 @@ impl Ledger {
 
     /// Marks a clean stop, after the owner's last reports. Commit, and then do nothing more.
     pub fn stop(&mut self) {
+        self.sequencer.finish_closing(self.last_commit, &mut self.journal);
         self.journal.append(Record::Stopped, Bytes::new());
     }
 
@@ -162,6 +165,7 @@ impl Ledger {
     /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
     /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+        self.last_commit = now;
         let is_stopping =
             self.journal.appended.last().is_some_and(|last| last.record == Record::Stopped);
         // No record may follow the mark of a clean stop, and a commit must not grow with each retry.

@@ -98,7 +98,7 @@ impl<B: Books> Pipeline<B> {
         self.pass_commands();
         self.worker.step(packets, now, load);
         while load == Load::Normal && self.worker.check_unverified(now) {}
-        self.books.exchange(&self.shared, now, |_, _| true);
+        self.books.exchange(&self.shared, now, false, |_, _| true);
     }
 
     /// Runs the owner's timers that are due.
@@ -124,7 +124,7 @@ impl<B: Books> Pipeline<B> {
     pub fn shut_down(&mut self, now: Now) {
         self.pass_commands();
         self.shared.shut_down();
-        self.books.exchange(&self.shared, now, |_, _| true);
+        self.books.exchange(&self.shared, now, false, |_, _| true);
     }
 
     /// The fragments to pass on since the last call.
@@ -144,6 +144,6 @@ impl<B: Books> Pipeline<B> {
 
     /// Tells the owner what the books have to say. Only a tick of the books makes this necessary.
     fn pass_commands(&mut self) {
-        self.books.exchange(&self.shared, Now::default(), |_, _| false);
+        self.books.exchange(&self.shared, Now::default(), false, |_, _| false);
     }
 }

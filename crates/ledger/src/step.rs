@@ -14,6 +14,7 @@ const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
 const LEAST_STEP_BYTES: usize = 1 << 20;
 /// After a slow sync it takes more: twice what full load brings meanwhile.
 const STEP_BYTES_PER_SYNC_US: usize = 200;
+const LEAST_PAUSE: Duration = Duration::from_millis(1);
 /// Reports taken from the owner at once.
 const BYTES_PER_LOCK: usize = 64 << 10;
 
@@ -26,18 +27,19 @@ pub trait Books {
     fn take_commands(&mut self) -> Vec<Command>;
 
     /// Applies the owner's reports in their fair order, while `wants_more` than so many bytes, and
-    /// gives it the commands that come of them. Returns whether no report was left.
+    /// gives it the commands that come of them. Returns when the next report is due, if one is left.
     fn exchange(
         &mut self,
         shared: &Shared,
         now: Now,
+        is_paced: bool,
         wants_more: impl Fn(&Self, usize) -> bool,
-    ) -> bool {
-        let (mut bytes, mut is_drained) = (0, false);
-        while !is_drained && wants_more(self, bytes) {
+    ) -> Option<Duration> {
+        let (mut bytes, mut due) = (0, Some(Duration::ZERO));
+        while due.is_some_and(|due| due <= now.monotonic) && wants_more(self, bytes) {
             let mut owner = shared.owner();
-            let batches = owner.take_reports(BYTES_PER_LOCK);
-            is_drained = owner.report_bytes() == 0;
+            let batches = owner.take_reports(BYTES_PER_LOCK, is_paced.then_some(now.monotonic));
+            due = owner.reports_due();
             drop(owner);
             for batch in batches {
                 bytes += batch.iter().map(Report::bytes).sum::<usize>();
@@ -49,7 +51,7 @@ pub trait Books {
             let mut owner = shared.owner();
             commands.into_iter().for_each(|command| owner.command(command));
         }
-        is_drained
+        due
     }
 }
 
@@ -71,7 +73,7 @@ pub(crate) struct Pace {
     /// Socket drops and packets turned away that `overload` events have told of.
     reported_losses: [u64; 2],
     last_sync_time: Duration,
-    is_drained: bool,
+    reports_due: Option<Duration>,
 }
 
 /// What one step made durable.
@@ -99,7 +101,7 @@ impl Ledger {
         self.sequencer.pace_backlog();
         // A commit that has found the disk full is tried again as it is.
         let is_retrying = self.is_retrying;
-        self.pace.is_drained = self.exchange(shared, now, |ledger, bytes| {
+        self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             !is_retrying && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
         let ticked = !is_retrying && now.monotonic >= self.pace.next_tick;
@@ -113,19 +115,23 @@ impl Ledger {
         let logged = self.commit(before)?;
         let sync_time = clock().monotonic - before.monotonic;
         self.pace.last_sync_time = sync_time;
-        self.exchange(shared, now, |_, _| false);
+        self.exchange(shared, now, true, |_, _| false);
         Ok(Stepped { logged, sync_time, ticked: window })
     }
 
     /// The monotonic time by which the next step is due, unless a new report comes first.
     pub fn next_step(&self) -> Duration {
-        let due = self.sequencer.backlog_due().unwrap_or(Duration::MAX).min(self.pace.next_tick);
-        if self.is_idle() && self.journal.appended.is_empty() { due } else { Duration::ZERO }
+        // A step for each paced report would cost a sync for each.
+        let reports =
+            self.pace.reports_due.map(|due| due + LEAST_PAUSE * u32::from(!due.is_zero()));
+        let due = [reports, self.sequencer.backlog_due()].into_iter().flatten();
+        let is_committed = !self.is_retrying && self.journal.appended.is_empty();
+        if is_committed { due.fold(self.pace.next_tick, Duration::min) } else { Duration::ZERO }
     }
 
     /// Whether all that was reported before the last step is durable.
     pub fn is_idle(&self) -> bool {
-        self.pace.is_drained && !self.is_retrying
+        self.pace.reports_due.is_none() && !self.is_retrying
     }
 
     /// Logs an `overload` event for the packets lost since the last, at most once a second.

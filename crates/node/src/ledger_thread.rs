@@ -64,10 +64,8 @@ impl LedgerThread {
                 last_idle = Instant::now();
             }
             core.wake_for_deadline();
+            std::thread::park_timeout(self.ledger.next_step().saturating_sub(core.now().monotonic));
             if self.ledger.is_idle() {
-                std::thread::park_timeout(
-                    self.ledger.next_step().saturating_sub(core.now().monotonic),
-                );
                 last_idle = Instant::now();
             }
         }

@@ -47,6 +47,7 @@ fn set(slot: u64, index: u32) -> Vec<Relayed> {
         bytes: vec![position; if position < 32 { DATA_BYTES } else { PARITY_BYTES }],
         source: RelaySource::Recovered { repaired: false },
         permit: None,
+        packets: 1,
     };
     (0..64).map(fragment).collect()
 }

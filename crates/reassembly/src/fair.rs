@@ -1,152 +1,170 @@
 //! The one way in which slots share a queue, so that no leader can hold up another.
 //!
-//! Each slot's items leave in the order they came. Between slots the order is self-clocked fair
-//! queueing: every slot with something waiting is served the same cost, except that a slot at the
-//! tip is served [`TIP_WEIGHT`] times as much. So the tip goes first, and no slot is starved.
+//! The slot that has lately cost the least for each of its packets goes first. Leaders together send
+//! no more than full load's packets, so all slots that are cheaper than an honest one fit beside it.
+//! Work that a leader multiplies, or saves up and sets off at once, has few recent packets behind
+//! it, and gets only what is spare. How near a slot is to the tip counts for nothing.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-/// A slot at the tip outweighs a third of a window of others.
-const TIP_WEIGHT: u64 = 64;
-/// Slots away from the tip may take what they like while the queue is emptier than this.
-const COMMON_ONE_IN: usize = 4;
-/// After that, each still has room for this part of the limit.
-const GUARANTEED_ONE_IN: usize = 1024;
-
-/// Whether a slot is the tip or next to it. Packets are late, and leaders' clocks early.
-pub fn is_at_tip(slot: u64, tip: u64) -> bool {
-    slot.abs_diff(tip) <= 1
-}
+/// A slot's packets and costs count half after this long. Full load delays packets by as much.
+const HALF_LIFE: Duration = Duration::from_millis(100);
+/// Every slot counts as having this many packets more, so that a new one is cheap.
+const FREE_PACKETS: usize = 16;
+/// A slot that has lately cost less than this part of the limit has room unless all is full.
+const GUARANTEED_ONE_IN: usize = 256;
 
 struct Lane<T> {
     items: VecDeque<(usize, T)>,
-    cost: usize,
+    /// The cost of those items.
+    held: usize,
+    recent_cost: usize,
+    recent_packets: usize,
 }
 
-/// A bounded queue that is shared by slot and by cost. The cost is in any one unit, such as bytes.
+impl<T> Lane<T> {
+    fn cost_per_packet(&self) -> f32 {
+        self.recent_cost.max(self.held) as f32 / (self.recent_packets + FREE_PACKETS) as f32
+    }
+}
+
+/// A queue that slots share by cost, in any one unit. Each slot's items keep their order.
 pub struct FairQueue<T> {
-    /// None is empty.
     lanes: BTreeMap<u64, Lane<T>>,
-    /// For each lane, the virtual time at which its first item is due, and its slot.
-    turns: BTreeSet<(u64, u64)>,
-    virtual_time: u64,
-    tip: u64,
-    cost: usize,
-    limit: usize,
+    held: usize,
+    items: usize,
+    recent_packets: usize,
+    halvings: u128,
 }
 
-/// Without a limit.
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self::new(usize::MAX, 0)
+        Self { lanes: BTreeMap::new(), held: 0, items: 0, recent_packets: 0, halvings: 0 }
     }
 }
 
 impl<T> FairQueue<T> {
-    /// An empty queue. With a limit of `usize::MAX` it only puts items in a fair order.
-    pub fn new(limit: usize, tip: u64) -> Self {
-        let (lanes, turns) = Default::default();
-        Self { lanes, turns, virtual_time: 0, tip, cost: 0, limit }
-    }
-
-    /// Moves the tip.
-    pub fn set_tip(&mut self, tip: u64) {
-        self.tip = tip;
-    }
-
-    /// The tip, as last set.
-    pub fn tip(&self) -> u64 {
-        self.tip
-    }
-
-    /// Whether the slot is within its share. One at the tip may hold as much as is still free, so
-    /// it always leaves room for others. A slot with nothing waiting has room unless all is full.
-    pub fn has_room(&self, slot: u64) -> bool {
-        self.has_room_after(slot, 0)
-    }
-
-    /// Whether the slot would be within its share with `coming` more.
-    pub fn has_room_after(&self, slot: u64, coming: usize) -> bool {
-        let (held, all) = (self.cost_of(slot) + coming, self.cost + coming);
-        let free = self.limit.saturating_sub(all);
-        match is_at_tip(slot, self.tip) {
-            true => held < free,
-            false if all < self.limit / COMMON_ONE_IN => true,
-            false => free > 0 && held <= self.limit / GUARANTEED_ONE_IN,
+    /// Lets past packets and costs fade, up to this monotonic time.
+    pub fn advance(&mut self, now: Duration) {
+        let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);
+        if more > 0 {
+            self.halvings += more;
+            self.lanes.retain(|_, lane| {
+                lane.recent_cost >>= more.min(63);
+                lane.recent_packets >>= more.min(63);
+                lane.items.len() + lane.recent_cost + lane.recent_packets > 0
+            });
+            self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
         }
     }
 
-    /// Adds an item, or gives it back if its slot is over its share. The queue never holds more
-    /// than its limit and one item.
-    pub fn try_push(&mut self, slot: u64, cost: usize, item: T) -> Result<(), T> {
-        if !self.has_room(slot) {
-            return Err(item);
-        }
-        self.push(slot, cost, item);
-        Ok(())
+    /// Notes authentic packets of a slot, which pay for its costs.
+    pub fn credit(&mut self, slot: u64, packets: usize) {
+        self.lane(slot).recent_packets += packets;
+        self.recent_packets += packets;
     }
 
-    /// Adds an item that may not be lost. Its source must heed [`FairQueue::has_room`].
+    /// Notes a cost that is no item's.
+    pub fn charge(&mut self, slot: u64, cost: usize) {
+        self.lane(slot).recent_cost += cost;
+    }
+
+    /// Adds an item, and charges its slot.
     pub fn push(&mut self, slot: u64, cost: usize, item: T) {
-        if !self.lanes.contains_key(&slot) {
-            self.schedule(slot, cost);
-        }
-        let lane = self.lanes.entry(slot).or_insert(Lane { items: VecDeque::new(), cost: 0 });
+        let lane = self.lane(slot);
         lane.items.push_back((cost, item));
-        lane.cost += cost;
-        self.cost += cost;
+        (lane.held, lane.recent_cost) = (lane.held + cost, lane.recent_cost + cost);
+        (self.held, self.items) = (self.held + cost, self.items + 1);
     }
 
-    /// Takes the item whose turn it is, with its slot.
-    pub fn pop(&mut self) -> Option<(u64, T)> {
-        self.pop_if(|_| true)
+    /// The slot whose turn it is, among those that `may_go`.
+    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
+        let allowed = self.waiting().filter(|&(slot, _)| may_go(slot));
+        allowed.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
-    /// Like [`FairQueue::pop`], among the slots that `may_go`. The others keep their places.
-    pub fn pop_if(&mut self, may_go: impl Fn(u64) -> bool) -> Option<(u64, T)> {
-        let (due, slot) = self.turns.extract_if(.., |&(_, slot)| may_go(slot)).next()?;
-        self.virtual_time = self.virtual_time.max(due);
-        let lane = self.lanes.get_mut(&slot).expect("a turn has a lane");
-        let (cost, item) = lane.items.pop_front().expect("no lane is empty");
-        lane.cost -= cost;
-        self.cost -= cost;
-        match lane.items.front() {
-            Some(&(next_cost, _)) => self.schedule(slot, next_cost),
-            None => drop(self.lanes.remove(&slot)),
-        }
-        Some((slot, item))
+    /// The slot whose turn would come last.
+    pub fn last(&self) -> Option<u64> {
+        self.waiting().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
-    /// Discards all that waits for a slot.
-    pub fn remove_slot(&mut self, slot: u64) {
-        if let Some(lane) = self.lanes.remove(&slot) {
-            self.cost -= lane.cost;
-            self.turns.retain(|&(_, other)| other != slot);
-        }
+    /// Takes a slot's oldest item, with its cost.
+    pub fn pop(&mut self, slot: u64) -> Option<(usize, T)> {
+        let lane = self.lanes.get_mut(&slot)?;
+        let (cost, item) = lane.items.pop_front()?;
+        lane.held -= cost;
+        (self.held, self.items) = (self.held - cost, self.items - 1);
+        Some((cost, item))
     }
 
-    /// The slots that have something waiting, lowest first.
-    pub fn slots(&self) -> impl Iterator<Item = u64> {
-        self.lanes.keys().copied()
+    /// What a slot has lately cost, or still holds, for each of its recent packets.
+    pub fn cost_per_packet(&self, slot: u64) -> f32 {
+        self.lanes.get(&slot).map_or(0.0, Lane::cost_per_packet)
+    }
+
+    /// A slot's part of all recent packets, from 0 to 1.
+    pub fn share(&self, slot: u64) -> f32 {
+        let own = self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets);
+        own as f32 / self.recent_packets.max(1) as f32
+    }
+
+    /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.
+    ///
+    /// A slot that costs `price` a packet has room until half of `limit` is taken, a cheaper one up
+    /// to three quarters, and a dearer one down to a quarter. None may hold more than is free.
+    pub fn has_room(&self, slot: u64, coming: usize, limit: usize, price: f32) -> bool {
+        let (held, all) = (self.cost_of(slot) + coming, self.held + coming);
+        let recent = self.lanes.get(&slot).map_or(0, |lane| lane.recent_cost).max(held);
+        let open_part = (price / self.cost_per_packet(slot) / 2.0).clamp(0.25, 0.75);
+        held < limit.saturating_sub(all)
+            && (recent <= limit / GUARANTEED_ONE_IN || (all as f32) < open_part * limit as f32)
     }
 
     /// The cost of all that waits.
     pub fn cost(&self) -> usize {
-        self.cost
+        self.held
     }
 
     /// The cost of what waits for one slot.
     pub fn cost_of(&self, slot: u64) -> usize {
-        self.lanes.get(&slot).map_or(0, |lane| lane.cost)
+        self.lanes.get(&slot).map_or(0, |lane| lane.held)
     }
 
-    /// Whether nothing waits.
-    pub fn is_empty(&self) -> bool {
-        self.lanes.is_empty()
+    /// How many items wait.
+    pub fn items(&self) -> usize {
+        self.items
     }
 
-    fn schedule(&mut self, slot: u64, cost: usize) {
-        let price = if is_at_tip(slot, self.tip) { 1 } else { TIP_WEIGHT };
-        self.turns.insert((self.virtual_time + cost.max(1) as u64 * price, slot));
+    fn waiting(&self) -> impl Iterator<Item = (u64, f32)> {
+        let lanes = self.lanes.iter().filter(|(_, lane)| !lane.items.is_empty());
+        lanes.map(|(&slot, lane)| (slot, lane.cost_per_packet()))
+    }
+
+    fn lane(&mut self, slot: u64) -> &mut Lane<T> {
+        let new = || Lane { items: VecDeque::new(), held: 0, recent_cost: 0, recent_packets: 0 };
+        self.lanes.entry(slot).or_insert_with(new)
+    }
+}
+
+/// Limits work to what the slowest consumer absorbs beside the live slots. Costs are in bytes.
+#[derive(Default)]
+pub(crate) struct Pace {
+    paid_until: Duration,
+}
+
+impl Pace {
+    const BYTES_PER_US: u64 = 600;
+    /// How far work that no packets paid for may run ahead: 3 MB.
+    pub const SPARE_BURST: Duration = Duration::from_millis(5);
+
+    pub fn charge(&mut self, bytes: usize, now: Duration) {
+        let time = Duration::from_nanos(bytes as u64 * 1000 / Self::BYTES_PER_US);
+        self.paid_until = self.paid_until.max(now) + time;
+    }
+
+    /// From when more may go, if it may be `burst` ahead.
+    pub fn due(&self, burst: Duration) -> Duration {
+        self.paid_until.saturating_sub(burst)
     }
 }

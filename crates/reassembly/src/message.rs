@@ -64,6 +64,8 @@ pub enum Command {
     ParityHint { key: SetKey, first_parity: u32 },
     /// Forget this slot, and take no more packets for it.
     Close { slot: u64 },
+    /// The slot's reports have given events that cost a consumer as much as this many bytes.
+    Charge { slot: u64, bytes: usize },
     /// At a start: the slots that earlier runs closed.
     RestoreClosed(SlotSet),
     /// At a start: the sets that earlier runs finished or dropped.

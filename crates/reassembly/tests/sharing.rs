@@ -1,63 +1,84 @@
 //! The fair queue and the table of rows.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keelway_reassembly::{FairQueue, SetTable};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const TIP: u64 = 1_000;
+const HONEST: u64 = 1_000;
+const LIARS: std::ops::Range<u64> = 900..955;
 const LIMIT: usize = 16 << 20;
+const PRICE: f32 = 2_000.0;
 
-/// A third of a window's slots, two of them next to the tip, have each taken all that they could.
-fn flooded() -> FairQueue<usize> {
-    let mut queue = FairQueue::new(LIMIT, TIP);
-    for slot in (900..954).chain([TIP - 1, TIP + 1]) {
-        (0..).find(|&item| queue.try_push(slot, 1_000, item).is_err());
+/// Serves 130 items a millisecond for 400 ms, to an honest slot that brings 100 with a packet each,
+/// and to the liars. Returns the honest slot's longest wait in milliseconds.
+fn longest_wait(mut lie: impl FnMut(&mut FairQueue<u64>, u64)) -> u64 {
+    let (mut queue, mut longest) = (FairQueue::default(), 0);
+    for ms in 0..1_400 {
+        queue.advance(Duration::from_millis(ms));
+        lie(&mut queue, ms);
+        if ms >= 1_000 {
+            queue.credit(HONEST, 100);
+            (0..100).for_each(|_| queue.push(HONEST, 1_000, ms));
+        }
+        for _ in 0..130 {
+            let Some(slot) = queue.next(|_| true) else { break };
+            let (_, came) = queue.pop(slot).unwrap();
+            longest = longest.max(if slot == HONEST { ms - came } else { 0 });
+        }
     }
-    queue
+    longest + queue.cost_of(HONEST) as u64 / 100_000
 }
 
 #[test]
-fn only_slots_over_their_share_are_refused() {
-    let mut queue = flooded();
-    assert!(!queue.has_room(900) && !queue.has_room(TIP + 1));
-    assert!(queue.has_room(TIP - 10));
-    while queue.try_push(TIP, 1_000, 0).is_ok() {}
-    assert!(queue.cost_of(TIP) > LIMIT / 16);
-    (0..10_000).for_each(|slot| while queue.try_push(slot, 1_000, 0).is_ok() {});
+fn work_that_a_third_of_the_slots_saved_up_does_not_delay_a_block_that_is_nearly_through() {
+    let wait = longest_wait(|queue, ms| match ms {
+        ..1_000 => LIARS.for_each(|slot| queue.credit(slot, usize::from(ms < 900))),
+        1_300 => LIARS.for_each(|slot| (0..900).for_each(|_| queue.push(slot, 1_000, ms))),
+        _ => {}
+    });
+    assert!(wait <= 5, "{wait} ms");
+}
+
+#[test]
+fn work_that_the_next_leader_multiplies_does_not_delay_a_block() {
+    let wait = longest_wait(|queue, ms| {
+        queue.credit(HONEST + 1, 3);
+        (0..3 * 68).for_each(|_| queue.push(HONEST + 1, 1_000, ms));
+    });
+    assert!(wait <= 5, "{wait} ms");
+}
+
+#[test]
+fn slots_that_fill_up_in_turn_leave_room_for_one_whose_packets_pay() {
+    let mut queue = FairQueue::default();
+    let mut fill = |slot, cost| {
+        while queue.has_room(slot, 0, LIMIT, PRICE) {
+            queue.credit(slot, 1);
+            queue.push(slot, cost, ());
+        }
+        queue.cost_of(slot)
+    };
+    LIARS.for_each(|slot| assert!(fill(slot, 6_000) > 0));
+    assert!(fill(HONEST, 1_000) > LIMIT / 8);
+    (0..10_000).for_each(|slot| _ = fill(slot, 1_000));
     assert!(queue.cost() <= LIMIT + 1_000);
 }
 
 #[test]
-fn an_item_at_the_tip_waits_for_little_more_than_its_own_cost() {
-    let mut queue = flooded();
-    queue.push(TIP, 10_000, 0);
-    let ahead = std::iter::from_fn(|| queue.pop()).position(|(slot, _)| slot == TIP);
-    assert!(ahead.unwrap() <= 20, "{ahead:?} went first");
-}
-
-#[test]
-fn a_busy_tip_starves_no_slot_and_each_slot_keeps_its_order() {
-    let (mut queue, mut served) = (flooded(), BTreeMap::new());
-    for _ in 0..1_000 {
-        let (slot, item) = queue.pop().unwrap();
-        let count = served.entry(slot).or_insert(0);
-        assert_eq!(item, *count);
-        *count += 1;
+fn each_slot_keeps_its_order_and_the_dearest_is_last() {
+    let mut queue = FairQueue::default();
+    for item in 0..10 {
+        [(1, 5), (2, 9), (3, 1)].into_iter().for_each(|(slot, cost)| queue.push(slot, cost, item));
     }
-    assert_eq!(served.len(), 56);
-}
-
-#[test]
-fn slots_are_served_by_cost_not_by_count() {
-    let mut queue = FairQueue::new(usize::MAX, TIP);
-    (0..100).for_each(|_| {
-        [(1, 10), (2, 1), (3, 1)].into_iter().for_each(|(slot, cost)| queue.push(slot, cost, ()))
-    });
-    queue.remove_slot(3);
-    (0..55).for_each(|_| _ = queue.pop());
-    assert_eq!([1, 2, 3].map(|slot| queue.cost_of(slot)), [950, 50, 0]);
+    assert_eq!([queue.last(), queue.next(|slot| slot != 3)], [Some(2), Some(1)]);
+    let served =
+        std::iter::from_fn(|| queue.next(|_| true).map(|it| (it, queue.pop(it).unwrap().1)));
+    assert!(
+        served.eq([3, 1, 2].into_iter().flat_map(|slot| (0..10).map(move |item| (slot, item))))
+    );
 }
 
 #[test]

@@ -189,7 +189,7 @@ impl Run {
     pub fn ledger_is_due(&self, now: Now) -> bool {
         self.owes_tick
             || self.member.as_ref().is_some_and(|member| !member.given_up.is_empty())
-            || self.pipeline.shared.owner().report_bytes() > 0
+            || self.pipeline.shared.owner().reports_due().is_some_and(|due| due <= now.monotonic)
             || self.pipeline.books.next_step() <= now.monotonic
     }
 

@@ -76,7 +76,9 @@ fn late_first_sets_do_not_hold_up_a_block_at_the_tip_and_a_crash_loses_no_delive
     let blocks = [900, 902, 904].map(|slot| block(slot, &[SINGLE; 4_000]));
     let honest = block(TIP, &[SINGLE; 1_000]);
     let all = || blocks.iter().chain([&honest]);
-    all().for_each(|sets| rig.send(&first_parity(&sets[1..])));
+    blocks.iter().for_each(|sets| rig.send(&first_parity(&sets[1..])));
+    rig.pass(2 * SLOT_DURATION);
+    rig.send(&first_parity(&honest[1..]));
     let firsts: Vec<_> = all().map(|sets| sets[0].parity()[0].clone()).collect();
     let events = commit_once(&mut rig, &firsts);
     assert!(events.len() < 2_000, "{} events in one commit", events.len());
@@ -179,7 +181,10 @@ fn a_window_that_outgrows_its_rows_loses_its_largest_slot() {
 fn withheld_first_sets_release_no_faster_than_a_consumer_reads_and_leave_the_tip_its_burst() {
     let mut rig = Rig::with(setup(usize::MAX / 2));
     let [liar, honest] = [900, TIP].map(|slot| block(slot, &[EVEN; 500]));
-    [&liar, &honest].iter().for_each(|sets| rig.send(&everything(&sets[1..])));
+    rig.send(&everything(&liar[1..]));
+    rig.pass(2 * SLOT_DURATION);
+    rig.send(&everything(&honest[1..]));
+    let start = rig.now.monotonic;
     let release = |rig: &mut Rig, packets: &[Vec<u8>]| {
         let packets: Vec<_> = (packets.iter())
             .map(|bytes| Packet { bytes, origin: Origin::Repair, received_unix: rig.now.unix })
@@ -199,7 +204,7 @@ fn withheld_first_sets_release_no_faster_than_a_consumer_reads_and_leave_the_tip
         rig.now.monotonic = rig.pipeline.books.next_step();
         release(&mut rig, &[]);
     }
-    assert!(rig.now.monotonic.as_millis() < 60);
+    assert!((rig.now.monotonic - start).as_millis() < 60);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::rig::*;
 use crate::window::at;
 
 const TIP: u64 = 1_000;
+const SAVING_UP: Duration = Duration::from_secs(1);
 const LARGE: Shape = Shape { k: 67, m: 1 };
 
 fn rig_with(change: impl FnOnce(&mut MemoryLimits)) -> Rig {
@@ -41,6 +42,7 @@ fn sets_that_all_lack_one_fragment_take_turns_once_they_get_it() {
         for sets in &saved {
             rig.send(&each(sets, |set| &set.fragments[end - 66..end]));
         }
+        rig.pass(SAVING_UP);
         saved.iter().for_each(|sets| work(&mut rig, &each(sets, |set| &set.fragments[..1])));
         let queued = rig.pipeline.shared.owner().report_bytes();
         assert!(queued < 6 << 20, "{queued} bytes of reports");
@@ -73,6 +75,7 @@ fn news_of_other_sets_releases_no_waiting_set_ahead_of_its_turn() {
     rig.send(&everything(&sets[1..200]));
     rig.send(&sets[0].fragments[2..]);
     rig.send(&each(&sets[200..], |set| &set.data()[1..2]));
+    rig.pass(SAVING_UP);
     let news = each(&sets[200..], |set| &set.parity()[..1]);
     work(&mut rig, &[&news, &sets[0].fragments[..1]].concat());
     let before = rig.events().len();

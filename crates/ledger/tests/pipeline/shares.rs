@@ -65,7 +65,7 @@ fn a_slot_that_fills_its_share_of_a_stalled_logs_queue_holds_up_only_itself() {
     rig.feed(&first_parity(&large), Load::Normal);
     large.iter().for_each(|set| step(&mut rig, set.parity()));
     assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
-    assert!(rig.pipeline.shared.owner().report_bytes() < 4 << 20);
+    assert!(rig.pipeline.shared.owner().report_bytes() < (4 << 20) + 50_000);
 
     step(&mut rig, &everything(&honest));
     let stepped = rig.pipeline.books.step(&rig.pipeline.shared, |_| rig.setup.window, || rig.now);

@@ -108,12 +108,13 @@ impl<S: Slots> Dispatcher<S> {
         let bits = (routes.upload().bits_per_s() as f64 * LONGEST_ROUND.as_secs_f64()) as u64;
         let mut copies_left = (bits / copy_bits).max(1);
         let (mut queue, mut fragments) = (self.shared.queue.lock(), Vec::new());
-        queue.fragments.set_tip(tip);
+        queue.fragments.advance(now);
         if queue.due_at.is_none_or(|due_at| now < due_at) {
             return fragments;
         }
         while fragments.len() < FRAGMENTS_PER_ROUND && copies_left > 0 {
-            let Some((_, (queued_at, fragment))) = queue.fragments.pop() else { break };
+            let Some(slot) = queue.fragments.next(|_| true) else { break };
+            let Some((_, (queued_at, fragment))) = queue.fragments.pop(slot) else { break };
             if now > queued_at + MAX_WAIT {
                 self.shared.counters.add(Counter::RelayDropped, 1);
                 continue;
@@ -122,7 +123,7 @@ impl<S: Slots> Dispatcher<S> {
             copies_left -= u64::from(fragment.permit.is_some() || routes.relays(id));
             fragments.push(fragment);
         }
-        if queue.fragments.is_empty() {
+        if queue.fragments.items() == 0 {
             queue.due_at = None;
         }
         fragments

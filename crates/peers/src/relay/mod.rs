@@ -55,7 +55,7 @@ pub trait Slots: Send + 'static {
 }
 
 struct Queue {
-    /// Each with the time at which it came.
+    /// Each with the time at which it came, at its cost in datagrams.
     fragments: FairQueue<(Duration, Relayed)>,
     /// When the next round starts, if anything waits.
     due_at: Option<Duration>,
@@ -151,7 +151,7 @@ impl Relay {
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
         let new_outlet = || Outlet::new(listen, counters.clone());
-        let fragments = FairQueue::new(QUEUED_FRAGMENTS, slots.tip());
+        let fragments = FairQueue::default();
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
@@ -194,11 +194,19 @@ impl Relay {
         });
         let Some(slot) = fragments.first().map(|first| first.key.slot) else { return };
         let now = shared.now();
-        let members = if shared.is_own(slot) { 0 } else { shared.routes.load().members(slot) };
+        let routes = shared.routes.load();
+        let members = if shared.is_own(slot) { 0 } else { routes.members(slot) };
         let due_at = now + batching_wait(members);
         let mut queue = shared.queue.lock();
+        let waiting = &mut queue.fragments;
+        waiting.advance(now);
         for fragment in fragments.drain(..) {
-            if queue.fragments.try_push(fragment.key.slot, 1, (now, fragment)).is_err() {
+            let slot = fragment.key.slot;
+            let copies = if shared.is_own(slot) { 1 } else { routes.copies(&fragment) };
+            waiting.credit(slot, fragment.packets);
+            waiting.push(slot, copies, (now, fragment));
+            if waiting.items() > QUEUED_FRAGMENTS {
+                waiting.last().map(|dearest| waiting.pop(dearest));
                 shared.counters.add(Counter::RelayDropped, 1);
             }
         }
@@ -247,8 +255,8 @@ impl Relay {
     /// Whether the host should wait before it submits more.
     pub fn is_backed_up(&self) -> bool {
         let fragments = &self.0.shared.queue.lock().fragments;
-        let mut own = fragments.slots().filter(|&slot| self.0.shared.is_own(slot));
-        own.any(|slot| fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16)
+        let is_long = |slot| fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16;
+        fragments.next(|slot| self.0.shared.is_own(slot) && is_long(slot)).is_some()
     }
 
     /// What the relay has done.

@@ -151,6 +151,13 @@ impl Routes {
         self.member().is_some_and(|(list, me)| list.tree(id.slot).first_hop(id) == Some(me))
     }
 
+    /// About how many datagrams it takes to pass on another leader's fragment.
+    pub(super) fn copies(&self, fragment: &Relayed) -> usize {
+        let id = fragment_id(fragment.key, fragment.position);
+        let is_duty = fragment.permit.is_some() || self.relays(id);
+        self.forward_to.len() + if is_duty { self.members(id.slot) } else { 0 }
+    }
+
     pub(super) fn members(&self, slot: u64) -> usize {
         self.list.as_ref().map_or(0, |list| list.tree(slot).members().len())
     }

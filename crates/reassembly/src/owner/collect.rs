@@ -62,7 +62,8 @@ impl Owner {
 
     /// The host and repair can wait instead, and do.
     fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
-        origin.is_network() && !(self.has_room(key.slot) && self.sets.has_room_for(key))
+        let share = || self.reports.queue.share(key.slot);
+        origin.is_network() && !(self.has_room(key.slot) && self.sets.has_room_for(key, share))
     }
 
     /// Takes a fragment that had [`Standing::Known`].
@@ -171,17 +172,26 @@ impl Owner {
         set.repaired += u8::from(receipt.origin == Origin::Repair);
         set.received_unix = set.received_unix.max(receipt.received_unix);
         let coding = set.partial.is_recoverable().then(|| set.partial.coding()).flatten();
+        match self.accepted.last_mut() {
+            Some((slot, packets)) if *slot == key.slot => *packets += 1,
+            _ => self.accepted.push((key.slot, 1)),
+        }
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
-            && slot.mark_relayed(fragment.is_data(), fragment.index())
-            && (receipt.permit.is_some() || wanted(key, position))
         {
-            let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(receipt.origin));
-            self.relayed.push(Relayed { key, position, bytes, source, permit: receipt.permit });
+            slot.packets_since_relay += 1;
+            let Receipt { origin, permit, .. } = receipt;
+            if slot.mark_relayed(fragment.is_data(), fragment.index())
+                && (permit.is_some() || wanted(key, position))
+            {
+                let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(origin));
+                let packets = std::mem::take(&mut slot.packets_since_relay);
+                self.relayed.push(Relayed { key, position, bytes, source, permit, packets });
+            }
         }
         self.leaves_earned += LEAVES_PER_FRAGMENT;
         if let Some(leaves) = coding.map(|coding| coding.shape.total()) {
-            self.recoverable.push(key.slot, leaves, (key.index, leaves));
+            self.recoverable.push(key.slot, leaves, key.index);
             // The host may stop the node as soon as it has its answer.
             self.leaves_earned += leaves * usize::from(receipt.origin == Origin::Host);
         }
@@ -193,8 +203,9 @@ impl Owner {
         let mut leaves_left = LEAVES_PER_STEP + std::mem::take(&mut self.leaves_earned);
         let mut sets = Vec::new();
         while leaves_left > 0
-            && let Some((slot, (index, leaves))) =
-                self.recoverable.pop_if(|slot| self.reports.has_room_after(slot, self.coming_bytes))
+            && let Some(slot) =
+                self.recoverable.next(|it| self.reports.has_room(it, self.coming_bytes))
+            && let Some((leaves, index)) = self.recoverable.pop(slot)
         {
             let key = SetKey { slot, index };
             // It may have been dropped and opened again since.
@@ -249,8 +260,9 @@ impl Owner {
                     && wanted(key, position)
                     && let Some(fragment) = workspace.fragment(position)
                 {
-                    let bytes = fragment.bytes().to_vec();
-                    self.relayed.push(Relayed { key, position, bytes, source, permit: None });
+                    let (bytes, permit) = (fragment.bytes().to_vec(), None);
+                    let packets = std::mem::take(&mut slot.packets_since_relay);
+                    self.relayed.push(Relayed { key, position, bytes, source, permit, packets });
                 }
             }
         }

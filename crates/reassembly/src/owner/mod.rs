@@ -6,6 +6,7 @@
 //! only to file what comes of it.
 
 mod collect;
+mod reports;
 mod sets;
 mod shape_search;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 
 pub(crate) use self::collect::Standing;
+use self::reports::Reports;
 use self::sets::{Incomplete, Sets};
 use self::shape_search::SearchQueue;
 use crate::{Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SlotSet};
@@ -55,6 +57,8 @@ pub struct Relayed {
     /// The bytes after it, if they could be the leader's signature that names this node a
     /// substitute relay. They are unchecked, and the [`RelayFilter`] was not asked.
     pub permit: Option<keelway_fragment::Signature>,
+    /// The slot's packets that were accepted since its last such fragment. They pay for relaying it.
+    pub packets: usize,
 }
 
 /// Every set of a node. See the [crate] docs.
@@ -74,14 +78,14 @@ pub struct Owner {
     /// This batch's reports. Verdicts come after all claims.
     claims: Vec<Report>,
     verdicts: Vec<Report>,
-    /// What waits for the sequencer: one slot's part of one batch at a time, at its cost in bytes.
-    reports: FairQueue<Vec<Report>>,
-    report_limit: usize,
+    reports: Reports,
+    /// The slots of this batch's accepted packets, each with a count.
+    accepted: Vec<(u64, usize)>,
     /// Reports that must follow the verdict on a set that a worker is recovering.
     rivals_of_recovering: Vec<(SetKey, Report)>,
     /// The indices of sets that have k positions, at their cost in leaves. A leader can leave any
     /// number of sets one fragment short, so even cheap ones take turns.
-    recoverable: FairQueue<(u32, usize)>,
+    recoverable: FairQueue<u32>,
     /// What this batch's fragments add to the leaves that its step may recover.
     leaves_earned: usize,
     /// About what this batch's recoveries will add to the reports.
@@ -93,9 +97,9 @@ pub struct Owner {
 impl Owner {
     /// An owner that knows no set. Give it the sequencer's first commands before any packet.
     pub fn new(limits: MemoryLimits) -> Self {
-        let (sets, reports) =
-            (Sets::new(limits.incomplete_bytes), FairQueue::new(limits.report_bytes, 0));
-        Self { sets, reports, report_limit: limits.report_bytes, ..Self::default() }
+        let mut owner = Self { sets: Sets::new(limits.incomplete_bytes), ..Self::default() };
+        owner.reports.limit = limits.report_bytes;
+        owner
     }
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
@@ -111,35 +115,34 @@ impl Owner {
                 self.closed.insert(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
-                self.recoverable.remove_slot(slot);
+                while self.recoverable.pop(slot).is_some() {}
             }
+            Command::Charge { slot, bytes } => self.reports.charge(slot, bytes),
             Command::RestoreClosed(slots) => self.closed = slots,
             Command::RestoreSets { slot, sets } => self.sets.restore(slot, &sets),
         }
     }
 
     /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one
-    /// slot, and must be judged together.
-    pub fn take_reports(&mut self, bytes: usize) -> Vec<Vec<Report>> {
-        let rest = self.reports.cost().saturating_sub(bytes);
-        let next = || (self.reports.cost() > rest).then(|| self.reports.pop()).flatten();
-        std::iter::from_fn(next).map(|(_, reports)| reports).collect()
+    /// slot, and must be judged together. Given the time, those that no packets paid for are paced.
+    pub fn take_reports(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
+        self.reports.take(bytes, paced_at)
+    }
+
+    /// The monotonic time from which there is another report to take. It may be past.
+    pub fn reports_due(&self) -> Option<Duration> {
+        self.reports.next().map(|(due, _)| due)
     }
 
     /// Whether the slot's reports are within their share of the queue. If not, its packets from the
     /// network are turned away, and those from the host or from repair should wait.
     pub fn has_room(&self, slot: u64) -> bool {
-        self.reports.has_room(slot)
+        self.reports.has_room(slot, 0)
     }
 
     /// Bytes in reports that wait for the sequencer.
     pub fn report_bytes(&self) -> usize {
-        self.reports.cost()
-    }
-
-    /// How much of the reports' queue is in use, from 0 to about 1.
-    pub fn fullness(&self) -> f32 {
-        self.report_bytes() as f32 / self.report_limit as f32
+        self.reports.queue.cost()
     }
 
     /// Bytes in incomplete sets.
@@ -151,8 +154,8 @@ impl Owner {
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.quiet_timers.front().map(|&(due, _)| due);
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
-        let at_once =
-            self.recoverable.slots().find(|&it| self.has_room(it)).map(|_| Duration::ZERO);
+        let at_once = self.recoverable.next(|it| self.has_room(it)).map(|_| Duration::ZERO);
+        let at_once = at_once.or(self.sets.forgotten.first().map(|_| Duration::ZERO));
         [quiet, searches, at_once].into_iter().flatten().min()
     }
 
@@ -161,10 +164,14 @@ impl Owner {
         while self.drop_oldest(DropReason::Shutdown) {}
     }
 
-    pub(crate) fn set_tip(&mut self, tip: u64) {
-        self.sets.tip = tip;
-        self.reports.set_tip(tip);
-        self.recoverable.set_tip(tip);
+    /// Credits each slot with the packets that this batch has accepted.
+    pub(crate) fn advance(&mut self, now: Duration) {
+        self.reports.queue.advance(now);
+        self.recoverable.advance(now);
+        for (slot, packets) in self.accepted.drain(..) {
+            self.reports.queue.credit(slot, packets);
+            self.recoverable.credit(slot, packets);
+        }
     }
 
     /// Notes what the batch has added to sets that stay incomplete, and which others have gone quiet.
@@ -196,8 +203,7 @@ impl Owner {
     /// Returns false if there is no incomplete set.
     fn drop_oldest(&mut self, reason: DropReason) -> bool {
         let Some((key, held)) = self.sets.drop_oldest() else { return false };
-        let report = Report::Dropped { key, held, reason };
-        self.reports.push(key.slot, report.bytes(), vec![report]);
+        self.reports.push(key.slot, vec![Report::Dropped { key, held, reason }]);
         self.has_urgent_report = true;
         true
     }
@@ -223,7 +229,7 @@ impl Owner {
         while let Some(slot) = reports.peek().map(Report::slot) {
             let own: Vec<_> =
                 std::iter::from_fn(|| reports.next_if(|next| next.slot() == slot)).collect();
-            self.reports.push(slot, own.iter().map(Report::bytes).sum(), own);
+            self.reports.push(slot, own);
         }
     }
 }

@@ -12,19 +12,18 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use keelway_fragment::{Authentic, Coding, PartialSet, Pool, Positions, SetKey};
 
-use crate::{
-    Claim, KnownSet, MAX_SETS_PER_SLOT, Report, SetTable, SignatureTag, Tag, Witnessed, is_at_tip,
-};
+use crate::{Claim, KnownSet, MAX_SETS_PER_SLOT, Report, SetTable, SignatureTag, Tag, Witnessed};
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (2,560), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
 const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
-/// A slot at the tip has a share of at least this part of the limit.
-const TIP_SHARE_ONE_IN: usize = 4;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
+
+/// As many sets as a batch can open.
+const FREED_PER_BATCH: usize = 256;
 
 /// All that is kept of a set that is finished or dropped, until its slot is closed.
 pub(crate) struct Row {
@@ -52,6 +51,7 @@ pub(crate) struct Slot {
     pub rows: SetTable<Row>,
     /// The parity indices and the data indices that have been offered to the relay.
     relayed: [FixedBitSet; 2],
+    pub packets_since_relay: usize,
     incomplete_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
@@ -113,12 +113,14 @@ impl Incomplete {
 #[derive(Default)]
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
-    pub tip: u64,
     pub least_life: Duration,
     incomplete: HashMap<SetKey, Box<Incomplete>>,
     /// The incomplete sets, oldest first, and their bytes: others' sets, then the host's own.
     by_age: [BTreeMap<Age, SetKey>; 2],
     bytes: [usize; 2],
+    /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
+    #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
+    pub forgotten: Vec<Box<Incomplete>>,
     /// How many slots have an incomplete set.
     holders: usize,
     opened: u64,
@@ -160,15 +162,19 @@ impl Sets {
     }
 
     /// Whether the set needs no memory, or its slot is within its share, or there is no need to share.
-    pub fn has_room_for(&self, key @ SetKey { slot, index }: SetKey) -> bool {
+    /// A slot's share is the average, or its `part` of the node's recent packets if that is more.
+    pub fn has_room_for(
+        &self,
+        key @ SetKey { slot, index }: SetKey,
+        part: impl Fn() -> f32,
+    ) -> bool {
         let Some(state) = self.slots.get(&slot).filter(|_| !self.least_life.is_zero()) else {
             return true;
         };
         let is_finished = || state.rows.get(index).is_some_and(|it| it.state != State::Unfinished);
         let may_open = || state.openings < MOST_OPENINGS || self.is_incomplete(key);
-        let at_tip = usize::from(is_at_tip(slot, self.tip)) * self.limit_bytes / TIP_SHARE_ONE_IN;
-        let has_share =
-            || state.incomplete_bytes < at_tip.max(self.short_from_bytes() / self.holders);
+        let share = || part().max(1.0 / self.holders as f32) * self.short_from_bytes() as f32;
+        let has_share = || (state.incomplete_bytes as f32) < share();
         may_open() && (self.bytes() <= self.short_from_bytes() || has_share()) || is_finished()
     }
 
@@ -225,7 +231,8 @@ impl Sets {
     }
 
     /// Frees the spare buffers that would take memory past the limit, beside the sets' other parts.
-    pub fn shrink_pool(&self) {
+    pub fn shrink_pool(&mut self) {
+        self.forgotten.truncate(self.forgotten.len().saturating_sub(FREED_PER_BATCH));
         self.pool.shrink_to(self.limit_bytes.saturating_sub(self.bytes()));
     }
 
@@ -247,7 +254,10 @@ impl Sets {
         let rows = self.slots.get(&slot).into_iter().flat_map(|it| it.rows.from(0));
         let unfinished: Vec<_> =
             rows.filter(|(_, row)| row.state == State::Unfinished).map(|(at, _)| at).collect();
-        unfinished.into_iter().for_each(|index| _ = self.remove(SetKey { slot, index }));
+        for index in unfinished {
+            let set = self.remove(SetKey { slot, index });
+            self.forgotten.extend(set);
+        }
         self.slots.remove(&slot);
     }
 

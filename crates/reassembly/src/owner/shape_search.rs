@@ -98,7 +98,7 @@ impl Owner {
     /// Hands out the search whose turn it is. It must come back to [`Owner::finish_search`].
     pub(crate) fn next_search(&mut self, now: Duration) -> Option<Search> {
         loop {
-            let next = self.searches.next(|it| self.reports.has_room_after(it, self.coming_bytes));
+            let next = self.searches.next(|it| self.reports.has_room(it, self.coming_bytes));
             let (_, slot) = next.filter(|&(due, _)| due <= now)?;
             let (depth, index) = self.searches.update(slot, |it| it.waiting.pop_first())?;
             let key = SetKey { slot, index };

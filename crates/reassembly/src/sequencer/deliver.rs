@@ -1,67 +1,78 @@
-//! Releasing logged sets in order.
+//! Releasing a slot's events no faster than consumers read them.
 //!
-//! One late set can release a whole slot. Consumers read in log order, so a leader who withholds
-//! first sets could put seconds of reading ahead of an honest block. A set therefore releases only
-//! itself at once. What it held up joins a backlog, which slots share fairly and at a limited rate.
+//! Consumers read in log order, and one packet can release a whole slot's ranges or close a slot
+//! of 16,384 incomplete sets. So a set releases only itself at once, and only while its slot costs
+//! no more than its packets pay for. The rest joins a backlog, which slots share at a limited pace.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_log::Position;
 
 use super::{Sequencer, Store, Turn};
-use crate::{Event, Now, is_at_tip};
+use crate::fair::Pace;
+use crate::{Event, Now};
 
 /// The events that a slot in the backlog may release in one turn.
-const EVENTS_PER_TURN: usize = 16;
+pub(super) const EVENTS_PER_TURN: usize = 16;
 /// A whole 40 MB block fits in one commit.
 const TURNS_PER_COMMIT: usize = 96;
-/// A consumer reads faster than this, with the live slots beside it.
-const BACKLOG_BYTES_PER_US: usize = 600;
-/// An event costs a consumer as much as this many bytes more.
+/// Costs are in bytes that a consumer could read meanwhile. This is what a packet pays for.
+const PRICE: f32 = 2048.0;
 const EVENT_BYTES: usize = 2048;
-/// How far releases may run ahead of that rate: 6 MB, and 24 MB at the tip.
-const BURST: Duration = Duration::from_millis(10);
-const BURST_AT_TIP: Duration = Duration::from_millis(40);
+/// Every event has a cursor, which names each open slot.
+const OPEN_SLOT_BYTES: usize = 128;
+/// A set that is not next to the one before it in the log takes a disk read of its own.
+const READ_BYTES: usize = 30_000;
+/// How far a slot whose packets pay may run ahead of the pace: 24 MB.
+const PAID_BURST: Duration = Duration::from_millis(40);
 /// The backlog is looked at again when this much more may be released.
 const LEAST_RELEASE: Duration = Duration::from_millis(1);
-
-fn turn_due(paid_until: Option<Duration>, slot: u64, tip: u64) -> Duration {
-    let burst = if is_at_tip(slot, tip) { BURST_AT_TIP } else { BURST };
-    paid_until.unwrap_or_default().saturating_sub(burst)
-}
 
 impl Sequencer {
     /// Limits the backlog's rate from now on. A replay has no use for that.
     pub fn pace_backlog(&mut self) {
-        self.backlog_paid_until.get_or_insert_default();
+        self.pace.get_or_insert_default();
     }
 
     /// Settles, and releases a fair share of the backlog. Call it before each commit.
     pub fn prepare_commit(&mut self, now: Now, store: &mut dyn Store) {
+        self.backlog.advance(now.monotonic);
         self.settle(now, store);
+        self.free_closing_sets();
         for _ in 0..TURNS_PER_COMMIT {
-            let (paid_until, tip) = (self.backlog_paid_until, self.backlog.tip());
-            let is_due = |slot| turn_due(paid_until, slot, tip) <= now.monotonic;
-            let Some((slot, ())) = self.backlog.pop_if(is_due) else { break };
-            let may_go = |released, _| released < EVENTS_PER_TURN;
-            let cost = self.deliver(slot, may_go, &mut Turn { now, store });
-            if let Some(paid_until) = &mut self.backlog_paid_until {
-                let time = Duration::from_micros((cost / BACKLOG_BYTES_PER_US) as u64);
-                *paid_until = now.monotonic.max(*paid_until) + time;
-            }
+            let next = self.next_turn().filter(|&(due, _)| due <= now.monotonic);
+            let Some((_, slot)) = next else { break };
+            self.backlog.pop(slot);
+            let turn = &mut Turn { now, store };
+            let cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn)
+                + self.deliver(slot, |released, _| released < EVENTS_PER_TURN, turn);
+            self.pace.iter_mut().for_each(|pace| pace.charge(cost, now.monotonic));
         }
     }
 
     /// Whether [`Sequencer::prepare_commit`] has work now or later, even if no report comes.
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
+        self.backlog.items() > 0
     }
 
     /// The monotonic time from which it has.
     pub fn backlog_due(&self) -> Option<Duration> {
-        let (paid_until, tip) = (self.backlog_paid_until, self.backlog.tip());
-        let due = self.backlog.slots().map(|slot| turn_due(paid_until, slot, tip)).min()?;
-        Some(if due.is_zero() { due } else { due + LEAST_RELEASE })
+        self.next_turn().map(|(due, _)| if due.is_zero() { due } else { due + LEAST_RELEASE })
+    }
+
+    fn next_turn(&self) -> Option<(Duration, u64)> {
+        let slot = self.backlog.next(|_| true)?;
+        let burst = if self.is_paid_for(slot) { PAID_BURST } else { Pace::SPARE_BURST };
+        Some((self.pace.as_ref().map_or(Duration::ZERO, |pace| pace.due(burst)), slot))
+    }
+
+    pub(super) fn is_paid_for(&self, slot: u64) -> bool {
+        self.pace.is_none() || self.backlog.cost_per_packet(slot) <= PRICE
+    }
+
+    pub(super) fn event_cost(&self) -> usize {
+        EVENT_BYTES + self.open_slots * OPEN_SLOT_BYTES
     }
 
     /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot
@@ -72,7 +83,7 @@ impl Sequencer {
         may_go: impl Fn(usize, u32) -> bool,
         turn: &mut Turn<'_>,
     ) -> usize {
-        let mut cost = 0;
+        let (mut cost, mut last_set) = (0, None::<Position>);
         if self.backlog.cost_of(slot) > 0 {
             return cost;
         }
@@ -80,11 +91,16 @@ impl Sequencer {
             let next = self.slots.get(&slot).and_then(|state| state.next_event(turn.store));
             match next {
                 Some(Event::Range { start, .. }) if !may_go(released, start) => {
-                    self.backlog.push(slot, cost.max(1), ());
+                    self.backlog.push(slot, 1, ());
                     break;
                 }
-                Some(event @ Event::Range { bytes, .. }) => {
-                    cost += bytes as usize + EVENT_BYTES;
+                Some(event @ Event::Range { bytes, set, .. }) => {
+                    let is_apart = last_set.replace(set).is_some_and(|last| {
+                        last.segment() != set.segment()
+                            || last.offset().abs_diff(set.offset()) as usize > READ_BYTES
+                    });
+                    let least = if is_apart { READ_BYTES } else { 0 };
+                    cost += least.max(bytes as usize) + self.event_cost();
                     self.emit(event, Bytes::new(), turn);
                 }
                 Some(block) => {
@@ -95,6 +111,13 @@ impl Sequencer {
                 None => break,
             }
         }
+        self.backlog.charge(slot, cost);
         cost
+    }
+
+    /// What a `drop` or a `conflict` is charged. No packet pays for these, so they may take only
+    /// half of a consumer's time.
+    pub(super) fn notice_cost(&self) -> usize {
+        2 * self.event_cost()
     }
 }

@@ -8,6 +8,7 @@
 //! the fact that it was there. An ended slot still logs its sets and reports conflicts. A closed one
 //! that had no block and no conflict can still get a *late* block.
 
+mod close;
 mod conflicts;
 mod deliver;
 mod late;
@@ -34,6 +35,7 @@ pub use self::restore::SequencerSnapshot;
 pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};
 use self::row::Logged;
 use self::slot::{Ending, Partial, Slot};
+use crate::fair::Pace;
 use crate::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
     MAX_SETS_PER_SLOT, MemoryLimits, Now, Record, Report, SetTable, SlotSet, Tag, Witnessed,
@@ -84,8 +86,11 @@ pub struct Sequencer {
     roots: BTreeMap<Tag, SetKey>,
     /// Slots with more to deliver than one turn allowed.
     backlog: FairQueue<()>,
-    /// When what the backlog has released will have been read, at its rate. `None` if it has no limit.
-    backlog_paid_until: Option<Duration>,
+    /// `None` if the backlog has no limit.
+    pace: Option<Pace>,
+    closing: BTreeMap<u64, close::Drops>,
+    /// As last counted.
+    open_slots: usize,
     /// Records taken on since the start, which times the looks at memory.
     records: u64,
     /// During a restart: what the owner will be told, and the slots that version 0.2.0 left parked.
@@ -122,8 +127,10 @@ impl Sequencer {
     /// Takes the reports that came of one batch of packets, and judges them together.
     pub fn apply(&mut self, batch: Vec<Report>, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        self.backlog.advance(now.monotonic);
         for report in batch {
             match report {
+                _ if self.closing.contains_key(&report.slot()) => {}
                 Report::Claim { facts, held } => self.take_claim(facts, held, turn),
                 Report::Stalled { key, held } => self.note_progress(key, held),
                 Report::Recovered { set, repaired, received_unix } => {
@@ -131,7 +138,7 @@ impl Sequencer {
                 }
                 Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
                 Report::Dropped { key, held, reason } => {
-                    self.report_drop(key, held, reason, turn);
+                    self.report_drop(key, held.len() as u8, reason, turn);
                     self.let_go(key, false, turn);
                 }
             }
@@ -147,8 +154,9 @@ impl Sequencer {
         keys.dedup();
         self.check_against_others(&keys, turn);
         for of_slot in keys.chunk_by(|a, b| a.slot == b.slot) {
-            let is_new = |_, start| of_slot.binary_search_by_key(&start, |key| key.index).is_ok();
-            self.deliver(of_slot[0].slot, is_new, turn);
+            let is_paid_for = self.is_paid_for(of_slot[0].slot);
+            let is_new = |start| of_slot.binary_search_by_key(&start, |key| key.index).is_ok();
+            self.deliver(of_slot[0].slot, |_, start| is_paid_for && is_new(start), turn);
         }
         keys.clear();
         self.unsettled = keys;
@@ -203,6 +211,7 @@ impl Sequencer {
         }
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         slot.collecting.remove(&key.index);
+        self.backlog.credit(key.slot, claim.least_k.into());
         if slot.may_log_sets() {
             let bytes = set.payload().len() as u32;
             let received_unix_us = received.as_micros() as u64;
@@ -326,18 +335,12 @@ impl Sequencer {
         self.append(Record::Remnant { claim, failed: false }, blob, turn);
     }
 
-    fn report_drop(
-        &mut self,
-        key: SetKey,
-        held: Positions,
-        reason: DropReason,
-        turn: &mut Turn<'_>,
-    ) {
+    fn report_drop(&mut self, key: SetKey, held: u8, reason: DropReason, turn: &mut Turn<'_>) {
         let Some(slot) = self.slots.get(&key.slot) else { return };
         let Some(claim) = slot.claim(key.index) else { return };
         self.counters.drops += 1;
         if slot.drops < MOST_DROP_EVENTS_PER_SLOT || reason != DropReason::Pressure {
-            let (held, k) = (held.len() as u8, claim.coding.map(|coding| coding.shape.k));
+            let k = claim.coding.map(|coding| coding.shape.k);
             let event = Event::Drop { slot: key.slot, set: key.index, reason, held, k };
             self.emit(event, Bytes::new(), turn);
         }
@@ -351,6 +354,11 @@ impl Sequencer {
     }
 
     fn emit(&mut self, event: Event, blob: Bytes, turn: &mut Turn<'_>) {
+        if let Event::Conflict { slot, .. }
+        | Event::Drop { slot, reason: DropReason::Pressure, .. } = event
+        {
+            self.commands.push(Command::Charge { slot, bytes: self.notice_cost() });
+        }
         let unix_us = turn.now.unix.as_micros() as u64;
         self.append(Record::Event { seq: self.next_seq, unix_us, event }, blob, turn);
     }

@@ -128,6 +128,7 @@ impl Sequencer {
     /// How a slot stands.
     pub fn status(&self, slot: u64) -> SlotStatus {
         match self.slots.get(&slot).map(|state| state.ending) {
+            _ if self.closing.contains_key(&slot) => SlotStatus::Closed,
             Some(Ending::Open) => SlotStatus::Open,
             Some(Ending::Complete) => SlotStatus::Complete,
             Some(Ending::Abandoned) => SlotStatus::Abandoned,

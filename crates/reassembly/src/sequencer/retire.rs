@@ -1,11 +1,8 @@
 //! Letting go of slots.
 
-use bytes::Bytes;
-use keelway_fragment::SetKey;
-
 use super::slot::{Ending, Slot};
 use super::{Sequencer, SlotStatus, Store, Turn};
-use crate::{AbandonReason, Command, DropReason, Now, Record, Window};
+use crate::{AbandonReason, Now, Window};
 
 /// A parent is kept for its child while the window's tail is at most this far ahead of it.
 const NEIGHBOUR_SLOTS: u64 = 32;
@@ -23,7 +20,7 @@ impl Sequencer {
         let kept = self.awaiting_neighbours(window);
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
         let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
-        self.close_all(turn, |slot, state| {
+        self.close_all(Self::close, turn, |slot, state| {
             if kept.binary_search(&slot).is_ok() {
                 return false;
             }
@@ -33,7 +30,6 @@ impl Sequencer {
             excess = excess.saturating_sub(is_due.into());
             is_due
         });
-        self.backlog.set_tip(window.tip);
         self.make_room(window, turn);
     }
 
@@ -60,33 +56,23 @@ impl Sequencer {
     /// bytes are next to go, and throw even a prompt consumer out of the log.
     pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
         self.release_late(segment);
-        self.close_all(&mut Turn { now, store }, |_, state| {
+        self.close_all(Self::close_now, &mut Turn { now, store }, |_, state| {
             let last = segment + if state.ending == Ending::Open { margin } else { 0 };
             state.first_segment.is_some_and(|first| first <= last)
         });
     }
 
-    fn close_all(&mut self, turn: &mut Turn<'_>, mut is_due: impl FnMut(u64, &Slot) -> bool) {
+    fn close_all(
+        &mut self,
+        close: fn(&mut Self, u64, AbandonReason, &mut Turn<'_>),
+        turn: &mut Turn<'_>,
+        mut is_due: impl FnMut(u64, &Slot) -> bool,
+    ) {
         let due: Vec<u64> = (self.slots.iter())
             .filter_map(|(&slot, state)| is_due(slot, state).then_some(slot))
             .collect();
         for slot in due {
-            self.close(slot, AbandonReason::Expired, turn);
+            close(self, slot, AbandonReason::Expired, turn);
         }
-    }
-
-    pub(super) fn close(&mut self, slot: u64, if_open: AbandonReason, turn: &mut Turn<'_>) {
-        let Some(state) = self.slots.get(&slot) else { return };
-        let incomplete: Vec<_> = state
-            .collecting
-            .iter()
-            .map(|(&index, set)| (SetKey { slot, index }, set.held))
-            .collect();
-        for (key, held) in incomplete {
-            self.report_drop(key, held, DropReason::Expired, turn);
-        }
-        self.abandon(slot, if_open, turn);
-        self.append(Record::Closed { slot }, Bytes::new(), turn);
-        self.commands.push(Command::Close { slot });
     }
 }

@@ -64,7 +64,7 @@ impl Sequencer {
         for (rank, slot, rows) in order {
             if used + if rank.is_none() { wanted } else { 0 } > limit {
                 used -= rows;
-                self.close(slot, AbandonReason::Expired, turn);
+                self.close_now(slot, AbandonReason::Expired, turn);
             }
         }
     }

@@ -310,7 +310,7 @@ impl Worker {
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.
     fn finish_batch(&mut self, now: Duration) {
         let mut owner = self.shared.owner();
-        owner.set_tip(self.window.tip);
+        owner.advance(now);
         for set in owner.take_recoverable() {
             drop(owner);
             let verdict = set.partial.recover(&mut self.workspace);

@@ -1,0 +1,84 @@
+//! What waits for the sequencer. Reports can't be dropped, so a slot that is out of room has its
+//! packets turned away instead.
+
+use std::time::Duration;
+
+use crate::fair::Pace;
+use crate::{FairQueue, Report};
+
+/// What a packet pays for, in bytes of reports. One of a 32:32 set costs about half of it.
+const PRICE: f32 = 2560.0;
+/// Filing a set's news takes the ledger as long as logging this many bytes.
+const FILING_BYTES: usize = 2048;
+/// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
+const LONGEST_MADE_UP: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(super) struct Reports {
+    /// One slot's part of one batch at a time.
+    pub queue: FairQueue<Vec<Report>>,
+    pub limit: usize,
+    /// For the slots that cost more than their packets pay for.
+    pace: Pace,
+    /// When reports were last taken at that pace.
+    paced_at: Option<Duration>,
+    /// Since when reports have been left waiting.
+    waiting_since: Option<Duration>,
+}
+
+impl Reports {
+    pub fn push(&mut self, slot: u64, batch: Vec<Report>) {
+        let filed = batch.iter().filter(|it| !matches!(it, Report::Stalled { .. })).count();
+        let cost = batch.iter().map(Report::bytes).sum::<usize>() + filed * FILING_BYTES;
+        self.queue.push(slot, cost, batch);
+    }
+
+    pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
+        self.queue.has_room(slot, coming_bytes, self.limit, PRICE)
+    }
+
+    /// Charges a slot for what its reports turned out to cost.
+    pub fn charge(&mut self, slot: u64, bytes: usize) {
+        self.queue.charge(slot, bytes);
+        self.spend(bytes);
+    }
+
+    /// When the next batch may be taken, and its slot.
+    pub fn next(&self) -> Option<(Duration, u64)> {
+        let slot = self.queue.next(|_| true)?;
+        Some((
+            if self.is_paced(slot) { self.pace.due(Pace::SPARE_BURST) } else { Duration::ZERO },
+            slot,
+        ))
+    }
+
+    /// Drops enter the queue whether or not there is room. Waiting must not let them fill it.
+    fn is_paced(&self, slot: u64) -> bool {
+        self.paced_at.is_some()
+            && self.queue.cost() < self.limit / 2
+            && self.queue.cost_per_packet(slot) > PRICE
+    }
+
+    pub fn take(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
+        let (now, rest) = (paced_at.unwrap_or_default(), self.queue.cost().saturating_sub(bytes));
+        self.paced_at = paced_at;
+        self.queue.advance(now);
+        let next = || {
+            let (_, slot) =
+                self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
+            let is_paced = self.is_paced(slot);
+            let (cost, batch) = self.queue.pop(slot)?;
+            self.spend(if is_paced { cost } else { 0 });
+            Some(batch)
+        };
+        let batches = std::iter::from_fn(next).collect();
+        self.waiting_since = self.waiting_since.or(paced_at).filter(|_| self.queue.items() > 0);
+        batches
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        let Some(now) = self.paced_at else { return };
+        let since = self.waiting_since.unwrap_or(now).max(now.saturating_sub(LONGEST_MADE_UP));
+        self.pace.charge(bytes, since);
+    }
+}

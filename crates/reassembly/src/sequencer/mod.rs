@@ -38,8 +38,8 @@ use self::slot::{Ending, Partial, Slot};
 use crate::fair::Pace;
 use crate::{
     AbandonReason, Claim, Command, ConflictKind, DropReason, Event, FairQueue, KnownSet, LoggedSet,
-    MAX_SETS_PER_SLOT, MemoryLimits, Now, Record, Report, SetTable, SlotSet, Tag, Witnessed,
-    encode_fragments,
+    MAX_SETS_PER_SLOT, MemoryLimits, Now, Record, Report, SetTable, SlotSet, Tag, Window,
+    Witnessed, encode_fragments,
 };
 
 /// Replays can have a set dropped again and again. Past this many in a slot, drops are only counted.
@@ -89,8 +89,10 @@ pub struct Sequencer {
     /// `None` if the backlog has no limit.
     pace: Option<Pace>,
     closing: BTreeMap<u64, close::Drops>,
-    /// As last counted.
+    /// As counted at the last tick, or when the last slot opened.
     open_slots: usize,
+    /// As of the last tick.
+    window: Option<Window>,
     /// Records taken on since the start, which times the looks at memory.
     records: u64,
     /// During a restart: what the owner will be told, and the slots that version 0.2.0 left parked.
@@ -127,6 +129,7 @@ impl Sequencer {
     /// Takes the reports that came of one batch of packets, and judges them together.
     pub fn apply(&mut self, batch: Vec<Report>, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        let tracked = self.slots.len();
         self.backlog.advance(now.monotonic);
         for report in batch {
             match report {
@@ -144,6 +147,9 @@ impl Sequencer {
             }
         }
         self.settle(now, store);
+        if self.slots.len() > tracked {
+            self.limit_open_slots(&mut Turn { now, store });
+        }
     }
 
     /// Checks the sets reported so far against the others, and then delivers. The end of a batch does this.

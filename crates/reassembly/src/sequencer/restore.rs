@@ -137,7 +137,6 @@ impl Sequencer {
         self.records += 1;
         if self.records.is_multiple_of(RECORDS_PER_COUNT) {
             self.forget_undelivered_if_short();
-            self.open_slots = self.slots.values().filter(|it| it.ending == Ending::Open).count();
         }
     }
 

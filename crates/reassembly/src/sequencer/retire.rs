@@ -31,6 +31,8 @@ impl Sequencer {
             is_due
         });
         self.make_room(window, turn);
+        self.window = Some(window);
+        self.limit_open_slots(turn);
     }
 
     /// Old slots come in any order, and a parent and its child are checked against each other only

@@ -1,9 +1,10 @@
-//! Keeping the rows of all slots within their memory.
+//! Keeping the rows of all slots within their memory, and the open slots few.
 //!
 //! A node usually has room for a window of the largest slots. What a real window leaves free goes to
 //! slots that are held outside it, and to sets that wait to be delivered.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use keelway_fragment::MAX_DATA_INDICES;
 
@@ -29,6 +30,9 @@ pub const MOST_ROWS_PER_SLOT: usize = MAX_SETS_PER_SLOT
 
 /// Ended slots that are only held leave this part of the rows free for the live ones to grow into.
 const FREE_ONE_IN: usize = 8;
+
+/// How many slots may be open beyond a window's length. Each makes every cursor longer.
+const SPARE_OPEN_SLOTS: u64 = 128;
 
 fn own_rows(slot: &Slot) -> usize {
     let last_index = slot.rows.before(MAX_DATA_INDICES).map_or(0, |(index, _)| index as usize);
@@ -65,6 +69,26 @@ impl Sequencer {
             if used + if rank.is_none() { wanted } else { 0 } > limit {
                 used -= rows;
                 self.close_now(slot, AbandonReason::Expired, turn);
+            }
+        }
+    }
+
+    /// Lets open slots outside the regular window expire while there are too many. Those that nobody
+    /// is delivering go first, and of those the ones that have waited longest.
+    pub(super) fn limit_open_slots(&mut self, turn: &mut Turn<'_>) {
+        let Some(window) = self.window else { return };
+        let open = self.slots.iter().filter(|(_, state)| state.ending == Ending::Open);
+        let mut open: Vec<u64> = open.map(|(&slot, _)| slot).collect();
+        let most = (window.held_above - window.held_below).saturating_add(1 + SPARE_OPEN_SLOTS);
+        self.open_slots = open.len().min(most as usize);
+        if open.len() > self.open_slots {
+            open.sort_by_cached_key(|slot| {
+                let is_coming = self.held_open.contains(*slot) || self.backlog.cost_of(*slot) > 0;
+                let since = self.timers.get(slot).copied().unwrap_or(Duration::MAX);
+                Reverse((window.is_regular(*slot), is_coming, since))
+            });
+            for slot in open.split_off(self.open_slots) {
+                self.close(slot, AbandonReason::Expired, turn);
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
+use keelway_reassembly::FairQueue;
 
 use crate::message::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
 
@@ -68,13 +69,18 @@ fn share_ranges(holdings: &mut [(u64, Holding)], salt: u64) {
     if holdings.iter().map(|(_, held)| held.ranges.len()).sum::<usize>() <= MAX_ANSWER_RANGES {
         return;
     }
-    let mut fewest_first: Vec<_> = holdings.iter_mut().map(|(_, held)| held).collect();
-    fewest_first.sort_by_key(|held| held.ranges.len());
-    let mut left = MAX_ANSWER_RANGES;
-    for (slots_left, held) in (1..=fewest_first.len()).rev().zip(fewest_first) {
-        // Every slot keeps a range, even in a poll of more slots than the limit.
-        let share = (left / slots_left).max(1);
-        left = left.saturating_sub(share.min(held.ranges.len()));
+    let (mut turns, mut shares) = (FairQueue::new(usize::MAX, u64::MAX), vec![0; holdings.len()]);
+    let with_ranges = holdings.iter().enumerate().filter(|(_, (_, held))| !held.ranges.is_empty());
+    with_ranges.for_each(|(at, (slot, _))| turns.push(*slot, 1, at));
+    // Every slot keeps a range, even in a poll of more slots than the limit.
+    for _ in 0..MAX_ANSWER_RANGES.max(holdings.len()) {
+        let Some((slot, at)) = turns.pop() else { break };
+        shares[at] += 1;
+        if shares[at] < holdings[at].1.ranges.len() {
+            turns.push(slot, 1, at);
+        }
+    }
+    for ((_, held), share) in holdings.iter_mut().zip(shares) {
         if share < held.ranges.len() {
             let first = salt as usize % held.ranges.len().div_ceil(share) * share;
             held.ranges = held.ranges.iter().skip(first).take(share).cloned().collect();

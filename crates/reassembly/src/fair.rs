@@ -15,6 +15,11 @@ const FREE_PACKETS: usize = 16;
 /// A slot that has lately cost less than this part of the limit has room unless all is full.
 const GUARANTEED_ONE_IN: usize = 256;
 
+/// Whether a slot is the tip or next to it. Only repair still asks.
+pub fn is_at_tip(slot: u64, tip: u64) -> bool {
+    slot.abs_diff(tip) <= 1
+}
+
 struct Lane<T> {
     items: VecDeque<(usize, T)>,
     /// The cost of those items.
@@ -45,6 +50,11 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
+    /// An empty queue, for repair. Neither argument counts any more.
+    pub fn new(_limit: usize, _tip: u64) -> Self {
+        Self::default()
+    }
+
     /// Lets past packets and costs fade, up to this monotonic time.
     pub fn advance(&mut self, now: Duration) {
         let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);
@@ -89,8 +99,14 @@ impl<T> FairQueue<T> {
         self.waiting().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
+    /// Takes the item whose turn it is, with its slot.
+    pub fn pop(&mut self) -> Option<(u64, T)> {
+        let slot = self.next(|_| true)?;
+        self.pop_of(slot).map(|(_, item)| (slot, item))
+    }
+
     /// Takes a slot's oldest item, with its cost.
-    pub fn pop(&mut self, slot: u64) -> Option<(usize, T)> {
+    pub fn pop_of(&mut self, slot: u64) -> Option<(usize, T)> {
         let lane = self.lanes.get_mut(&slot)?;
         let (cost, item) = lane.items.pop_front()?;
         lane.held -= cost;

@@ -25,7 +25,7 @@ fn longest_wait(mut lie: impl FnMut(&mut FairQueue<u64>, u64)) -> u64 {
         }
         for _ in 0..130 {
             let Some(slot) = queue.next(|_| true) else { break };
-            let (_, came) = queue.pop(slot).unwrap();
+            let (_, came) = queue.pop_of(slot).unwrap();
             longest = longest.max(if slot == HONEST { ms - came } else { 0 });
         }
     }
@@ -75,7 +75,7 @@ fn each_slot_keeps_its_order_and_the_dearest_is_last() {
     }
     assert_eq!([queue.last(), queue.next(|slot| slot != 3)], [Some(2), Some(1)]);
     let served =
-        std::iter::from_fn(|| queue.next(|_| true).map(|it| (it, queue.pop(it).unwrap().1)));
+        std::iter::from_fn(|| queue.next(|_| true).map(|it| (it, queue.pop_of(it).unwrap().1)));
     assert!(
         served.eq([3, 1, 2].into_iter().flat_map(|slot| (0..10).map(move |item| (slot, item))))
     );

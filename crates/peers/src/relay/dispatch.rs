@@ -113,8 +113,7 @@ impl<S: Slots> Dispatcher<S> {
             return fragments;
         }
         while fragments.len() < FRAGMENTS_PER_ROUND && copies_left > 0 {
-            let Some(slot) = queue.fragments.next(|_| true) else { break };
-            let Some((_, (queued_at, fragment))) = queue.fragments.pop(slot) else { break };
+            let Some((_, (queued_at, fragment))) = queue.fragments.pop() else { break };
             if now > queued_at + MAX_WAIT {
                 self.shared.counters.add(Counter::RelayDropped, 1);
                 continue;

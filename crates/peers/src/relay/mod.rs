@@ -206,7 +206,7 @@ impl Relay {
             waiting.credit(slot, fragment.packets);
             waiting.push(slot, copies, (now, fragment));
             if waiting.items() > QUEUED_FRAGMENTS {
-                waiting.last().map(|dearest| waiting.pop(dearest));
+                waiting.last().map(|dearest| waiting.pop_of(dearest));
                 shared.counters.add(Counter::RelayDropped, 1);
             }
         }

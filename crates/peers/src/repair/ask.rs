@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use keelway_reassembly::{FairQueue, is_at_tip};
 use rangemap::RangeSet;
 
 use super::partner::{OpenRequest, Partner, RESERVATION, Want, span};
@@ -22,11 +23,6 @@ const STREAMING_INDICES: u32 = 2048;
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
 const MANY_STRETCHES: usize = 64;
-
-/// Whether a slot is the tip or next to it. Packets are late, and leaders' clocks early.
-fn is_at_tip(slot: u64, tip: u64) -> bool {
-    slot.abs_diff(tip) <= 1
-}
 
 /// How far a partner may join in on what another is asked for. Each is tried only when the one
 /// before has left room.
@@ -49,8 +45,9 @@ impl Repairer {
             costs.entry(slot).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
         }
         let window_from = self.window_from(view);
-        let mut window: Vec<u64> = costs.range(window_from..).map(|(&slot, _)| slot).collect();
-        window.sort_by_key(|slot| costs[slot]);
+        let mut turns = FairQueue::new(usize::MAX, view.tip);
+        costs.range(window_from..).for_each(|(&slot, &cost)| turns.push(slot, cost, ()));
+        let window: Vec<u64> = std::iter::from_fn(|| turns.pop()).map(|(slot, ())| slot).collect();
         let past: Vec<u64> = costs.range(..window_from).map(|(&slot, _)| slot).collect();
 
         let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));

@@ -205,7 +205,7 @@ impl Owner {
         while leaves_left > 0
             && let Some(slot) =
                 self.recoverable.next(|it| self.reports.has_room(it, self.coming_bytes))
-            && let Some((leaves, index)) = self.recoverable.pop(slot)
+            && let Some((leaves, index)) = self.recoverable.pop_of(slot)
         {
             let key = SetKey { slot, index };
             // It may have been dropped and opened again since.

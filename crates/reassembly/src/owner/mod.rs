@@ -115,7 +115,7 @@ impl Owner {
                 self.closed.insert(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
-                while self.recoverable.pop(slot).is_some() {}
+                while self.recoverable.pop_of(slot).is_some() {}
             }
             Command::Charge { slot, bytes } => self.reports.charge(slot, bytes),
             Command::RestoreClosed(slots) => self.closed = slots,

@@ -67,7 +67,7 @@ impl Reports {
             let (_, slot) =
                 self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
             let is_paced = self.is_paced(slot);
-            let (cost, batch) = self.queue.pop(slot)?;
+            let (cost, batch) = self.queue.pop_of(slot)?;
             self.spend(if is_paced { cost } else { 0 });
             Some(batch)
         };

@@ -43,7 +43,7 @@ impl Sequencer {
         for _ in 0..TURNS_PER_COMMIT {
             let next = self.next_turn().filter(|&(due, _)| due <= now.monotonic);
             let Some((_, slot)) = next else { break };
-            self.backlog.pop(slot);
+            self.backlog.pop_of(slot);
             let turn = &mut Turn { now, store };
             let cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn)
                 + self.deliver(slot, |released, _| released < EVENTS_PER_TURN, turn);

@@ -1,0 +1,147 @@
+//! What a liar can put ahead of an honest slot at a consumer, with the ledger stepped as on a node.
+
+use std::time::Duration;
+
+use keelway_fragment::Shape;
+use keelway_reassembly::{
+    DropReason, Event, Load, MAX_SETS_PER_SLOT, Record, SLOT_DURATION, SlotStatus, Window,
+};
+use rand::seq::SliceRandom;
+
+use crate::rig::*;
+use crate::window::at;
+
+const TIP: u64 = 1_000;
+/// One parity fragment completes the first, and leaves the second incomplete.
+const SINGLE: Shape = Shape { k: 1, m: 1 };
+const PAIR: Shape = Shape { k: 2, m: 2 };
+
+fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
+    sets.iter().map(|set| set.parity()[0].clone()).collect()
+}
+
+/// A node at which 50 slots have been left open, so that each event has a long cursor.
+fn rig_with(incomplete_mib: usize) -> Rig {
+    let mut setup = Setup { window: at(TIP), ..Setup::default() };
+    (setup.memory.incomplete_bytes, setup.memory.report_bytes) = (incomplete_mib << 20, 8 << 20);
+    let mut rig = Rig::with(setup);
+    (860..910).for_each(|slot| rig.send(&first_parity(&block(slot, &[SINGLE; 2])[..1])));
+    rig
+}
+
+/// Runs for `ms`, and sends each stream at its packets a millisecond. Returns each commit's events.
+fn run(rig: &mut Rig, ms: usize, streams: &[(&[Vec<u8>], usize)]) -> Vec<Vec<Event>> {
+    let step = |ms| {
+        let due = streams.iter().filter_map(|(packets, rate)| packets.chunks(*rate).nth(ms));
+        let packets: Vec<_> = due.flatten().map(|bytes| from_network(bytes)).collect();
+        rig.now.monotonic += Duration::from_millis(1);
+        rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+        while rig.pipeline.worker.check_unverified(rig.now) {}
+        let stepped =
+            rig.pipeline.books.step(&rig.pipeline.shared, |_| rig.setup.window, || rig.now);
+        let logged = stepped.unwrap().logged;
+        rig.logged.extend(&logged);
+        let event =
+            |record| if let Record::Event { event, .. } = record { Some(event) } else { None };
+        logged.iter().filter_map(|it| event(it.record)).collect()
+    };
+    (0..ms).map(step).collect()
+}
+
+fn most_in_50_ms(commits: &[Vec<Event>]) -> usize {
+    commits.windows(50).map(|commits| commits.iter().map(Vec::len).sum()).max().unwrap()
+}
+
+#[test]
+fn a_block_that_is_seconds_late_loses_nothing_to_a_liar_whose_sets_are_all_dropped() {
+    let mut rig = rig_with(14);
+    let lies = (950..958).flat_map(|slot| first_parity(&block(slot, &[PAIR; 2_500])));
+    let (lies, honest) = (lies.collect::<Vec<_>>(), block(TIP - 5, &[EVEN; 200]));
+    let commits = run(&mut rig, 400, &[(&lies, 50), (&everything(&honest), 32)]);
+    rig.assert_delivered(&honest);
+    assert!(rig.drops(DropReason::Pressure).len() > 2_000);
+    assert!(most_in_50_ms(&commits) < 2_500, "{} events", most_in_50_ms(&commits));
+}
+
+#[test]
+fn drops_that_wait_for_their_pace_leave_room_for_a_block() {
+    let mut rig = rig_with(48);
+    rig.send(&first_parity(&block(950, &[PAIR; 7_500])));
+    rig.pass(SLOT_DURATION);
+    // These packets pay for their reports, and each set pushes out seven of the small ones.
+    let large = block(TIP + 1, &[EVEN; 1_000]);
+    let large: Vec<_> = large.iter().flat_map(|set| set.parity()[1..].to_vec()).collect();
+    let honest = block(TIP, &[EVEN; 120]);
+    run(&mut rig, 150, &[(&large, 250), (&everything(&honest), 64)]);
+    rig.assert_delivered(&honest);
+    assert!(rig.drops(DropReason::Pressure).len() > 3_000);
+}
+
+#[test]
+fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
+    let released = |shuffle: bool| {
+        let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
+        let sets = block(TIP + 1, &[SINGLE; 8_000]);
+        let mut packets = first_parity(&sets);
+        if shuffle {
+            packets[1..].shuffle(&mut rng(1));
+        }
+        rig.send(&packets[1..]);
+        rig.pass(2 * SLOT_DURATION);
+        let commits = run(&mut rig, 500, &[(&packets[..1], 1)]);
+        rig.assert_delivered(&sets);
+        most_in_50_ms(&commits)
+    };
+    let [in_order, scattered] = [false, true].map(released);
+    assert!(in_order > 7_000 && scattered < 1_500, "{in_order} and {scattered} ranges");
+}
+
+#[test]
+fn sets_of_one_packet_each_give_events_no_faster_than_a_consumer_reads_them() {
+    let ranges = block(TIP + 1, &[SINGLE; 12_000]);
+    let overlap = |set: &Set| set.edited(|plan| plan.coding.first_parity = 0);
+    for sets in [&ranges.iter().map(overlap).collect(), &ranges] {
+        let (mut rig, honest) = (rig_with(48), block(TIP, &[EVEN; 50]));
+        let commits = run(&mut rig, 100, &[(&first_parity(sets), 150), (&everything(&honest), 32)]);
+        rig.assert_delivered(&honest);
+        let most = most_in_50_ms(&commits);
+        assert!((1_000..4_000).contains(&most), "{most} events");
+    }
+}
+
+#[test]
+fn the_drops_of_a_slot_that_closes_take_turns_and_none_is_lost() {
+    let lies = first_parity(&block(TIP + 1, &[PAIR; MAX_SETS_PER_SLOT + 1]));
+    for is_stopped in [false, true] {
+        let mut rig = rig_with(128);
+        rig.send(&lies[1..]);
+        let commits = run(&mut rig, 60, &[(&lies[..1], 1)]);
+        assert!(most_in_50_ms(&commits) < 2_500, "{} events", most_in_50_ms(&commits));
+        assert_eq!(rig.pipeline.books.sequencer().status(TIP + 1), SlotStatus::Closed);
+        match is_stopped {
+            true => rig.pipeline.books.stop(),
+            false => _ = run(&mut rig, 600, &[(&lies, 50)]),
+        }
+        rig.logged.extend(rig.pipeline.books.commit(rig.now).unwrap());
+        let sets = (1..=MAX_SETS_PER_SLOT as u32).map(|set| (TIP + 1, 2 * set));
+        assert!(rig.drops(DropReason::Expired).into_iter().eq(sets));
+        let last = rig.logged.iter().rfind(|it| it.record.slot() == Some(TIP + 1));
+        assert_eq!(last.unwrap().record, Record::Closed { slot: TIP + 1 });
+    }
+}
+
+#[test]
+fn open_slots_are_at_most_128_more_than_the_window_has() {
+    let window = Window { first: 0, expire_below: 0, ..at(TIP) };
+    let (mut rig, honest) =
+        (Rig::with(Setup { window, ..Setup::default() }), block(TIP, &[SMALL; 2]));
+    rig.send(&honest[0].fragments);
+    let mut most = 0;
+    for slot in 100..700 {
+        rig.send(&first_parity(&block(slot, &[SINGLE; 2])[..1]));
+        most = most.max(rig.pipeline.books.sequencer().needs(window).len());
+    }
+    assert_eq!(most, 167 + 128);
+    rig.send(&honest[1].fragments);
+    rig.assert_delivered(&honest);
+}

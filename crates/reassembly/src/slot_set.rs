@@ -6,34 +6,56 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use rangemap::RangeInclusiveSet;
 
-/// How many runs [`SlotSet::fill_holes_below`] leaves. With one slot in twenty skipped, they reach back nine hours.
+/// How many runs [`SlotSet::fill_holes_below`] leaves.
 const MOST_RUNS: usize = 4096;
 
 /// An exact set of slots, not a high-water mark: one slot far ahead says nothing of those before it.
 /// Clones are cheap.
+///
+/// It is a sorted list of each run's first and last slot, just as a checkpoint stores it. A search
+/// of the log reads many checkpoints, and building a tree of each would take most of its time.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SlotSet(Arc<RangeInclusiveSet<u64>>);
+pub struct SlotSet(Arc<Vec<(u64, u64)>>);
 
 impl SlotSet {
     /// Adds one slot.
     pub fn insert(&mut self, slot: u64) {
-        Arc::make_mut(&mut self.0).insert(slot..=slot);
+        self.add(slot, slot);
     }
 
     /// Adds consecutive slots.
     pub fn insert_run(&mut self, slots: Range<u64>) {
         if !slots.is_empty() {
-            Arc::make_mut(&mut self.0).insert(slots.start..=slots.end - 1);
+            self.add(slots.start, slots.end - 1);
         }
+    }
+
+    fn add(&mut self, first: u64, last: u64) {
+        let met = self.places(first.saturating_sub(1), last.saturating_add(1));
+        let joined = (self.0[met.clone()].iter())
+            .fold((first, last), |joined, run| (joined.0.min(run.0), joined.1.max(run.1)));
+        Arc::make_mut(&mut self.0).splice(met, [joined]);
     }
 
     /// Takes out consecutive slots.
     pub fn remove_run(&mut self, slots: Range<u64>) {
-        if self.within(slots.clone()).next().is_some() {
-            Arc::make_mut(&mut self.0).remove(slots.start..=slots.end - 1);
+        let met = self.places_of(&slots);
+        if !met.is_empty() {
+            let (first, last) = (self.0[met.start].0, self.0[met.end - 1].1);
+            let below = (first < slots.start).then(|| (first, slots.start - 1));
+            let above = (last >= slots.end).then_some((slots.end, last));
+            Arc::make_mut(&mut self.0).splice(met, below.into_iter().chain(above));
         }
+    }
+
+    /// Where the runs are that have a slot from `first` to `last`.
+    fn places(&self, first: u64, last: u64) -> Range<usize> {
+        self.0.partition_point(|run| run.1 < first)..self.0.partition_point(|run| run.0 <= last)
+    }
+
+    fn places_of(&self, slots: &Range<u64>) -> Range<usize> {
+        if slots.is_empty() { 0..0 } else { self.places(slots.start, slots.end - 1) }
     }
 
     /// Bounds the set's size by filling in its narrowest holes under `slot`, and returns whether it
@@ -48,29 +70,27 @@ impl SlotSet {
 
     /// Where the highest `count` runs start, or 0 if the set has no more than that.
     pub fn start_of_newest_runs(&self, count: usize) -> u64 {
-        let older = self.0.len().checked_sub(count).filter(|&older| older > 0);
-        older.and_then(|older| self.0.iter().nth(older)).map_or(0, |run| *run.start())
+        if self.0.len() > count { self.0[self.0.len() - count].0 } else { 0 }
     }
 
     /// Whether the slot is in the set.
     pub fn contains(&self, slot: u64) -> bool {
-        self.0.contains(&slot)
+        !self.places(slot, slot).is_empty()
     }
 
     /// The lowest slot.
     pub fn first(&self) -> Option<u64> {
-        self.0.first().map(|run| *run.start())
+        self.0.first().map(|run| run.0)
     }
 
     /// The highest slot.
     pub fn last(&self) -> Option<u64> {
-        self.0.last().map(|run| *run.end())
+        self.0.last().map(|run| run.1)
     }
 
     /// The highest slot below `slot`.
     pub fn last_below(&self, slot: u64) -> Option<u64> {
-        let run = self.0.overlapping(0..=slot.checked_sub(1)?).next_back()?;
-        Some((*run.end()).min(slot - 1))
+        self.within(0..slot).next_back().map(|run| run.end - 1)
     }
 
     /// The stretches of `slots` that are not in the set, lowest first.
@@ -82,39 +102,37 @@ impl SlotSet {
     }
 
     /// The stretches of `slots` that are in the set, lowest first.
-    pub fn within(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_> {
-        let runs = (!slots.is_empty()).then(|| self.0.overlapping(slots.start..=slots.end - 1));
-        (runs.into_iter().flatten())
-            .map(move |run| slots.start.max(*run.start())..(slots.end - 1).min(*run.end()) + 1)
+    pub fn within(&self, slots: Range<u64>) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        (self.0[self.places_of(&slots)].iter())
+            .map(move |&(first, last)| first.max(slots.start)..last.min(slots.end - 1) + 1)
     }
 
     /// The runs of consecutive slots, lowest first.
     pub fn runs(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
-        self.0.iter().cloned()
+        self.0.iter().map(|&(first, last)| first..=last)
     }
 }
 
 impl FromIterator<u64> for SlotSet {
     fn from_iter<I: IntoIterator<Item = u64>>(slots: I) -> Self {
-        Self(Arc::new(slots.into_iter().map(|slot| slot..=slot).collect()))
+        let mut set = Self::default();
+        slots.into_iter().for_each(|slot| set.insert(slot));
+        set
     }
 }
 
 impl BorshSerialize for SlotSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.runs().map(RangeInclusive::into_inner).collect::<Vec<_>>().serialize(writer)
+        self.0.as_slice().serialize(writer)
     }
 }
 
 impl BorshDeserialize for SlotSet {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let runs = Vec::<(u64, u64)>::deserialize_reader(reader)?;
-        if runs.iter().any(|(first, last)| first > last) {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                "a run of slots goes backwards",
-            ));
-        }
-        Ok(Self(Arc::new(runs.into_iter().map(|(first, last)| first..=last).collect())))
+        let is_in_order = runs.iter().all(|(first, last)| first <= last)
+            && runs.is_sorted_by(|below, above| below.1 < above.0);
+        let error = || io::Error::new(io::ErrorKind::InvalidData, "runs of slots are out of order");
+        is_in_order.then(|| Self(Arc::new(runs))).ok_or_else(error)
     }
 }

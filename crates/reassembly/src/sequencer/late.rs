@@ -182,6 +182,7 @@ impl Sequencer {
         let tracked = [before.open.first(), before.ended.first()].into_iter().flatten().min();
         // A clock that was ahead can leave only future slots tracked.
         let trimmed_below = tracked.unwrap_or(0).min(self.held_below);
+        let trimmed_below = trimmed_below.min(self.logged_host().0.root.unwrap_or(u64::MAX));
         let crowded = [&self.closed, &self.missed.gaps, &self.late.wanted]
             .map(|slots| slots.start_of_newest_runs(MOST_HOLES));
         self.begins_at = crowded.into_iter().fold(trimmed_below.max(self.begins_at), u64::max);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use keelway_fragment::{Root, WholeSet};
 use keelway_ledger::{Ledger, decode_record};
 use keelway_log::{Position, RealDisk};
-use keelway_reassembly::{Event, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record};
+use keelway_reassembly::{Event, HostSlots, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record};
 
 use super::*;
 
@@ -330,5 +330,21 @@ fn the_gaps_and_expired_slots_of_a_released_version_get_late_blocks() {
     for slot in (0..16).filter(|&slot| slot != 5) {
         let found = fetch(&Archive::new(reader.clone()), slot, &blocks[slot as usize][4].root);
         assert_eq!(found, Some(payload(slot, 0)), "slot {slot}");
+    }
+}
+
+#[test]
+fn the_hosts_root_keeps_a_slot_wanted_from_before_the_log_begins() {
+    let blocks = chain(0..4);
+    for root in [None, Some(1)] {
+        let mut node = Node::with_endings(1 << 20, &blocks);
+        for slot in 10..80 {
+            node.send_sets(&block(slot, 0));
+            let (host, tail) = (Some(HostSlots { tip: None, root }), slot - 5);
+            let window =
+                Window { held_below: tail, expire_below: tail, host, ..Window::EVERYTHING };
+            node.pipeline.books.tick(window, Now::default());
+        }
+        assert_eq!(node.log_late(2, &blocks[2]), root.is_some());
     }
 }

@@ -1,5 +1,7 @@
 # What was missed: parent links and peers' holdings
 
+Superseded in part by [late blocks](late-blocks.md): a node no longer searches its peers before it gives up, and an ending no longer costs the block.
+
 ## The problem
 
 Version 0.2.0 inferred a gap from the clock and the highest slot seen, and fetched nothing from behind its window. Seven outside cases showed blocks missing without a word, or gaps over the future.

@@ -48,16 +48,15 @@ fn a_logged_late_follows_each_consumers_own_ending_once() {
 #[test]
 fn a_logged_late_whose_ending_was_trimmed_comes_after_an_ending_of_the_consumers_own() {
     let mut node = TestNode::new(6 * SEGMENT_BYTES);
-    node.send([&block(100).sets[0], &block(101).sets[0]]);
-    node.send_blocks(1..=40);
-    [100, 101].into_iter().for_each(|slot| node.send_late(slot, &block(slot)));
+    node.send(&block(100).sets[..1]);
+    node.send_blocks(1..=80);
+    node.send_late(100, &block(100));
     let mut consumer = from_another_log(|other| {
-        other.send_blocks(1..=40);
+        other.send_blocks(1..=80);
         other.send(&block(100).sets[..1]);
     });
-    let subscription = Subscription::open_with(node.log(), &consumer.start, IfTooOld::Gap);
-    drain(&mut subscription.unwrap()).unwrap().iter().for_each(|event| consumer.take(event));
-    assert_eq!(consumer.late, [100, 101]);
+    step_through(&mut consumer, &node);
+    assert_eq!((&consumer.ended[&100], &consumer.late[..]), (&Err("lost".into()), &[100][..]));
 }
 
 #[test]

@@ -13,12 +13,13 @@ use tokio::time::{sleep, timeout};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Status, Streaming};
 
-use crate::gateway;
 use crate::leader::Chain;
 use crate::proto::subscribe_request::{Live, Oldest, Start};
-use crate::proto::{self, EventBatch, keelway_client::KeelwayClient};
+use crate::proto::{self, EventBatch, event::Kind, keelway_client::KeelwayClient};
 use crate::record::{Entry, Life, Place, Role, SECOND, Seen, now_us};
 use crate::scenario::Scenario;
+use crate::wire::Root;
+use crate::{fetcher, gateway};
 
 const RETRY: Duration = Duration::from_millis(10);
 const DRAINED_AFTER: Duration = Duration::from_secs(2);
@@ -115,7 +116,8 @@ pub fn spawn(
     let (rng, sleeper_s) = (SmallRng::seed_from_u64(chain.seed + role as u64), scenario.sleeper_s);
     let start = from_slot.map_or(Start::Oldest(Oldest {}), Start::FromSlot);
     let (link, links) = (links[0].clone(), links.to_vec());
-    let mut consumer = Consumer { link, links, role, rng, sleeper_s, lives: Vec::new() };
+    let mut consumer =
+        Consumer { link, links, role, rng, sleeper_s, lives: Vec::new(), unfetched: Vec::new() };
     thread::spawn(move || {
         let link = consumer.link.clone();
         let finished = async {
@@ -138,6 +140,8 @@ struct Consumer {
     rng: SmallRng,
     sleeper_s: u64,
     lives: Vec<Life>,
+    /// The blocks for which this life has had `late`, and no answer to a fetch yet.
+    unfetched: Vec<(u64, Root)>,
 }
 
 enum After {
@@ -171,6 +175,7 @@ impl Consumer {
     /// Returns the slot that the node named, if it ended with `too_old`.
     async fn live(&mut self, mut start: Start) -> Option<u64> {
         self.lives.push(Life { role: self.role, start: start.clone(), entries: Vec::new() });
+        self.unfetched.clear();
         loop {
             let status = match self.read(&mut start).await {
                 Ok(After::Resume) => continue,
@@ -214,6 +219,9 @@ impl Consumer {
                 *start = Start::Cursor(std::mem::take(&mut event.cursor));
                 let logged_us = event.unix_us;
                 let got = if link.digested { gateway::got(event) } else { event.into() };
+                if let Some(Kind::Late(late)) = &got.kind {
+                    self.unfetched.push((late.slot, late.id[..].try_into().unwrap_or_default()));
+                }
                 self.note(at_us, Seen::Event(got));
                 taken += 1;
                 match self.role {
@@ -235,6 +243,7 @@ impl Consumer {
                 }
             }
             *start = Start::Cursor(batch.cursor);
+            self.fetch_late_blocks().await?;
             let drained = async {
                 while !self.draining() {
                     sleep(10 * RETRY).await;
@@ -251,6 +260,23 @@ impl Consumer {
             };
             batch = next.ok_or_else(|| Status::aborted("the stream ended"))?;
         }
+    }
+
+    async fn fetch_late_blocks(&mut self) -> Result<(), Status> {
+        while let Some(&(slot, id)) = self.unfetched.last() {
+            let fetch = fetcher::fetch(&self.link, slot, id, &[], Duration::ZERO).await;
+            match fetch.answer.as_ref().map_err(Option::as_deref) {
+                Err(Some("busy")) => sleep(RETRY).await,
+                Err(None | Some("catching_up" | "stopping")) => {
+                    return Err(Status::aborted("the node has gone"));
+                }
+                _ => {
+                    self.unfetched.pop();
+                    self.note(now_us(), Seen::Fetched(Box::new(fetch)));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn draining(&self) -> bool {

@@ -129,6 +129,7 @@ impl Audit {
                     _ => sleep(outage).await,
                 }
                 heal().await?;
+                self.partitions.push(from_us..now_us());
             }
         }
         for node in hit.clone() {

@@ -68,7 +68,7 @@ async fn run(
     fetches
 }
 
-/// `sizes` are those of the block's sets. The caller stalls after the first part.
+/// `sizes` are those of the block's sets. With none, the node's own are taken. The caller stalls after the first part.
 pub async fn fetch(link: &Link, slot: u64, id: Root, sizes: &[usize], stall: Duration) -> Fetch {
     let asked_us = now_us();
     let read = async {
@@ -133,6 +133,9 @@ impl Reading {
     fn add(&mut self, part: BlockPart) {
         let got = &mut self.got;
         if got.head.is_none() {
+            if self.sizes.is_empty() {
+                self.sizes = part.sets.iter().map(|set| set.bytes as usize).collect();
+            }
             (got.head, got.batch_ends) = (part.block, part.batch_ends);
         }
         got.bytes += part.data.len();

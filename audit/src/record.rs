@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crate::leader::Chain;
-use crate::proto::{Block, Event, HistoryGap, event::Kind, subscribe_request::Start};
+use crate::proto::{Block, Event, HistoryGap, Late, event::Kind, subscribe_request::Start};
 use crate::wire::Root;
 
 pub const MS: u64 = 1000;
@@ -25,6 +25,8 @@ pub struct Record {
     pub nodes: Vec<NodeRecord>,
     /// Consumers that take their cursor from one node to the next.
     pub nomads: Vec<Life>,
+    /// When the nodes were split in two.
+    pub partitions: Vec<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -123,7 +125,7 @@ pub enum Piece {
 }
 
 /// One call of `FetchBlock`.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Fetch {
     pub slot: u64,
     pub id: Root,
@@ -132,7 +134,7 @@ pub struct Fetch {
     pub answer: Result<Fetched, Option<String>>,
 }
 
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Fetched {
     pub head: Option<Block>,
     pub batch_ends: Vec<u32>,
@@ -245,6 +247,8 @@ pub enum Seen {
         log_changed: bool,
     },
     Event(Got),
+    /// The answer when it asked for the block of a `late`.
+    Fetched(Box<Fetch>),
     /// What follows came from this node.
     Moved {
         node: usize,
@@ -317,7 +321,7 @@ impl Place {
                     self.parents.insert(it.parent_slot);
                 }
             }
-            Seen::Refused { .. } | Seen::Moved { .. } | Seen::Drained => {}
+            Seen::Refused { .. } | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => {}
         }
     }
 
@@ -402,6 +406,23 @@ impl Life {
         let blocks = self.events().filter(|(_, got)| matches!(got.kind, Some(Kind::Block(_))));
         blocks.filter_map(|(at_us, got)| Some((got.slot()?, (at_us, got)))).collect()
     }
+
+    /// The same, and each `late` whose block it has fetched.
+    pub fn whole_blocks(&self) -> BTreeMap<u64, (u64, &Got)> {
+        let late = self.kinds().filter_map(|(got, kind)| {
+            let Kind::Late(late) = kind else { return None };
+            let fetch = self.fetch_of(late).filter(|fetch| fetch.answer.is_ok())?;
+            Some((late.slot, (fetch.time.end, got)))
+        });
+        late.chain(self.blocks()).collect()
+    }
+
+    pub fn fetch_of(&self, late: &Late) -> Option<&Fetch> {
+        self.entries.iter().find_map(|entry| match &entry.seen {
+            Seen::Fetched(it) if (it.slot, &it.id[..]) == (late.slot, &late.id) => Some(&**it),
+            _ => None,
+        })
+    }
 }
 
 impl NodeRecord {
@@ -457,6 +478,9 @@ impl std::fmt::Display for Got {
         match &self.kind {
             Some(Kind::Range(it)) => write!(out, "slot {} range {}..{}", it.slot, it.start, it.end),
             Some(Kind::Block(it)) => write!(out, "slot {} block", it.slot),
+            Some(Kind::Late(it)) => {
+                write!(out, "slot {} late, maybe had: {}", it.slot, it.maybe_had)
+            }
             Some(Kind::Abandoned(it)) => write!(out, "slot {} abandoned, {}", it.slot, it.reason),
             Some(Kind::Conflict(it)) => {
                 let (slot, set, count) = (it.slot, it.set, it.proof.len());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
@@ -23,7 +24,7 @@ use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
 use crate::proto::subscribe_request::{Oldest, Start};
 use crate::record::{Disk, Life, Piece, Place, Record, Role, SECOND, Seen, Sent, now_us};
-use crate::scenario::{Fault, Name, Scenario};
+use crate::scenario::{Fault, Name, SEARCH_US, Scenario};
 use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
 use crate::{check, fetcher, host, probes};
@@ -38,6 +39,7 @@ pub struct Audit {
     pub findings: Findings,
     /// When a paused node was flooded, and how many packets the kernel then dropped.
     pub flood: Option<(u64, u64)>,
+    pub partitions: Vec<Range<u64>>,
     /// No leader signs an earlier slot.
     pub first_slot: u64,
     /// Each with its node, unless it is a nomad.
@@ -98,6 +100,7 @@ impl Audit {
             rng: SmallRng::seed_from_u64(setup.chain.seed),
             findings: Findings::default(),
             flood: None,
+            partitions: Vec::new(),
             first_slot: setup.chain.slot_at(now_us()),
             consumers: Vec::new(),
         })
@@ -166,6 +169,9 @@ impl Audit {
         *sent = signed.into_inner();
         self.expect_refusal(CHAIN_VERSION).await?;
         self.settle(2 * scenario.window_us()).await;
+        if let Some(last) = self.partitions.last() {
+            sleep(Duration::from_micros((last.end + SEARCH_US).saturating_sub(now_us()))).await;
+        }
         // A last start shows what the clean stop logged.
         self.inflict(Fault::Terminate).await?;
         self.settle(0).await;
@@ -243,7 +249,10 @@ impl Audit {
             hold!(self.findings, "overload", told >= dropped, "{told} of {dropped} drops reported");
         }
         let nodes = self.nodes.into_iter().map(|node| node.record).collect();
-        (Record { chain: self.setup.chain, sent, nodes, nomads }, self.findings)
+        (
+            Record { chain: self.setup.chain, sent, nodes, nomads, partitions: self.partitions },
+            self.findings,
+        )
     }
 }
 
@@ -295,6 +304,7 @@ pub fn write_record(record: &Record, path: &Path) -> Result<()> {
         let (conduct, parent) = (signed.conduct, signed.sets[0].parent_slot);
         writeln!(file, "sent slot {slot} on {parent} {conduct:?} {:?}", signed.sending())?;
     }
+    writeln!(file, "partitions {:?}", record.partitions)?;
     for (number, node) in record.nodes.iter().enumerate() {
         for (count, run) in node.runs.iter().enumerate() {
             let (time, clean) = (run.started_us..run.stopped_us, run.stopped_cleanly);
@@ -326,6 +336,9 @@ fn write_lives(file: &mut impl Write, home: &str, lives: &[Life]) -> Result<()> 
         for entry in &life.entries {
             let what = match &entry.seen {
                 Seen::Event(got) => got.to_string(),
+                Seen::Fetched(it) => {
+                    format!("fetched {}: {:?}", it.slot, it.answer.as_ref().map(|it| it.bytes))
+                }
                 other => format!("{other:?}"),
             };
             writeln!(file, "{home} c{count} {} {what}", entry.at_us)?;

@@ -6,6 +6,8 @@ use crate::record::{SECOND, SLOT_US};
 pub const DOWNTIME_US: u64 = 30 * SECOND;
 /// How long a node with small blocks has to fetch what it missed, before a wipe may undo that.
 pub const FILLING_US: u64 = 8 * SECOND;
+/// How long a node of a small cluster has to find a block, once the way to it is open.
+pub const SEARCH_US: u64 = 25 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Name {

@@ -73,7 +73,7 @@ fn served_us(node: &NodeRecord, run: usize) -> u64 {
             Seen::Refused { name, .. } => {
                 life.role == Role::Newcomer && name == "too_old" && node.run_at(it.at_us) == run
             }
-            Seen::Event(_) | Seen::Moved { .. } | Seen::Drained => false,
+            Seen::Event(_) | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => false,
         })
     });
     answers.map(|entry| entry.at_us).min().expect("a newcomer was served")

@@ -8,7 +8,7 @@ use crate::proto::event::Kind;
 use crate::record::{Conduct, MOST_SETS, MS, NodeRecord, Record, Role, SECOND, SignedSlot};
 use crate::scenario::Scenario;
 
-/// Every node delivers each honest block that node 0 delivered or was surely sent.
+/// Every node gives, as `block` or `late`, each honest block that node 0 delivered or was surely sent.
 /// One that left the window while the node was down need only be named, if the log is short or new.
 pub(super) fn completeness(
     record: &Record,
@@ -16,7 +16,7 @@ pub(super) fn completeness(
     heard: &Heard,
     findings: &mut Findings,
 ) {
-    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
+    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().whole_blocks()).collect();
     let endings: Vec<_> = record.nodes.iter().map(|node| node.prompt().endings()).collect();
     let slots = record.sent.slots.iter();
     let sound =

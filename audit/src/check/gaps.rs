@@ -7,8 +7,8 @@ use crate::proto::{event::Kind, subscribe_request::Start};
 use crate::record::{Conduct, Life, Record, SECOND, Seen, Slots};
 use crate::scenario::Scenario;
 
-/// How long after the window a node that is left alone may go on looking for a missing parent.
-const SEARCH_US: u64 = 30 * SECOND;
+/// How long after the window a node that is left alone may take to end a missing parent.
+const ENDING_US: u64 = 2 * SECOND;
 
 /// A gap names no slot that the consumer has any part of, before or after, and none still to come.
 pub(super) fn no_false_gap(
@@ -76,7 +76,7 @@ pub(super) fn no_silent_hole(
         None => 0,
     };
     let mut owed = BTreeSet::new();
-    for (&child, _) in life.blocks().iter().filter(|(_, (_, got))| got.unix_us < due_us) {
+    for (&child, _) in life.whole_blocks().iter().filter(|(_, (_, got))| got.unix_us < due_us) {
         for slot in ancestors(record, child).take_while(|&slot| slot >= start) {
             if !owed.insert(slot) {
                 break;
@@ -85,7 +85,7 @@ pub(super) fn no_silent_hole(
     }
     if let Some(node) = home.map(|home| &record.nodes[home]).filter(|_| life.is_drained()) {
         let in_last_log = |at_us| node.inherits(node.runs.len() - 1, node.run_at(at_us));
-        let blocks = node.prompt().blocks();
+        let blocks = node.prompt().whole_blocks();
         owed.extend(blocks.range(start..).filter(|it| in_last_log(it.1.1.unix_us)).map(|it| it.0));
     }
     let ended = life.endings();
@@ -105,7 +105,7 @@ fn ancestors(record: &Record, child: u64) -> impl Iterator<Item = u64> {
 
 /// A start by slot says where the debt begins. Any other begins with the consumer's lowest block,
 /// but in a log that it did not read from the first event, only with the slots that came after it.
-fn first_owed(record: &Record, life: &Life) -> Option<u64> {
+pub(super) fn first_owed(record: &Record, life: &Life) -> Option<u64> {
     let opened = life.entries.iter().find(|entry| matches!(entry.seen, Seen::Opened { .. }))?;
     let lowest = life.blocks().into_keys().next();
     match life.start {
@@ -118,7 +118,7 @@ fn first_owed(record: &Record, life: &Life) -> Option<u64> {
 /// A consumer that left early is owed the ancestors of the blocks that were logged before this
 /// time: it read on through a stretch that was long and calm enough for the node to give up.
 fn overdue_before_us(record: &Record, home: usize, life: &Life, scenario: &Scenario) -> u64 {
-    let patience_us = scenario.window_us() + SEARCH_US;
+    let patience_us = scenario.window_us() + ENDING_US;
     let stretches =
         life.events().map(|(_, got)| got.unix_us.saturating_sub(patience_us)..got.unix_us);
     let calm = stretches.filter(|it| record.nodes[home].undisturbed(it.clone()));

@@ -50,7 +50,7 @@ fn has_child(pieces: &[Piece], id: &[u8]) -> bool {
 }
 
 /// The leader's bytes, from index 0 to the end marker, in sets that agree with each other.
-fn is_sound(record: &Record, got: &Fetched) -> bool {
+pub(super) fn is_sound(record: &Record, got: &Fetched) -> bool {
     let Some(head) = &got.head else { return false };
     let Some(signed) = record.sent.slots.get(&head.slot) else { return false };
     let sets = signed.version(&head.id);
@@ -66,7 +66,7 @@ fn is_sound(record: &Record, got: &Fetched) -> bool {
 /// The honest blocks that node 0 had delivered before the call, and that its log still held.
 fn owed(record: &Record, history: &History, scenario: &Scenario) -> BTreeSet<u64> {
     let holder = &record.nodes[0];
-    let (run, blocks) = (holder.run_at(history.time.end), holder.prompt().blocks());
+    let (run, blocks) = (holder.run_at(history.time.end), holder.prompt().whole_blocks());
     let newest = blocks.last_key_value().map_or(0, |it| *it.0);
     let held = blocks.range(history.slots.clone()).filter(|&(slot, (had_us, got))| {
         *had_us < history.time.start

@@ -4,6 +4,7 @@ mod catching_up;
 mod delivery;
 mod gaps;
 mod history;
+mod late;
 mod reports;
 mod requests;
 mod stream;
@@ -15,7 +16,7 @@ use std::ops::Range;
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
 use crate::record::{Disk, Life, MS, NodeRecord, Record, SECOND, SignedSlot};
-use crate::scenario::{FILLING_US, Fault, Scenario};
+use crate::scenario::{FILLING_US, Fault, SEARCH_US, Scenario};
 
 /// Time for a slot's events, and a report of lost packets, to be logged and read.
 const SETTLING_US: u64 = 1500 * MS;
@@ -24,6 +25,8 @@ const SETTLING_US: u64 = 1500 * MS;
 pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     let heard = Heard::new(&record.nodes[0]);
     delivery::completeness(record, scenario, &heard, findings);
+    late::none_lost(record, scenario, findings);
+    late::only_with_cause(record, scenario, findings);
     delivery::back_to_root(record, findings);
     delivery::most_sets(record, &heard, findings);
     catching_up::first_answers(record, scenario, findings);
@@ -55,6 +58,8 @@ fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
         gaps::no_false_gap(record, &who, life, scenario, findings);
         gaps::no_early_expiry(record, &who, life, scenario, findings);
         gaps::no_silent_hole(record, &who, home, life, scenario, findings);
+        late::order(&who, life, findings);
+        late::bytes(record, &who, home, life, scenario, findings);
     }
     for (number, node) in record.nodes.iter().enumerate() {
         reports::restarts(number, node, findings);
@@ -89,7 +94,8 @@ enum Debt {
     InWindow,
     /// The slot came and left the window while the node was down.
     AfterOutage,
-    /// The same, but the log is too short for the outage, or was wiped before it could be filled.
+    /// The log is too short for that outage. Or it was wiped before an outage or a long partition
+    /// could be made up for, and the new one begins after the slot.
     OnlyNamed,
 }
 
@@ -98,13 +104,33 @@ fn debt(record: &Record, node: &NodeRecord, slot: u64, scenario: &Scenario) -> D
     let sent_us = record.sent.slots[&slot].sending().map_or(chain.start_us(slot + 1), |it| it.end);
     // Two slots' grace, for the node to start and ask.
     let gone_us = chain.start_us(slot + scenario.window_behind - 1);
+    let is_wiped_before = |end_us| {
+        let unfilled = chain.start_us(slot)..end_us;
+        node.runs.iter().any(|it| it.disk == Disk::Empty && unfilled.contains(&it.started_us))
+    };
+    if partition_over(record, slot, scenario).is_some_and(|it| is_wiped_before(it.end + SEARCH_US))
+    {
+        return Debt::OnlyNamed;
+    }
     let Some(back_us) = node.outage_until_us(sent_us + SETTLING_US..gone_us) else {
         return Debt::InWindow;
     };
-    let unfilled = chain.start_us(slot)..back_us + FILLING_US;
-    let wiped =
-        node.runs.iter().any(|it| it.disk == Disk::Empty && unfilled.contains(&it.started_us));
-    if scenario.long_log && !wiped { Debt::AfterOutage } else { Debt::OnlyNamed }
+    if scenario.long_log && !is_wiped_before(back_us + FILLING_US) {
+        Debt::AfterOutage
+    } else {
+        Debt::OnlyNamed
+    }
+}
+
+/// The partition that lasted from the slot's own time until it was about to leave the window.
+fn partition_over<'a>(
+    record: &'a Record,
+    slot: u64,
+    scenario: &Scenario,
+) -> Option<&'a Range<u64>> {
+    let [sent_us, gone_us] =
+        [1, scenario.window_behind - 1].map(|it| record.chain.start_us(slot + it));
+    record.partitions.iter().find(|it| it.start < sent_us && gone_us < it.end)
 }
 
 /// Which slots node 0 surely got every packet of.

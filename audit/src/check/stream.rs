@@ -67,7 +67,7 @@ impl<'a> Reader<'a, '_> {
         match seen {
             Seen::Opened { run, log_changed } => self.opened(*run, *log_changed),
             Seen::Moved { node } => self.node = *node,
-            Seen::Drained => {}
+            Seen::Drained | Seen::Fetched(_) => {}
             Seen::Refused { name, oldest_slot, oldest_seq } => {
                 self.refused(name, *oldest_slot, *oldest_seq);
             }
@@ -128,7 +128,7 @@ impl<'a> Reader<'a, '_> {
             let own = match (&got.kind, &self.life.start) {
                 (Some(Kind::Abandoned(it)), Start::Live(_)) if it.reason == "lost" => true,
                 (Some(Kind::Abandoned(it)), _) => is_own(&it.reason) && cut_short,
-                (Some(Kind::Gap(_)), start) => cut_short || matches!(start, Start::FromSlot(_)),
+                (Some(Kind::Gap(_)), _) => cut_short || self.life.role != Role::Prompt,
                 _ => false,
             };
             return hold!(self.findings, "gapless", own, "{who} got {got}");
@@ -157,6 +157,14 @@ impl<'a> Reader<'a, '_> {
             let same = match (&got.kind, &other.kind) {
                 // Each consumer gets only the part of a gap that it lacks.
                 (Some(Kind::Gap(_)), Some(Kind::Gap(_))) => got.unix_us == other.unix_us,
+                // One for which the slot has ended gets a `block` as `late`.
+                (
+                    Some(Kind::Late(late)),
+                    Some(Kind::Late(proto::Late { id, .. }) | Kind::Block(proto::Block { id, .. })),
+                )
+                | (Some(Kind::Block(proto::Block { id, .. })), Some(Kind::Late(late))) => {
+                    (&late.id, got.unix_us) == (id, other.unix_us)
+                }
                 _ => other == got,
             };
             hold!(self.findings, "same-seq", same, "{who} got {got}, another {other}");

@@ -1,6 +1,7 @@
 //! A faultless record passes, and each way of doctoring it is caught under the right name.
 
 mod gaps;
+mod late;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -134,7 +135,7 @@ fn faultless() -> Record {
         |(question, got): (_, &str)| Answer { question, details: "".into(), got: got.into() };
     let (fetches, answers) = (vec![fetch; 4], answers.map(answer).into());
     let node = NodeRecord { runs: vec![run], lives, fetches, answers, ..NodeRecord::default() };
-    Record { chain: CHAIN, sent, nodes: vec![node], nomads: Vec::new() }
+    Record { chain: CHAIN, sent, nodes: vec![node], nomads: Vec::new(), partitions: Vec::new() }
 }
 
 fn broken(record: &Record) -> Vec<&'static str> {

@@ -52,3 +52,28 @@ At 2cb52eb those were 118 MB and 32,834.
 | After a rollback the log's last events can be of slots that the consumer has ended, so it never reached the last `seq` | `streams-all` reads the log anew, and checks that each of them is such an event |
 | A node was wiped while its prompt consumer was 18 s behind, and the unread blocks were held against it | the wipe waits for the consumer, up to 30 s, and prints how long |
 | A spare was expected to fetch the version of a split block that its primary lacked | it can ask only its primary |
+
+## Second reading
+
+Another model, which wrote none of the changes above and no product code, judged each against the contract as it now stands, with late blocks.
+
+| Change | Verdict |
+| --- | --- |
+| Early fragments and forks build on the real parent | Agreed. The leader was lying by accident, and the node's report was right |
+| One leader signs all early slots | Agreed for the timing only. The contract forbids a gap over slots that are to come, and this one named past slots, so the audit's demand for a whole window was its own. But the case must still cost no block. The simulator holds it to that, with any leader early and wrong clocks |
+| A gap is an ending for a slot with a conflict | Agreed. A second ending would break the rule of one |
+| Conflicts are owed only where blocks are | Agreed. Catching up brings the proofs of the window, and a new log begins there |
+| `streams-all` spares the events of slots that the consumer has ended | Right then, and too loose now. A block of a slot that ended without one is owed as `late`, so it is no longer spared |
+| A wipe waits for the prompt consumer | Agreed. No node can give events of a log that is gone. It does hide a slow consumer, which only the printed figure and the timed scenarios show |
+| A spare need not find the other version of a split block | Agreed. The contract gives a spare only its primary |
+| The open row: two blocks `expired` in a partition | The check was right, and the node was wrong. Such blocks now come as `late`, and `no-lost-block` demands that |
+
+### `long-outages --seed 2`
+
+On 0.3.0 it failed `conflicts` four times in 630, and nothing else. In each case a leader gave the two sides of a partition different versions. One side had both, and reported
+them. A node on the other side completed its version, and the partition outlasted the window, so nobody compared that slot again.
+
+The check was wrong. The contract has a conflict reported as soon as the node holds the evidence, and has repair ask for what the window lacks. A node that has
+the block lacks nothing, and a validator that needs the other version fetches it by id. Bringing such proofs would mean comparing every old block with every new partner, for ever.
+The check now excuses exactly this: the node logged a `block` of the slot before the end of a partition that lasted from the slot's own time until it left the window.
+A node that has no block of the slot is still owed the proof.

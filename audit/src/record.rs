@@ -272,6 +272,8 @@ pub struct Place {
     begun: BTreeSet<u64>,
     parents: BTreeSet<u64>,
     ended: Slots,
+    /// The slots for which no `late` can be owed any more.
+    closed: BTreeSet<u64>,
 }
 
 /// Slots that were named one by one or in stretches.
@@ -316,9 +318,15 @@ impl Place {
                     self.last_seq = got.seq;
                 }
                 got.kind.iter().for_each(|kind| self.ended.end(kind));
-                if let Some(Kind::Range(it)) = got.kind.as_ref() {
-                    self.begun.insert(it.slot);
-                    self.parents.insert(it.parent_slot);
+                match &got.kind {
+                    Some(Kind::Range(it)) => {
+                        self.begun.insert(it.slot);
+                        self.parents.insert(it.parent_slot);
+                    }
+                    Some(Kind::Block(_) | Kind::Late(_) | Kind::Conflict(_)) => {
+                        self.closed.extend(got.slot());
+                    }
+                    _ => {}
                 }
             }
             Seen::Refused { .. } | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => {}
@@ -332,8 +340,12 @@ impl Place {
     }
 
     /// Whether a new log rightly keeps this event from it, since the slot ended in an earlier one.
+    /// If it ended there without its block, the block is still owed.
     pub fn is_spared(&self, got: &Got) -> bool {
-        self.log_changed && got.slot().is_some_and(|slot| self.ended.contains(slot))
+        let is_whole = matches!(got.kind, Some(Kind::Block(_) | Kind::Late(_)));
+        let is_done =
+            |slot| if is_whole { self.closed.contains(&slot) } else { self.ended.contains(slot) };
+        self.log_changed && got.slot().is_some_and(is_done)
     }
 
     /// A number counts only once `run` has served the consumer, and so said whether the log changed.

@@ -58,6 +58,15 @@ impl Conduct {
                 Answer::Holdings(slots.map(|slot| (slot, boast(slot))).collect())
             }
             (Self::Withholds | Self::Boasts, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),
+            (Self::Boasts, Answer::Blocks { listed_below, reaches_from, .. }) => {
+                let held = slots.map(|slot| (slot, boast(slot))).collect();
+                Answer::Blocks { held, listed_below, reaches_from }
+            }
+            (Self::Withholds | Self::Boasts, Answer::Chain(_)) => Answer::Chain(Vec::new()),
+            (Self::Forges, Answer::Chain(real)) => Answer::Chain(real.iter().map(spoil).collect()),
+            (Self::Dawdles, Answer::Chain(real)) => {
+                Answer::Chain(real.into_iter().take(1).collect())
+            }
             (Self::Withholds | Self::Boasts, Answer::Proofs(_)) => Answer::Proofs(Vec::new()),
             (Self::Forges, Answer::Fragments(real)) => {
                 Answer::Fragments(real.iter().map(spoil).collect())
@@ -81,7 +90,8 @@ impl Conduct {
 }
 
 fn spoil(real: &Bytes) -> Bytes {
-    [&real[..300], &[!real[300]], &real[301..]].concat().into()
+    let at = 300.min(real.len() - 1);
+    [&real[..at], &[!real[at]], &real[at + 1..]].concat().into()
 }
 
 fn boast(slot: u64) -> Holding {

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use keelway_client::fill::Fill;
 use keelway_log::LogReader;
 use keelway_stream::proto::Late;
-use keelway_stream::{Event, IfTooOld, Kind, Refusal, Start, Subscription};
+use keelway_stream::{Event, EventBatch, IfTooOld, Kind, Refusal, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use rand::Rng;
 
 use crate::Tally;
+use crate::fetch::Fetcher;
+use crate::filler::Filler;
 use crate::history::History;
 use crate::truth::Truth;
 
@@ -17,6 +20,8 @@ pub(crate) struct Consumer {
     start: Start,
     pub if_too_old: IfTooOld,
     subscription: Option<Subscription>,
+    pub fills: bool,
+    filler: Option<Filler>,
     /// `None` where any number may come next.
     last_seq: Option<u64>,
     /// Which history of which disk the cursor is from.
@@ -31,6 +36,9 @@ pub(crate) struct Consumer {
 pub(crate) struct Surroundings<'a> {
     pub truth: &'a Truth,
     pub history: &'a mut History,
+    pub fetcher: &'a Fetcher,
+    /// The node has peers, and reaches none.
+    pub is_cut_off: bool,
     pub expire_below: u64,
     /// The chain's true current slot.
     pub tip: u64,
@@ -47,12 +55,19 @@ impl Consumer {
             start,
             if_too_old: IfTooOld::Refuse,
             subscription: None,
+            fills: false,
+            filler: None,
             last_seq: None,
             lineage,
             rules: StreamRules::default(),
             earlier: Vec::new(),
             stalled_until: Duration::ZERO,
         }
+    }
+
+    /// One whose client fills.
+    pub fn filling(start: Start, lineage: u64) -> Self {
+        Self { fills: true, if_too_old: IfTooOld::Gap, ..Self::new(start, lineage) }
     }
 
     pub fn has_block(&self, slot: u64) -> bool {
@@ -64,7 +79,7 @@ impl Consumer {
     }
 
     pub fn disconnect(&mut self) {
-        self.subscription = None;
+        (self.subscription, self.filler) = (None, None);
     }
 
     /// Ends a stall. One that gave up on a damaged log and has no cursor yet asks for everything,
@@ -84,13 +99,17 @@ impl Consumer {
         rng: &mut impl Rng,
     ) -> Result<()> {
         loop {
-            let batch = match self.next_batch(log, at) {
+            let batch = match self.next_batch(log, at)? {
                 Ok(Some(batch)) => batch,
                 Ok(None) => return Ok(()),
                 Err(refusal) => return self.start_over(refusal, log, at),
             };
             if batch.log_changed {
-                ensure!(self.lineage != at.history.lineage, "a delivered event was not durable");
+                // A fill's cursor stays in the old log until it has passed an event of the new one on.
+                ensure!(
+                    self.lineage != at.history.lineage || self.fills,
+                    "a delivered event was not durable"
+                );
                 self.last_seq = None;
                 self.rules.log_changed();
                 at.tally.note("consumer resumed on another log");
@@ -110,11 +129,33 @@ impl Consumer {
         }
     }
 
+    /// The outer error is a broken promise.
     fn next_batch(
         &mut self,
         log: &LogReader,
-        at: &Surroundings<'_>,
-    ) -> Result<Option<keelway_stream::EventBatch>, Refusal> {
+        at: &mut Surroundings<'_>,
+    ) -> Result<Result<Option<EventBatch>, Refusal>> {
+        if self.subscription.is_none()
+            && let Err(refusal) = self.subscribe(log, at)
+        {
+            return Ok(Err(refusal));
+        }
+        let subscription = self.subscription.as_mut().context("it has just subscribed")?;
+        subscription.expire_below(at.expire_below);
+        let Some(filler) = &mut self.filler else { return Ok(subscription.poll()) };
+        loop {
+            let batch = filler.poll(at)?;
+            if batch.is_some() || !filler.fill.wants_batch() {
+                return Ok(Ok(batch));
+            }
+            match subscription.poll() {
+                Ok(Some(batch)) => filler.fill.on_batch(batch),
+                other => return Ok(other),
+            }
+        }
+    }
+
+    fn subscribe(&mut self, log: &LogReader, at: &Surroundings<'_>) -> Result<(), Refusal> {
         match self.start {
             Start::Cursor(_) => {}
             Start::Slot(slot) => self.rules = StreamRules::from_slot(slot),
@@ -123,14 +164,14 @@ impl Consumer {
                 self.rules = StreamRules::joining_before(at.first_unsent)
             }
         }
-        let subscription = match &mut self.subscription {
-            Some(subscription) => subscription,
-            none => {
-                none.insert(Subscription::open_with(log.clone(), &self.start, self.if_too_old)?)
-            }
-        };
-        subscription.expire_below(at.expire_below);
-        subscription.poll()
+        let mut start = self.start.clone();
+        if self.fills {
+            let (fill, from) = Fill::new(start)?;
+            (self.filler, start) = (Some(Filler::new(fill, at.now)), from);
+            self.rules.allow_fills();
+        }
+        self.subscription = Some(Subscription::open_with(log.clone(), &start, self.if_too_old)?);
+        Ok(())
     }
 
     /// A refusal is fair only if something that the consumer needs is really gone.
@@ -187,7 +228,11 @@ impl Consumer {
             (Kind::Abandoned(abandoned), _) if event.seq == 0 => {
                 at.tally.note(format_args!("consumer's slot {}", abandoned.reason));
             }
-            (Kind::Late(late), _) => fetch_late(late, log, at)?,
+            (Kind::Block(_), _) if event.seq == 0 => at.tally.note("block from a fill"),
+            (Kind::Late(late), _) => {
+                let is_in_log = fetch_late(late, log, at)?;
+                ensure!(!self.fills || late.maybe_had || !is_in_log, "a fill did not give it");
+            }
             (Kind::Gap(_), _) if event.seq == 0 => at.tally.note("consumer's gap"),
             _ => {}
         }
@@ -195,18 +240,19 @@ impl Consumer {
     }
 }
 
-/// A late block is in the log, unless it has been trimmed or damaged since.
-fn fetch_late(late: &Late, log: &LogReader, at: &mut Surroundings<'_>) -> Result<()> {
-    let Some(fetched) = crate::fetch::from_log(log, late.slot, late.id[..].try_into()?)? else {
+/// A late block is in the log, unless it has been trimmed or damaged since. Returns whether it is.
+fn fetch_late(late: &Late, log: &LogReader, at: &mut Surroundings<'_>) -> Result<bool> {
+    let id = late.id[..].try_into()?;
+    let Some(fetched) = at.fetcher.read_log((late.slot, id)) else {
         let is_trimmed = log.segments().start > 0
-            && !at.history.keeps(&at.truth.blocks[&late.slot], &log.segments());
+            && !at.history.keeps_version(&at.truth.blocks[&late.slot], id, &log.segments());
         ensure!(is_trimmed || at.history.has_rotted, "its block can't be fetched");
-        return Ok(());
+        return Ok(false);
     };
     at.tally.note("late block fetched");
     let (block, parent) = (&fetched.block, (late.parent_slot, &late.parent_id));
     ensure!((block.parent_slot, &block.parent_id) == parent, "it names the wrong parent");
-    at.truth.check_block(&fetched)
+    at.truth.check_block(&fetched).map(|()| true)
 }
 
 fn describe(event: &Event) -> String {

@@ -42,6 +42,8 @@ pub(crate) enum Fault {
     StartWithWrongClock,
     /// Another consumer subscribes, from a slot that may be far older than the node's log.
     NewConsumer,
+    /// The validator calls History for some slots, or fetches a set's root as a block's id.
+    Request,
     /// A consumer takes its cursor to the next node.
     MoveConsumer,
 }
@@ -122,10 +124,15 @@ impl Node {
             }
             Fault::NewConsumer if self.consumers.len() < MOST_CONSUMERS => {
                 let slot = at.rng.random_range(FIRST_SLOT - 20..=at.scenario.tip(at.now) + 1);
-                let consumer =
-                    self.consumers.push_mut(Consumer::new(Start::Slot(slot), self.history.lineage));
-                consumer.if_too_old = pick(at.rng, &[IfTooOld::Refuse, IfTooOld::Gap]);
+                let (start, lineage) = (Start::Slot(slot), self.history.lineage);
+                if at.rng.random() {
+                    self.consumers.push(Consumer::filling(start, lineage));
+                } else {
+                    let consumer = self.consumers.push_mut(Consumer::new(start, lineage));
+                    consumer.if_too_old = pick(at.rng, &[IfTooOld::Refuse, IfTooOld::Gap]);
+                }
             }
+            Fault::Request => self.make_request(at),
             Fault::NewConsumer | Fault::MoveConsumer => {}
             Fault::Partition => {
                 let side = at.rng.random();
@@ -143,6 +150,19 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    fn make_request(&mut self, at: &mut Moment<'_>) {
+        let is_ready = self.is_ready();
+        let Some((fetcher, requests)) = self.api.as_mut().filter(|_| is_ready) else { return };
+        let first = at.rng.random_range(FIRST_SLOT - 2..=at.scenario.tip(at.now));
+        match at.truth.blocks.get(&first).filter(|_| at.rng.random()) {
+            Some(block) => {
+                let set = block.sets.len() - 1 - at.rng.random_range(0..block.sets.len().min(2));
+                requests.ask_by_id(fetcher, (first, block.sets[set].root));
+            }
+            None => requests.ask_history(fetcher, first..=first + at.rng.random_range(0..16)),
+        }
     }
 
     pub fn take_snapshot(&mut self) {

@@ -1,25 +1,138 @@
-//! Fetches whole blocks through the production code.
+//! Runs the production fetch by id and History for one node, as its API does.
 
-use anyhow::{Context, Result};
-use keelway_fragment::Root;
-use keelway_log::LogReader;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::{Either, pending, select};
+use futures_util::stream::FuturesUnordered;
+use keelway_fragment::{PublicKey, Root, Schedule};
 use keelway_peers::draft::{Draft, Found};
+use keelway_peers::fetch::{Ask, Fetch, Outcome};
+use keelway_peers::history::{BlockName, Listing, Scope, Sources};
+use keelway_peers::{Answer, Request};
+use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::{Block, FetchedBlock};
 
+use crate::caller::Caller;
 use crate::scenario::CHAIN_VERSION;
 
-/// The block, if the log alone has all of it.
-pub(crate) fn from_log(log: &LogReader, slot: u64, id: Root) -> Result<Option<FetchedBlock>> {
-    let draft =
-        Draft::new(Archive::new(log.clone()), std::env::temp_dir(), CHAIN_VERSION, slot, id);
-    draft.finish().ok().map(|found| load(slot, id, found)).transpose()
+/// One running node's log and peers.
+#[derive(Clone)]
+pub(crate) struct Fetcher {
+    pub caller: Caller,
+    pub archive: Archive,
+    pub schedule: Arc<Schedule>,
+    /// The other members, in the order in which they are asked.
+    pub peers: Vec<PublicKey>,
 }
 
-fn load(slot: u64, id: Root, found: Found) -> Result<FetchedBlock> {
-    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = found;
+impl Fetcher {
+    /// The block, if the log alone has all of it.
+    pub fn read_log(&self, block: BlockName) -> Option<FetchedBlock> {
+        load(block, &self.draft(block))
+    }
+
+    pub async fn find(&self, block: BlockName, scope: Scope) -> Option<FetchedBlock> {
+        let draft = self.draft(block);
+        self.ask_peers(block.0, &draft, scope).await;
+        load(block, &draft)
+    }
+
+    fn draft(&self, (slot, id): BlockName) -> Draft {
+        Draft::new(self.archive.clone(), std::env::temp_dir(), CHAIN_VERSION, slot, id)
+    }
+
+    /// Adds what peers have to the draft, until its fetch is over.
+    pub async fn ask_peers(&self, slot: u64, draft: &Draft, scope: Scope) {
+        let mut fetch = match scope {
+            Scope::Everyone => Fetch::new(self.peers.clone(), false, self.now()),
+            Scope::Holders(holders) => Fetch::new(holders, true, self.now()),
+        };
+        let leader = self.schedule.leader(slot).copied();
+        let outcome_of = |Ask { peer, root, indices }| async move {
+            let outcome = match self.caller.call(peer, Request::Chain { slot, root, indices }).await
+            {
+                Ok(Answer::Chain(images)) => Outcome::Gain(draft.add_images(images, root, leader)),
+                Ok(_) => Outcome::Refused,
+                Err(outcome) => outcome,
+            };
+            (peer, outcome)
+        };
+        let (mut asks, mut open) = (Vec::new(), FuturesUnordered::new());
+        while let Some(due) = fetch.step(draft.wanted(), self.now(), &mut asks) {
+            open.extend(asks.drain(..).map(outcome_of));
+            let next = async {
+                match open.next().await {
+                    Some(outcome) => outcome,
+                    None => pending().await,
+                }
+            };
+            if let Either::Left(((peer, outcome), _)) =
+                select(pin!(next), pin!(self.caller.sleep_until(due))).await
+            {
+                fetch.on_outcome(peer, outcome, self.now());
+            }
+        }
+    }
+}
+
+fn load((slot, id): BlockName, draft: &Draft) -> Option<FetchedBlock> {
+    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = draft.finish().ok()?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
-    let pieces = parts.collect::<Result<_, _>>().context("reading a fetched block back")?;
-    Ok(FetchedBlock { block, batch_ends, sets, pieces })
+    let pieces = parts.collect::<Result<_, _>>().expect("a temporary file reads back");
+    Some(FetchedBlock { block, batch_ends, sets, pieces })
+}
+
+impl Sources for Fetcher {
+    type Block = FetchedBlock;
+    type Error = Refusal;
+
+    fn peers(&self) -> Vec<PublicKey> {
+        self.peers.clone()
+    }
+
+    fn now(&self) -> Duration {
+        self.caller.now()
+    }
+
+    fn cut_off(&self) -> Refusal {
+        Refusal::CatchingUp("cut off".into())
+    }
+
+    async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
+        let Some(peer) = peer else {
+            let held = self.archive.held_in(slots).ok()?;
+            let whole = held.slots.into_iter().filter_map(|(slot, held)| {
+                let (first, end) = (held.ranges.first()?, held.end?);
+                (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
+            });
+            return Some(Listing { blocks: whole.collect(), next: held.next });
+        };
+        let answer = self.caller.call(peer, Request::Blocks { slots: vec![slots] }).await;
+        let Ok(Answer::Blocks { held, listed_below, .. }) = answer else { return None };
+        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
+        Some(Listing { blocks: blocks.collect(), next: listed_below })
+    }
+
+    async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
+        let (_, held) = self.archive.held_in(slot..slot + 1).ok()?.slots.into_iter().next()?;
+        held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
+    }
+
+    async fn fetch(
+        &self,
+        block: BlockName,
+        scope: Scope,
+    ) -> Result<Option<(FetchedBlock, BlockName)>, Refusal> {
+        Ok(self.find(block, scope).await.map(|fetched| {
+            let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
+            let parent = (fetched.block.parent_slot, parent_id);
+            (fetched, parent)
+        }))
+    }
 }

@@ -184,8 +184,16 @@ impl History {
 
     /// Whether these segments have every set of the block.
     pub fn keeps(&self, block: &SignedBlock, segments: &Range<u64>) -> bool {
-        let is_kept = |root| self.roots.get(root).is_some_and(|it| *it >= segments.start);
-        !self.has_rotted && block.sets.iter().all(|set| is_kept(&set.root))
+        block.sets.last().is_some_and(|last| self.keeps_version(block, last.root, segments))
+    }
+
+    /// The same for the version that has this id.
+    pub fn keeps_version(&self, block: &SignedBlock, id: Root, segments: &Range<u64>) -> bool {
+        let is_kept = |&set: &usize| {
+            self.roots.get(&block.sets[set].root).is_some_and(|it| *it >= segments.start)
+        };
+        let last = block.sets.iter().position(|set| set.root == id);
+        !self.has_rotted && last.is_some_and(|last| block.plan.path_to(last).iter().all(is_kept))
     }
 
     pub fn reach_back_to(&mut self, slot: u64) {

@@ -4,6 +4,7 @@
 //! the nodes. In the calm phase after it, every honest block must complete. Then the window passes,
 //! and every slot must have ended. The same seed gives the same run on every machine and CPU path.
 
+mod caller;
 #[cfg(test)]
 mod cases;
 mod cluster;
@@ -13,6 +14,7 @@ mod drops;
 mod expiry;
 mod faults;
 mod fetch;
+mod filler;
 mod history;
 mod host;
 mod member;
@@ -20,6 +22,8 @@ mod network;
 mod node;
 mod outage;
 mod owed;
+mod probe;
+mod requests;
 mod run;
 mod scenario;
 pub mod search;

@@ -201,6 +201,12 @@ impl Network {
         });
     }
 
+    /// Whether `node` has peers, and can connect to none of them.
+    pub fn is_cut_off(&self, node: usize, now: Duration) -> bool {
+        let is_apart = |peer| self.separates(node, peer, now) || self.separates(peer, node, now);
+        self.in_flight.len() > 1 && (0..self.in_flight.len()).all(|it| it == node || is_apart(it))
+    }
+
     fn separates(&self, from: usize, to: usize, now: Duration) -> bool {
         self.partitions.iter().filter(|partition| now < partition.until).any(|partition| {
             let [from, to] = [from, to].map(|node| partition.side >> node & 1 == 1);

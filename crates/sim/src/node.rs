@@ -16,14 +16,18 @@ use keelway_reassembly::{
     WindowTracker,
 };
 use keelway_stream::Start;
+use keelway_stream::archive::Archive;
 use keelway_testnet::traffic::SignedBlock;
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use crate::consumer::{Consumer, Surroundings};
 use crate::faults::Ailments;
+use crate::fetch::Fetcher;
 use crate::history::History;
 use crate::member::Member;
 use crate::network::Delivery;
+use crate::requests::Requests;
 use crate::run::Run;
 use crate::world::Moment;
 
@@ -42,6 +46,8 @@ pub(crate) struct Node {
     /// All but the first may stall.
     pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
+    /// While it runs: what its API fetches with, and the validator's calls.
+    pub api: Option<(Fetcher, Requests)>,
     /// The slot in which it first logged a set. Until then it is like a new node.
     pub first_logged_in: Option<u64>,
     /// For each block, the slot in which it first had it.
@@ -64,6 +70,7 @@ impl Node {
             ailments: Ailments::default(),
             consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, lineage)).into(),
             run: None,
+            api: None,
             first_logged_in: None,
             completed_in: BTreeMap::new(),
             block_times: BTreeMap::new(),
@@ -142,6 +149,9 @@ impl Node {
                 member.repair(pipeline, *window, has_news, can_know_tip, at)?;
             }
         }
+        if let (Some((fetcher, _)), Some(list)) = (&self.api, &self.peers) {
+            fetcher.caller.send(self.index, list, at);
+        }
         Ok(())
     }
 
@@ -161,7 +171,13 @@ impl Node {
         let (mut packets, is_awake) = (Vec::new(), self.is_awake(at.now));
         let is_running = self.run.is_some();
         let mut member = self.run.as_mut().and_then(|run| run.member.as_mut()).filter(|_| is_awake);
-        for delivery in at.network.take_due(self.index, at.now) {
+        let caller = self.api.as_ref().filter(|_| is_awake).map(|(fetcher, _)| &fetcher.caller);
+        caller.inspect(|caller| caller.begin_step(at.now));
+        for mut delivery in at.network.take_due(self.index, at.now) {
+            if let Some(caller) = caller {
+                let Some(other) = caller.take(delivery) else { continue };
+                delivery = other;
+            }
             match (delivery, &mut member) {
                 (Delivery::Packet(..), _) if at.now < self.ailments.deaf_until => {}
                 (Delivery::Packet(bytes, origin), _) => packets.push((bytes, origin)),
@@ -240,7 +256,7 @@ impl Node {
     }
 
     fn go_down(&mut self, until: Duration) {
-        self.run = None;
+        (self.run, self.api) = (None, None);
         self.ailments.down_until = until;
         self.consumers.iter_mut().for_each(Consumer::disconnect);
     }
@@ -272,6 +288,13 @@ impl Node {
             "a slot expired at a start"
         );
         self.history.catch_up(&ledger.log().reader(), at.tally)?;
+        let members = self.peers.iter().flat_map(|list| list.peers()).map(|peer| peer.identity);
+        let me = scenario.seed.identity(self.index).public();
+        let mut peers: Vec<_> = members.filter(|peer| *peer != me).collect();
+        peers.shuffle(at.rng);
+        let (archive, schedule) = (Archive::new(ledger.log().reader()), at.truth.schedule.clone());
+        let fetcher = Fetcher { caller: Default::default(), archive, schedule, peers };
+        self.api = Some((fetcher.clone(), Requests::default()));
         let join = |list| Member::new(self.index, list, ledger.log().reader(), at);
         let member = self.peers.clone().map(join);
         self.run = Some(Run::new(ledger, tracker, member, now, at));
@@ -392,10 +415,13 @@ impl Node {
         if self.disk.has_crashed() {
             return Ok(());
         }
+        let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
         let mut surroundings = Surroundings {
             truth: at.truth,
             history: &mut self.history,
+            fetcher,
+            is_cut_off: at.network.is_cut_off(self.index, at.now),
             expire_below: run.expire_below,
             tip,
             node: self.index,
@@ -403,6 +429,7 @@ impl Node {
             first_unsent: tip + u64::from(at.scenario.window.ahead) + 1,
             tally: at.tally,
         };
+        requests.poll(&mut surroundings)?;
         let mut awake =
             self.consumers.iter_mut().filter(|consumer| at.now >= consumer.stalled_until);
         awake.try_for_each(|consumer| consumer.read(&log, &mut surroundings, at.rng))

@@ -28,7 +28,7 @@ const GENTLE_FAULTS: [Fault; 9] = [
     Fault::Pause,
 ];
 const LONE_HOLDER_ONE_IN: u32 = 5;
-const CONSUMER_FAULTS: [Fault; 2] = [Fault::StallConsumer, Fault::NewConsumer];
+const CONSUMER_FAULTS: [Fault; 3] = [Fault::StallConsumer, Fault::NewConsumer, Fault::Request];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub(crate) enum OutageKind {

@@ -19,6 +19,7 @@ use crate::faults::Fault;
 use crate::network::{Network, address};
 use crate::node::Node;
 use crate::owed::{check_none_lost, check_ranges, kept_by_any};
+use crate::probe::Probe;
 use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
 use crate::verdict::{
@@ -34,6 +35,8 @@ const REPAIR_SLOTS: u64 = 50;
 const DAWDLER_SLOTS: u32 = 12;
 /// Once the way to a block is open, it takes 25 s and its transfer.
 const LONGEST_SEARCH: Duration = Duration::from_secs(25 + 3);
+/// History may wait for each silent peer at each hole, and no promise bounds that.
+const LONGEST_PROBE: Duration = Duration::from_secs(300);
 /// One fault in this many hits every node at once.
 const COMMON_FAULT_ONE_IN: u32 = 10;
 const STEPS_PER_SNAPSHOT: u32 = 8 * STEPS_PER_SLOT;
@@ -76,7 +79,11 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         tally: &mut tally,
     };
 
+    for node in nodes.iter_mut().filter(|_| at.rng.random()) {
+        node.consumers.push(Consumer::filling(Start::Oldest, node.history.lineage));
+    }
     let slots = scenario.chain.slots.clone();
+    let mut probe = None;
     let judged = slots.end + if nodes.len() > 1 { REPAIR_SLOTS } else { 0 };
     let (mut known_halfway, mut kept_in_calm) = (BTreeSet::new(), BTreeSet::new());
     let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
@@ -101,6 +108,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
         if slot == slots.end + REPAIR_SLOTS / 2 {
             known_halfway = known_to_the_honest(&nodes, at);
+            probe = Probe::start(&mut nodes[..honest], at);
         }
         if slot == slots.end + 1 {
             submit_dropped_blocks_again(&nodes, at);
@@ -141,6 +149,14 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             return Err(lost.context("after 28 s of calm"));
         }
         (0..STEPS_PER_SLOT).try_for_each(|_| step(&mut nodes, at, STEP))?;
+    }
+
+    if nodes.len() == 1 {
+        probe = Probe::start(&mut nodes, at);
+    }
+    if let Some(probe) = probe {
+        let deadline = at.now + LONGEST_PROBE;
+        step_until(&mut nodes, deadline, at, |nodes, at| probe.check(nodes, at))?;
     }
 
     for slot in slots.clone().filter(|&slot| scenario.chain.lie(slot) == Some(Lie::Split)) {
@@ -192,6 +208,19 @@ pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) ->
     }
     at.now += length;
     Ok(())
+}
+
+/// Runs on until `check` passes, which it must by the deadline.
+fn step_until(
+    nodes: &mut [Node],
+    deadline: Duration,
+    at: &mut Moment<'_>,
+    check: impl Fn(&[Node], &Moment<'_>) -> Result<()>,
+) -> Result<()> {
+    while at.now < deadline && check(nodes, at).is_err() {
+        (0..STEPS_PER_SLOT).try_for_each(|_| step(nodes, at, STEP))?;
+    }
+    check(nodes, at)
 }
 
 fn cause_faults(nodes: &mut [Node], at: &mut Moment<'_>) -> Result<()> {

@@ -277,3 +277,21 @@ fn a_fetched_block_must_be_whole_valid_and_exact() {
         assert_eq!(version(Lie::Chain, HONEST, &[0, 1, 2], fault), None);
     }
 }
+
+#[test]
+fn a_fill_may_give_a_block_after_its_gap_but_only_once_and_from_index_0() {
+    let chain = chain(Lie::Chain);
+    let filled = |fills: bool, blocks: &[&[usize]]| {
+        let mut rules = StreamRules::default();
+        if fills {
+            rules.allow_fills();
+        }
+        let own = blocks.iter().flat_map(|sets| deliver(&chain, HONEST, sets));
+        let own = own.map(|kind| Event { kind: Some(kind), ..Event::default() });
+        check(&chain, &mut rules, &numbered(gap(10, 11)).into_iter().chain(own).collect::<Vec<_>>())
+    };
+    assert_eq!(filled(true, &[&[0, 1, 2]]), Ok(()));
+    assert!(filled(false, &[&[0, 1, 2]]).is_err());
+    assert!(filled(true, &[&[1, 2]]).is_err());
+    assert!(filled(true, &[&[0, 1, 2], &[0, 1, 2]]).unwrap_err().contains("again"));
+}

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::traffic::{BlockPlan, Chain, Lie, Link, SetSpec};
 
+/// A cursor remembers at least this many stretches of slots without a block.
+const HOLES_REMEMBERED: usize = 64;
+
 /// Follows one consumer's stream, by default from the oldest event. It checks every byte, but not that
 /// roots are the leader's own or that proofs hold: those need the block signed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +29,8 @@ pub struct StreamRules {
     /// Slots abandoned for `conflict` or `too_many_sets`, which no `late` may follow.
     refused: RangeInclusiveSet<u64>,
     has_changed_log: bool,
+    /// Its client fills, so a block may come with `seq` 0 after its slot has ended.
+    fills: bool,
     /// The blocks that it has in a second version with a parent of its own.
     rivals: BTreeSet<u64>,
     gaps: RangeInclusiveSet<u64>,
@@ -64,6 +69,11 @@ impl StreamRules {
         Self { floor: slot, may_skip: true, ..Self::default() }
     }
 
+    /// From now on the consumer's client fills.
+    pub fn allow_fills(&mut self) {
+        (self.fills, self.may_skip) = (true, true);
+    }
+
     /// The chain is now in this slot, whatever the node's clock says. No gap may reach it.
     pub fn note_tip(&mut self, slot: u64) {
         self.tip = Some(slot);
@@ -98,7 +108,7 @@ impl StreamRules {
     /// consumer. Ask once the node has had time to give up on them.
     pub fn holes(&self, chain: &Chain) -> Vec<u64> {
         let mut ancestors = BTreeSet::new();
-        for mut slot in self.blocks.iter().cloned().flatten() {
+        for mut slot in self.blocks.iter().chain(self.late.iter()).cloned().flatten() {
             if self.rivals.contains(&slot) {
                 slot = chain.rival_parents[&slot];
                 ancestors.insert(slot);
@@ -142,7 +152,7 @@ impl StreamRules {
         };
         let set = plan
             .ok_or_else(|| "an event, though its leader signed nothing".to_owned())
-            .and_then(|plan| self.check_slot(chain, kind, plan))
+            .and_then(|plan| self.check_slot(chain, kind, plan, self.fills && event.seq == 0))
             .map_err(|what| format!("slot {slot}, event {}: {what}", event.seq));
         numbered.and(set)
     }
@@ -150,7 +160,7 @@ impl StreamRules {
     fn check_seq(&mut self, event: &Event) -> Result<(), String> {
         let may_be_its_own =
             matches!(event.kind, Some(Kind::Abandoned(_) | Kind::Gap(_) | Kind::Late(_)));
-        if event.seq == 0 && self.may_skip && may_be_its_own {
+        if event.seq == 0 && (self.fills || self.may_skip && may_be_its_own) {
             return Ok(());
         }
         match self.last_seq.replace(event.seq) {
@@ -180,15 +190,22 @@ impl StreamRules {
         chain: &Chain,
         kind: &Kind,
         plan: &BlockPlan,
+        is_filled: bool,
     ) -> Result<Option<usize>, String> {
         let slot = plan.slot;
-        let has_ended = self.ended.contains(&slot);
         if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Abandoned(_)) {
-            require(!has_ended, "the slot has already ended")?;
-            require(!self.gaps.contains(&slot), "false gap: an earlier gap named this slot")?;
+            let begins_or_goes_on = matches!(kind, Kind::Range(_)) || self.open.contains_key(&slot);
+            if is_filled && begins_or_goes_on {
+                require(!self.has_block(slot), "a fill gives a block again")?;
+                require(!self.refused.contains(&slot), "a fill after conflict or too_many_sets")?;
+            } else {
+                require(!self.ended.contains(&slot), "the slot has already ended")?;
+                require(!self.gaps.contains(&slot), "false gap: an earlier gap named this slot")?;
+            }
             self.start.get_or_insert(slot);
         }
-        if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Late(_)) {
+        // A fill runs beside the stream, so it may finish a version of which the stream reports a rival.
+        if matches!(kind, Kind::Range(_) | Kind::Block(_) | Kind::Late(_)) && !is_filled {
             require(!self.doomed.contains(&slot), "delivery goes on after a conflict")?;
         }
         // The caller made this plan, and its lie has no name. Only a proof can show what it broke.
@@ -241,7 +258,14 @@ impl StreamRules {
                 )
                 .map(|()| None)
             }
-            Kind::Late(late) => self.check_late(late).map(|()| None),
+            Kind::Late(late) => {
+                if chain.rival_parents.get(&slot) == Some(&late.parent_slot)
+                    && !self.has_block(slot)
+                {
+                    self.rivals.insert(slot);
+                }
+                self.check_late(late).map(|()| None)
+            }
             Kind::Drop(drop) => {
                 let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
                 require(was_signed, "a drop of a set that no leader signed").map(|()| None)
@@ -253,7 +277,11 @@ impl StreamRules {
     /// Its id and parent are checked by fetching it: see [`super::fetched_version`].
     fn check_late(&mut self, late: &Late) -> Result<(), String> {
         let slot = late.slot;
-        require(self.is_settled(slot), "late, though no gap or abandoned has named the slot")?;
+        let may_have_forgotten = late.maybe_had && self.blocks.len() > HOLES_REMEMBERED;
+        require(
+            self.is_settled(slot) || may_have_forgotten,
+            "late, though no gap or abandoned has named the slot",
+        )?;
         require(!self.late_of_this_log.contains(&slot), "late twice in one log")?;
         if late.maybe_had {
             require(self.has_changed_log, "maybe_had, though the log has never changed")?;

@@ -1,0 +1,84 @@
+//! Runs the client's production fill between a subscription and its consumer.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use keelway_client::fill::Fill;
+use keelway_reassembly::SLOT_DURATION;
+use keelway_stream::proto::FetchedBlock;
+use keelway_stream::{EventBatch, Kind, Refusal};
+
+use crate::caller::Task;
+use crate::consumer::Surroundings;
+use crate::requests::{HistoryCall, by_id};
+
+/// A fill holds up live events only while blocks are coming. It has this long to see that none is.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
+
+/// It lasts for one connection, so every hang-up and crash resumes a fill from its cursor alone.
+pub(crate) struct Filler {
+    pub fill: Fill,
+    history: Option<(RangeInclusive<u64>, HistoryCall)>,
+    fetch: Option<((u64, Bytes), Task<Option<FetchedBlock>>)>,
+    polled_at: Duration,
+    /// When it last gave a block, or held none of the node's events.
+    flowed_at: Duration,
+}
+
+impl Filler {
+    pub fn new(fill: Fill, now: Duration) -> Self {
+        Self { fill, history: None, fetch: None, polled_at: now, flowed_at: now }
+    }
+
+    /// Works until the fill has a batch for the consumer, or must wait.
+    pub fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<Option<EventBatch>> {
+        let was_stalled = at.now > std::mem::replace(&mut self.polled_at, at.now) + SLOT_DURATION;
+        let batch = loop {
+            let batch = self.fill.poll(at.now);
+            if batch.is_some() || !(self.poll_fetch(at)? || self.poll_history(at)?) {
+                break batch;
+            }
+        };
+        let mut events = batch.iter().flat_map(|batch| &batch.events);
+        if was_stalled
+            || self.fill.wants_batch()
+            || events.any(|event| matches!(event.kind, Some(Kind::Block(_))))
+        {
+            self.flowed_at = at.now;
+        }
+        ensure!(at.now <= self.flowed_at + LONGEST_HOLD, "a fill holds up events for a search");
+        Ok(batch)
+    }
+
+    /// Returns whether the fill was told anything.
+    fn poll_fetch(&mut self, at: &Surroundings<'_>) -> Result<bool> {
+        let wanted = self.fill.fetch();
+        self.fetch.take_if(|(running, _)| Some(&*running) != wanted.as_ref());
+        if let (None, Some((slot, id))) = (&self.fetch, wanted) {
+            let task = by_id(at.fetcher, (slot, id[..].try_into()?));
+            self.fetch = Some(((slot, id), task));
+        }
+        let Some(found) = self.fetch.as_mut().and_then(|(_, task)| task.poll()) else {
+            return Ok(false);
+        };
+        self.fetch = None;
+        self.fill.on_fetch(found.ok_or_else(|| Refusal::NotFound(String::new()).into()), at.now);
+        Ok(true)
+    }
+
+    /// Returns whether the fill was told anything.
+    fn poll_history(&mut self, at: &mut Surroundings<'_>) -> Result<bool> {
+        let wanted = self.fill.history();
+        self.history.take_if(|(running, _)| Some(&*running) != wanted.as_ref());
+        let Some(slots) = wanted else { return Ok(false) };
+        let (_, call) = self
+            .history
+            .get_or_insert_with(|| (slots.clone(), HistoryCall::new(at.fetcher, slots)));
+        let Some(item) = call.poll(at)? else { return Ok(false) };
+        self.history.take_if(|_| !matches!(item, Ok(Some(_))));
+        self.fill.on_history(item.map_err(Into::into), at.now);
+        Ok(true)
+    }
+}

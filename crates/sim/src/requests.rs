@@ -1,0 +1,155 @@
+//! The validator's calls of History and of fetch by id, and what their answers must hold.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+use keelway_peers::history::{BlockName, History, Scope, Step};
+use keelway_stream::Refusal;
+use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem};
+use keelway_testnet::traffic::Lie;
+
+use crate::caller::Task;
+use crate::consumer::Surroundings;
+use crate::fetch::Fetcher;
+
+type Next = (Result<Option<Step<FetchedBlock>>, Refusal>, History<Fetcher>);
+
+/// One call of History. It checks each item as it comes.
+pub(crate) struct HistoryCall {
+    slots: RangeInclusive<u64>,
+    next: Task<Next>,
+    given: BTreeSet<BlockName>,
+    gaps: Vec<RangeInclusive<u64>>,
+    was_always_cut_off: bool,
+}
+
+fn next_of(mut history: History<Fetcher>) -> Task<Next> {
+    Task::new(async move { (history.next().await, history) })
+}
+
+impl HistoryCall {
+    pub fn new(fetcher: &Fetcher, slots: RangeInclusive<u64>) -> Self {
+        let history = History::new(fetcher.clone(), *slots.start()..slots.end().saturating_add(1));
+        let (given, gaps) = Default::default();
+        Self { slots, next: next_of(history), given, gaps, was_always_cut_off: true }
+    }
+
+    /// What the API would send next, if that has come. The call is over after the end or a refusal.
+    pub fn poll(
+        &mut self,
+        at: &mut Surroundings<'_>,
+    ) -> Result<Option<Result<Option<HistoryItem>, Refusal>>> {
+        self.was_always_cut_off &= at.is_cut_off;
+        let Some((step, history)) = self.next.poll() else { return Ok(None) };
+        self.next = next_of(history);
+        let item = match step {
+            Ok(Some(step)) => Ok(Some(
+                self.take(step, at).with_context(|| format!("History of {:?}", self.slots))?,
+            )),
+            Ok(None) => Ok(None),
+            Err(refusal) => {
+                at.tally.note("History refused while cut off");
+                Err(refusal)
+            }
+        };
+        Ok(Some(item))
+    }
+
+    fn take(&mut self, step: Step<FetchedBlock>, at: &mut Surroundings<'_>) -> Result<HistoryItem> {
+        match step {
+            Step::Block(fetched) => {
+                at.tally.note("block from History");
+                at.truth.check_block(&fetched)?;
+                self.check_place(&fetched, at)?;
+                Ok(HistoryItem::Block(fetched))
+            }
+            Step::Missing { slots, .. } => {
+                at.tally.note("gap from History");
+                let (first_slot, last_slot) = (slots.start, slots.end - 1);
+                let is_within = self.slots.contains(&first_slot) && self.slots.contains(&last_slot);
+                ensure!(is_within && !slots.is_empty(), "it names {slots:?}");
+                ensure!(!self.was_always_cut_off, "it names {slots:?}, though it reaches no peer");
+                self.gaps.push(first_slot..=last_slot);
+                Ok(HistoryItem::Gap(HistoryGap { first_slot, last_slot, ..HistoryGap::default() }))
+            }
+        }
+    }
+
+    /// A block comes once, and after each of its ancestors in the range has been given or named.
+    fn check_place(&mut self, fetched: &FetchedBlock, at: &Surroundings<'_>) -> Result<()> {
+        let (block, chain) = (&fetched.block, &at.truth.chain);
+        let slot = block.slot;
+        let is_named = |slot| self.gaps.iter().any(|gap| gap.contains(&slot));
+        let parent = (block.parent_slot, block.parent_id[..].try_into()?);
+        ensure!(
+            !self.slots.contains(&parent.0) || self.given.contains(&parent) || is_named(parent.0),
+            "block {slot} comes without its parent"
+        );
+        let up =
+            |&slot: &u64| chain.parent(slot).filter(|_| chain.lie(slot) != Some(Lie::ParentRoot));
+        let is_linked = up(&slot) == Some(parent.0);
+        let ancestors = std::iter::successors(Some(slot), up).filter(|_| is_linked).skip(1);
+        for older in ancestors.take_while(|older| self.slots.contains(older)) {
+            let is_given = self.given.iter().any(|(given, _)| *given == older);
+            ensure!(is_given || is_named(older), "it skips {older}, an ancestor of block {slot}");
+        }
+        let is_new = self.given.insert((slot, block.id[..].try_into()?));
+        ensure!(is_new && self.slots.contains(&slot), "block {slot} is a repeat or out of range");
+        Ok(())
+    }
+}
+
+/// The calls that a node is working on, and the blocks that they have brought.
+#[derive(Default)]
+pub(crate) struct Requests {
+    histories: Vec<HistoryCall>,
+    fetches: Vec<(BlockName, Task<Option<FetchedBlock>>)>,
+    pub from_history: BTreeSet<BlockName>,
+    pub by_id: BTreeSet<BlockName>,
+}
+
+impl Requests {
+    pub fn ask_history(&mut self, fetcher: &Fetcher, slots: RangeInclusive<u64>) {
+        self.histories.push(HistoryCall::new(fetcher, slots));
+    }
+
+    pub fn ask_by_id(&mut self, fetcher: &Fetcher, block: BlockName) {
+        self.fetches.push((block, by_id(fetcher, block)));
+    }
+
+    pub fn are_answered(&self) -> bool {
+        self.histories.is_empty() && self.fetches.is_empty()
+    }
+
+    pub fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<()> {
+        for mut call in std::mem::take(&mut self.histories) {
+            loop {
+                match call.poll(at)? {
+                    Some(Ok(Some(_))) => continue,
+                    Some(_) => self.from_history.extend(call.given),
+                    None => self.histories.push(call),
+                }
+                break;
+            }
+        }
+        for (block, mut task) in std::mem::take(&mut self.fetches) {
+            match task.poll() {
+                Some(Some(fetched)) => {
+                    at.tally.note("block fetched by id");
+                    at.truth.check_block(&fetched)?;
+                    ensure!(fetched.block.id == block.1[..], "a fetch gave another block");
+                    self.by_id.insert(block);
+                }
+                Some(None) => {}
+                None => self.fetches.push((block, task)),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn by_id(fetcher: &Fetcher, block: BlockName) -> Task<Option<FetchedBlock>> {
+    let fetcher = fetcher.clone();
+    Task::new(async move { fetcher.find(block, Scope::Everyone).await })
+}

@@ -183,8 +183,8 @@ impl Node {
         // Neither of these can be called off, so they are put out of reach.
         self.disk.crash_after(u64::MAX / 2);
         self.disk.fail_sync_after(u64::MAX / 2);
-        // A sync that has failed in the background would stop the node at its next commit, in the calm.
-        if self.ailments.sync_may_fail > 0 {
+        // A failed sync or a crash in the background would stop the node at its next commit, in the calm.
+        if self.ailments.sync_may_fail > 0 || self.disk.has_crashed() {
             self.kill(now);
         }
         self.ailments = Ailments::default();

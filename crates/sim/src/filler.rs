@@ -7,12 +7,10 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_client::fill::Fill;
 use keelway_reassembly::SLOT_DURATION;
-use keelway_stream::proto::FetchedBlock;
 use keelway_stream::{EventBatch, Kind, Refusal};
 
-use crate::caller::Task;
 use crate::consumer::Surroundings;
-use crate::requests::{HistoryCall, by_id};
+use crate::requests::{FetchCall, HistoryCall, by_id};
 
 /// A fill holds up live events only while blocks are coming. It has this long to see that none is.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
@@ -21,7 +19,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(1);
 pub(crate) struct Filler {
     pub fill: Fill,
     history: Option<(RangeInclusive<u64>, HistoryCall)>,
-    fetch: Option<((u64, Bytes), Task<Option<FetchedBlock>>)>,
+    fetch: Option<((u64, Bytes), FetchCall)>,
     polled_at: Duration,
     /// When it last gave a block, or held none of the node's events.
     flowed_at: Duration,

@@ -13,6 +13,8 @@ use crate::caller::Task;
 use crate::consumer::Surroundings;
 use crate::fetch::Fetcher;
 
+/// One fetch by id.
+pub(crate) type FetchCall = Task<Option<FetchedBlock>>;
 type Next = (Result<Option<Step<FetchedBlock>>, Refusal>, History<Fetcher>);
 
 /// One call of History. It checks each item as it comes.
@@ -104,7 +106,7 @@ impl HistoryCall {
 #[derive(Default)]
 pub(crate) struct Requests {
     histories: Vec<HistoryCall>,
-    fetches: Vec<(BlockName, Task<Option<FetchedBlock>>)>,
+    fetches: Vec<(BlockName, FetchCall)>,
     pub from_history: BTreeSet<BlockName>,
     pub by_id: BTreeSet<BlockName>,
 }
@@ -149,7 +151,7 @@ impl Requests {
     }
 }
 
-pub(crate) fn by_id(fetcher: &Fetcher, block: BlockName) -> Task<Option<FetchedBlock>> {
+pub(crate) fn by_id(fetcher: &Fetcher, block: BlockName) -> FetchCall {
     let fetcher = fetcher.clone();
     Task::new(async move { fetcher.find(block, Scope::Everyone).await })
 }

@@ -22,7 +22,7 @@ const SETTLING_SLOTS: u64 = 2;
 const CALM_SLOTS: u64 = 4;
 const CLUSTER_ONE_IN: u32 = 5;
 /// Of the clusters, one in this many is large, one has a long partition, and one is cramped.
-const RARE_CLUSTER_ONE_IN: u32 = 10;
+const RARE_CLUSTER_ONE_IN: u32 = 6;
 /// 30 s.
 const LONG_PARTITION_SLOTS: u64 = 75;
 const FLOODS: [Lie; 4] = [Lie::NeverFinish, Lie::WithholdFirst, Lie::TinySets, Lie::DataPrefixes];

@@ -204,8 +204,9 @@ impl Consumer {
 
     fn take(&mut self, event: &Event, log: &LogReader, at: &mut Surroundings<'_>) -> Result<()> {
         let kind = event.kind.as_ref().context("no kind")?;
-        if event.seq == 0 || matches!(kind, Kind::Gap(_) | Kind::Late(_)) {
-            crate::trace(at.node, at.now, format_args!("a consumer got {}", describe(event)));
+        if self.fills || event.seq == 0 || matches!(kind, Kind::Gap(_) | Kind::Late(_)) {
+            let who = if self.fills { "a fill" } else { "a consumer" };
+            crate::trace(at.node, at.now, format_args!("{who} got {}", describe(event)));
         }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
         // A small log can end current and early slots, and trim them before the consumer reads.

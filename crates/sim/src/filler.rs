@@ -71,6 +71,9 @@ impl Filler {
         let wanted = self.fill.history();
         self.history.take_if(|(running, _)| Some(&*running) != wanted.as_ref());
         let Some(slots) = wanted else { return Ok(false) };
+        if self.history.is_none() {
+            crate::trace(at.node, at.now, format_args!("a fill asks History for {slots:?}"));
+        }
         let (_, call) = self
             .history
             .get_or_insert_with(|| (slots.clone(), HistoryCall::new(at.fetcher, slots)));

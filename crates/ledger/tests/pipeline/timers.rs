@@ -113,3 +113,16 @@ fn the_first_hole_under_a_slot_is_found_without_walking_the_history() {
     assert_eq!(holes_under(32_031, 0, known_below).next(), Some(32_000..32_004));
     assert!(steps.get() <= 32);
 }
+
+#[test]
+fn an_expired_slot_wants_a_late_block_once_it_is_closed_though_a_crash_cuts_its_drops_short() {
+    let mut rig = rig_at(1_000);
+    let sets = block(1_000, &[Shape { k: 2, m: 1 }; 4_000]);
+    rig.send(&sets.iter().map(|set| set.parity()[0].clone()).collect::<Vec<_>>());
+    let (window, now) = (Window::around(1_200), rig.now);
+    rig.pipeline.books.step(&rig.pipeline.shared, |_| window, || now).unwrap();
+    let lacking = |rig: &Rig| rig.pipeline.books.sequencer().lacking(Window::around(1_000));
+    assert!(!lacking(&rig).has_ended(1_000));
+    rig.crash_and_start();
+    assert!(lacking(&rig).has_ended(1_000) && !lacking(&rig).takes_packets(1_000));
+}

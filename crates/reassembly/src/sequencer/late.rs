@@ -71,8 +71,13 @@ impl LateBlocks {
                 event: Event::Abandoned { slot, reason: AbandonReason::Expired },
                 ..
             } => self.wanted.insert(slot),
-            Record::LateEnd { slot, first_segment } => {
+            Record::Event { event: Event::Late { slot, .. }, .. } => {
                 self.wanted.remove_run(slot..slot + 1);
+            }
+            Record::Event { event: Event::Conflict { slot, kind, .. }, .. } if kind.abandons() => {
+                self.wanted.remove_run(slot..slot + 1);
+            }
+            Record::LateEnd { slot, first_segment } => {
                 let segment = first_segment.unwrap_or(position.segment());
                 self.by_segment.entry(segment).or_default().insert(slot);
             }

@@ -103,12 +103,15 @@ impl Sequencer {
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(self.begins_at));
         let decided = self.slots.iter().filter(|(_, state)| state.ending != Ending::Open);
+        // A slot that is still logging its drops can't take a late block yet.
+        let mut ended = self.late.wanted.clone();
+        self.closing.keys().for_each(|&slot| ended.remove_run(slot..slot + 1));
         Lacking {
             slots: begins_at.min(window.first)..window.last.saturating_add(1),
             closed: self.closed.clone(),
             gaps: self.missed.gaps.clone(),
             decided: decided.map(|(&slot, _)| slot).collect(),
-            ended: self.late.wanted.clone(),
+            ended,
         }
     }
 

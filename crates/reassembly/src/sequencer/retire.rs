@@ -14,6 +14,11 @@ impl Sequencer {
         let turn = &mut Turn { now, store };
         self.held_below = window.held_below;
         self.review_missed(window, turn);
+        // A crash can come between a slot's expiry and its closing.
+        let wanted = self.late.wanted.clone();
+        self.close_all(Self::close, turn, |slot, state| {
+            state.ending == Ending::Abandoned && wanted.contains(slot)
+        });
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
         let room = (window.held_above - window.held_below).saturating_add(1);
         let mut excess = (self.slots.len() as u64).saturating_sub(room);

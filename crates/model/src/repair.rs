@@ -127,8 +127,8 @@ impl Store for Log<'_> {
         held.filter(|(_, held)| !held.is_empty() && !world.run.is_silent(node, now)).collect()
     }
 
-    fn newest_block(&self) -> Option<u64> {
-        None
+    fn newest_slots(&self) -> Vec<u64> {
+        Vec::new()
     }
 
     fn blocks(&self, _: &[Range<u64>]) -> Answer {

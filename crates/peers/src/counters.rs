@@ -43,6 +43,8 @@ pub enum Counter {
     FruitlessPartners,
     /// Proofs passed on.
     ProofsRelayed,
+    /// Past slots that partners are yet to deliver. It falls as they come.
+    SlotsToFetch,
 }
 
 /// Every [`Counter`], shared between threads.

@@ -2,19 +2,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use keelway_fragment::{Root, Schedule, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_reassembly::{ConflictKind, Sequencer, SlotStatus, Window, verify_proof};
+use keelway_reassembly::{ConflictKind, Lacking, Sequencer, SlotStatus, Window, verify_proof};
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::message::{Answer, Holding, MAX_POLL_SLOTS, Proof};
-use crate::repair::{Leaders, Past, SlotView, View};
+use crate::repair::{Leaders, SlotView, View};
 use crate::serve::Store;
 
 /// A node's log as a [`Store`].
@@ -22,14 +22,21 @@ pub struct LocalLog {
     archive: Archive,
     /// Peers may ask for one damaged record again and again. It is named once.
     last_error: Mutex<String>,
-    /// As of the last view that had one. `u64::MAX` before that.
-    newest_block: AtomicU64,
+    /// The newest undisputed block and the newest proof, as of the last view that had one.
+    newest: Mutex<[Option<u64>; 2]>,
+    /// As of the last view.
+    lacking: Mutex<Lacking>,
 }
 
 impl LocalLog {
     /// Serves from `archive`.
     pub fn new(archive: Archive) -> Self {
-        Self { archive, last_error: Mutex::default(), newest_block: AtomicU64::new(u64::MAX) }
+        Self {
+            archive,
+            last_error: Mutex::default(),
+            newest: Mutex::default(),
+            lacking: Mutex::default(),
+        }
     }
 
     /// Takes in what has become durable. It may wait for the disk.
@@ -48,10 +55,15 @@ impl LocalLog {
             mine.holding = self.holding(slot).unwrap_or_default();
             mine.ended |= mine.holding.id.is_some();
         }
-        // A slot with a conflict is offered without its id, so it would tell a peer nothing.
-        let mut blocks = view.slots.iter().filter(|(_, mine)| mine.holding.id.is_some());
-        let newest = blocks.rfind(|(_, mine)| !mine.holding.is_conflicted());
-        newest.inspect(|(slot, _)| self.newest_block.store(**slot, Relaxed));
+        let newest_where = |holds: fn(&Holding) -> bool| {
+            view.slots.iter().rfind(|(_, mine)| holds(&mine.holding)).map(|(&slot, _)| slot)
+        };
+        // A slot with a conflict is offered without its id, so it can't stand for the newest block.
+        let block = newest_where(|held| held.id.is_some() && !held.is_conflicted());
+        let proof = newest_where(Holding::is_conflicted);
+        let mut newest = self.newest.lock();
+        *newest = [block.or(newest[0]), proof.or(newest[1])];
+        *self.lacking.lock() = view.lacking.clone();
     }
 
     fn holding(&self, slot: u64) -> Option<Holding> {
@@ -87,13 +99,23 @@ impl Store for LocalLog {
         slots.filter_map(|slot| Some((slot, self.holding(slot)?))).collect()
     }
 
-    fn newest_block(&self) -> Option<u64> {
-        Some(self.newest_block.load(Relaxed)).filter(|&slot| slot != u64::MAX)
+    fn newest_slots(&self) -> Vec<u64> {
+        let [block, proof] = *self.newest.lock();
+        block.into_iter().chain(proof.filter(|_| proof > block)).collect()
     }
 
     fn blocks(&self, slots: &[Range<u64>]) -> Answer {
+        // Slots that nobody could finish are in every survey, and each would cost a look at the disk.
+        let (mut slots, lacking) =
+            (RangeSet::from_iter(slots.iter().cloned()), self.lacking.lock().clone());
+        let asked =
+            slots.first().zip(slots.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        lacking
+            .ranges(asked.start)
+            .take_while(|it| it.start < asked.end)
+            .for_each(|it| slots.remove(it));
         // A log that can't be read must not pass for one that lacks the slots.
-        let Some(page) = self.read(self.archive.held_among(slots)) else {
+        let Some(page) = self.read(self.archive.held_among(&Vec::from_iter(slots))) else {
             return Answer::CatchingUp;
         };
         let ended = page.slots.into_iter().filter_map(|(slot, held)| {
@@ -142,26 +164,26 @@ impl View {
         let polled = start..end.max(start);
         let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
         let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));
-        let slots = scheduled.chain(outside).filter_map(|slot| {
-            let ended = match sequencer.status(slot) {
-                SlotStatus::Unseen | SlotStatus::Open => false,
-                SlotStatus::Complete | SlotStatus::Abandoned => true,
-                // It takes no more packets, not even a proof.
-                SlotStatus::Closed => return None,
-            };
-            (slot <= window.last).then(|| (slot, SlotView { ended, ..SlotView::default() }))
-        });
-        let first = sequencer.floor().map_or(window.first, |floor| floor.min(window.first));
-        let past = Past {
-            wanted: first..window.last.saturating_add(1),
-            finished: sequencer.finished_slots(),
-            overdue: sequencer.overdue(window),
-            gap_below: window.gap_below,
+        let lacking = sequencer.lacking(window);
+        let slots =
+            scheduled.chain(outside).filter(|&slot| !lacking.has_ended(slot)).filter_map(|slot| {
+                let ended = match sequencer.status(slot) {
+                    SlotStatus::Unseen | SlotStatus::Open => false,
+                    SlotStatus::Complete | SlotStatus::Abandoned => true,
+                    // It takes no more packets, not even a proof.
+                    SlotStatus::Closed => return None,
+                };
+                (slot <= window.last).then(|| (slot, SlotView { ended, ..SlotView::default() }))
+            });
+        let mut view = Self {
+            tip: window.tip,
+            slots: slots.collect(),
+            polled,
+            lacking,
             filled_bytes: sequencer.counters().filled_bytes,
             fill_limit_bytes: log_bytes / 2,
+            ..Self::default()
         };
-        let mut view =
-            Self { tip: window.tip, slots: slots.collect(), polled, past, ..Self::default() };
         for needs in sequencer.needs(window) {
             if let Some(mine) = view.slots.get_mut(&needs.slot) {
                 mine.partial_sets =

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
-use keelway_reassembly::FairQueue;
 
 use crate::message::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
 
@@ -16,8 +15,9 @@ const MAX_ANSWER_RANGES: usize = 8192;
 pub trait Store {
     /// The slots among `slots` of which something is held, in order. Must not wait for the disk.
     fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)>;
-    /// The newest complete block. Must not wait for the disk.
-    fn newest_block(&self) -> Option<u64>;
+    /// The slot of the newest complete block, and of the newest conflict if that is later. Must not
+    /// wait for the disk.
+    fn newest_slots(&self) -> Vec<u64>;
     /// The [`Answer::Blocks`] for these slots.
     fn blocks(&self, slots: &[Range<u64>]) -> Answer;
     /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
@@ -38,11 +38,10 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             holdings.retain(|(slot, held)| {
                 held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize]
             });
-            if let Some(newest) = store.newest_block().filter(|newest| !slots.contains(newest))
-                && holdings.len() < MAX_POLL_SLOTS
-            {
+            for newest in store.newest_slots().into_iter().filter(|it| !slots.contains(it)) {
                 holdings.extend(store.holdings(newest..newest + 1));
             }
+            holdings.truncate(MAX_POLL_SLOTS);
             holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
             share_ranges(&mut holdings, *salt);
             Answer::Holdings(holdings)
@@ -69,18 +68,13 @@ fn share_ranges(holdings: &mut [(u64, Holding)], salt: u64) {
     if holdings.iter().map(|(_, held)| held.ranges.len()).sum::<usize>() <= MAX_ANSWER_RANGES {
         return;
     }
-    let (mut turns, mut shares) = (FairQueue::new(usize::MAX, u64::MAX), vec![0; holdings.len()]);
-    let with_ranges = holdings.iter().enumerate().filter(|(_, (_, held))| !held.ranges.is_empty());
-    with_ranges.for_each(|(at, (slot, _))| turns.push(*slot, 1, at));
-    // Every slot keeps a range, even in a poll of more slots than the limit.
-    for _ in 0..MAX_ANSWER_RANGES.max(holdings.len()) {
-        let Some((slot, at)) = turns.pop() else { break };
-        shares[at] += 1;
-        if shares[at] < holdings[at].1.ranges.len() {
-            turns.push(slot, 1, at);
-        }
-    }
-    for ((_, held), share) in holdings.iter_mut().zip(shares) {
+    let mut fewest_first: Vec<_> = holdings.iter_mut().map(|(_, held)| held).collect();
+    fewest_first.sort_by_key(|held| held.ranges.len());
+    let mut left = MAX_ANSWER_RANGES;
+    for (slots_left, held) in (1..=fewest_first.len()).rev().zip(fewest_first) {
+        // Every slot keeps a range, even in a poll of more slots than the limit.
+        let share = (left / slots_left).max(1);
+        left = left.saturating_sub(share.min(held.ranges.len()));
         if share < held.ranges.len() {
             let first = salt as usize % held.ranges.len().div_ceil(share) * share;
             held.ranges = held.ranges.iter().skip(first).take(share).cloned().collect();

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_peers::repair::{Action, Leaders, Past, Repairer, SlotView, View};
+use keelway_peers::repair::{Action, Leaders, Repairer, SlotView, View};
 use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Proof, Reply, Request};
-use keelway_reassembly::Overdue;
 use keelway_signature::PublicKey;
 
 struct Unlisted;
@@ -74,38 +73,14 @@ fn a_slot_that_fills_its_share_of_the_logs_queue_holds_back_only_its_own_repair(
 }
 
 #[test]
-fn a_slot_whose_holder_timed_out_is_not_given_up_on_for_a_minute() {
-    let (mut repairer, view) = start(3, 0);
-    let overdue = vec![Overdue { slot: 5, gaps_from: Some(5) }];
-    let past = Past { wanted: 5..6, overdue, fill_limit_bytes: u64::MAX, ..Past::default() };
-    let (view, holder) = (View { polled: 9..9, past, ..view }, PublicKey([1; 32]));
-    let gives_up = |now: &Duration| {
-        let mut actions = Vec::new();
-        repairer.step(&view, &Unlisted, *now, &mut actions);
-        actions.into_iter().any(|action| {
-            let Action::Call { peer, call } = action else {
-                return matches!(action, Action::GiveUp(_));
-            };
-            let block = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
-            let answer = match call.request {
-                Request::Holdings { .. } => Answer::Holdings(Vec::new()),
-                Request::Blocks { .. } => Answer::Blocks {
-                    held: Vec::from_iter((peer == holder).then_some((5, block))),
-                    listed_below: u64::MAX,
-                    reaches_from: 0,
-                },
-                _ => return false,
-            };
-            repairer.on_reply(
-                peer,
-                Reply { id: call.id, answer },
-                &Unlisted,
-                *now,
-                &mut Vec::new(),
-            );
-            false
-        })
-    };
-    let at = (0..1_000).map(|step| Duration::from_millis(100 * step)).find(gives_up);
-    assert!(at.is_some_and(|at| at > Duration::from_secs(60)), "{at:?}");
+fn a_slot_that_a_partner_has_failed_to_give_is_asked_of_it_last_and_for_ever() {
+    let (mut repairer, mut view) = start(1, 2);
+    view.full_slots = vec![1];
+    step(&mut repairer, &view, Duration::ZERO);
+    assert_eq!(step(&mut repairer, &view, Duration::ZERO), [0]);
+    view.full_slots.clear();
+    step(&mut repairer, &view, Duration::from_secs(2));
+    let later =
+        (40..60).map(|tenths| step(&mut repairer, &view, Duration::from_millis(100 * tenths)));
+    assert_eq!(later.flatten().collect::<Vec<_>>(), [1, 0]);
 }

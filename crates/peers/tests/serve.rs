@@ -23,8 +23,8 @@ impl Store for Log {
         slots.map(holding).collect()
     }
 
-    fn newest_block(&self) -> Option<u64> {
-        None
+    fn newest_slots(&self) -> Vec<u64> {
+        Vec::new()
     }
 
     fn blocks(&self, _: &[Range<u64>]) -> Answer {

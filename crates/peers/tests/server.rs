@@ -8,12 +8,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream};
+use keelway_fragment::Root;
 use keelway_fragment::Schedule;
 use keelway_log::{Log, Options, SimDisk};
+use keelway_peers::draft::Draft;
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::net::{Directory, Endpoint, Host, Membership, Parts, Service};
 use keelway_peers::repair::{Readiness, View};
 use keelway_peers::{Call, Counter, Counters, Peer, PeerList, Proof, Request};
+use keelway_reassembly::SlotSet;
 use keelway_signature::Keypair;
 use keelway_stream::archive::Archive;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -34,8 +37,16 @@ impl Host for BusyHost {
         Chain { schedule: Arc::new(Schedule::from_leaders([])), version: 7 }
     }
 
-    async fn view(&self) -> Option<View> {
+    async fn view(&self, _: SlotSet) -> Option<View> {
         std::future::pending().await
+    }
+
+    async fn late_draft(&self, _: u64, _: Root) -> Draft {
+        std::future::pending().await
+    }
+
+    async fn log_late(&self, _: Arc<Draft>) -> bool {
+        false
     }
 
     fn commits(&self) -> watch::Receiver<()> {

@@ -37,7 +37,6 @@ fn a_sync_that_fails_in_the_background_costs_nothing_in_the_calm() {
 /// A node restarts under a silent host, so its first poll ends before the chain's tip. Of the slots
 /// beyond that poll its peers hold only one, which has a conflict. It is ready only with that proof.
 #[test]
-#[ignore = "catching up does not yet notice such a slot"]
 fn a_stale_tip_does_not_hide_the_proof_of_the_newest_slot() {
     for (seed, beyond) in (0..4).flat_map(|seed| (3..7).map(move |beyond| (seed, beyond))) {
         let (killed, split) = (FIRST_SLOT + 8, FIRST_SLOT + 8 + beyond);

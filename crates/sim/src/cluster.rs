@@ -94,6 +94,11 @@ impl Cluster {
         self.nodes[node].consumers[0].has_block(slot)
     }
 
+    /// Whether this node's consumer has been told that the block came after its slot had ended.
+    pub fn has_late(&self, node: usize, slot: u64) -> bool {
+        self.nodes[node].consumers[0].has_late(slot)
+    }
+
     /// Whether this node has logged a conflict of the slot.
     pub fn has_conflict(&self, node: usize, slot: u64) -> bool {
         self.nodes[node].history.has_conflict(slot)

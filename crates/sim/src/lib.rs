@@ -17,6 +17,7 @@ mod fetch;
 mod filler;
 mod history;
 mod host;
+mod late;
 mod member;
 mod network;
 mod node;

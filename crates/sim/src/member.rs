@@ -8,18 +8,18 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_fragment::{PublicKey, Root, SetKey, WholeSet};
 use keelway_ledger::Pipeline;
-use keelway_log::LogReader;
 use keelway_peers::fetch::{BlockCheck, proven_sets};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::relay::Routes;
 use keelway_peers::repair::{Action, Readiness, Repairer, View};
 use keelway_peers::serve::{Store, answer};
 use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
-use keelway_reassembly::{Origin, RelayFilter, Window};
-use keelway_stream::archive::Archive;
+use keelway_reassembly::{Now, Origin, RelayFilter, Window};
 use rand::Rng;
 
 use crate::conduct::Conduct;
+use crate::fetch::Fetcher;
+use crate::late::LateFetches;
 use crate::network::{Delivery, Link};
 use crate::scenario::CHAIN_VERSION;
 use crate::wiretap::Wiretap;
@@ -34,31 +34,30 @@ pub(crate) struct Member {
     routes: Routes,
     pub repairer: Repairer,
     log: LocalLog,
+    late: LateFetches,
     links: BTreeMap<PublicKey, Link>,
     actions: Vec<Action>,
     due: Duration,
     ledger_idle_at: Duration,
-    /// For the ledger.
-    pub given_up: Vec<u64>,
     relayed: BTreeSet<(SetKey, u8)>,
     last_served: Vec<Bytes>,
     wiretap: Wiretap,
 }
 
 impl Member {
-    pub fn new(index: usize, list: Arc<PeerList>, log: LogReader, at: &mut Moment<'_>) -> Self {
+    pub fn new(index: usize, list: Arc<PeerList>, fetcher: Fetcher, at: &mut Moment<'_>) -> Self {
         let me = at.scenario.seed.identity(index).public();
         Self {
             index,
             routes: Routes::new(Some((list.clone(), me)), Vec::new()),
             repairer: Repairer::new(me, list.clone(), at.rng.random(), at.now),
             list,
-            log: LocalLog::new(Archive::new(log)),
+            log: LocalLog::new(fetcher.archive.clone()),
+            late: LateFetches::new(fetcher),
             links: BTreeMap::new(),
             actions: Vec::new(),
             due: at.now,
             ledger_idle_at: at.now,
-            given_up: Vec::new(),
             relayed: BTreeSet::new(),
             last_served: Vec::new(),
             wiretap: Wiretap::default(),
@@ -69,7 +68,6 @@ impl Member {
         at.tally.note("peer list reloaded");
         let me = at.scenario.seed.identity(self.index).public();
         self.routes = Routes::new(Some((list.clone(), me)), Vec::new());
-        self.wiretap.excuse_open_requests();
         self.repairer.set_list(list.clone(), &mut self.actions);
         (self.list, self.due) = (list, at.now);
     }
@@ -124,7 +122,7 @@ impl Member {
                 self.act(at)?;
             }
             Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
-                self.hang_up(peer, at);
+                self.hang_up(peer);
                 self.repairer.on_failure(peer, "refused", at.now, &mut self.actions);
             }
             _ => return Ok(()),
@@ -133,16 +131,24 @@ impl Member {
         Ok(())
     }
 
+    /// Call it after [`Self::repair`], whose view must be of a ledger that has committed all.
+    pub fn log_late_blocks(&mut self, pipeline: &mut Pipeline, now: Now, at: &mut Moment<'_>) {
+        if let Some((number, is_logged)) = self.late.step(&mut pipeline.books, now, at.rng) {
+            self.repairer.on_late_done(number, is_logged, at.now, &mut self.actions);
+            self.due = at.now;
+        }
+    }
+
     /// Call it in each step in which the ledger has committed all that it had.
     pub fn repair(
         &mut self,
-        pipeline: &Pipeline,
+        pipeline: &mut Pipeline,
         window: Window,
         has_news: bool,
         can_know_tip: bool,
         at: &mut Moment<'_>,
     ) -> Result<()> {
-        let (sequencer, was_ready) = (pipeline.books.sequencer(), self.is_ready());
+        let was_ready = self.is_ready();
         self.wiretap.keep_to(window);
         let (tip, slots) = (at.scenario.tip(at.now), &at.scenario.chain.slots);
         let past =
@@ -150,14 +156,17 @@ impl Member {
         self.wiretap.true_window = if can_know_tip { past } else { 0..0 };
         let waited = at.now - std::mem::replace(&mut self.ledger_idle_at, at.now);
         if has_news || at.now >= self.due {
+            let sequencer = pipeline.books.sequencer();
             let mut view = View::of(sequencer, window, &at.truth.schedule, at.scenario.log_bytes);
             view.congested = waited > CONGESTED_WAIT;
             self.log.refresh();
             self.log.complete(&mut view);
             self.due = self.repairer.step(&view, &chain(at), at.now, &mut self.actions);
+            pipeline.books.hold_open(self.repairer.coming(&view, at.now));
         }
         self.act(at)?;
         if self.is_ready() && !was_ready {
+            let sequencer = pipeline.books.sequencer();
             let is_logged = |slot| {
                 let last = at.truth.blocks.get(&slot).and_then(|block| block.plan.sets.last());
                 let held = self.log.holdings(slot..slot + 1).pop().map(|(_, held)| held.ranges);
@@ -187,12 +196,13 @@ impl Member {
         for action in std::mem::take(&mut self.actions) {
             match action {
                 Action::Call { peer, call } => self.call(peer, call, at)?,
-                Action::HangUp(peer) => self.hang_up(peer, at),
+                Action::HangUp(peer) => self.hang_up(peer),
                 Action::Ingest(fragments) => {
                     at.tally.note_many("fragment repaired", fragments.len());
                     self.ingest(fragments, at);
                 }
-                Action::GiveUp(slots) => self.given_up.extend(slots),
+                Action::FetchLate(block) => self.late.start(block),
+                Action::CancelLate(number) => self.late.cancel(number),
                 Action::RelayProofs { slot, kinds, peers } => {
                     for proof in
                         self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)
@@ -206,13 +216,13 @@ impl Member {
         Ok(())
     }
 
-    fn hang_up(&mut self, peer: PublicKey, at: &mut Moment<'_>) {
+    fn hang_up(&mut self, peer: PublicKey) {
         self.links.remove(&peer);
-        self.wiretap.note_hang_up(peer, at.tally);
+        self.wiretap.note_hang_up(peer);
     }
 
     fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) -> Result<()> {
-        self.wiretap.note_call(peer, &call)?;
+        self.wiretap.note_call(peer, &call);
         at.tally.note("call to a peer");
         let address = self.list.find(&peer).map(|peer| peer.address);
         let Some(server) = address.and_then(|address| at.network.node_at(address)) else {

@@ -147,6 +147,7 @@ impl Node {
             // As in a real node, repair waits for the ledger's thread to take its view.
             if is_logged {
                 member.repair(pipeline, *window, has_news, can_know_tip, at)?;
+                member.log_late_blocks(pipeline, now, at);
             }
         }
         if let (Some((fetcher, _)), Some(list)) = (&self.api, &self.peers) {
@@ -295,7 +296,7 @@ impl Node {
         let (archive, schedule) = (Archive::new(ledger.log().reader()), at.truth.schedule.clone());
         let fetcher = Fetcher { caller: Default::default(), archive, schedule, peers };
         self.api = Some((fetcher.clone(), Requests::default()));
-        let join = |list| Member::new(self.index, list, ledger.log().reader(), at);
+        let join = |list| Member::new(self.index, list, fetcher, at);
         let member = self.peers.clone().map(join);
         self.run = Some(Run::new(ledger, tracker, member, now, at));
         Ok(())

@@ -119,6 +119,8 @@ impl Run {
         self.expiry.read_clock(now, at.scenario.tip(at.now));
         let fetching_from = self.member.as_ref().and_then(|it| it.repairer.fetching_from());
         self.tracker.hold_for_repair(fetching_from);
+        let contact_at = self.member.as_ref().and_then(|it| it.repairer.contact_at());
+        contact_at.inspect(|&at| self.tracker.note_contact(at));
         self.window = self.tracker.window(now);
         self.workers.iter_mut().for_each(|worker| worker.window = self.window);
         self.run_timers(Now { monotonic: at.now.saturating_sub(STEP), ..now }, at.now);
@@ -188,7 +190,6 @@ impl Run {
     /// Whether the ledger's thread would be awake.
     pub fn ledger_is_due(&self, now: Now) -> bool {
         self.owes_tick
-            || self.member.as_ref().is_some_and(|member| !member.given_up.is_empty())
             || self.pipeline.shared.owner().reports_due().is_some_and(|due| due <= now.monotonic)
             || self.pipeline.books.next_step() <= now.monotonic
     }
@@ -206,9 +207,6 @@ impl Run {
         };
         if books.is_idle() && std::mem::take(&mut self.owes_tick) {
             books.tick(window_after(books), now);
-        }
-        if let Some(member) = self.member.as_mut().filter(|_| books.is_idle()) {
-            books.give_up(&std::mem::take(&mut member.given_up), self.window, now);
         }
         let stepped = books.step(shared, window_after, || now)?;
         if let Some(window) = stepped.ticked {

@@ -8,18 +8,13 @@ use keelway_fragment::PublicKey;
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_reassembly::{Sequencer, SlotStatus, Window};
 
-use crate::Tally;
-
-/// The documented figures, stated again so that a change to the product's shows.
+/// The documented figure, stated again so that a change to the product's shows.
 const WITNESSES: usize = 3;
-const TRIES_PER_PEER: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Wiretap {
     /// For each peer, the slot of each request that has brought nothing yet, by the call's id.
     unmet: BTreeMap<PublicKey, BTreeMap<u64, u64>>,
-    /// How many connections to a peer ended with such a request, by slot and peer.
-    letdowns: BTreeMap<(u64, PublicKey), u32>,
     /// The complete blocks that each peer offered at its first answer, and has not taken back.
     first_offers: BTreeMap<PublicKey, BTreeSet<u64>>,
     given_up: BTreeSet<PublicKey>,
@@ -35,7 +30,7 @@ pub(crate) struct Wiretap {
 }
 
 impl Wiretap {
-    pub fn note_call(&mut self, peer: PublicKey, call: &Call) -> Result<()> {
+    pub fn note_call(&mut self, peer: PublicKey, call: &Call) {
         if let Request::Holdings { first_slot, fingerprints, .. } = &call.request {
             let polled = *first_slot..first_slot + fingerprints.len() as u64;
             let unasked =
@@ -45,10 +40,7 @@ impl Wiretap {
         }
         if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
             self.unmet.entry(peer).or_default().insert(call.id, slot);
-            let letdowns = self.letdowns.get(&(slot, peer)).copied().unwrap_or(0);
-            ensure!(letdowns < TRIES_PER_PEER, "{peer} was asked for slot {slot} yet again");
         }
-        Ok(())
     }
 
     pub fn note_reply(&mut self, peer: PublicKey, reply: &Reply, held: Option<&BTreeSet<u64>>) {
@@ -89,29 +81,16 @@ impl Wiretap {
             .or_insert(blocks);
     }
 
-    pub fn note_hang_up(&mut self, peer: PublicKey, tally: &mut Tally) {
+    pub fn note_hang_up(&mut self, peer: PublicKey) {
         self.given_up.insert(peer);
         self.hung_up.insert(peer);
-        let unmet = self.unmet.remove(&peer).unwrap_or_default();
-        for slot in unmet.into_values().collect::<BTreeSet<_>>() {
-            let letdowns = self.letdowns.entry((slot, peer)).or_default();
-            *letdowns += 1;
-            if *letdowns == TRIES_PER_PEER {
-                tally.note("a peer used up its tries");
-            }
-        }
-    }
-
-    /// A reload hangs up on peers that have moved, which is not their fault.
-    pub fn excuse_open_requests(&mut self) {
-        self.unmet.clear();
+        self.unmet.remove(&peer);
     }
 
     /// Nothing is promised of a slot that has been out of the window.
     pub fn keep_to(&mut self, window: Window) {
         self.held_below = window.held_below;
         let slots = window.first..=window.last;
-        self.letdowns.retain(|(slot, _), _| slots.contains(slot));
         self.first_offers.values_mut().for_each(|first| first.retain(|slot| slots.contains(slot)));
     }
 

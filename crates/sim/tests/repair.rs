@@ -173,14 +173,16 @@ fn a_block_that_nobody_can_finish_costs_a_few_polls_and_still_completes_later() 
     cluster.run_until(secs(15), all_have(SLOT + 7));
 }
 
-/// The simulator fails a run in which one peer is asked for one slot a fifth time.
 #[test]
-fn a_peer_that_withholds_a_block_is_asked_for_it_four_times() {
+fn a_peer_that_withholds_a_block_is_asked_seldom_and_for_ever() {
     let mut cluster = ready_cluster(2, chain(1, 1, 0));
     cluster.set_conduct(1, Conduct::Withholds);
     cluster.give(1, SLOT, WHOLE);
     cluster.run(secs(100));
-    assert_eq!(cluster.repairer(0).counters().requests, 4);
+    let requests = cluster.repairer(0).counters().requests;
+    assert!(requests <= 12, "{requests}");
+    cluster.set_conduct(1, Conduct::Honest);
+    cluster.run_until(secs(18), all_have(SLOT));
 }
 
 #[test]
@@ -227,7 +229,10 @@ fn a_partition_of_several_windows_costs_neither_side_a_block() {
             cluster.give(node, SLOT, 0..1);
         }
         cluster.run(secs(200));
-        let has_all = |cluster: &Cluster| (SLOT..SLOT + 20).all(|slot| all_have(slot)(cluster));
+        let has_all = |cluster: &Cluster| {
+            let has = |node, slot| cluster.has_block(node, slot) || cluster.has_late(node, slot);
+            (SLOT..SLOT + 20).all(|slot| (0..NODES).all(|node| has(node, slot)))
+        };
         println!("healed in {:?}", cluster.run_until(secs(20), has_all));
     }
 }

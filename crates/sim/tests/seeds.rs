@@ -9,7 +9,6 @@ fn every_promise_holds_and_the_faults_are_reached() {
     let tally = runs.try_reduce(Tally::default, |a, b| Ok(a + b));
     let tally = tally.unwrap_or_else(|error| panic!("{error:#}"));
     for reached in [
-        "a peer used up its tries",
         "block",
         "both versions of a split block completed",
         "abandoned: conflict",

@@ -155,8 +155,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                         now,
                     );
                 }
-                Action::GiveUp(slots) => pipeline.books.give_up(&slots, window, now),
-                Action::RelayProofs { .. } => {}
+                Action::FetchLate(block) => assert!(view.lacking.has_ended(block.slot)),
+                Action::CancelLate(_) | Action::RelayProofs { .. } => {}
             }
         }
     }

@@ -4,10 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use keelway_fragment::Root;
+use keelway_ledger::Ledger;
+use keelway_peers::draft::{Draft, Unfound};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::net::Host;
 use keelway_peers::repair::{Repairer, View};
-use keelway_reassembly::Origin;
+use keelway_pool::{Queue, run};
+use keelway_reassembly::{Origin, SlotSet};
 use tokio::sync::watch;
 
 use crate::core::Core;
@@ -15,10 +19,35 @@ use crate::core::Core;
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const TIP_WAIT: Duration = Duration::from_millis(50);
+/// The sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
+const LATE_SETS_AT_ONCE: usize = 32;
 
 pub struct PeerHost {
     pub core: Arc<Core>,
     pub log: Arc<LocalLog>,
+}
+
+impl PeerHost {
+    /// Returns whether the ledger took every part.
+    async fn feed_late(&self, draft: Arc<Draft>) -> Result<bool, Unfound> {
+        let mut rest = run(Queue::Host, move || draft.finish_late()).await?;
+        loop {
+            let read = move || {
+                (rest.by_ref().take(LATE_SETS_AT_ONCE).collect::<Result<Vec<_>, _>>(), rest)
+            };
+            let (parts, unread) = run(Queue::Host, read).await;
+            let (parts, core) = (parts?, self.core.clone());
+            let is_last = parts.len() < LATE_SETS_AT_ONCE;
+            let log = move |ledger: &mut Ledger| {
+                parts.into_iter().all(|it| ledger.log_late(it, core.now()))
+            };
+            let is_taken = self.core.with_ledger(log).await == Some(true);
+            if is_last || !is_taken {
+                return Ok(is_taken);
+            }
+            rest = unread;
+        }
+    }
 }
 
 impl Host for PeerHost {
@@ -30,7 +59,7 @@ impl Host for PeerHost {
         Chain { schedule: self.core.schedule(), version: self.core.settings.chain_version }
     }
 
-    async fn view(&self) -> Option<View> {
+    async fn view(&self, coming: SlotSet) -> Option<View> {
         // An empty window would be caught up with at once.
         while !self.core.tip.lock().is_tip_known() {
             tokio::time::sleep(TIP_WAIT).await;
@@ -38,6 +67,7 @@ impl Host for PeerHost {
         let (core, asked_at) = (self.core.clone(), Instant::now());
         let mut view = (self.core)
             .with_ledger(move |ledger| {
+                ledger.hold_open(coming);
                 View::of(
                     ledger.sequencer(),
                     core.window(),
@@ -53,14 +83,19 @@ impl Host for PeerHost {
         };
         if !self.log.refresh_from_memory() {
             let log = self.log.clone();
-            keelway_pool::run(keelway_pool::Queue::Upkeep, move || log.refresh()).await;
+            run(Queue::Upkeep, move || log.refresh()).await;
         }
         self.log.complete(&mut view);
         Some(view)
     }
 
-    fn note_step(&self, repairer: &Repairer) {
-        self.core.tip.lock().hold_for_repair(repairer.fetching_from());
+    fn note_step(&self, repairer: &Repairer, now: Duration) {
+        let mut tip = self.core.tip.lock();
+        tip.hold_for_repair(repairer.fetching_from());
+        if let Some(at) = repairer.contact_at() {
+            tip.note_contact(self.core.now().monotonic.saturating_sub(now - at));
+        }
+        drop(tip);
         let lag = repairer.lag().map(ToString::to_string);
         let before = std::mem::replace(&mut self.core.readiness.lock().lag, lag.clone());
         match (before, lag) {
@@ -70,8 +105,18 @@ impl Host for PeerHost {
         }
     }
 
-    fn give_up(&self, slots: Vec<u64>) {
-        self.core.on_ledger(move |core, ledger| ledger.give_up(&slots, core.window(), core.now()));
+    async fn late_draft(&self, slot: u64, id: Root) -> Draft {
+        let (archive, settings) = (self.core.archive.clone(), &self.core.settings);
+        let (folder, chain_version) = (settings.data_dir.clone(), settings.chain_version);
+        run(Queue::Host, move || Draft::late(archive, folder, chain_version, slot, id)).await
+    }
+
+    async fn log_late(&self, draft: Arc<Draft>) -> bool {
+        let logged = self.feed_late(draft).await;
+        if let Err(error @ (Unfound::DamagedLog(_) | Unfound::Unwritable(_))) = &logged {
+            tracing::warn!(?error, "a late block could not be logged, and will be fetched again");
+        }
+        logged.unwrap_or(false)
     }
 
     fn commits(&self) -> watch::Receiver<()> {

@@ -126,6 +126,42 @@ async fn only_what_no_peer_holds_is_a_gap() {
 }
 
 #[tokio::test]
+async fn a_block_whose_slot_has_ended_comes_late_and_is_passed_on() {
+    // More sets than one commit of a late block takes.
+    let blocks = chain(TIP - 9..=TIP, 34);
+    let (expired, missed) = (&blocks[1], &blocks[2]);
+    let mut rig = Rig::new(3);
+    rig.settings.window_behind = 5;
+    live_through(&rig, 2, &blocks, usize::MAX).await;
+    for node in 0..2 {
+        live_through(&rig, node, &blocks[..2], 1).await;
+        live_through(&rig, node, &blocks[3..], usize::MAX).await;
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    for node in rig.nodes.values() {
+        events_until(node, |it| matches!(it, Kind::Gap(it) if it.last_slot == missed.slot)).await;
+        events_until(node, |it| matches!(it, Kind::Abandoned(it) if it.slot == expired.slot)).await;
+    }
+
+    // Node 0 gets them from the lone holder, and node 1 from node 0.
+    rig.stop(1);
+    for (holder, starting, node) in [(2, 2, 0), (0, 1, 1)] {
+        rig.start(starting);
+        for block in [expired, missed] {
+            let is_late = |it: &Kind| matches!(it, Kind::Late(it) if it.slot == block.slot);
+            rig.until_ready().await;
+            events_until(&rig.nodes[&node], is_late).await;
+        }
+        rig.stop(holder);
+        for block in [expired, missed] {
+            let fetched = rig.nodes[&node].fetch_block(block.slot, block.id()).await.unwrap();
+            assert!(fetched.pieces.concat() == block.bytes);
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_outage_takes_at_most_half_of_the_log_and_the_rest_is_a_gap() {
     let (blocks, log_bytes) = (chain(800..=TIP, 8), 32 << 20);
     let mut rig = peers_with(&blocks).await;

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Rig, TIP, key, until};
+use crate::rig::{Block, Rig, TIP, key, until};
 
 const PRIMARY: usize = 2;
 const SPARE: usize = 3;
@@ -169,4 +169,26 @@ async fn a_node_that_has_not_caught_up_takes_over_only_if_forced() {
     spare.force_identity(Arc::new(key(PRIMARY))).unwrap();
     rig.nodes.insert(SPARE, spare);
     rig.until_moved(&[0, 1], 1).await;
+}
+
+#[tokio::test]
+async fn a_block_that_only_a_demoted_primary_holds_spreads() {
+    let mut net = Cuttable::new().await;
+    net.rig.stop(PRIMARY);
+    let block = Block::new(TIP - 10, 2, 0);
+    net.rig.preload(PRIMARY, &[&block]).await;
+    net.fail_over().await;
+    net.start_as(PRIMARY, PRIMARY);
+    net.rig.all_deliver(&block).await;
+    assert_eq!(net.roles(), ["spare", "member"]);
+}
+
+#[tokio::test]
+async fn a_spare_is_not_ready_while_its_primary_is_cut_off() {
+    let net = Cuttable::new().await;
+    net.cut_primary_from(&[0, 1]);
+    let is_cut_off = || net.rig.nodes[&SPARE].readiness().is_err_and(|it| it.contains("cut off"));
+    until("the spare says so", is_cut_off).await;
+    net.cut_primary_from(&[]);
+    net.rig.until_ready().await;
 }

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{PublicKey, Root, WholeSet};
 use keelway_ledger::LedgerError;
+use keelway_reassembly::LatePart;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
@@ -128,18 +129,23 @@ impl Draft {
         Ok(Found { parent_slot, parent_id, bytes: work.bytes, batch_ends, sets, parts })
     }
 
-    /// The sets of a draft from [`Self::late`], in index order. They are read back from the disk.
+    /// What the ledger must log of a draft from [`Self::late`], in order. Both this and each item
+    /// may wait for the disk.
     pub fn finish_late(
         &self,
-    ) -> Result<impl Iterator<Item = io::Result<WholeSet>> + use<>, Unfound> {
+    ) -> Result<impl Iterator<Item = Result<LatePart, Unfound>> + use<>, Unfound> {
         let Found { sets, mut parts, .. } = self.finish()?;
+        let mut check = self.archive.check_late(self.slot).map_err(Unfound::DamagedLog)?;
         let mut read = BytesMut::new();
-        Ok(sets.into_iter().map(move |set| {
-            while read.len() < set.bytes as usize {
+        let mut read_set = move |bytes: usize| {
+            while read.len() < bytes {
                 read.extend_from_slice(&parts.next().ok_or(io::ErrorKind::UnexpectedEof)??);
             }
-            WholeSet::from_image(read.split_to(set.bytes as usize).freeze())
-                .map_err(io::Error::other)
+            WholeSet::from_image(read.split_to(bytes).freeze()).map_err(io::Error::other)
+        };
+        Ok(sets.into_iter().map(move |set| {
+            let set = read_set(set.bytes as usize).map_err(Unfound::Unwritable)?;
+            check.next(set).map_err(Unfound::DamagedLog)
         }))
     }
 

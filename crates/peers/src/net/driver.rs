@@ -4,17 +4,20 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
+use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep_until;
 
 use super::{Host, Parts, Service};
 use crate::counters::Counter;
+use crate::fetch::Fetch;
 use crate::message::{Call, MAX_REPLY_BYTES, Reply, Request};
-use crate::repair::{Action, MAX_OPEN_REQUESTS, Readiness, Repairer};
+use crate::repair::{Action, Lag, LateBlock, MAX_OPEN_REQUESTS, Readiness, Repairer};
 use crate::serve::Store;
 
 /// The least time between two steps that commits cause: while answers are being logged, and else.
@@ -47,11 +50,36 @@ struct Driver<H> {
     link_tasks: JoinSet<()>,
     ingests: JoinSet<()>,
     events: mpsc::Sender<Event>,
+    late: LateTasks,
+}
+
+/// The fetches of late blocks.
+#[derive(Default)]
+struct LateTasks {
+    /// Each ends with its number, and whether the block was logged.
+    tasks: JoinSet<(u64, bool)>,
+    by_number: HashMap<u64, AbortHandle>,
+    /// The ledger takes one late block at a time.
+    ledger: Arc<Mutex<()>>,
+}
+
+impl LateTasks {
+    fn start<H: Host>(&mut self, service: Arc<Service<H>>, block: LateBlock) {
+        let (LateBlock { number, slot, id, holders }, ledger) = (block, self.ledger.clone());
+        let task = self.tasks.spawn(async move {
+            let draft = Arc::new(service.parts.host.late_draft(slot, id).await);
+            service.run_fetch(Fetch::new(holders, true, service.now()), &draft).await;
+            let _turn = ledger.lock().await;
+            (number, service.parts.host.log_late(draft).await)
+        });
+        self.by_number.retain(|_, task| !task.is_finished());
+        self.by_number.insert(number, task);
+    }
 }
 
 pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
     let (events, mut inbox) = mpsc::channel(EVENTS_QUEUED);
-    let Parts { host, directory, .. } = &service.parts;
+    let parts @ Parts { host, directory, .. } = &service.parts;
     let (mut commits, mut lists) = (host.commits(), directory.sources());
     let list = lists.borrow_and_update().clone();
     let mut driver = Driver {
@@ -62,20 +90,25 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         link_tasks: JoinSet::new(),
         ingests: JoinSet::new(),
         events,
+        late: LateTasks::default(),
     };
+    let mut coming = SlotSet::default();
     loop {
         commits.mark_unchanged();
-        let Some(mut view) = host.view().await else { return };
+        let Some(mut view) = host.view(coming).await else { return };
         // The view can take as long as a sync. Replies that came meanwhile were in time.
         while let Ok(event) = inbox.try_recv() {
             driver.take(event);
         }
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
+        view.followers = directory.followers();
         let now = service.now();
         let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
+        coming = driver.repairer.coming(&view, now);
+        parts.counters.set(Counter::SlotsToFetch, view.count_past(&coming));
         drop(view);
-        host.note_step(&driver.repairer);
+        host.note_step(&driver.repairer, service.now());
         driver.act(None);
         driver.publish();
 
@@ -86,6 +119,13 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                     if driver.take(event) {
                         due = due.min(now + FETCHING_STEP);
                     }
+                }
+                Some(ended) = driver.late.tasks.join_next() => {
+                    if let Ok((number, is_logged)) = ended {
+                        driver.repairer.on_late_done(number, is_logged, service.now(), &mut driver.actions);
+                        driver.act(None);
+                    }
+                    break;
                 }
                 Ok(()) = commits.changed(), if soon < due => due = soon,
                 Ok(()) = lists.changed() => {
@@ -140,7 +180,10 @@ impl<H: Host> Driver<H> {
                         drop(room);
                     });
                 }
-                Action::GiveUp(slots) => service.parts.host.give_up(slots),
+                Action::FetchLate(block) => self.late.start(service, block),
+                Action::CancelLate(number) => {
+                    self.late.by_number.remove(&number).iter().for_each(AbortHandle::abort)
+                }
                 Action::RelayProofs { slot, kinds, peers } => {
                     let links: Vec<_> =
                         peers.into_iter().map(|peer| self.link(peer).clone()).collect();
@@ -180,6 +223,8 @@ impl<H: Host> Driver<H> {
         if *parts.readiness.borrow() != Readiness::Ready {
             parts.readiness.send_replace(self.repairer.readiness().clone());
         }
+        let is_cut_off = matches!(self.repairer.lag(), Some(Lag::CutOff(_)));
+        self.service.is_cut_off.store(is_cut_off, Relaxed);
         *self.service.partners.lock() = self.repairer.partners().collect();
         let counts = self.repairer.counters();
         for (counter, value) in [
@@ -206,8 +251,8 @@ async fn carry<H: Host>(
     let (mut sender, mut receiver) = service.connect(peer).await?;
     let hung_up = || io::Error::other("this node hung up");
     // A reply that nobody asked for ends the connection, so a partner can't flood this node.
-    let unanswered = std::sync::atomic::AtomicI64::new(0);
-    let adjust = |by| unanswered.fetch_add(by, std::sync::atomic::Ordering::Relaxed);
+    let unanswered = AtomicI64::new(0);
+    let adjust = |by| unanswered.fetch_add(by, Relaxed);
     let send = async {
         loop {
             let call = calls.recv().await.ok_or_else(hung_up)?;

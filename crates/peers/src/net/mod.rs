@@ -13,9 +13,12 @@ mod standing;
 mod tls;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_fragment::Root;
+use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -27,6 +30,7 @@ use self::greeter::Greeter;
 pub use self::greeting::{Greeting, Postscript};
 pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};
 use crate::counters::{Counter, Counters};
+use crate::draft::Draft;
 use crate::list::PeerList;
 use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
@@ -41,12 +45,15 @@ pub trait Host: Send + Sync + 'static {
     fn log(&self) -> &LocalLog;
     /// Its schedule as it is now.
     fn chain(&self) -> Chain;
-    /// The window as it is now. `None` once the node has stopped.
-    fn view(&self) -> impl Future<Output = Option<View>> + Send;
-    /// Takes [`Repairer::fetching_from`] and [`Repairer::lag`] after each step.
-    fn note_step(&self, _repairer: &Repairer) {}
-    /// Has the ledger give up on these slots.
-    fn give_up(&self, _slots: Vec<u64>) {}
+    /// Holds the `coming` slots open, and gives the window as it is now. `None` once the node has stopped.
+    fn view(&self, coming: SlotSet) -> impl Future<Output = Option<View>> + Send;
+    /// Takes [`Repairer::fetching_from`], [`Repairer::contact_at`] and [`Repairer::lag`] after each
+    /// step. `now` is by the repairer's clock.
+    fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
+    /// Makes a [`Draft::late`].
+    fn late_draft(&self, slot: u64, id: Root) -> impl Future<Output = Draft> + Send;
+    /// Gives such a draft to the ledger if it is whole, and returns whether that took it.
+    fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
     /// Changes after each commit.
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.
@@ -74,6 +81,7 @@ pub struct Service<H> {
     started: Instant,
     /// Peers known to answer, which a fetch tries first.
     partners: Mutex<Vec<PublicKey>>,
+    is_cut_off: AtomicBool,
     fetches: Semaphore,
     links: links::Links,
 }
@@ -88,6 +96,7 @@ impl<H: Host> Service<H> {
             greeter,
             started: Instant::now(),
             partners: Mutex::default(),
+            is_cut_off: AtomicBool::new(false),
             fetches,
             links: links::Links::new(),
         })

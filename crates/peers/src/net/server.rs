@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -229,10 +230,24 @@ impl<H: Host> Server<H> {
     ) -> Bytes {
         let request = Arc::new(request);
         let (answer, work) = self.answer(&request).await;
+        let answer =
+            if self.must_warn(&peer, &request, &answer) { Answer::CatchingUp } else { answer };
         let frame = crate::Message::encode(&Reply { id, answer });
         let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
         self.with_limit(&peer, |limit| limit.charge(&request, frame.len(), work, rate, now));
         frame
+    }
+
+    /// A spare is cut off when its primary is. The only way to tell it is to answer a poll with
+    /// "catching up", so that is done whenever the true answer offers nothing.
+    fn must_warn(&self, peer: &PublicKey, request: &Request, answer: &Answer) -> bool {
+        let (Request::Holdings { first_slot, .. }, Answer::Holdings(offers)) = (request, answer)
+        else {
+            return false;
+        };
+        self.service.is_cut_off.load(Relaxed)
+            && self.service.list().index_of(peer).is_none()
+            && offers.iter().all(|(slot, _)| slot < first_slot)
     }
 
     fn with_limit<T: Default>(

@@ -3,17 +3,16 @@
 //! Slots of the window take their turns fairly, by what each still lacks. Slots behind it go oldest
 //! first, and get half of what is asked for while the window needs the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_reassembly::{FairQueue, is_at_tip};
 use rangemap::RangeSet;
 
 use super::partner::{OpenRequest, Partner, RESERVATION, Want, span};
 use super::view::{SlotView, View};
 use super::{Action, Repairer};
-use crate::message::{Call, Holding, Request};
+use crate::message::{Holding, Request};
 
 /// No partner is asked for more once all together have this many data indices open: 40 MB.
 const MAX_OPEN_INDICES: u32 = 32_768;
@@ -23,6 +22,11 @@ const STREAMING_INDICES: u32 = 2048;
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
 const MANY_STRETCHES: usize = 64;
+
+/// Whether a slot is the tip or next to it. Packets are late, and leaders' clocks early.
+fn is_at_tip(slot: u64, tip: u64) -> bool {
+    slot.abs_diff(tip) <= 1
+}
 
 /// How far a partner may join in on what another is asked for. Each is tried only when the one
 /// before has left room.
@@ -45,9 +49,8 @@ impl Repairer {
             costs.entry(slot).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
         }
         let window_from = self.window_from(view);
-        let mut turns = FairQueue::new(usize::MAX, view.tip);
-        costs.range(window_from..).for_each(|(&slot, &cost)| turns.push(slot, cost, ()));
-        let window: Vec<u64> = std::iter::from_fn(|| turns.pop()).map(|(slot, ())| slot).collect();
+        let mut window: Vec<u64> = costs.range(window_from..).map(|(&slot, _)| slot).collect();
+        window.sort_by_key(|slot| costs[slot]);
         let past: Vec<u64> = costs.range(..window_from).map(|(&slot, _)| slot).collect();
 
         let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));
@@ -63,7 +66,7 @@ impl Repairer {
                 for &slot in lane {
                     let is_full = |p: &Partner| p.offers.is_empty() || p.room(false).is_none();
                     if self.partners.iter().all(is_full)
-                        || (slot < window_from && !self.may_fill(slot, view))
+                        || (slot < window_from && !self.may_fill(slot, view, now))
                     {
                         break;
                     }
@@ -71,6 +74,22 @@ impl Repairer {
                 }
             }
         }
+    }
+
+    /// Whether the log has room for a slot behind the window. One that is begun is finished.
+    fn may_fill(&mut self, slot: u64, view: &View, now: Duration) -> bool {
+        let window_from = self.window_from(view);
+        let open: BTreeSet<u64> = self.open_requests().map(|open| open.slot).collect();
+        if open.contains(&slot) || view.slot(slot).is_some_and(SlotView::is_seen) {
+            return true;
+        }
+        let to_come = |&slot: &u64| {
+            let offers = self.partners.iter().filter_map(|partner| partner.offers.get(&slot));
+            let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
+            offers.map(Holding::indices).min().unwrap_or(0).saturating_sub(held)
+        };
+        let (own, others) = (to_come(&slot), open.range(..window_from).map(to_come).sum());
+        self.budget.admits((slot, own), others, window_from, view, now)
     }
 
     pub(super) fn open_requests(&self) -> impl Iterator<Item = &OpenRequest> {
@@ -99,6 +118,10 @@ impl Repairer {
         for at in nearest_first {
             let partner = &self.partners[at];
             if !partner.offers.contains_key(&slot) || partner.room(is_live).is_none() {
+                continue;
+            }
+            // What it has failed to give goes last, or a damaged record would cost all that follows.
+            if sharing != Sharing::Repeating && plan.has_failure_of(&partner.identity) {
                 continue;
             }
             if !is_live
@@ -134,15 +157,12 @@ impl Repairer {
                     Want::Rival => sets(span(&partner.offers[&slot].ranges)),
                     &Want::Proofs(kinds) => Request::Proofs { slot, kinds },
                 };
-                self.last_id += 1;
                 self.counters.requests += 1;
-                let id = self.last_id;
                 let reservation = if is_repair { partner.live_reservation() } else { RESERVATION };
-                partner.start_waiting(now);
+                let id = partner.call(request, now, out);
                 let open =
                     OpenRequest { id, slot, want, sent_at: now, reservation, answered_at: None };
                 partner.requests.push(open);
-                out.push(Action::Call { peer: partner.identity, call: Call { id, request } });
             }
         }
     }

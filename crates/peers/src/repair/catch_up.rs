@@ -1,22 +1,20 @@
-//! Decides when a node that has just started may answer consumers and peers, and what keeps one that
-//! does from being up to date.
+//! Decides when a node that has just started may answer consumers and peers.
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 
 use super::partner::Want;
+use super::roster::{Fault, Roster};
 use super::{Action, Repairer, View};
 
 /// A node is ready once it has all that this many peers held.
-const WITNESSES: usize = 3;
-/// A node that no peer has answered for this long is cut off.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
-/// A node is behind once its newest block has been this far from its peers' for a while.
-const MOST_SLOTS_BEHIND: u64 = 10;
-const BEHIND_AFTER: Duration = Duration::from_secs(1);
+const PEERS_NEEDED: usize = 3;
+/// With no other peer left, those that answered and then failed are tried again for this long.
+const RETRY_TIME: Duration = Duration::from_secs(30);
 
 /// Whether a node serves consumers and peers. Once ready, it stays ready.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,17 +37,6 @@ pub enum Readiness {
     },
 }
 
-/// Why a node that serves is not up to date.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Lag {
-    /// Holds the latest failure, with the peer's address.
-    #[error("cut off: no peer has answered for 4 s (last try: {})", .0.as_deref().unwrap_or("none"))]
-    CutOff(Option<String>),
-    /// Holds the number of slots.
-    #[error("{0} slots behind its peers; check the clock, the schedule and the UDP port")]
-    Behind(u64),
-}
-
 impl fmt::Display for Readiness {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -68,116 +55,128 @@ impl fmt::Display for Readiness {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct CatchUp {
+    pub readiness: Readiness,
     /// Peers of which the node has everything.
-    pub matched: BTreeSet<PublicKey>,
+    matched: BTreeSet<PublicKey>,
     /// Peers that were replaced.
-    pub given_up: BTreeSet<PublicKey>,
-    /// The first slot of the first poll that was answered.
-    pub owed_from: Option<u64>,
+    failed: BTreeSet<PublicKey>,
+    answered: BTreeSet<PublicKey>,
+    /// The slots of the first poll that was answered.
+    owed: Option<Range<u64>>,
+    /// Since when no untried peer is left, and none of those slots has come.
+    retrying_since: Option<Duration>,
 }
 
 impl CatchUp {
-    pub fn has_tried(&self, peer: &PublicKey) -> bool {
-        self.matched.contains(peer) || self.given_up.contains(peer)
+    pub fn new() -> Self {
+        let (matched, failed, answered, owed, retrying_since) = Default::default();
+        let readiness = Readiness::NoPeerReached { last_error: None };
+        Self { readiness, matched, failed, answered, owed, retrying_since }
     }
 
-    pub fn give_up_on(&mut self, peer: PublicKey) {
+    pub fn owed_from(&self) -> Option<u64> {
+        self.owed.as_ref().map(|owed| owed.start)
+    }
+
+    pub fn has_tried(&self, peer: &PublicKey) -> bool {
+        self.matched.contains(peer) || self.failed.contains(peer)
+    }
+
+    pub fn failures(&self) -> usize {
+        self.failed.len()
+    }
+
+    pub fn note_failure(&mut self, peer: PublicKey, fault: Fault) {
+        if fault == Fault::Fruitless {
+            self.answered.remove(&peer);
+        }
         if !self.matched.contains(&peer) {
-            self.given_up.insert(peer);
+            self.failed.insert(peer);
         }
     }
 
     /// A peer has answered. Failures from before the first answer may have been this node's own
     /// network, or peers that had not started yet, so those peers are tried again.
-    pub fn note_answer(&mut self, first_slot: u64) {
-        if self.owed_from.is_none() {
-            self.owed_from = Some(first_slot);
-            self.given_up.clear();
+    pub fn note_answer(&mut self, peer: PublicKey, polled: &Range<u64>) {
+        self.answered.insert(peer);
+        if self.owed.is_none() {
+            self.owed = Some(polled.clone());
+            self.failed.clear();
         }
     }
 
-    /// Judges the node, given how many peers there are besides it.
-    fn judge(
-        &mut self,
-        others: usize,
-        slots_behind: usize,
-        last_error: &Option<String>,
-    ) -> Readiness {
-        let reached_any = self.owed_from.is_some();
-        let (matched, needed) = (self.matched.len(), WITNESSES.min(others));
-        let none_left = matched + self.given_up.len() >= others;
-        if matched >= needed || (none_left && reached_any) {
+    /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
+    pub fn note_delivery(&mut self, slot: u64) {
+        self.retrying_since.take_if(|_| self.owed.as_ref().is_some_and(|it| it.contains(&slot)));
+    }
+
+    /// Addresses may have been mended, so every peer gets a new chance.
+    pub fn note_new_list(&mut self, roster: &Roster) {
+        self.failed.clear();
+        self.matched.retain(|peer| roster.list.index_of(peer).is_some());
+    }
+
+    fn judge(&mut self, roster: &Roster, slots_behind: usize, now: Duration) -> Readiness {
+        let (matched, needed) = (self.matched.len(), PEERS_NEEDED.min(roster.others()));
+        let is_any_left = |it: &Self| matched + it.failed.len() < roster.others();
+        if matched >= needed {
             return Readiness::Ready;
         }
-        if reached_any {
-            return Readiness::CatchingUp { matched, needed, slots_behind };
+        if self.owed.is_none() {
+            if !is_any_left(self) {
+                self.failed.clear();
+            }
+            return Readiness::NoPeerReached { last_error: roster.last_error.clone() };
         }
-        if none_left {
-            self.given_up.clear();
+        if !is_any_left(self) && now < *self.retrying_since.get_or_insert(now) + RETRY_TIME {
+            self.failed.retain(|peer| !self.answered.contains(peer));
         }
-        Readiness::NoPeerReached { last_error: last_error.clone() }
+        match is_any_left(self) {
+            true => Readiness::CatchingUp { matched, needed, slots_behind },
+            false => Readiness::Ready,
+        }
     }
 }
 
 impl Repairer {
     /// A tip from before a restart can be far behind. Once it has caught up with a partner's newest
-    /// block, that partner also owes what it holds of the window as it is then.
+    /// slot, that partner also owes what it holds of the window as it is then.
     pub(super) fn renew_stale_debts(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         for at in 0..self.partners.len() {
             let (Some(catch_up), partner) = (&mut self.catch_up, &mut self.partners[at]) else {
                 return;
             };
             if partner.beyond_poll.is_some_and(|newest| newest < view.polled.end) {
-                catch_up.owed_from = Some(view.polled.start);
+                catch_up.owed = Some(view.polled.clone());
                 catch_up.matched.remove(&partner.identity);
                 self.poll(at, &view.polled, view, now, out);
             }
         }
     }
 
-    pub(super) fn judge_readiness(&mut self, view: &View) {
+    pub(super) fn judge_readiness(&mut self, view: &View, now: Duration) {
         let Some(catch_up) = &mut self.catch_up else { return };
         let mut slots_behind = 0;
         for partner in &self.partners {
             let Some(owed) = &partner.debt else { continue };
             slots_behind = slots_behind.max(owed.len());
-            let may_give_more = partner.survey.listed_below < u64::MAX
+            let may_give_more = !partner.survey.is_finished()
                 || partner.offers.range(view.polled.end..).next().is_some();
             if partner.beyond_poll.is_some_and(|newest| {
-                newest < view.polled.end || (newest < view.past.wanted.end && may_give_more)
+                newest < view.polled.end || (newest < view.lacking.slots.end && may_give_more)
             }) {
                 continue;
             }
-            let mut polled = partner.requests.iter().filter(|r| Some(r.slot) >= catch_up.owed_from);
+            let owed_from = catch_up.owed_from();
+            let mut polled = partner.requests.iter().filter(|r| Some(r.slot) >= owed_from);
             if owed.is_empty() && polled.all(|r| !matches!(r.want, Want::Proofs(_))) {
-                catch_up.given_up.remove(&partner.identity);
+                catch_up.failed.remove(&partner.identity);
                 catch_up.matched.insert(partner.identity);
             }
         }
-        self.readiness = catch_up.judge(self.roster.others(), slots_behind, &self.last_error);
-        if self.readiness == Readiness::Ready {
-            self.catch_up = None;
-        }
-    }
-
-    pub(super) fn judge_lag(&mut self, view: &View, now: Duration) {
-        let serving = self.partners.iter().filter(|partner| partner.is_serving);
-        let mut newest: Vec<u64> = serving.map(|partner| partner.newest_block).collect();
-        newest.sort_unstable_by(|a, b| b.cmp(a));
-        // Where there are two, one liar's word counts for nothing.
-        let theirs = newest.get(1).or(newest.first()).copied().unwrap_or(0);
-        let closed = view.past.finished[0].last_below(theirs.saturating_add(1));
-        let mine = view.newest_block().max(closed).unwrap_or(view.past.wanted.start);
-        let behind = theirs.saturating_sub(mine);
-        self.behind_since = (behind > MOST_SLOTS_BEHIND).then(|| self.behind_since.unwrap_or(now));
-        self.lag = if self.roster.others() > 0 && now >= self.answered_at + CUT_OFF_AFTER {
-            Some(Lag::CutOff(self.last_error.clone()))
-        } else {
-            self.behind_since
-                .filter(|&since| now >= since + BEHIND_AFTER)
-                .map(|_| Lag::Behind(behind))
-        };
+        catch_up.readiness = catch_up.judge(&self.roster, slots_behind, now);
+        self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
     }
 }

@@ -4,7 +4,10 @@
 //! differ from mine?" It asks only for what a partner has offered and its own log lacks. Missing
 //! positions, sets, tails, slots never seen, rival versions and proofs are all found that way, so
 //! a block that nobody has costs no request, and a block that turns up late is still fetched.
-//! Slots outside the window are found by a survey, and given up on only after a search of peers.
+//!
+//! Older slots are offered in answer to a survey. While any past slot is lacking, a
+//! sweep also polls and surveys every peer in turn, for ever. Repair keeps no verdict on a slot: one
+//! that the sequencer has ended meanwhile is fetched whole, as a late block.
 //!
 //! A partner is judged by the node's own log, never by its word: if what it was asked for is not
 //! durable soon after its answer, it is replaced. Each partner has its own allowance of bytes
@@ -14,58 +17,46 @@
 //! at the time that `step` returns. Calls to one peer must arrive in order or not at all.
 
 mod ask;
+mod budget;
 mod catch_up;
-mod leader_calls;
+mod contact;
+mod late;
 mod partner;
 mod poll;
 mod roster;
-mod search;
 mod slot_plan;
 mod survey;
+mod sweep;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_signature::PublicKey;
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
+use rand::Rng;
 
+use self::budget::FillBudget;
 use self::catch_up::CatchUp;
-pub use self::catch_up::{Lag, Readiness};
-use self::leader_calls::LeaderCalls;
+pub use self::catch_up::Readiness;
+use self::contact::Contact;
+pub use self::contact::Lag;
+pub use self::late::LateBlock;
+use self::late::LateFetches;
+use self::partner::{Kind, OpenRequest, Partner, Want};
 pub use self::partner::{MAX_OPEN_REQUESTS, PATIENCE};
-use self::partner::{OpenRequest, Partner, Want};
-pub use self::roster::Fault;
-use self::roster::Roster;
-use self::search::Search;
+use self::poll::{PARTNERS, PICK_PAUSE, Pace};
+use self::roster::{Fault, Roster};
+pub use self::slot_plan::POLLS_PER_SLOT;
 use self::slot_plan::SlotPlan;
-pub use self::slot_plan::{POLLS_PER_SLOT, TRIES_PER_PEER};
-use self::survey::Fill;
-pub use self::view::{Past, SlotView, View};
+use self::sweep::Sweep;
+pub use self::view::{SlotView, View};
 use crate::list::PeerList;
 use crate::message::{Answer, Call, Proof, Reply};
 
-const PARTNERS: usize = 4;
-/// A log is trimmed while it is read, so a partner may lack this many old slots that it offered.
-const MOST_STALE_OFFERS: usize = 64;
 /// Past this many plans, failures in slots that nobody offers any more are forgotten.
 const MOST_PLANS: usize = 4096;
-/// The pause in picking partners after a failure, so that refusals can't cause a busy loop.
-const PICK_PAUSE: Duration = Duration::from_millis(50);
-
-/// How often a node polls, and how often it swaps a partner for a new one.
-struct Pace {
-    poll: Duration,
-    rotation: Duration,
-}
-
-/// While every past slot of the window has ended.
-const CALM: Pace = Pace { poll: Duration::from_secs(1), rotation: Duration::from_secs(15) };
-/// While one has not, be it skipped, unfinished or missed.
-const SEARCHING: Pace = Pace { poll: Duration::from_millis(500), rotation: Duration::from_secs(3) };
 
 /// What the driver must do.
 #[derive(Clone, Debug)]
@@ -81,8 +72,11 @@ pub enum Action {
     HangUp(PublicKey),
     /// Feed these to the owners, as repaired packets.
     Ingest(Vec<Bytes>),
-    /// Pass these to [`keelway_ledger::Ledger::give_up`].
-    GiveUp(Vec<u64>),
+    /// Run a [`Fetch`](crate::fetch::Fetch) for this block, give it to the ledger, and then call
+    /// [`Repairer::on_late_done`].
+    FetchLate(LateBlock),
+    /// Drop the fetch with this number.
+    CancelLate(u64),
     /// Send each of these proofs from the log to each peer, as a [`crate::Request::TakeProof`] with id 0.
     /// Whoever misses one finds it by polling.
     RelayProofs {
@@ -131,71 +125,49 @@ pub struct Repairer {
     plans: BTreeMap<u64, SlotPlan>,
     /// `None` once the node is ready.
     catch_up: Option<CatchUp>,
-    readiness: Readiness,
-    lag: Option<Lag>,
-    behind_since: Option<Duration>,
-    /// When any peer last answered.
-    answered_at: Duration,
-    /// The latest failure, with the peer's address.
-    last_error: Option<String>,
-    fill: Fill,
-    search: Option<Search>,
-    leader_calls: LeaderCalls,
-    /// Since when partners that deliver have had many slots left to give.
-    backlog_since: Option<Duration>,
-    /// Old slots that a peer held and did not give.
-    known_held: BTreeSet<u64>,
-    /// Slots that a peer was asked for and did not send in time, with when that last happened.
-    timed_out: BTreeMap<u64, Duration>,
+    contact: Contact,
+    pace: Pace,
+    sweep: Sweep,
+    late: LateFetches,
+    budget: FillBudget,
     /// The kinds of proof that each slot had at the last step. `None` before the first.
     known_proofs: Option<BTreeMap<u64, u8>>,
-    rng: ChaCha8Rng,
-    last_id: u64,
-    polled_at: Duration,
-    rotated_at: Duration,
-    rotations: u32,
-    next_pick: Duration,
     counters: RepairCounters,
 }
 
 impl Repairer {
     /// The state of a node that has just started. `now` is monotonic, from any origin.
     pub fn new(me: PublicKey, list: Arc<PeerList>, seed: u64, now: Duration) -> Self {
+        let mut roster = Roster::new(me, list, seed);
         Self {
-            roster: Roster::new(me, list),
+            sweep: Sweep::starting_at(roster.rng.random::<u32>() as usize),
+            roster,
             partners: Vec::new(),
             plans: BTreeMap::new(),
-            catch_up: Some(CatchUp::default()),
-            readiness: Readiness::NoPeerReached { last_error: None },
-            lag: None,
-            behind_since: None,
-            answered_at: now,
-            last_error: None,
-            fill: Fill::default(),
-            search: None,
-            leader_calls: LeaderCalls::default(),
-            backlog_since: None,
-            known_held: BTreeSet::new(),
-            timed_out: BTreeMap::new(),
+            catch_up: Some(CatchUp::new()),
+            contact: Contact::new(now),
+            pace: Pace::new(now),
+            late: LateFetches::default(),
+            budget: FillBudget::default(),
             known_proofs: None,
-            rng: ChaCha8Rng::seed_from_u64(seed),
-            last_id: 0,
-            polled_at: now,
-            rotated_at: now,
-            rotations: 0,
-            next_pick: now,
             counters: RepairCounters::default(),
         }
     }
 
     /// As of the last step.
     pub fn readiness(&self) -> &Readiness {
-        &self.readiness
+        self.catch_up.as_ref().map_or(&Readiness::Ready, |catch_up| &catch_up.readiness)
     }
 
     /// Why a node that is ready is not up to date, as of the last step.
     pub fn lag(&self) -> Option<&Lag> {
-        self.lag.as_ref()
+        self.contact.lag.as_ref()
+    }
+
+    /// When a member last answered, for
+    /// [`WindowTracker::note_contact`](keelway_reassembly::WindowTracker::note_contact).
+    pub fn contact_at(&self) -> Option<Duration> {
+        self.contact.answered_at
     }
 
     /// For [`WindowTracker::hold_for_repair`](keelway_reassembly::WindowTracker::hold_for_repair),
@@ -213,7 +185,8 @@ impl Repairer {
 
     /// The partners that have answered.
     pub fn partners(&self) -> impl Iterator<Item = PublicKey> {
-        self.partners.iter().filter(|p| p.has_answered()).map(|partner| partner.identity)
+        let members = self.partners.iter().filter(|p| p.kind != Kind::Follower);
+        members.filter(|p| p.has_answered()).map(|partner| partner.identity)
     }
 
     /// Whether the next change of the view should be followed by a step at once.
@@ -224,13 +197,9 @@ impl Repairer {
     /// Whether a reply or a failure has left anything for a step to do. Most polls find nothing.
     pub fn has_news(&self) -> bool {
         self.catch_up.is_some()
-            || self.search.is_some()
-            || self.lag.is_some()
+            || self.contact.lag.is_some()
             || self.partners.len() < PARTNERS.min(self.roster.others())
-            || self
-                .partners
-                .iter()
-                .any(|p| !p.offers.is_empty() || p.survey.listed_below < u64::MAX)
+            || self.partners.iter().any(|p| !p.offers.is_empty() || !p.survey.is_finished())
     }
 
     /// Takes the node's new key, and hangs up on all partners, who knew it by the old one.
@@ -246,11 +215,8 @@ impl Repairer {
         let moved =
             |p: &mut Partner| address(&list, p.identity) != address(&self.roster.list, p.identity);
         out.extend(self.partners.extract_if(.., moved).map(|p| Action::HangUp(p.identity)));
-        if let Some(catch_up) = &mut self.catch_up {
-            catch_up.given_up.clear();
-            catch_up.matched.retain(|peer| list.index_of(peer).is_some());
-        }
         self.roster.set_list(list);
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_new_list(&self.roster));
     }
 
     /// The connection to `peer` could not be made, or broke.
@@ -277,9 +243,12 @@ impl Repairer {
     ) {
         let Some(at) = self.position(&peer) else { return };
         let partner = &mut self.partners[at];
-        self.answered_at = now;
-        if let Some(poll) = partner.open_poll.take_if(|poll| poll.id == reply.id) {
+        let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
+        if poll.is_some() {
             partner.is_serving = reply.answer != Answer::CatchingUp;
+        }
+        self.contact.note_answer(partner, &mut self.roster, now);
+        if let Some(poll) = poll {
             let offers = match reply.answer {
                 Answer::Holdings(offers) => offers,
                 Answer::CatchingUp => Vec::new(),
@@ -288,18 +257,22 @@ impl Repairer {
             partner.note_answer(reply.id, now);
             partner.note_round_trip(now - poll.sent_at);
             partner.set_offers(&poll, offers);
-            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(poll.slots.start));
+            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(peer, &poll.slots));
             return;
         }
         if partner.survey.open_id.take_if(|id| *id == reply.id).is_some() {
             partner.note_answer(reply.id, now);
-            if let Answer::Blocks { held, listed_below, reaches_from } = reply.answer {
-                partner.survey.reaches_from = reaches_from;
-                if self.take_page(at, held, listed_below, leaders) {
-                    return;
+            let leads_on = match reply.answer {
+                Answer::Blocks { held, listed_below, .. } => {
+                    partner.take_page(held, listed_below, leaders)
                 }
+                Answer::CatchingUp => partner.take_page(Vec::new(), u64::MAX, leaders),
+                _ => false,
+            };
+            if !leads_on {
+                self.replace(at, Fault::Fruitless, "it did not list its blocks", now, out);
             }
-            return self.replace(at, Fault::Fruitless, "it did not list its blocks", now, out);
+            return;
         }
         let Some(open) = partner.requests.iter_mut().find(|open| open.answered_at.is_none()) else {
             return;
@@ -332,18 +305,16 @@ impl Repairer {
         let partner = &mut self.partners[at];
         let Some(open) = partner.requests.iter().position(|open| open.id == id) else { return };
         let slot = partner.requests[open].slot;
-        partner.stale_offers += 1;
+        self.plans.entry(slot).and_modify(|plan| plan.note_failure(partner.identity));
         // Or it would count among the peers whose holdings the node has.
         let is_owed =
             self.catch_up.is_some() && partner.debt.iter().any(|it| it.contains_key(&slot));
-        if is_owed || slot >= partner.survey.tail() || partner.stale_offers > MOST_STALE_OFFERS {
+        if is_owed || slot >= partner.survey.tail() || !partner.excuse_failed_offer() {
             return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
         }
         partner.requests.remove(open);
         partner.waiting_since = now;
-        partner.forget(slot, None);
-        self.plans.entry(slot).and_modify(|plan| plan.note_failure(partner.identity));
-        self.note_lost_offers(at, [slot]);
+        partner.offers.remove(&slot);
     }
 
     /// Does all that is due, and returns when to step again at the latest.
@@ -359,25 +330,12 @@ impl Repairer {
         self.update_plans(view, now);
         self.relay_new_proofs(view, out);
         self.renew_stale_debts(view, now, out);
-        self.judge_readiness(view);
-        self.judge_lag(view, now);
-        self.keep_to_fill_limit(view, now);
-        self.search(view, leaders, now, out);
+        self.judge_readiness(view, now);
+        self.contact.judge(&self.partners, &self.roster, view, now);
+        self.sweep(view, now, out);
         self.survey(view, now, out);
-
-        let past = view
-            .slots
-            .range(..view.tip.saturating_sub(2))
-            .filter(|(slot, _)| view.polled.contains(slot));
-        let is_calm = self.catch_up.is_none() && past.into_iter().all(|(_, slot)| slot.ended);
-        let pace = if is_calm { CALM } else { SEARCHING };
-        self.note_backlog(now);
-        self.rotate(pace.rotation, now, out);
-        self.pick_partners(view, now, out);
-        if now >= self.polled_at + pace.poll {
-            self.polled_at = now;
-            self.poll_next(view, now, out);
-        }
+        let next_poll = self.keep_pace(view, now, out);
+        self.fetch_late(view, leaders, now, out);
         if !view.congested {
             self.ask(view, now, out);
             self.nudge(view, leaders, now, out);
@@ -389,14 +347,11 @@ impl Repairer {
         let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
         let answers = self.partners.iter().filter_map(Partner::answer_deadline);
         let reservations = self.open_requests().map(|open| open.reserved_until());
-        let is_busy = self.is_fetching()
-            || view.congested
-            || !view.full_slots.is_empty()
-            || self.search.is_some();
-        let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain([self.next_pick]);
-        let recheck = recheck.chain(self.leader_calls.next_call());
-        let deadlines = nudges.chain(stalls).chain(answers).chain(reservations).chain(recheck);
-        deadlines.filter(|&at| at > now).fold(self.polled_at + pace.poll, Duration::min)
+        let is_busy = self.is_fetching() || view.congested || !view.full_slots.is_empty();
+        let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain(self.late.next_start());
+        let timers = [self.pace.next_pick, self.sweep.next_visit(), self.contact.cut_off_at()];
+        let deadlines = nudges.chain(stalls).chain(answers).chain(reservations);
+        deadlines.chain(recheck).chain(timers).filter(|&at| at > now).fold(next_poll, Duration::min)
     }
 
     fn position(&self, peer: &PublicKey) -> Option<usize> {
@@ -405,12 +360,16 @@ impl Repairer {
 
     fn settle_requests(&mut self, view: &View, now: Duration) {
         for partner in &mut self.partners {
-            let Some(slot) = partner.settle(view, now) else { continue };
-            self.roster.forgive(&partner.identity);
-            self.search.iter_mut().for_each(|search| search.note_progress(slot, now));
-            if slot < partner.survey.tail() {
-                self.fill.progress_at = now;
+            if let Some(slot) = partner.settle(view, now) {
+                self.roster.forgive(&partner.identity);
+                self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_delivery(slot));
             }
+            // A slot that is begun is finished, whatever it costs.
+            let is_begun = |slot| view.slot(slot).is_some_and(SlotView::is_seen);
+            for offers in [&mut partner.offers, &mut partner.late_offers] {
+                offers.retain(|&slot, _| !self.budget.has_left(slot) || is_begun(slot));
+            }
+            partner.lowest_slot().inspect(|&slot| self.budget.note_fetching(slot, now));
         }
     }
 
@@ -435,7 +394,8 @@ impl Repairer {
             partner
                 .requests
                 .retain(|r| !(matches!(r.want, Want::Proofs(_)) && is_overdue(r.answered_at)));
-            if partner.requests.iter().any(|open| is_overdue(open.answered_at)) {
+            if let Some(open) = partner.requests.iter().find(|open| is_overdue(open.answered_at)) {
+                self.plans.entry(open.slot).and_modify(|plan| plan.note_failure(partner.identity));
                 self.replace(at, Fault::Fruitless, "its answer came to nothing", now, out);
             } else if partner.answer_deadline().is_some_and(|deadline| now >= deadline) {
                 self.replace(at, Fault::Silent, "no answer within 2 s", now, out);
@@ -451,33 +411,21 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        if fault == Fault::Silent {
-            let past = self.partners[at].offers.range(..self.partners[at].survey.tail());
-            self.note_lost_offers(at, past.map(|(&slot, _)| slot).collect::<Vec<_>>());
-        }
-        let Partner { identity, requests, .. } = self.partners.remove(at);
-        let mut slots: Vec<u64> = requests.iter().map(|open| open.slot).collect();
-        slots.sort_unstable();
-        slots.dedup();
-        for slot in slots {
-            if fault == Fault::Silent {
-                self.timed_out.insert(slot, now);
-            }
-            self.plans.entry(slot).and_modify(|plan| plan.note_failure(identity));
+        let Partner { identity, kind, .. } = self.partners.remove(at);
+        out.push(Action::HangUp(identity));
+        if kind == Kind::Follower {
+            return;
         }
         match fault {
             Fault::Silent => self.counters.silent_partners += 1,
             Fault::Fruitless => self.counters.fruitless_partners += 1,
         }
-        self.catch_up.iter_mut().for_each(|catch_up| catch_up.give_up_on(identity));
-        self.search.iter_mut().for_each(|search| search.note_failure(identity, false));
-        let peer = self.roster.list.find(&identity);
-        self.last_error = peer.map(|peer| format!("{}: {why}", peer.address));
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_failure(identity, fault));
+        self.roster.note_error(&identity, why);
         self.roster.bench(identity, fault, now);
-        if self.next_pick <= now {
-            self.next_pick = now + PICK_PAUSE;
+        if self.pace.next_pick <= now {
+            self.pace.next_pick = now + PICK_PAUSE;
         }
-        out.push(Action::HangUp(identity));
     }
 
     fn update_plans(&mut self, view: &View, now: Duration) {
@@ -494,12 +442,8 @@ impl Repairer {
         }
         for (&slot, plan) in &mut self.plans {
             view.slot(slot).inspect(|mine| plan.observe(mine, now));
-            for partner in &mut self.partners {
-                if !plan.may_ask(&partner.identity) {
-                    partner.forget(slot, None);
-                } else if plan.spent_proofs() != 0 {
-                    partner.forget(slot, Some(plan.spent_proofs()));
-                }
+            if plan.spent_proofs() != 0 {
+                self.partners.iter_mut().for_each(|it| it.forget_proofs(slot, plan.spent_proofs()));
             }
         }
     }

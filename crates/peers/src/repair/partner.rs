@@ -7,9 +7,10 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
+use super::Action;
 use super::survey::Survey;
 use super::view::View;
-use crate::message::{Holding, MAX_REQUEST_INDICES};
+use crate::message::{Call, Holding, MAX_REQUEST_INDICES, Request};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -21,6 +22,8 @@ const SHORT_RESERVATION: Duration = Duration::from_millis(30);
 pub const MAX_OPEN_REQUESTS: usize = 16;
 /// Slots behind the window leave this many of them to live ones.
 const REQUESTS_KEPT_FREE: usize = 2;
+/// A log is trimmed while it is read, so a partner may lack this many old slots that it offered.
+const MOST_FAILED_OFFERS: usize = 64;
 
 /// The allowance, in data indices asked for and not yet durable: 39 kB to 10 MB. It grows while
 /// requests are durable quickly and shrinks when they are not, whether the link, the peer, the
@@ -88,40 +91,61 @@ pub(super) struct OpenPoll {
     pub sent_at: Duration,
 }
 
+/// Why a peer is a partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// It was picked for live repair, and stays until it is rotated out.
+    Standing,
+    /// The sweep has come to it. It leaves once it has nothing to give.
+    Visitor,
+    /// The same, for a spare of this node.
+    Follower,
+}
+
 #[derive(Debug)]
 pub(super) struct Partner {
     pub identity: PublicKey,
+    pub kind: Kind,
+    last_id: u64,
     pub since: Duration,
     /// When it last answered, or was asked after a time with nothing to answer.
     pub waiting_since: Duration,
     /// When it was last polled for the whole window.
     pub polled_at: Option<Duration>,
+    /// Each slot below this one has been in a poll or a survey.
+    pub polled_below: u64,
     pub open_poll: Option<OpenPoll>,
     /// The shortest that a poll has taken.
     pub round_trip: Duration,
     /// It has answered a poll, and was not catching up.
     pub is_serving: bool,
-    /// Something that it was asked for is durable. Until then, its word causes no gap.
+    /// Something that it was asked for is durable. Until then, its offers hold no slot open.
     pub has_delivered: bool,
-    /// Slots behind the window that it offered and then lacked, since it last delivered.
-    pub stale_offers: usize,
+    /// Old slots that it offered and then did not give, since it last delivered.
+    pub failed_offers: usize,
     /// The newest complete block that it has told of.
     pub newest_block: u64,
     /// What it last said that it holds, less what the node has.
     pub offers: BTreeMap<u64, Holding>,
+    /// The same for whole blocks whose slots have ended here.
+    pub late_offers: BTreeMap<u64, Holding>,
     /// What it held at its first answer and the node still lacks. `None` before that answer.
     pub debt: Option<BTreeMap<u64, Holding>>,
-    /// Its newest block at that answer, if that lay beyond the poll. Then the node's tip may be stale.
+    /// A slot beyond the poll that it named in that answer. If there is one, the node's tip may be stale.
     pub beyond_poll: Option<u64>,
     pub requests: Vec<OpenRequest>,
     pub survey: Survey,
-    allowance: u32,
+    pub allowance: u32,
 }
 
 impl Partner {
-    pub fn new(identity: PublicKey, now: Duration) -> Self {
+    pub fn new(identity: PublicKey, kind: Kind, now: Duration) -> Self {
         Self {
             identity,
+            kind,
+            last_id: 0,
+            polled_below: 0,
+            late_offers: BTreeMap::new(),
             since: now,
             waiting_since: now,
             polled_at: None,
@@ -129,7 +153,7 @@ impl Partner {
             round_trip: PATIENCE,
             is_serving: false,
             has_delivered: false,
-            stale_offers: 0,
+            failed_offers: 0,
             newest_block: 0,
             offers: BTreeMap::new(),
             debt: None,
@@ -150,11 +174,27 @@ impl Partner {
         self.debt.is_some()
     }
 
-    /// Call before a call is made.
-    pub fn start_waiting(&mut self, now: Duration) {
+    /// Makes a call, and returns its id.
+    pub fn call(&mut self, request: Request, now: Duration, out: &mut Vec<Action>) -> u64 {
         if !self.is_awaited() {
             self.waiting_since = now;
         }
+        self.last_id += 1;
+        out.push(Action::Call { peer: self.identity, call: Call { id: self.last_id, request } });
+        self.last_id
+    }
+
+    pub fn note_delivery(&mut self, slot: u64, now: Duration) {
+        (self.has_delivered, self.failed_offers) = (true, 0);
+        if slot < self.survey.tail() {
+            self.survey.delivered_at = Some(now);
+        }
+    }
+
+    /// Counts an old slot that it offered and did not give. Returns whether it may stay.
+    pub fn excuse_failed_offer(&mut self) -> bool {
+        self.failed_offers += 1;
+        self.failed_offers <= MOST_FAILED_OFFERS
     }
 
     /// Answers come in order, so one that overtakes an older call excuses nothing.
@@ -204,10 +244,6 @@ impl Partner {
         let mut lowest = None;
         for met in self.requests.extract_if(.., is_done) {
             lowest = Some(lowest.map_or(met.slot, |lowest: u64| lowest.min(met.slot)));
-            // Later than that, it may have come from another.
-            if now < met.reserved_until() {
-                (self.has_delivered, self.stale_offers) = (true, 0);
-            }
             let took = now.saturating_sub(met.sent_at);
             if took < QUICK {
                 self.allowance = (self.allowance + met.indices()).min(MAX_ALLOWANCE);
@@ -215,6 +251,10 @@ impl Partner {
                 self.allowance = self.allowance.saturating_sub(met.indices()).max(MIN_ALLOWANCE);
             }
         }
+        lowest.inspect(|&slot| self.note_delivery(slot, now));
+        let has_ended = |slot: &u64| view.lacking.has_ended(*slot);
+        self.late_offers.extend(self.offers.extract_if(.., |slot, _| has_ended(slot)));
+        self.late_offers.retain(|slot, offer| has_ended(slot) && offer.id.is_some());
         let trim =
             |slot: &u64, offer: &mut Holding| view.slot(*slot).is_some_and(|mine| mine.trim(offer));
         self.offers.retain(trim);
@@ -227,13 +267,14 @@ impl Partner {
         let polled = &poll.slots;
         let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
         self.newest_block = blocks.fold(self.newest_block, u64::max);
+        let beyond = answer.iter().map(|(slot, _)| *slot).filter(|&slot| slot >= polled.end).min();
         let offers: BTreeMap<_, _> =
             answer.into_iter().filter(|(slot, _)| polled.contains(slot)).collect();
         let is_of_whole_window = self.polled_at == Some(poll.sent_at);
         let has_got_there = self.beyond_poll.is_some_and(|newest| newest < polled.end);
         if self.debt.is_none() || (is_of_whole_window && has_got_there) {
             self.debt.get_or_insert_default().extend(offers.clone());
-            self.beyond_poll = Some(self.newest_block).filter(|&newest| newest >= polled.end);
+            self.beyond_poll = beyond;
         }
         // It can't owe what it no longer offers: it has trimmed its log, or it lied.
         self.debt.get_or_insert_default().retain(|slot, owed| {
@@ -245,17 +286,15 @@ impl Partner {
             owed.id = owed.id.and(offer.id);
             true
         });
-        self.offers.retain(|slot, _| !polled.contains(slot));
+        // A whole block that has left its window is offered in surveys alone.
+        self.offers.retain(|slot, offer| !polled.contains(slot) || offer.id.is_some());
         self.offers.extend(offers);
     }
 
-    /// Stops asking it for these kinds of proof, or with `None` for anything, in `slot`.
-    pub fn forget(&mut self, slot: u64, kinds: Option<u8>) {
+    /// Stops asking it for these kinds of proof in `slot`.
+    pub fn forget_proofs(&mut self, slot: u64, kinds: u8) {
         for offers in self.debt.iter_mut().chain([&mut self.offers]) {
-            match kinds {
-                Some(kinds) => _ = offers.entry(slot).and_modify(|it| it.proof_kinds &= !kinds),
-                None => _ = offers.remove(&slot),
-            }
+            offers.entry(slot).and_modify(|it| it.proof_kinds &= !kinds);
         }
     }
 

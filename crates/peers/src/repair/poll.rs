@@ -6,15 +6,26 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rand::Rng;
 
-use super::partner::{OpenPoll, PATIENCE, Partner, RESERVATION};
+use super::partner::{Kind, OpenPoll, PATIENCE, Partner, RESERVATION};
 use super::roster::Roster;
 use super::slot_plan::{NEW_PARTNERS, Nudge};
-use super::{Action, Leaders, PARTNERS, PICK_PAUSE, Repairer, View};
-use crate::message::{Call, Request};
+use super::{Action, Leaders, Repairer, View};
+use crate::message::Request;
+
+pub(super) const PARTNERS: usize = 4;
+/// How often the longest-serving partner is swapped for a new one.
+const ROTATION: Duration = Duration::from_secs(15);
+/// The pause in picking partners after a failure, so that refusals can't cause a busy loop.
+pub(super) const PICK_PAUSE: Duration = Duration::from_millis(50);
+/// The time between two regular polls, and the shorter one while a slot is begun and unfinished, or
+/// one of the last few is unseen. An older unseen slot was most likely skipped.
+const CALM_POLLS: Duration = Duration::from_secs(1);
+const KEEN_POLLS: Duration = Duration::from_millis(500);
+const RECENT_SLOTS: u64 = 16;
 
 /// A node calls up to this many to find the right peers sooner, or to get through a backlog: where
 /// packets are lost, one TCP connection carries little.
-const MAX_PARTNERS: usize = 16;
+pub(super) const MAX_PARTNERS: usize = 16;
 /// A backlog is more offered slots than this, for this long.
 const BACKLOG_SLOTS: usize = 8;
 const BACKLOG_TIME: Duration = Duration::from_secs(1);
@@ -25,84 +36,121 @@ const NEAR: Duration = Duration::from_millis(10);
 /// About this many nodes poll the leader of a stalled slot at each nudge.
 const LEADER_POLLERS: f64 = 8.0;
 
-impl Repairer {
-    pub(super) fn note_backlog(&mut self, now: Duration) {
-        let has_many =
-            self.partners.iter().any(|p| p.has_delivered && p.offers.len() > BACKLOG_SLOTS);
-        self.backlog_since = has_many.then(|| self.backlog_since.unwrap_or(now));
+/// When partners were last polled and changed.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    polled_at: Duration,
+    rotated_at: Duration,
+    rotations: u32,
+    pub next_pick: Duration,
+    /// Since when partners that deliver have had many slots left to give.
+    backlog_since: Option<Duration>,
+}
+
+impl Pace {
+    pub fn new(now: Duration) -> Self {
+        Self { polled_at: now, rotated_at: now, next_pick: now, ..Self::default() }
     }
 
     fn has_backlog(&self, now: Duration) -> bool {
         self.backlog_since.is_some_and(|since| now >= since + BACKLOG_TIME)
     }
+}
 
-    /// Lets the longest-serving idle partner go, when its time is up or there are too many.
-    /// The nearest stays, so a node soon has a partner that is near.
-    pub(super) fn rotate(&mut self, period: Duration, now: Duration, out: &mut Vec<Action>) {
-        if self.catch_up.is_some() || self.roster.others() <= PARTNERS {
+impl Repairer {
+    /// Changes partners and polls one, as far as that is due. Returns the time of the next poll.
+    pub(super) fn keep_pace(
+        &mut self,
+        view: &View,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) -> Duration {
+        let has_many =
+            self.partners.iter().any(|p| p.has_delivered && p.offers.len() > BACKLOG_SLOTS);
+        self.pace.backlog_since = has_many.then(|| self.pace.backlog_since.unwrap_or(now));
+        self.rotate(now, out);
+        self.pick_partners(view, now, out);
+
+        let is_keen = self.catch_up.is_some()
+            || view
+                .unfinished()
+                .any(|(slot, mine)| mine.is_seen() || slot + RECENT_SLOTS >= view.tip);
+        let period = if is_keen { KEEN_POLLS } else { CALM_POLLS };
+        if now >= self.pace.polled_at + period {
+            self.poll_next(view, now, out);
+            self.pace.polled_at = now;
+        }
+        self.pace.polled_at + period
+    }
+
+    /// Lets idle visitors go, and the longest-serving idle partner when its time is up or there are
+    /// too many. The nearest stays, so a node soon has a partner that is near.
+    fn rotate(&mut self, now: Duration, out: &mut Vec<Action>) {
+        if self.catch_up.is_some() {
             return;
         }
-        let nearest = self.nearest(|_| true).map(|at| &self.partners[at]);
+        let nearest = self.nearest(|_| true);
+        nearest.inspect(|&at| self.partners[at].kind = Kind::Standing);
+        let nearest = nearest.map(|at| &self.partners[at]);
         let is_trying =
-            self.rotations < PARTNERS_TRIED && nearest.is_some_and(|it| it.round_trip > NEAR);
-        let nearest = nearest.map(|partner| partner.identity);
-        let period = if is_trying { TRYING_PERIOD } else { period };
-        let is_due = now >= self.rotated_at + period && self.partners.len() >= PARTNERS;
+            self.pace.rotations < PARTNERS_TRIED && nearest.is_some_and(|it| it.round_trip > NEAR);
+        let (nearest, has_backlog) = (nearest.map(|it| it.identity), self.pace.has_backlog(now));
         let is_idle = |p: &Partner| {
-            let is_spent = self.search.as_ref().is_some_and(|it| it.has_answer_of(&p.identity));
+            let is_new = now < p.since + PATIENCE;
             let has_had_its_turn =
-                now >= p.since + PATIENCE || (p.has_answered() && (is_trying || is_spent));
+                !is_new || (p.has_answered() && (is_trying || p.kind != Kind::Standing));
             let is_needed = p.survey.open_id.is_some()
                 || !p.requests.is_empty()
-                || (!p.offers.is_empty() && (self.has_backlog(now) || now < p.since + PATIENCE));
+                || !p.late_offers.is_empty()
+                || p.lowest_slot()
+                    .is_some_and(|slot| has_backlog || is_new || slot < p.survey.tail());
             has_had_its_turn && !is_needed && Some(p.identity) != nearest
         };
-        if (is_due || self.partners.len() > PARTNERS)
+        let has_too_many = self.partners.len() > PARTNERS;
+        let leaves = |p: &mut Partner| {
+            (p.kind == Kind::Follower || (p.kind == Kind::Visitor && has_too_many)) && is_idle(p)
+        };
+        out.extend(self.partners.extract_if(.., leaves).map(|p| Action::HangUp(p.identity)));
+
+        let period = if is_trying { TRYING_PERIOD } else { ROTATION };
+        let is_due = now >= self.pace.rotated_at + period;
+        let staying = self.partners.iter().filter(|p| p.kind == Kind::Standing);
+        if self.roster.others() > PARTNERS
+            && staying.count() + usize::from(is_due) > PARTNERS
             && let Some(at) = self.farthest_or_oldest(is_trying, is_idle)
         {
-            (self.rotated_at, self.rotations) = (now, self.rotations.saturating_add(1));
+            (self.pace.rotated_at, self.pace.rotations) =
+                (now, self.pace.rotations.saturating_add(1));
             out.push(Action::HangUp(self.partners.remove(at).identity));
         }
     }
 
-    pub(super) fn pick_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
-        let extra = self.catch_up.as_ref().map_or(0, |catch_up| catch_up.given_up.len());
-        let usual = PARTNERS + extra;
-        let search = self.search.as_ref().filter(|search| search.wants_peers);
-        let has_backlog = self.has_backlog(now);
-        let most =
-            if search.is_some() || has_backlog { MAX_PARTNERS } else { usual.min(MAX_PARTNERS) };
-        let first_new = self.partners.len();
-        while self.partners.len() < most && now >= self.next_pick {
-            let suits = |peer: &PublicKey| {
+    fn pick_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        let usual = PARTNERS + self.catch_up.as_ref().map_or(0, |catch_up| catch_up.failures());
+        let most = if self.pace.has_backlog(now) { MAX_PARTNERS } else { usual.min(MAX_PARTNERS) };
+        let is_short = |partners: &[Partner]| {
+            partners.len() < MAX_PARTNERS
+                && partners.iter().filter(|p| p.kind == Kind::Standing).count() < most
+        };
+        while is_short(&self.partners) && now >= self.pace.next_pick {
+            let peer = self.roster.pick(view.tip, now, |peer| {
                 self.partners.iter().all(|partner| partner.identity != *peer)
                     && self.catch_up.as_ref().is_none_or(|catch_up| !catch_up.has_tried(peer))
-            };
-            let mut pick = |also: &dyn Fn(&PublicKey) -> bool| {
-                self.roster.pick(view.tip, now, &mut self.rng, |peer| suits(peer) && also(peer))
-            };
-            let is_extra = self.partners.len() >= usual;
-            let peer = search
-                .and_then(|it| {
-                    pick(&|p| !it.has_tried(p)).or_else(|| pick(&|p| !it.has_answer_of(p)))
-                })
-                .or_else(|| if is_extra && !has_backlog { None } else { pick(&|_| true) });
-            if is_extra || (peer.is_none() && self.catch_up.is_some()) {
-                self.next_pick = now + PICK_PAUSE;
+            });
+            if self.partners.len() >= usual || (peer.is_none() && self.catch_up.is_some()) {
+                self.pace.next_pick = now + PICK_PAUSE;
             }
             let Some(peer) = peer else { break };
-            self.partners.push(Partner::new(peer, now));
-        }
-        for at in first_new..self.partners.len() {
-            self.poll(at, &view.polled, view, now, out);
+            self.partners.push(Partner::new(peer, Kind::Standing, now));
+            self.poll(self.partners.len() - 1, &view.polled, view, now, out);
         }
     }
 
     /// Polls the partner whose last poll of the whole window is the oldest.
-    pub(super) fn poll_next(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+    fn poll_next(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         let free = self.partners.iter().enumerate().filter(|(_, p)| p.open_poll.is_none());
         if let Some((at, _)) = free.min_by_key(|(_, partner)| partner.polled_at) {
-            self.polled_at = now;
+            self.pace.polled_at = now;
             self.poll(at, &view.polled, view, now, out);
         }
     }
@@ -122,7 +170,11 @@ impl Repairer {
     }
 
     fn nearest(&self, suits: impl Fn(&Partner) -> bool) -> Option<usize> {
-        let serving = self.partners.iter().enumerate().filter(|(_, p)| p.is_serving && suits(p));
+        let serving = self
+            .partners
+            .iter()
+            .enumerate()
+            .filter(|(_, p)| p.is_serving && p.kind != Kind::Follower && suits(p));
         serving.min_by_key(|(_, partner)| partner.round_trip).map(|(at, _)| at)
     }
 
@@ -140,19 +192,17 @@ impl Repairer {
             return;
         }
         let slots = if partner.has_answered() { slots.clone() } else { view.polled.clone() };
-        let salt = self.rng.random();
+        let salt = self.roster.rng.random();
         let fingerprint = |slot| view.slots.get(&slot).map_or(0, |s| s.holding.fingerprint(salt));
         let fingerprints = slots.clone().map(fingerprint).collect();
         let request = Request::Holdings { first_slot: slots.start, salt, fingerprints };
 
-        self.last_id += 1;
         self.counters.polls += 1;
-        partner.start_waiting(now);
         if slots == view.polled {
-            partner.polled_at = Some(now);
+            (partner.polled_at, partner.polled_below) = (Some(now), slots.end);
         }
-        partner.open_poll = Some(OpenPoll { id: self.last_id, slots, sent_at: now });
-        out.push(Action::Call { peer: partner.identity, call: Call { id: self.last_id, request } });
+        partner.open_poll =
+            Some(OpenPoll { id: partner.call(request, now, out), slots, sent_at: now });
     }
 
     /// Polls ahead of time for slots that are stalled, unless much of them is on its way.
@@ -183,8 +233,8 @@ impl Repairer {
         if due.iter().any(|(slot, nudge)| *nudge == Nudge::More && !is_offered(slot)) {
             for _ in 0..NEW_PARTNERS.min((PARTNERS * 2).saturating_sub(self.partners.len())) {
                 let is_new = |peer: &_| self.partners.iter().all(|p| p.identity != *peer);
-                let peer = self.roster.pick(view.tip, now, &mut self.rng, is_new);
-                self.partners.extend(peer.map(|peer| Partner::new(peer, now)));
+                let peer = self.roster.pick(view.tip, now, is_new);
+                self.partners.extend(peer.map(|peer| Partner::new(peer, Kind::Standing, now)));
             }
         }
         if has(Nudge::All) || has(Nudge::More) {
@@ -211,17 +261,17 @@ impl Repairer {
     /// When too little got into the tree, only the leader's node has the block. A few nodes ask it,
     /// and the rest get it from those.
     fn is_to_ask(&mut self, leader: &PublicKey) -> bool {
-        let Roster { me, list, .. } = &self.roster;
+        let Roster { me, list, rng, .. } = &mut self.roster;
         let chance = (LEADER_POLLERS / list.peers().len() as f64).min(1.0);
-        leader != me && list.index_of(leader).is_some() && self.rng.random_bool(chance)
+        leader != me && list.index_of(leader).is_some() && rng.random_bool(chance)
     }
 
-    pub(super) fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {
+    fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {
         if self.position(&leader).is_none()
             && self.partners.len() < MAX_PARTNERS
             && self.roster.is_available(&leader, now)
         {
-            self.partners.push(Partner::new(leader, now));
+            self.partners.push(Partner::new(leader, Kind::Standing, now));
         }
         self.position(&leader)
     }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::list::PeerList;
 
@@ -23,7 +24,7 @@ impl Fault {
     fn bench_time(self, earlier_faults: u32) -> Duration {
         let (first_ms, doublings) = match self {
             Self::Silent => (250, 2),
-            Self::Fruitless => (1000, 5),
+            Self::Fruitless => (1000, 4),
         };
         Duration::from_millis(first_ms << earlier_faults.min(doublings))
     }
@@ -41,21 +42,40 @@ pub(super) struct Roster {
     pub list: Arc<PeerList>,
     /// At most one for each listed peer.
     records: BTreeMap<PublicKey, Record>,
+    /// The latest failure, with the peer's address.
+    pub last_error: Option<String>,
+    pub rng: ChaCha8Rng,
 }
 
 impl Roster {
-    pub fn new(me: PublicKey, list: Arc<PeerList>) -> Self {
-        Self { me, list, records: BTreeMap::new() }
+    pub fn new(me: PublicKey, list: Arc<PeerList>, seed: u64) -> Self {
+        Self {
+            me,
+            list,
+            records: BTreeMap::new(),
+            last_error: None,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
     }
 
     pub fn set_list(&mut self, list: Arc<PeerList>) {
         // Addresses may have been mended, so everybody gets a new chance.
-        *self = Self::new(self.me, list);
+        self.records.clear();
+        self.list = list;
     }
 
     /// The number of listed peers besides this node.
     pub fn others(&self) -> usize {
-        self.list.peers().len() - usize::from(self.list.index_of(&self.me).is_some())
+        self.list.peers().len() - usize::from(!self.is_spare())
+    }
+
+    /// A node under an unlisted key has one peer, its primary.
+    pub fn is_spare(&self) -> bool {
+        self.list.index_of(&self.me).is_none()
+    }
+
+    pub fn note_error(&mut self, peer: &PublicKey, why: &str) {
+        self.last_error = self.list.find(peer).map(|peer| format!("{}: {why}", peer.address));
     }
 
     pub fn is_available(&self, peer: &PublicKey, now: Duration) -> bool {
@@ -68,11 +88,6 @@ impl Roster {
         record.faults = record.faults.saturating_add(1);
     }
 
-    /// Makes every peer available, and keeps the count of its faults.
-    pub fn clear_bench(&mut self) {
-        self.records.values_mut().for_each(|record| record.benched_until = Duration::ZERO);
-    }
-
     pub fn forgive(&mut self, peer: &PublicKey) {
         self.records.remove(peer);
     }
@@ -80,13 +95,12 @@ impl Roster {
     /// An available peer that `suits`. Half the draws go by stake, so that many keys with little
     /// stake can't surround a node; the rest are even, so that every node is polled by some.
     pub fn pick(
-        &self,
+        &mut self,
         slot: u64,
         now: Duration,
-        rng: &mut impl Rng,
         suits: impl Fn(&PublicKey) -> bool,
     ) -> Option<PublicKey> {
-        let peers = self.list.peers();
+        let (peers, rng) = (self.list.peers(), &mut self.rng);
         let by_stake = self.list.tree(slot).draw_by_stake(rng.random()).filter(|_| rng.random());
         let (before, after) = peers.split_at(rng.random_range(0..peers.len()));
         let candidates = by_stake.map(|index| self.list.peer(index)).into_iter();

@@ -1,5 +1,6 @@
 //! When one slot counts as stalled, and what is left of its budget.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
@@ -15,9 +16,6 @@ const NUDGES_LEFT_OUT: usize = 6;
 pub(super) const NEW_PARTNERS: usize = 2;
 /// The most polls that one slot causes.
 pub const POLLS_PER_SLOT: u32 = 128;
-/// How often one peer may fail to give what it offered of one slot. The budget is for each peer,
-/// so that liars can't use up what an honest peer needs.
-pub const TRIES_PER_PEER: usize = 4;
 
 /// Whom a stalled slot has polled ahead of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,8 +39,8 @@ pub(super) struct SlotPlan {
     /// The place in [`WAITS_MS`].
     nudges: usize,
     polls: u32,
-    /// One entry for each failure.
-    failed_by: Vec<PublicKey>,
+    /// The peers that offered some of it and did not give that.
+    failed_by: BTreeSet<PublicKey>,
     /// The kinds of which a good proof was fed to the node, once and twice. It can give another
     /// kind here, or none, and must not be fetched for ever.
     proofs_fed: [u8; 2],
@@ -57,7 +55,7 @@ impl SlotPlan {
             has_hole: false,
             nudges: 0,
             polls: 0,
-            failed_by: Vec::new(),
+            failed_by: BTreeSet::new(),
             proofs_fed: [0; 2],
         }
     }
@@ -104,15 +102,15 @@ impl SlotPlan {
     }
 
     pub fn note_failure(&mut self, peer: PublicKey) {
-        self.failed_by.push(peer);
+        self.failed_by.insert(peer);
     }
 
     pub fn has_failures(&self) -> bool {
         !self.failed_by.is_empty()
     }
 
-    pub fn may_ask(&self, peer: &PublicKey) -> bool {
-        self.failed_by.iter().filter(|failed| *failed == peer).count() < TRIES_PER_PEER
+    pub fn has_failure_of(&self, peer: &PublicKey) -> bool {
+        self.failed_by.contains(peer)
     }
 
     pub fn note_proofs_fed(&mut self, kinds: u8) {

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keelway_fragment::Positions;
-use keelway_reassembly::{Overdue, SlotSet};
+use keelway_reassembly::{Lacking, SlotSet};
+use keelway_signature::PublicKey;
 
+use super::budget::FillBudget;
 use crate::message::Holding;
 
 static UNSEEN: SlotView = SlotView {
@@ -27,25 +29,14 @@ pub struct View {
     pub congested: bool,
     /// Slots that are over their share of the queue to the log. The same holds for them alone.
     pub full_slots: Vec<u64>,
-    /// What lies outside the regular window.
-    pub past: Past,
-}
-
-/// The part of a [`View`] that filling an outage needs. By default there is nothing to fill.
-#[derive(Clone, Debug, Default)]
-pub struct Past {
-    /// The slots that the log accounts for, up to the newest that it admits.
-    pub wanted: Range<u64>,
-    /// The closed slots, and those that a gap has named.
-    pub finished: [SlotSet; 2],
-    /// What the node would give up on if no peer held it, lowest first.
-    pub overdue: Vec<Overdue>,
-    /// No slot from this one on may become a gap yet.
-    pub gap_below: u64,
+    /// The slots without a block, from where the log begins.
+    pub lacking: Lacking,
     /// What this run has logged of slots behind the regular window.
     pub filled_bytes: u64,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,
+    /// The spares that follow this node. A demoted primary may have the node's own key.
+    pub followers: Vec<PublicKey>,
 }
 
 /// One slot of a [`View`].
@@ -60,24 +51,36 @@ pub struct SlotView {
 }
 
 impl View {
-    /// `None` if nothing of the slot is wanted.
+    /// `None` if the slot takes no packets.
     pub(super) fn slot(&self, slot: u64) -> Option<&SlotView> {
-        let is_lacking = || {
-            !self.polled.contains(&slot)
-                && self.past.wanted.contains(&slot)
-                && !self.past.finished.iter().any(|slots| slots.contains(slot))
-        };
+        let is_lacking = || !self.polled.contains(&slot) && self.lacking.takes_packets(slot);
         self.slots.get(&slot).or_else(|| is_lacking().then_some(&UNSEEN))
     }
 
-    /// The stretches outside the regular window, from `first` on, that may lack a block.
-    pub(super) fn lacking(&self, first: u64) -> Vec<Range<u64>> {
-        let Past { wanted, finished: [closed, gaps], .. } = &self.past;
-        let first = first.max(wanted.start);
-        let sides =
-            [first..self.polled.start.min(wanted.end), self.polled.end.max(first)..wanted.end];
-        let holes = sides.into_iter().flat_map(|side| closed.holes(side));
-        holes.flat_map(|hole| gaps.holes(hole)).collect()
+    /// The stretches among `slots` whose blocks are looked for.
+    pub(super) fn holes(
+        &self,
+        slots: Range<u64>,
+        budget: &FillBudget,
+    ) -> impl Iterator<Item = Range<u64>> {
+        let holes = self.lacking.ranges(slots.start).take_while(move |hole| hole.start < slots.end);
+        holes.flat_map(move |hole| budget.wanted_of(hole.start..hole.end.min(slots.end)))
+    }
+
+    /// The slots of the regular window that should have come by now and have not ended, newest first.
+    pub(super) fn unfinished(&self) -> impl Iterator<Item = (u64, &SlotView)> {
+        let past = self.slots.range(..self.past_below()).rev().map(|(&slot, mine)| (slot, mine));
+        past.filter(|(slot, mine)| self.polled.contains(slot) && !mine.ended)
+    }
+
+    /// How many of these slots should have come by now.
+    pub(crate) fn count_past(&self, slots: &SlotSet) -> u64 {
+        slots.within(0..self.past_below()).map(|run| run.end - run.start).sum()
+    }
+
+    /// Later slots may still be on their way down the tree.
+    pub(super) fn past_below(&self) -> u64 {
+        self.tip.saturating_sub(2)
     }
 
     /// The newest complete block that is tracked.

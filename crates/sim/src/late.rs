@@ -1,0 +1,77 @@
+//! Fetches the late blocks that repair asks for, and gives them to the ledger, as the node does.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use keelway_ledger::Ledger;
+use keelway_peers::draft::Draft;
+use keelway_peers::history::Scope;
+use keelway_peers::repair::LateBlock;
+use keelway_reassembly::{LatePart, Now};
+use rand::Rng;
+
+use crate::caller::Task;
+use crate::fetch::Fetcher;
+use crate::scenario::CHAIN_VERSION;
+
+/// A block takes several steps, so that faults can strike in the middle of it.
+const MOST_PARTS_A_STEP: usize = 4;
+
+/// `None` is a part that could not be read.
+type Parts = Box<dyn Iterator<Item = Option<LatePart>>>;
+
+/// Fetches go by the numbers that repair gave them.
+pub(crate) struct LateFetches {
+    fetcher: Fetcher,
+    running: BTreeMap<u64, Task<Draft>>,
+    /// The ledger takes one block at a time.
+    fetched: VecDeque<(u64, Parts)>,
+}
+
+impl LateFetches {
+    pub fn new(fetcher: Fetcher) -> Self {
+        Self { fetcher, running: BTreeMap::new(), fetched: VecDeque::new() }
+    }
+
+    pub fn start(&mut self, LateBlock { number, slot, id, holders }: LateBlock) {
+        let fetcher = self.fetcher.clone();
+        let task = Task::new(async move {
+            let (archive, folder) = (fetcher.archive.clone(), std::env::temp_dir());
+            let draft = Draft::late(archive, folder, CHAIN_VERSION, slot, id);
+            fetcher.ask_peers(slot, &draft, Scope::Holders(holders)).await;
+            draft
+        });
+        self.running.insert(number, task);
+    }
+
+    pub fn cancel(&mut self, number: u64) {
+        self.running.remove(&number);
+        self.fetched.retain(|(fetched, _)| *fetched != number);
+    }
+
+    /// If a fetch has ended, returns its number and whether its block was logged.
+    pub fn step(
+        &mut self,
+        ledger: &mut Ledger,
+        now: Now,
+        rng: &mut impl Rng,
+    ) -> Option<(u64, bool)> {
+        self.running.retain(|&number, task| {
+            let Some(draft) = task.poll() else { return true };
+            let parts: Parts = match draft.finish_late() {
+                Ok(parts) => Box::new(parts.map(Result::ok)),
+                Err(_) => Box::new(std::iter::once(None)),
+            };
+            self.fetched.push_back((number, parts));
+            false
+        });
+        let (_, parts) = self.fetched.front_mut()?;
+        let is_logged =
+            (0..rng.random_range(1..=MOST_PARTS_A_STEP)).find_map(|_| match parts.next() {
+                Some(part) => {
+                    (!part.is_some_and(|part| ledger.log_late(part, now))).then_some(false)
+                }
+                None => Some(true),
+            })?;
+        self.fetched.pop_front().map(|(number, _)| (number, is_logged))
+    }
+}

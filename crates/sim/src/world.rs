@@ -139,18 +139,9 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
 
-    let is_strict = std::env::var_os("KEELWAY_SIM_LATE").is_some();
     let deadline = scenario.start_of(scenario.calm_slots().start) + LONGEST_SEARCH;
-    while let Err(lost) = check_none_lost(&nodes, &kept_in_calm, at) {
-        if !is_strict {
-            break;
-        }
-        if at.now >= deadline {
-            return Err(lost.context("after 28 s of calm"));
-        }
-        (0..STEPS_PER_SLOT).try_for_each(|_| step(&mut nodes, at, STEP))?;
-    }
-
+    step_until(&mut nodes, deadline, at, |nodes, at| check_none_lost(nodes, &kept_in_calm, at))
+        .context("after 28 s of calm")?;
     if nodes.len() == 1 {
         probe = Probe::start(&mut nodes, at);
     }
@@ -173,26 +164,18 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     for _ in 0..2 * scenario.window.behind + 2 {
         step(&mut nodes, at, SLOT_DURATION)?;
     }
-    if !is_strict && nodes.len() > 1 {
-        (0..450).try_for_each(|_| step(&mut nodes, at, SLOT_DURATION))?;
-    }
-    // This covers the blocks that first reached an honest node in the calm, as from a slow peer.
-    let deadline = at.now + LONGEST_SEARCH;
-    while let Err(lost) = check_none_lost(&nodes, &slots.clone().collect(), at) {
-        if !is_strict {
-            break;
-        }
-        if at.now >= deadline {
-            return Err(lost.context("at the end"));
-        }
-        step(&mut nodes, at, STEP)?;
-    }
     for node in &nodes {
-        (check_no_silent_hole(node, at).and_then(|()| check_ranges(node, &nodes, at)))
+        (check_no_silent_hole(node, at).and_then(|()| check_all_ended(node)))
             .with_context(|| format!("node {}", node.index))?;
     }
+    // This covers the blocks that first reached an honest node in the calm, as from a slow peer.
+    let (deadline, all) = (at.now + LONGEST_SEARCH, slots.collect());
+    step_until(&mut nodes, deadline, at, |nodes, at| check_none_lost(nodes, &all, at))
+        .context("at the end")?;
+    for node in &nodes {
+        check_ranges(node, &nodes, at).with_context(|| format!("node {}", node.index))?;
+    }
     for node in &mut nodes {
-        check_all_ended(node).with_context(|| format!("node {}", node.index))?;
         // A newcomer must read the same events from the disk as were served live.
         node.cut_power(at.now);
         node.peers = None;

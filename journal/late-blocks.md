@@ -12,7 +12,7 @@ Now an ending only tells consumers to stop waiting. The node goes on looking, an
 | Option | Outcome |
 | --- | --- |
 | A bound on slot numbers that trails the tip by 60 s, as in 0.3.0 | It needed a history of tips and a second bound for ancestors. It also gave a slot that was fetched from long ago no time at all |
-| One timer from when a slot is first seen or first owed | Built first. A slot that had been open through a halt of the chain expired the moment that its child came |
+| One timer from when a slot is first seen or first owed | Built first. The simulator saw slots expire inside the window, and a slot that has been open through a halt would expire the moment that its child came |
 | **The timer starts again when the slot becomes owed** | Chosen. A child's arrival always leaves a window's length for its parent. No packet renews a timer otherwise |
 
 The timers have a clock of their own, which runs until 2 s after a peer's last answer. A flag for "cut off" was the obvious way, and was not built: after a pause or a restart the flag is stale,

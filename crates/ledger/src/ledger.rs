@@ -123,11 +123,6 @@ impl Ledger {
         self.sequencer.tick(window, now, &mut self.journal);
     }
 
-    /// For a repairer that still searches before it gives up.
-    pub fn give_up(&mut self, slots: &[u64], window: Window, now: Now) {
-        self.sequencer.give_up(slots, window, now, &mut self.journal);
-    }
-
     /// See [`Sequencer::hold_open`].
     pub fn hold_open(&mut self, slots: SlotSet) {
         self.sequencer.hold_open(slots);

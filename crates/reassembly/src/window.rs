@@ -70,8 +70,6 @@ pub struct Window {
     pub waited: Duration,
     /// How long a slot's timer runs: a window's length.
     pub patience: Duration,
-    /// Whether repair still says when to give up.
-    pub has_peers: bool,
     /// To be logged. `None` until the host has set something in this run.
     pub host: Option<HostSlots>,
     /// How long ago the host set that tip. A slow disk may log it much later.
@@ -91,7 +89,6 @@ impl Window {
         lost_below: 0,
         waited: Duration::ZERO,
         patience: Duration::ZERO,
-        has_peers: false,
         host: None,
         host_tip_age: Duration::ZERO,
     };
@@ -216,8 +213,7 @@ impl WindowTracker {
     }
 
     fn run_timers(&mut self, now: Duration) {
-        let stop = if self.timers_stop.is_zero() { now } else { self.timers_stop };
-        self.waited += now.min(stop).saturating_sub(self.counted_to);
+        self.waited += now.min(self.timers_stop).saturating_sub(self.counted_to);
         self.counted_to = self.counted_to.max(now);
     }
 
@@ -315,7 +311,6 @@ impl WindowTracker {
             lost_below: if self.waited < patience { 0 } else { passed.min(gap_below).min(first) },
             waited: self.waited,
             patience,
-            has_peers: self.timers_stop.is_zero(),
             host: self.host_has_set.then(|| self.host()),
             host_tip_age: (self.tip_set)
                 .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at)),

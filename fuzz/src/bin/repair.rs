@@ -79,7 +79,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let mut pipeline = start(&disk, LOG_BYTES).unwrap();
     let log = LocalLog::new(Archive::new(pipeline.books.log().reader()));
     let chain = Chain { schedule: SCHEDULE.clone(), version: CHAIN };
-    let (mut now, mut window) = (Now::default(), Window { has_peers: true, ..Window::around(4) });
+    let (mut now, mut window) = (Now::default(), Window::around(4));
     let mut repairer = Repairer::new(LIST.peers()[0].identity, LIST.clone(), 1, now.monotonic);
     let mut passed = 0;
     let (mut open, mut actions) = (VecDeque::<(PublicKey, u64)>::new(), Vec::new());
@@ -90,7 +90,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 None
             }
             Step::MoveTip(tip) => {
-                window = Window { has_peers: true, ..Window::around(tip.into()) };
+                window = Window::around(tip.into());
                 passed = passed.max(window.gap_below);
                 pipeline.books.tick(window, now);
                 None

@@ -48,13 +48,12 @@ fn an_owed_slot_ends_a_windows_length_after_its_descendant_and_no_sooner() {
 #[test]
 fn the_timers_of_a_member_stop_while_it_is_cut_off_or_paused() {
     let mut outage = Outage::new(true);
-    outage.run(0..1, true);
-    assert_eq!(outage.run(1..1_000, false), (false, vec![]));
+    assert_eq!(outage.run(0..1_000, false), (false, vec![]));
     outage.run(1_000..1_050, true);
     assert_eq!(outage.run(1_050..2_000, false), (false, vec![]));
     outage.run(2_000..2_050, true);
-    assert_eq!(outage.run(9_000..9_030, true), (false, vec![]));
-    assert_eq!(outage.run(9_030..9_045, true), (true, vec![(1_002, 1_005)]));
+    assert_eq!(outage.run(9_000..9_040, true), (false, vec![]));
+    assert_eq!(outage.run(9_040..9_045, true), (true, vec![(1_002, 1_005)]));
 }
 
 #[test]

@@ -88,41 +88,7 @@ impl Sequencer {
         let timed = self.slots.keys().chain(ancestors.range(floor..).map(|(slot, _)| slot));
         let started = |&slot| (slot, self.timers.get(&slot).copied().unwrap_or(window.waited));
         self.timers = timed.map(started).collect();
-        if !window.has_peers {
-            self.end_overdue(window, turn);
-        }
-    }
-
-    /// For a repairer that still searches before it gives up.
-    pub fn overdue(&self, window: Window) -> Vec<crate::Overdue> {
-        let due = self.timers.keys().copied().filter(|&slot| self.is_overdue(slot, window));
-        let overdue = |slot| {
-            let is_owed = slot < window.gap_below && self.missed.ancestors.contains_key(&slot);
-            let gaps_from = match self.is_open(slot) {
-                true => (is_owed || slot < window.expire_below).then_some(None)?,
-                false => Some(is_owed.then(|| self.holes_under(slot).last())??.start),
-            };
-            Some(crate::Overdue { slot, gaps_from })
-        };
-        due.filter_map(overdue).take(512).collect()
-    }
-
-    /// For a repairer that still searches before it gives up.
-    pub fn give_up(
-        &mut self,
-        slots: &[u64],
-        window: Window,
-        now: crate::Now,
-        store: &mut dyn crate::Store,
-    ) {
-        let mut timers: BTreeMap<_, _> =
-            self.timers.extract_if(.., |slot, _| !slots.contains(slot)).collect();
-        let turn = &mut Turn { now, store };
         self.end_overdue(window, turn);
-        self.timers.append(&mut timers);
-        let unseen = |&slot: &u64| slot < window.gap_below && !self.is_accounted(slot);
-        let unseen: BTreeSet<_> = slots.iter().copied().filter(unseen).collect();
-        self.log_gaps(&Vec::from_iter(unseen), &SlotSet::default(), turn);
     }
 
     /// Whether a slot's timer has run out, and no partner is delivering it.

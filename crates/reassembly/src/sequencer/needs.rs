@@ -163,10 +163,3 @@ pub struct Overdue {
     /// Where the gaps would start that come of it.
     pub gaps_from: Option<u64>,
 }
-
-impl Sequencer {
-    /// The slots that take no packets, and those that a gap has named.
-    pub fn finished_slots(&self) -> [SlotSet; 2] {
-        [self.closed.clone(), self.missed.gaps.clone()]
-    }
-}

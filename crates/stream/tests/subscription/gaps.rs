@@ -54,7 +54,7 @@ pub fn with_slots(chain: &Chain, slots: &[RangeInclusive<u64>]) -> (TestNode, Co
 }
 
 #[test]
-fn a_wiped_log_names_what_it_skips_and_that_is_final() {
+fn a_wiped_log_names_what_it_skips_and_those_blocks_come_late() {
     let chain = Chain::of(1..40);
     let (mut node, mut consumer) = with_slots(&chain, &[1..=9]);
     node.send(&chain.0[&12].sets[..1]);

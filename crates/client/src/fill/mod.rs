@@ -144,7 +144,6 @@ impl Fill {
         match item {
             Ok(Some(HistoryItem::Block(fetched))) => {
                 let (slot, parent) = (fetched.block.slot, fetched.block.parent_slot);
-                self.waiting_since = None;
                 if (first..*call.start()).contains(&parent)
                     && !self.progress.given.contains(&parent)
                 {
@@ -152,7 +151,9 @@ impl Fill {
                     (search.next, self.history) = (parent, None);
                 } else if search.slots.contains(&slot) {
                     search.next = search.next.max(slot.saturating_add(1));
-                    self.give(fetched);
+                    if self.give(fetched) {
+                        self.waiting_since = None;
+                    }
                 }
             }
             Ok(Some(HistoryItem::Gap(gap))) => {
@@ -317,12 +318,12 @@ impl Fill {
         (at.next_index == 0 || fetched.sets.iter().any(joins)).then_some(at.next_index)
     }
 
-    /// Gives the first version of a slot that goes on from where the consumer is.
-    fn give(&mut self, fetched: FetchedBlock) {
+    /// Gives the first version of a slot that goes on from where the consumer is. Returns false for another.
+    fn give(&mut self, fetched: FetchedBlock) -> bool {
         let slot = fetched.block.slot;
         let Some(from) = self.joins_at(&fetched).filter(|_| !self.progress.given.contains(&slot))
         else {
-            return;
+            return false;
         };
         let block = fetched.block.clone();
         for range in ranges_of(fetched).filter(|range| range.end > from) {
@@ -338,6 +339,7 @@ impl Fill {
         searches.retain(|search| given.gaps(&search.slots).next().is_some());
         self.push(own_event(Kind::Block(block)));
         self.forget_lowest_run();
+        true
     }
 
     /// Keeps the cursor small. No search may cover what is forgotten, or a block could come twice.

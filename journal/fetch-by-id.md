@@ -1,5 +1,7 @@
 # Fetch by id: one check, and the bytes on the disk
 
+Superseded in part by [looking for ever](looking-for-ever.md): a race between peers has replaced the turns.
+
 ## One check
 
 A fetch had two walks backwards from the id: one in the archive for blocks that the log held whole, and one for

@@ -1,5 +1,7 @@
 # Repair: ask only for what is offered
 
+Superseded in part by [looking for ever](looking-for-ever.md): no count of tries limits how often a peer is asked.
+
 ## The problem
 
 Two demands pull against each other. A block that can never complete, and a skipped slot, must cost a bounded

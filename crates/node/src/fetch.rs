@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
-use keelway_fragment::Root;
+use keelway_fragment::{PublicKey, Root};
 use keelway_peers::draft::{Draft, Found, Unfound};
 use keelway_peers::history::Scope;
 use keelway_pool::{Queue, run};
@@ -13,15 +13,16 @@ use crate::NodeHandle;
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.
 pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-    find_within(node, slot, id, Scope::Everyone).await
+    find_within(node, slot, id, Scope::Everyone, &mut Vec::new()).await
 }
 
-/// Asks the log, and then the peers in `scope` for what it lacks.
+/// Asks the log, and then the peers in `scope` for what it lacks. Those that did not answer go in `stalled`.
 pub async fn find_within(
     node: &NodeHandle,
     slot: u64,
     id: Root,
     scope: Scope,
+    stalled: &mut Vec<PublicKey>,
 ) -> Result<WaitingBlock, Refusal> {
     let core = &node.core;
     let (archive, folder) = (core.archive.clone(), core.settings.data_dir.clone());
@@ -30,7 +31,7 @@ pub async fn find_within(
         run(Queue::Host, move || Draft::new(archive, folder, chain_version, slot, id)).await;
     let draft = Arc::new(draft);
     if draft.wants_more() && scope != Scope::Holders(Vec::new()) {
-        node.cluster.fetch(draft.clone(), scope).await;
+        *stalled = node.cluster.fetch(draft.clone(), scope).await;
     }
     let folder = core.settings.data_dir.display().to_string();
     let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } =

@@ -107,10 +107,11 @@ impl Sources for LogAndPeers {
         &self,
         (slot, id): BlockName,
         scope: Scope,
+        stalled: &mut Vec<PublicKey>,
     ) -> Result<Option<(WaitingBlock, BlockName)>, Refusal> {
         let can_check = self.0.core.schedule().leader(slot).is_some();
         let scope = if can_check { scope } else { Scope::Holders(Vec::new()) };
-        match fetch::find_within(&self.0, slot, id, scope).await {
+        match fetch::find_within(&self.0, slot, id, scope, stalled).await {
             Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);

@@ -82,11 +82,13 @@ pub trait Sources {
     fn logged_parent(&self, _: BlockName) -> impl Future<Output = Option<BlockName>> + Send {
         async { None }
     }
-    /// The block and the parent that it names, from the log or else from peers.
+    /// The block and the parent that it names, from the log or else from peers. Peers that
+    /// did not answer go in `stalled`.
     fn fetch(
         &self,
         block: BlockName,
         scope: Scope,
+        stalled: &mut Vec<PublicKey>,
     ) -> impl Future<Output = Result<Option<(Self::Block, BlockName)>, Self::Error>> + Send;
 }
 
@@ -112,6 +114,8 @@ struct Source {
     is_followed: bool,
     /// It did not answer when it was last asked.
     is_silent: bool,
+    /// It did not answer a fetch that failed. It may still answer listings.
+    has_stalled: bool,
     waste: Duration,
 }
 
@@ -159,6 +163,7 @@ impl<S: Sources> History<S> {
             next: slots.start,
             is_followed: number <= FIRST_FOLLOWED,
             is_silent: false,
+            has_stalled: false,
             waste: Duration::ZERO,
         };
         let sources = peers.enumerate().map(source).collect();
@@ -244,7 +249,7 @@ impl<S: Sources> History<S> {
         }
         // A fetch would try a silent peer again and again, until its time is up.
         let asked = match wanted.is_parent {
-            true => self.sources_where(|source| !source.is_silent),
+            true => self.sources_where(Source::answers),
             false => Vec::from_iter(
                 wanted
                     .holders
@@ -260,9 +265,12 @@ impl<S: Sources> History<S> {
                 asked.iter().filter_map(|&number| self.sources[number].peer).collect(),
             ),
         };
-        let began = self.store.now();
-        let fetched = self.store.fetch(name, scope).await?;
+        let (began, mut stalled) = (self.store.now(), Vec::new());
+        let fetched = self.store.fetch(name, scope, &mut stalled).await?;
         if fetched.is_none() {
+            for source in &mut self.sources {
+                source.has_stalled |= source.peer.is_some_and(|peer| stalled.contains(&peer));
+            }
             let time = self.store.now() - began;
             wanted.holders.iter().for_each(|&number| self.sources[number].charge(time));
         }
@@ -271,7 +279,7 @@ impl<S: Sources> History<S> {
 
     /// Fails unless a peer that answered during the search still does. A node without peers passes.
     async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
-        let peers = self.sources_where(|source| source.peer.is_some() && !source.is_silent);
+        let peers = self.sources_where(|source| source.peer.is_some() && source.answers());
         let asks = peers.into_iter().map(|number| (number, slot..slot + 1)).collect();
         let mut answers = ask_all(&self.store, &self.sources, asks);
         while self.sources.len() > 1
@@ -417,6 +425,10 @@ fn ask_all<'a, S: Sources>(
 }
 
 impl Source {
+    fn answers(&self) -> bool {
+        !self.is_silent && !self.has_stalled
+    }
+
     /// Returns the blocks that it lists, or `None` if the answer is of no use.
     fn take_in(&mut self, Answer { slots, listing, time, .. }: Answer) -> Option<Vec<BlockName>> {
         self.is_silent = listing.is_none() && self.peer.is_some();

@@ -35,6 +35,8 @@ enum Peer {
     Unlisted(Blocks),
     /// Lists so many blocks a page that don't exist, for ever.
     Invents(u64),
+    /// Answers listings, and lets each fetch wait for its timeout.
+    Stalls,
     /// Each call waits for its timeout.
     Mute,
     #[default]
@@ -73,7 +75,9 @@ impl Sources for &Cluster {
                 let blocks = (slots.start..slots.start + count).map(|slot| name(slot, 99));
                 return Some(Listing { blocks: blocks.collect(), next });
             }
-            Some(Peer::Unlisted(_)) => return Some(Listing { blocks: Vec::new(), next: u64::MAX }),
+            Some(Peer::Unlisted(_) | Peer::Stalls) => {
+                return Some(Listing { blocks: Vec::new(), next: u64::MAX });
+            }
             Some(Peer::Dead) => return None,
             Some(Peer::Mute) => {
                 self.seconds.fetch_add(2, Relaxed);
@@ -89,6 +93,7 @@ impl Sources for &Cluster {
         &self,
         block: BlockName,
         scope: Scope,
+        stalled: &mut Vec<PublicKey>,
     ) -> Result<Option<(BlockName, BlockName)>, ()> {
         self.calls.fetch_add(1, Relaxed);
         let asked = match scope {
@@ -100,8 +105,11 @@ impl Sources for &Cluster {
             _ => None,
         });
         let found = held.chain([&self.log]).find_map(|blocks| Some((block, *blocks.get(&block)?)));
-        let is_mute = |key: &PublicKey| matches!(self.peers[usize::from(key.0[0])], Peer::Mute);
-        if found.is_none() && asked.iter().any(is_mute) {
+        let stalls = |key: &PublicKey| {
+            matches!(self.peers[usize::from(key.0[0])], Peer::Mute | Peer::Stalls)
+        };
+        stalled.extend(asked.iter().copied().filter(stalls));
+        if found.is_none() && !stalled.is_empty() {
             self.seconds.fetch_add(20, Relaxed);
         }
         Ok(found)
@@ -227,10 +235,12 @@ async fn a_node_that_reaches_no_peer_gives_its_own_blocks_and_names_no_gap() {
 }
 
 #[tokio::test]
-async fn a_silent_peer_costs_two_timeouts_however_many_parents_are_false() {
+async fn a_silent_peer_costs_the_same_however_many_parents_are_false() {
     let mut log = chain((1..200).filter(|slot| slot % 10 > 0));
     (1..20).for_each(|tens| _ = log.insert(name(10 * tens + 1, 0), name(10 * tens, 0)));
-    let cluster = Cluster::new(log.clone(), [Peer::Mute, Peer::Holds(log.clone())]);
-    assert_eq!(cluster.history(1..200).await.len(), log.len() + 19);
-    assert_eq!(cluster.seconds.load(Relaxed), 4);
+    for (peer, seconds) in [(Peer::Mute, 4), (Peer::Stalls, 20)] {
+        let cluster = Cluster::new(log.clone(), [peer, Peer::Holds(log.clone())]);
+        assert_eq!(cluster.history(1..200).await.len(), log.len() + 19);
+        assert_eq!(cluster.seconds.load(Relaxed), seconds);
+    }
 }

@@ -47,7 +47,7 @@ impl Fetcher {
     }
 
     /// Adds what peers have to the draft, until its fetch is over.
-    pub async fn ask_peers(&self, slot: u64, draft: &Draft, scope: Scope) {
+    pub async fn ask_peers(&self, slot: u64, draft: &Draft, scope: Scope) -> Vec<PublicKey> {
         let mut fetch = match scope {
             Scope::Everyone => Fetch::new(self.peers.clone(), false, self.now()),
             Scope::Holders(holders) => Fetch::new(holders, true, self.now()),
@@ -77,6 +77,7 @@ impl Fetcher {
                 fetch.on_outcome(peer, outcome, self.now());
             }
         }
+        fetch.stalled_peers()
     }
 }
 
@@ -128,8 +129,11 @@ impl Sources for Fetcher {
         &self,
         block: BlockName,
         scope: Scope,
+        stalled: &mut Vec<PublicKey>,
     ) -> Result<Option<(FetchedBlock, BlockName)>, Refusal> {
-        Ok(self.find(block, scope).await.map(|fetched| {
+        let draft = self.draft(block);
+        *stalled = self.ask_peers(block.0, &draft, scope).await;
+        Ok(load(block, &draft).map(|fetched| {
             let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
             let parent = (fetched.block.parent_slot, parent_id);
             (fetched, parent)

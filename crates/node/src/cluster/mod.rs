@@ -115,11 +115,10 @@ impl Cluster {
         }
     }
 
-    /// Adds to `draft` what the peers in `scope` have of it.
-    pub async fn fetch(&self, draft: Arc<Draft>, scope: Scope) {
-        if let Some(member) = &self.member {
-            member.run(|service| service.fetch(draft, scope)).await;
-        }
+    /// Adds to `draft` what the peers in `scope` have of it. Returns those that did not answer.
+    pub async fn fetch(&self, draft: Arc<Draft>, scope: Scope) -> Vec<PublicKey> {
+        let Some(member) = &self.member else { return Vec::new() };
+        member.run(|service| service.fetch(draft, scope)).await.unwrap_or_default()
     }
 
     /// The other members, likeliest to answer first.

@@ -69,6 +69,8 @@ struct Candidate {
     indices: u32,
     /// Its last answer added sets, or it has a head start.
     is_ahead: bool,
+    /// Its last call was interrupted.
+    is_stalled: bool,
 }
 
 /// The fetch of one block.
@@ -93,6 +95,7 @@ impl Fetch {
             rests_until: now,
             indices: LEAST_INDICES,
             is_ahead: are_holders && place == 0,
+            is_stalled: false,
         };
         Self {
             waiting: peers.into_iter().enumerate().map(candidate).collect(),
@@ -139,6 +142,12 @@ impl Fetch {
             .then(|| next.map_or(self.deadline, |at| at.min(self.deadline)))
     }
 
+    /// The peers whose last call got no answer. They are what makes a fetch slow to fail.
+    pub fn stalled_peers(&self) -> Vec<PublicKey> {
+        let all = self.waiting.iter().chain(self.asked.iter().map(|(candidate, ..)| candidate));
+        all.filter(|it| it.is_stalled).map(|it| it.peer).collect()
+    }
+
     /// Takes what came of the request to `peer`.
     pub fn on_outcome(&mut self, peer: PublicKey, outcome: Outcome, now: Duration) {
         let Some(at) = self.asked.iter().position(|(it, ..)| it.peer == peer) else { return };
@@ -152,6 +161,7 @@ impl Fetch {
         let is_good = gain.proven >= ask.indices && now < asked_at + QUICK;
         let indices = if is_good { ask.indices * 2 } else { ask.indices / 2 };
         candidate.indices = indices.clamp(LEAST_INDICES, MAX_REQUEST_INDICES);
+        candidate.is_stalled = matches!(outcome, Outcome::Interrupted);
         candidate.lacks = lacks_root.then_some(ask.root);
         if std::mem::replace(&mut candidate.is_ahead, gain.added > 0) || candidate.is_ahead {
             self.race_at = if is_good && candidate.is_ahead { now + QUICK } else { now };

@@ -33,7 +33,8 @@ const LARGEST_LISTING_BYTES: usize = 32 << 10;
 
 impl<H: Host> Service<H> {
     /// Adds to `draft` what the peers in `scope` have, until it wants no more or none gives any.
-    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, scope: Scope) {
+    /// Returns the [stalled peers](Fetch::stalled_peers).
+    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, scope: Scope) -> Vec<PublicKey> {
         let _turn = self.fetches.acquire().await;
         let fetch = match scope {
             Scope::Everyone => {
@@ -45,10 +46,10 @@ impl<H: Host> Service<H> {
                 Fetch::new(holders, true, self.now())
             }
         };
-        let _ = timeout(TOTAL_TIME, self.run_fetch(fetch, &draft)).await;
+        timeout(TOTAL_TIME, self.run_fetch(fetch, &draft)).await.unwrap_or_default()
     }
 
-    pub(super) async fn run_fetch(&self, mut fetch: Fetch, draft: &Arc<Draft>) {
+    pub(super) async fn run_fetch(&self, mut fetch: Fetch, draft: &Arc<Draft>) -> Vec<PublicKey> {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
         let excess = Semaphore::new(EXCESS_INDICES);
         let outcome_of =
@@ -67,6 +68,7 @@ impl<H: Host> Service<H> {
                 () = sleep_until(self.started + due) => {}
             }
         }
+        fetch.stalled_peers()
     }
 
     async fn ask(&self, ask: Ask, draft: &Arc<Draft>, excess: &Semaphore) -> io::Result<Gain> {

@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub api: Option<(Fetcher, Requests)>,
     /// The slot in which it first logged a set. Until then it is like a new node.
     pub first_logged_in: Option<u64>,
+    /// The slot in which it was first ready, and so began to serve its peers.
+    pub first_ready_in: Option<u64>,
     /// For each block, the slot in which it first had it.
     pub completed_in: BTreeMap<u64, u64>,
     /// When it first logged each block, late or not.
@@ -72,6 +74,7 @@ impl Node {
             run: None,
             api: None,
             first_logged_in: None,
+            first_ready_in: None,
             completed_in: BTreeMap::new(),
             block_times: BTreeMap::new(),
             largest_commit_bytes: 0,
@@ -418,6 +421,7 @@ impl Node {
         }
         let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
+        self.first_ready_in.get_or_insert(tip);
         let mut surroundings = Surroundings {
             truth: at.truth,
             history: &mut self.history,

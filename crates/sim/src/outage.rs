@@ -184,9 +184,10 @@ impl Outage {
         if self.hits(node) && self.slots.contains(&slot) && (is_alone || self.stops_nodes()) {
             in_time = in_time.max(self.slots.end);
         }
-        let mut peers = all.iter().filter(is_in_reach);
-        let is_held =
-            peers.any(|peer| peer.completed_in.get(&slot).is_some_and(|&it| it <= in_time));
+        let is_held = all.iter().filter(is_in_reach).any(|peer| {
+            let had_in = peer.completed_in.get(&slot).zip(peer.first_ready_in);
+            had_in.is_some_and(|(&completed, ready)| completed.max(ready) <= in_time)
+        });
         self.is_gentle
             && all[node].first_logged_in.is_some_and(|first| first <= slot)
             && match self.kind {

@@ -61,7 +61,9 @@ fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
 pub(crate) fn check_ranges(node: &Node, honest: &[Node], at: &mut Moment<'_>) -> Result<()> {
     let Some(outage) = &at.scenario.outage else { return Ok(()) };
     for slot in at.scenario.chain.slots.clone().filter(|&slot| at.scenario.chain.is_honest(slot)) {
-        let is_calm = at.scenario.calm_slots().contains(&slot) && !at.scenario.is_cramped;
+        let is_calm = at.scenario.calm_slots().contains(&slot)
+            && !at.scenario.is_cramped
+            && !at.scenario.waits_for_hostile_peers();
         if !is_calm && !outage.owes_ranges(node.index, slot, honest, at.scenario) {
             continue;
         }

@@ -273,6 +273,12 @@ impl Scenario {
         self.one_way = Duration::from_millis(pick(rng, &[1, 20, 75]));
     }
 
+    /// Whether a node has too few honest peers to catch up with. It then tries a hostile one for 30 s
+    /// after each start, and serves nobody meanwhile.
+    pub(crate) fn waits_for_hostile_peers(&self) -> bool {
+        self.conduct.iter().take(4).any(|&it| it != Conduct::Honest)
+    }
+
     /// Whether every slot of the run can be judged by the node's own state when the calm ends.
     pub(crate) fn keeps_whole_run(&self) -> bool {
         !self.is_cramped && self.outage.is_none()

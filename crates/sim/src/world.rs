@@ -35,6 +35,8 @@ const REPAIR_SLOTS: u64 = 50;
 const DAWDLER_SLOTS: u32 = 12;
 /// Once the way to a block is open, it takes 25 s and its transfer.
 const LONGEST_SEARCH: Duration = Duration::from_secs(25 + 3);
+/// Peers that have answered are tried again for 30 s, once each has had its 2 s.
+const LONGEST_CATCHING_UP: Duration = Duration::from_secs(30 + 6);
 /// History may wait for each silent peer at each hole, and no promise bounds that.
 const LONGEST_PROBE: Duration = Duration::from_secs(300);
 /// One fault in this many hits every node at once.
@@ -128,6 +130,10 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
             step(&mut nodes, at, STEP)?;
         }
     }
+    let mut way_opens = scenario.start_of(scenario.calm_slots().start);
+    if scenario.waits_for_hostile_peers() {
+        way_opens = outlast_catching_up(&mut nodes, &mut known_halfway, at)?;
+    }
     outlast_dawdlers(&mut nodes, at)?;
     outlast_echoes(&mut nodes, &known_halfway, at)?;
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
@@ -139,7 +145,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
 
-    let deadline = scenario.start_of(scenario.calm_slots().start) + LONGEST_SEARCH;
+    let deadline = way_opens + LONGEST_SEARCH;
     step_until(&mut nodes, deadline, at, |nodes, at| check_none_lost(nodes, &kept_in_calm, at))
         .context("after 28 s of calm")?;
     if nodes.len() == 1 {
@@ -269,6 +275,33 @@ fn known_to_the_honest(nodes: &[Node], at: &Moment<'_>) -> BTreeSet<u64> {
             .any(|node| node.history.block_id(slot).is_some() || node.history.is_conflicted(slot))
     };
     at.scenario.chain.slots.clone().filter(is_known).collect()
+}
+
+/// Waits until honest nodes serve each other, and gives repair its time from then. Returns when that was.
+fn outlast_catching_up(
+    nodes: &mut [Node],
+    known_halfway: &mut BTreeSet<u64>,
+    at: &mut Moment<'_>,
+) -> Result<Duration> {
+    let conduct = &at.scenario.conduct;
+    let is_waiting = |node: &Node| conduct[node.index] == Conduct::Honest && !node.is_ready();
+    let logged =
+        |nodes: &[Node]| nodes.iter().map(|it| it.history.sets_and_proofs()).sum::<usize>();
+    let (mut before, mut fed_at) = (logged(nodes), at.now);
+    while nodes.iter().any(is_waiting) {
+        ensure!(at.now < fed_at + LONGEST_CATCHING_UP, "a node is stuck catching up");
+        step(nodes, at, STEP)?;
+        if std::mem::replace(&mut before, logged(nodes)) != before {
+            fed_at = at.now;
+        }
+    }
+    let ready_at = at.now;
+    for _ in 0..2 {
+        *known_halfway = known_to_the_honest(nodes, at);
+        (0..REPAIR_SLOTS / 2 * u64::from(STEPS_PER_SLOT))
+            .try_for_each(|_| step(nodes, at, STEP))?;
+    }
+    Ok(ready_at)
 }
 
 /// An echo is the right answer now and then, so it may give away a block that no honest node had, at

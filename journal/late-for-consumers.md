@@ -44,9 +44,11 @@ stay wrapped for good. A field in the request could have told the node instead, 
 | Wait briefly at every gap | A leader can cause a gap or an expiry in each of its turns, so it would set every filling consumer's latency |
 | Wait only at the consumer's own gaps | chosen. Those come from its start, a trim or a change of log. Events wait 0.4 s for the next block, and the gap itself 2 s |
 
+At first any block from History renewed the wait. The simulator failed that in 5 of 1,000 seeds, since a resumed search passes blocks that it gave before.
+
 With the false parent and the silent peer, the slowest live block now took 10 ms, with and without the fill. In four cuts of 5 to 27 s the fill lost no block.
 
-A resumed search starts at the lowest hole of its last 32 slots, and goes back further if a block names a parent in an older hole. Starting at the gap's first slot is simpler, but transfers the whole gap again.
+A resumed search starts at the lowest hole among its last 32 blocks, and goes back further if a block names a parent in an older hole. Starting at the gap's first slot is simpler, but transfers the whole gap again.
 
 The first bound on the given slots dropped the lowest run, whatever it was. The seeded test failed it: late blocks that arrived ahead of a stalled search pushed out that search's
 lower part, and 35 blocks never came. Runs that a search has yet to reach are now kept, up to 512.
@@ -59,7 +61,10 @@ cost a look-up each. A peer's cost a whole fetch, since the peer protocol lists 
 The rule's first use here named every hole down to 32 slots in a row. In a test chain that skips one slot in ten, a history of 65 blocks then had 8 gaps, all for a loss after its end.
 It now looks back 32 blocks, as far as it looks ahead. Naming only the hole right under a missing parent would be quieter still, but a fork between two lost blocks would hide the lower one.
 
-Near the tip there may be only a few later blocks. History then goes by those, but the fill passes such a hole on as a gap, since its consumer would never hear of it again.
+There may be only a few later blocks. History then goes by those, but the fill passes on every hole among a gap's last 32 blocks, since its consumer would never hear of it again.
+Two narrower rules were built first. One told only the last 32 slots, and the simulator's seed 2302 failed it: a fork lay over a hole of 33. The other left out holes far below the tip,
+to spare a wiped node's consumer its gaps for skipped slots. It has the same flaw after a long partition.
 
 A gap is named only if a peer that answered during the search still answers. The node's own "cut off" comes after 4 s, which is too late for a search that fails in 2 s.
 The 20 s for each false parent were a fetch that kept retrying the silent peer. A peer that did not answer a listing is now left out of the fetch, so it costs two timeouts for each call.
+The simulator then showed a peer that answers listings and ignores fetches: 15 missing parents took over 300 s. A failed fetch now says who did not answer, so such a peer costs 20 s once.

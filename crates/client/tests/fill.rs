@@ -227,12 +227,13 @@ fn a_gap_that_a_leader_can_cause_holds_up_nothing() {
 
 #[test]
 fn only_a_hole_that_history_has_gone_well_past_is_taken_for_skipped() {
-    for (tip, expected) in [(101, &["gap 80-80"][..]), (200, &[])] {
-        let stream = vec![(0, gap(1, 100)), (1, live(tip))];
-        let mut story = Node::with_chain((1..=100).filter(|slot| slot % 40 > 0), stream).story("0");
+    let gaps = |slots: Vec<u64>| {
+        let mut story = Node::with_chain(slots, vec![(0, gap(1, 100))]).story("0");
         story.retain(|words| words.starts_with("gap"));
-        assert_eq!(story, expected);
-    }
+        story
+    };
+    assert_eq!(gaps((1..=100).filter(|slot| slot % 40 > 0).collect()), ["gap 80-80"]);
+    assert_eq!(gaps(vec![1, 5, 100]), ["gap 2-4", "gap 6-99"]);
 }
 
 /// Gaps of both kinds with many holes, late blocks, cuts, and a resume at a random event.

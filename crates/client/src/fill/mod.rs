@@ -45,8 +45,8 @@ const MOST_SEARCHES: usize = 256;
 /// How many runs of given slots it remembers. It keeps more for late blocks that a search has yet to reach.
 const USUAL_RUNS: usize = 96;
 const MOST_RUNS: usize = 512;
-/// A hole is taken for skipped only once History has gone this far past it, since a fork may lie above it.
-const FORK_SLOTS: u64 = 32;
+/// A hole is taken for skipped only under this many given blocks, since fewer may all be a fork.
+const FORK_BLOCKS: usize = 32;
 /// As much of a root as the node's cursors keep.
 const ROOT_PREFIX_BYTES: usize = 20;
 
@@ -58,8 +58,6 @@ pub struct Fill {
     node_cursor: String,
     /// The rest of the node's last batch, and that batch's cursor.
     received: Option<(VecDeque<Event>, String)>,
-    /// The highest slot that the node has sent an event of.
-    newest_slot: u64,
     /// What the next poll returns.
     ready: Option<EventBatch>,
     /// It only finishes what its cursor had begun.
@@ -89,8 +87,6 @@ impl Fill {
 
     /// Takes the node's next batch, if it [wants one](Self::wants_batch).
     pub fn on_batch(&mut self, EventBatch { events, cursor, log_changed }: EventBatch) {
-        let slots = events.iter().filter_map(|event| event.kind.as_ref()?.slot());
-        self.newest_slot = slots.fold(self.newest_slot, u64::max);
         self.received = Some((events.into(), cursor));
         if log_changed {
             self.ready.get_or_insert_default().log_changed = true;
@@ -159,13 +155,12 @@ impl Fill {
             Ok(Some(HistoryItem::Gap(gap))) => {
                 search.next = search.next.max(gap.last_slot.saturating_add(1));
                 // What is missing may descend from a hole near below, which this call may not cover.
-                let from = first.max(gap.first_slot.saturating_sub(FORK_SLOTS));
+                let from = first.max(self.fork_reach(gap.first_slot));
                 self.tell(from..=gap.last_slot.min(last));
             }
             Ok(None) => {
-                // Near the tip History has few later blocks to go by, and they may all be a fork.
-                let near_tip = self.newest_slot.saturating_sub(2 * FORK_SLOTS);
-                self.tell(first.max(last.saturating_sub(FORK_SLOTS)).max(near_tip)..=last);
+                // History may have had only a fork's blocks to go by after the last of these slots.
+                self.tell(first.max(self.fork_reach(last.saturating_add(1)))..=last);
                 self.progress.untold.remove(first..=last);
                 self.end_search();
             }
@@ -273,10 +268,21 @@ impl Fill {
         is_taken
     }
 
+    /// The lowest slot that a block at `slot` or above may descend from without a given block showing it.
+    fn fork_reach(&self, slot: u64) -> u64 {
+        let mut given = self
+            .progress
+            .given
+            .iter()
+            .rev()
+            .flat_map(|run| (*run.start()..slot.min(run.end().saturating_add(1))).rev());
+        given.nth(FORK_BLOCKS - 1).unwrap_or(0)
+    }
+
     /// Where a call for this search starts: at the lowest hole that a fork may yet show to be a block.
     fn start_of(&self, search: &Search) -> Option<u64> {
         let open = self.progress.open.range(search.slots.clone()).next();
-        let from = search.next.saturating_sub(FORK_SLOTS).min(open.map_or(u64::MAX, |it| *it.0));
+        let from = self.fork_reach(search.next).min(open.map_or(u64::MAX, |it| *it.0));
         self.progress.given.gaps(&search.slots).find(|it| *it.end() >= from).map(|it| *it.start())
     }
 
@@ -357,7 +363,7 @@ impl Fill {
         {
             let Search { slots, next } = self.progress.searches[at].clone();
             let dropped = *slots.start()..=last.min(*slots.end());
-            if next > last.saturating_add(FORK_SLOTS) {
+            if self.fork_reach(next) > last {
                 self.progress.untold.remove(dropped.clone());
             }
             self.tell(dropped);

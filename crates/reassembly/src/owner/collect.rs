@@ -10,13 +10,20 @@ use keelway_fragment::{
 
 use super::sets::{Incomplete, State};
 use super::{Owner, RelaySource, Relayed};
+use crate::fair::Pace;
 use crate::worker::Receipt;
-use crate::{Claim, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag, Witnessed};
+use crate::{
+    Claim, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag,
+    Witnessed,
+};
 
 /// What one step recovers, during which its worker reads no packet: about 0.15 ms, and what the
 /// step's own fragments need in 32:32 sets.
 const LEAVES_PER_STEP: usize = 256;
 const LEAVES_PER_FRAGMENT: usize = 2;
+/// The leaves that a packet pays for. Others are recovered at a pace of about half a core.
+const PRICE: usize = 4;
+const LEAF_BYTES: usize = 1200;
 
 /// What it takes to settle the packets that carry one set key and one signature.
 pub(crate) enum Standing<'a> {
@@ -63,7 +70,11 @@ impl Owner {
     /// The host and repair can wait instead, and do.
     fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
         let share = || self.reports.queue.share(key.slot);
-        origin.is_network() && !(self.has_room(key.slot) && self.sets.has_room_for(key, share))
+        // Only a slot that breaks a rule has more leaves than indices.
+        let is_far_behind =
+            self.recoverable.cost_of(key.slot) > MAX_RELAYED_PER_SLOT && self.is_paced(key.slot);
+        origin.is_network()
+            && (is_far_behind || !self.has_room(key.slot) || !self.sets.has_room_for(key, share))
     }
 
     /// Takes a fragment that had [`Standing::Known`].
@@ -192,22 +203,37 @@ impl Owner {
         self.leaves_earned += LEAVES_PER_FRAGMENT;
         if let Some(leaves) = coding.map(|coding| coding.shape.total()) {
             self.recoverable.push(key.slot, leaves, key.index);
+            // The host and repair bring no more than the workers take, so they need no pace.
+            self.recoverable
+                .credit(key.slot, if receipt.origin.is_network() { 0 } else { leaves / PRICE });
             // The host may stop the node as soon as it has its answer.
             self.leaves_earned += leaves * usize::from(receipt.origin == Origin::Host);
         }
     }
 
+    /// A replay, which refuses no set, has no pace either.
+    fn is_paced(&self, slot: u64) -> bool {
+        self.recoverable.cost_per_packet(slot) > PRICE as f32 && !self.sets.least_life.is_zero()
+    }
+
+    /// When the next recovery is due, and its slot.
+    pub(super) fn next_recovery(&self, coming_bytes: usize) -> Option<(Duration, u64)> {
+        let slot = self.recoverable.next(|slot| self.reports.has_room(slot, coming_bytes))?;
+        let due = self.recovery_pace.due(Pace::SPARE_BURST);
+        Some((if self.is_paced(slot) { due } else { Duration::ZERO }, slot))
+    }
+
     /// Hands out the sets whose turn it is. Each must come back to [`Owner::finish_recovery`].
     #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
-    pub(crate) fn take_recoverable(&mut self) -> Vec<Box<Incomplete>> {
+    pub(crate) fn take_recoverable(&mut self, now: Duration) -> Vec<Box<Incomplete>> {
         let mut leaves_left = LEAVES_PER_STEP + std::mem::take(&mut self.leaves_earned);
         let mut sets = Vec::new();
         while leaves_left > 0
-            && let Some(slot) =
-                self.recoverable.next(|it| self.reports.has_room(it, self.coming_bytes))
+            && let Some((_, slot)) = self.next_recovery(self.coming_bytes).filter(|it| it.0 <= now)
             && let Some((leaves, index)) = self.recoverable.pop_of(slot)
         {
             let key = SetKey { slot, index };
+            self.recovery_pace.charge(usize::from(self.is_paced(slot)) * leaves * LEAF_BYTES, now);
             // It may have been dropped and opened again since.
             if self.sets.partial(key).is_some_and(PartialSet::is_recoverable) {
                 sets.push(self.take_to_recover(key));

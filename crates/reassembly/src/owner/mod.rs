@@ -20,6 +20,7 @@ pub(crate) use self::collect::Standing;
 use self::reports::Reports;
 use self::sets::{Incomplete, Sets};
 use self::shape_search::SearchQueue;
+use crate::fair::Pace;
 use crate::{Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SlotSet};
 
 /// A set that gets nothing for this long is reported as stalled.
@@ -86,6 +87,8 @@ pub struct Owner {
     /// The indices of sets that have k positions, at their cost in leaves. A leader can leave any
     /// number of sets one fragment short, so even cheap ones take turns.
     recoverable: FairQueue<u32>,
+    /// For the slots whose recoveries cost more than their packets pay for.
+    recovery_pace: Pace,
     /// What this batch's fragments add to the leaves that its step may recover.
     leaves_earned: usize,
     /// About what this batch's recoveries will add to the reports.
@@ -154,9 +157,9 @@ impl Owner {
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.quiet_timers.front().map(|&(due, _)| due);
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
-        let at_once = self.recoverable.next(|it| self.has_room(it)).map(|_| Duration::ZERO);
-        let at_once = at_once.or(self.sets.forgotten.first().map(|_| Duration::ZERO));
-        [quiet, searches, at_once].into_iter().flatten().min()
+        let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
+        let recovery = self.next_recovery(0).map(|(due, _)| due);
+        [quiet, searches, recovery, at_once].into_iter().flatten().min()
     }
 
     /// Drops every incomplete set, for a clean stop.

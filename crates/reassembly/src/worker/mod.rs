@@ -311,7 +311,7 @@ impl Worker {
     fn finish_batch(&mut self, now: Duration) {
         let mut owner = self.shared.owner();
         owner.advance(now);
-        for set in owner.take_recoverable() {
+        for set in owner.take_recoverable(now) {
             drop(owner);
             let verdict = set.partial.recover(&mut self.workspace);
             owner = self.shared.owner();

@@ -206,6 +206,19 @@ fn a_slot_that_floods_the_queue_takes_no_room_from_the_tip() {
 }
 
 #[test]
+fn rebuilt_fragments_that_no_packets_paid_for_go_after_a_larger_honest_slots() {
+    let (socket, to) = listener("127.0.0.1:0");
+    let (relay, _) = forwarding(&[to]);
+    // A round takes 512 fragments, and sends the shortest first.
+    let lie = |it| Relayed { bytes: vec![0; DATA_BYTES], packets: 0, ..it };
+    let honest = |it| Relayed { bytes: vec![1; PARITY_BYTES], ..it };
+    let mut fragments: Vec<_> = set(TIP + 1, 0).into_iter().map(lie).collect();
+    fragments.extend((0..8).flat_map(|index| set(TIP - 5, index)).map(honest));
+    relay.pass_on(&mut fragments);
+    assert_eq!(receive(&socket), [1; PARITY_BYTES]);
+}
+
+#[test]
 fn a_flood_of_probes_gets_few_answers_and_only_at_the_listed_address() {
     let ((leader, address), (_, own)) = (listener("127.0.0.1:0"), listener("127.0.0.1:0"));
     let peers = [(0, address), (1, own)].map(|(node, at)| Peer::new(key(node).public(), at, 1));

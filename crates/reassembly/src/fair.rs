@@ -15,11 +15,6 @@ const FREE_PACKETS: usize = 16;
 /// A slot that has lately cost less than this part of the limit has room unless all is full.
 const GUARANTEED_ONE_IN: usize = 256;
 
-/// Whether a slot is the tip or next to it. Only repair still asks.
-pub fn is_at_tip(slot: u64, tip: u64) -> bool {
-    slot.abs_diff(tip) <= 1
-}
-
 struct Lane<T> {
     items: VecDeque<(usize, T)>,
     /// The cost of those items.
@@ -50,11 +45,6 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
-    /// An empty queue, for repair. Neither argument counts any more.
-    pub fn new(_limit: usize, _tip: u64) -> Self {
-        Self::default()
-    }
-
     /// Lets past packets and costs fade, up to this monotonic time.
     pub fn advance(&mut self, now: Duration) {
         let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);
@@ -119,10 +109,9 @@ impl<T> FairQueue<T> {
         self.lanes.get(&slot).map_or(0.0, Lane::cost_per_packet)
     }
 
-    /// A slot's part of all recent packets, from 0 to 1.
-    pub fn share(&self, slot: u64) -> f32 {
-        let own = self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets);
-        own as f32 / self.recent_packets.max(1) as f32
+    /// A slot's recent packets, and those of all slots.
+    pub fn packets(&self, slot: u64) -> (usize, usize) {
+        (self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets), self.recent_packets)
     }
 
     /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.

@@ -27,7 +27,7 @@ mod worker;
 
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
-pub use fair::{FairQueue, is_at_tip};
+pub use fair::FairQueue;
 pub use holes::{ANCHOR_SLOTS, holes_under};
 pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
 pub use memory::MemoryLimits;

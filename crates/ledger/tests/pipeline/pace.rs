@@ -37,6 +37,9 @@ fn run(rig: &mut Rig, ms: usize, streams: &[(&[Vec<u8>], usize)]) -> Vec<Vec<Eve
         rig.now.monotonic += Duration::from_millis(1);
         rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
         while rig.pipeline.worker.check_unverified(rig.now) {}
+        while rig.pipeline.next_deadline().is_some_and(|due| due <= rig.now.monotonic) {
+            rig.pipeline.worker.step(&[], rig.now, Load::Normal);
+        }
         let stepped =
             rig.pipeline.books.step(&rig.pipeline.shared, |_| rig.setup.window, || rig.now);
         let logged = stepped.unwrap().logged;
@@ -107,6 +110,17 @@ fn sets_of_one_packet_each_give_events_no_faster_than_a_consumer_reads_them() {
         let most = most_in_50_ms(&commits);
         assert!((1_000..4_000).contains(&most), "{most} events");
     }
+}
+
+#[test]
+fn sets_that_multiply_their_packets_are_recovered_at_a_pace_and_all_in_the_end() {
+    let (mut rig, wide) = (rig_with(48), block(TIP + 1, &[Shape { k: 1, m: 67 }; 1_900]));
+    let honest = block(TIP, &[EVEN; 40]);
+    run(&mut rig, 40, &[(&first_parity(&wide), 50), (&everything(&honest), 64)]);
+    rig.assert_delivered(&honest);
+    assert!(rig.story(TIP + 1).len() < 400, "{} sets", rig.story(TIP + 1).len());
+    run(&mut rig, 300, &[]);
+    rig.assert_delivered(&wide);
 }
 
 #[test]

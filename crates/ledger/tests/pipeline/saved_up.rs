@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{DropReason, Event, Load, MemoryLimits, Outcome};
+use keelway_reassembly::{DropReason, Event, Load, MemoryLimits, Origin, Outcome, Packet};
 
 use crate::rig::*;
 use crate::window::at;
@@ -119,6 +119,25 @@ fn slots_that_keep_memory_short_leave_the_tip_room_for_sets_that_come_slowly() {
     rig.feed(&each(&honest, |set| &set.parity()[16..]), Load::Normal);
     rig.send(&[]);
     rig.assert_delivered(&honest);
+}
+
+#[test]
+fn slots_that_open_sets_in_turn_push_out_no_young_set_even_by_repair() {
+    let flood: Vec<_> = (900..955).flat_map(|slot| block(slot, &[SMALL; 300])).collect();
+    let flood = each(&flood, |set| &set.parity()[..1]);
+    for origin in [from_network(&[]).origin, Origin::Repair] {
+        let mut rig = rig_with(|limits| limits.incomplete_bytes = 14 << 20);
+        let honest = block(TIP, &[EVEN; 3]);
+        rig.feed(&each(&honest, |set| &set.parity()[1..]), Load::Normal);
+        for batch in flood.chunks(2) {
+            let batch: Vec<_> =
+                batch.iter().map(|it| Packet { origin, ..from_network(it) }).collect();
+            rig.pipeline.ingest(&batch, rig.now, Load::Normal);
+        }
+        rig.pass(Duration::from_millis(100));
+        rig.feed(&each(&honest, |set| &set.parity()[..1]), Load::Normal);
+        rig.assert_delivered(&honest);
+    }
 }
 
 #[test]

@@ -22,7 +22,7 @@ use crate::{
 const LEAVES_PER_STEP: usize = 256;
 const LEAVES_PER_FRAGMENT: usize = 2;
 /// The leaves that a packet pays for. Others are recovered at a pace of about half a core.
-const PRICE: usize = 4;
+const PRICE: usize = 8;
 const LEAF_BYTES: usize = 1200;
 
 /// What it takes to settle the packets that carry one set key and one signature.
@@ -67,14 +67,13 @@ impl Owner {
         }
     }
 
-    /// The host and repair can wait instead, and do.
-    fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
-        let share = || self.reports.queue.share(key.slot);
+    /// The host and repair wait for room in the queues instead.
+    fn turns_away(&self, key @ SetKey { slot, .. }: SetKey, origin: Origin) -> bool {
         // Only a slot that breaks a rule has more leaves than indices.
         let is_far_behind =
-            self.recoverable.cost_of(key.slot) > MAX_RELAYED_PER_SLOT && self.is_paced(key.slot);
-        origin.is_network()
-            && (is_far_behind || !self.has_room(key.slot) || !self.sets.has_room_for(key, share))
+            || self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
+        (origin.is_network() && (is_far_behind() || !self.has_room(slot)))
+            || !self.sets.has_room_for(key, origin, || self.reports.queue.packets(slot))
     }
 
     /// Takes a fragment that had [`Standing::Known`].

@@ -200,7 +200,7 @@ impl Owner {
         while self.quiet_timers.pop_front_if(|(_, key)| !self.sets.is_incomplete(*key)).is_some() {}
         self.queue_reports();
         while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
-        self.sets.shrink_pool();
+        self.sets.finish_batch();
     }
 
     /// Returns false if there is no incomplete set.

@@ -2,7 +2,7 @@
 //!
 //! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
-//! than its share takes no further fragment.
+//! than its share takes no further fragment. That is the average, or its part of recent packets.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,13 +12,19 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use keelway_fragment::{Authentic, Coding, PartialSet, Pool, Positions, SetKey};
 
-use crate::{Claim, KnownSet, MAX_SETS_PER_SLOT, Report, SetTable, SignatureTag, Tag, Witnessed};
+use crate::{
+    Claim, KnownSet, MAX_SETS_PER_SLOT, Origin, Report, SetTable, SignatureTag, Tag, Witnessed,
+};
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
 /// (2,560), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
 const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
+/// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
+/// or so little of the limit that a third of a window's slots can't fill the last eighth.
+const BYTES_PER_PACKET: usize = 2560;
+const FEW_ONE_IN: usize = 512;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
@@ -123,6 +129,8 @@ pub(crate) struct Sets {
     pub forgotten: Vec<Box<Incomplete>>,
     /// How many slots have an incomplete set.
     holders: usize,
+    /// Whether memory stayed short after the last batch, since even the oldest set was young.
+    is_short: bool,
     opened: u64,
     limit_bytes: usize,
     pub pool: Pool,
@@ -161,21 +169,29 @@ impl Sets {
         }
     }
 
-    /// Whether the set needs no memory, or its slot is within its share, or there is no need to share.
-    /// A slot's share is the average, or its `part` of the node's recent packets if that is more.
+    /// Whether the set may take a fragment. `packets` gives its slot's recent packets, and all slots'.
     pub fn has_room_for(
         &self,
-        key @ SetKey { slot, index }: SetKey,
-        part: impl Fn() -> f32,
+        key: SetKey,
+        origin: Origin,
+        packets: impl Fn() -> (usize, usize),
     ) -> bool {
-        let Some(state) = self.slots.get(&slot).filter(|_| !self.least_life.is_zero()) else {
-            return true;
+        let is_exempt = origin == Origin::Host || self.least_life.is_zero();
+        let Some(slot) = self.slots.get(&key.slot).filter(|_| !is_exempt) else { return true };
+        let (held, short) = (slot.incomplete_bytes, self.short_from_bytes());
+        let is_over_share = || {
+            let (own, all) = packets();
+            let share = (short / self.holders.max(1))
+                .max((short as f32 * own as f32 / all as f32) as usize);
+            let is_unpaid = held > (own * BYTES_PER_PACKET).max(self.limit_bytes / FEW_ONE_IN);
+            // Repair brings whole sets, unless a peer lies.
+            (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
-        let is_finished = || state.rows.get(index).is_some_and(|it| it.state != State::Unfinished);
-        let may_open = || state.openings < MOST_OPENINGS || self.is_incomplete(key);
-        let share = || part().max(1.0 / self.holders as f32) * self.short_from_bytes() as f32;
-        let has_share = || (state.incomplete_bytes as f32) < share();
-        may_open() && (self.bytes() <= self.short_from_bytes() || has_share()) || is_finished()
+        let is_refused = self.is_short && is_over_share();
+        let is_worn =
+            origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
+        !(is_refused || is_worn)
+            || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.
@@ -204,6 +220,7 @@ impl Sets {
             charged_bytes: 0,
         };
         self.incomplete.insert(key, Box::new(set));
+        self.recharge(key);
     }
 
     /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
@@ -230,8 +247,9 @@ impl Sets {
         Some(set)
     }
 
-    /// Frees the spare buffers that would take memory past the limit, beside the sets' other parts.
-    pub fn shrink_pool(&mut self) {
+    /// Ends a batch. It frees the spare buffers that would take memory past the limit, beside the sets' other parts.
+    pub fn finish_batch(&mut self) {
+        self.is_short = self.bytes() > self.short_from_bytes();
         self.forgotten.truncate(self.forgotten.len().saturating_sub(FREED_PER_BATCH));
         self.pool.shrink_to(self.limit_bytes.saturating_sub(self.bytes()));
     }

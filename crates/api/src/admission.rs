@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::USER_AGENT;
@@ -15,10 +16,11 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
+use crate::memory::{BULK_BYTE, CALL, method_bytes};
 use crate::progress::{Caller, Outbox};
 use crate::quota::{Permit, Process, Quota};
 
-/// How many calls may be open at once, streams included.
+/// How many calls may be open at once, streams included. A small memory limit allows fewer.
 pub const MOST_CALLS: usize = 256;
 /// The default of stock clients, and gRPC's prefix.
 const LARGEST_REQUEST_BYTES: usize = (4 << 20) + PREFIX_BYTES;
@@ -32,39 +34,57 @@ const REQUEST_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Admission {
     routes: Routes,
+    method_bytes: Arc<Quota>,
     calls: Arc<Quota>,
     request_bytes: Arc<Quota>,
 }
 
 impl Admission {
-    pub fn new(routes: Routes) -> Self {
+    pub fn new(routes: Routes, memory: &Arc<Quota>, most_calls: usize) -> Self {
         Self {
             routes: routes.prepare(),
-            calls: Quota::new("open calls", MOST_CALLS),
-            request_bytes: Quota::new("bytes of unanswered requests", MOST_REQUEST_BYTES),
+            calls: memory.of_things("open calls", most_calls, CALL),
+            request_bytes: memory.of_things(
+                "bytes of unanswered requests",
+                MOST_REQUEST_BYTES,
+                BULK_BYTE,
+            ),
+            method_bytes: memory.of_things("bytes for streams", usize::MAX, BULK_BYTE),
         }
     }
 
-    pub async fn call(
-        &self,
+    /// Refuses at once, so that a call without a permit holds next to nothing.
+    pub fn admit(
+        self: &Arc<Self>,
         process: Process,
         request: Request<Incoming>,
+    ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
+        let (call, admission) = (self.calls.take(process, 1)?, self.clone());
+        Ok(Box::pin(async move { admission.call(process, call, request).await }))
+    }
+
+    async fn call(
+        &self,
+        process: Process,
+        call: Permit,
+        request: Request<Incoming>,
     ) -> Result<Response<Body>, Refusal> {
-        let call = self.calls.take(process, 1)?;
         let mut bytes = self.request_bytes.take(process, 0)?;
         let (mut head, body) = request.into_parts();
         let agent = head.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
         let pid = process.map(i32::cast_unsigned).filter(|&pid| pid > 0);
         head.extensions.insert(Caller::new(agent.unwrap_or_default(), pid));
-        let body = match head.uri.path().split('/').nth(1) {
-            Some(keelway_server::SERVICE_NAME) => {
-                let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
-                let late =
-                    |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
-                Body::new(Full::new(read.map_err(late)??))
-            }
-            _ => Body::new(Limited::new(body, SMALL_REQUEST_BYTES)),
+        let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
+        let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
+            let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
+            let late = |_| Refusal::Busy(format!("the request took over {REQUEST_TIME:?} to send"));
+            let whole = read.map_err(late)??;
+            let more_bytes = method_bytes(method, whole.get(PREFIX_BYTES..).unwrap_or_default());
+            (Body::new(Full::new(whole)), more_bytes)
+        } else {
+            (Body::new(Limited::new(body, SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
         };
+        let permits = Arc::new([call, self.method_bytes.take(process, more_bytes?)?]);
         let Ok(response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
         // The library's own refusals, such as of a message that it can't decode. No retry cures them.
         if let Some(status) = response.extensions().get::<Status>()
@@ -75,8 +95,7 @@ impl Admission {
         let outbox = response.extensions().get::<Outbox>().cloned().unwrap_or_default();
         Ok(response.map(|body| {
             Body::new(body.map_frame(move |frame| {
-                let _held_until_the_stream_ends = &call;
-                frame.map_data(|bytes| outbox.attach(bytes))
+                frame.map_data(|bytes| outbox.attach(bytes, permits.clone()))
             }))
         }))
     }

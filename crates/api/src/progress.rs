@@ -7,6 +7,7 @@ use keelway_proto::{ConsumerStatus, Refusal};
 use parking_lot::Mutex;
 
 use crate::latency::{Latencies, age};
+use crate::quota::Permit;
 
 /// How many subscriptions may be open at once.
 pub const MOST_SUBSCRIBERS: usize = 32;
@@ -58,12 +59,18 @@ pub(crate) struct Outbox(pub Arc<Mutex<Vec<Receipt>>>);
 struct Unwritten {
     bytes: Bytes,
     _receipts: Vec<Receipt>,
+    /// An answer takes memory until it is written, though its call may have ended.
+    _permits: Arc<[Permit]>,
 }
 
 impl Outbox {
     /// Ties the receipts so far to the bytes that the encoder has made of their batches.
-    pub fn attach(&self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Unwritten { bytes, _receipts: std::mem::take(&mut self.0.lock()) })
+    pub fn attach(&self, bytes: Bytes, _permits: Arc<[Permit]>) -> Bytes {
+        Bytes::from_owner(Unwritten {
+            bytes,
+            _permits,
+            _receipts: std::mem::take(&mut self.0.lock()),
+        })
     }
 }
 

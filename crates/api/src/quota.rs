@@ -14,6 +14,16 @@ pub(crate) struct Quota {
     what: &'static str,
     limit: usize,
     held: Mutex<HashMap<Process, usize>>,
+    /// The quota of memory that these things are charged to as well.
+    memory: Option<(Arc<Quota>, Weight)>,
+}
+
+/// What a thing takes of the quota of memory.
+#[derive(Clone, Copy)]
+pub(crate) struct Weight {
+    pub bytes: usize,
+    /// What must still be free afterwards.
+    pub leaves_bytes: usize,
 }
 
 /// A part of a quota, which goes back when this is dropped.
@@ -21,32 +31,52 @@ pub(crate) struct Permit {
     quota: Arc<Quota>,
     process: Process,
     amount: usize,
+    memory: Option<Box<Permit>>,
 }
 
 impl Quota {
     pub fn new(what: &'static str, limit: usize) -> Arc<Self> {
-        Arc::new(Self { what, limit, held: Mutex::default() })
+        Arc::new(Self { what, limit, held: Mutex::default(), memory: None })
+    }
+
+    /// A quota of things that each take `weight` of this one too.
+    pub fn of_things(
+        self: &Arc<Self>,
+        what: &'static str,
+        limit: usize,
+        weight: Weight,
+    ) -> Arc<Self> {
+        Arc::new(Self { what, limit, held: Mutex::default(), memory: Some((self.clone(), weight)) })
     }
 
     pub fn take(self: &Arc<Self>, process: Process, amount: usize) -> Result<Permit, Refusal> {
-        let mut permit = Permit { quota: self.clone(), process, amount: 0 };
+        let memory = self.memory.as_ref().map(|(memory, _)| memory.take(process, 0)).transpose()?;
+        let memory = memory.map(Box::new);
+        let mut permit = Permit { quota: self.clone(), process, amount: 0, memory };
         permit.grow_to(amount).map(|()| permit)
     }
 }
 
 impl Permit {
     pub fn grow_to(&mut self, amount: usize) -> Result<(), Refusal> {
-        let Quota { what, limit, held } = &*self.quota;
+        self.grow_leaving(amount, 0)
+    }
+
+    fn grow_leaving(&mut self, amount: usize, leaves: usize) -> Result<(), Refusal> {
+        let Quota { what, limit, held, memory } = &*self.quota;
         let (more, mut held) = (amount.saturating_sub(self.amount), held.lock());
         let (total, share) = (held.values().sum::<usize>(), limit / 4 * 3);
         let own = held.entry(self.process).or_default();
-        if more > 0 && *own + more > share {
+        if more > 0 && *own + more + leaves > share {
             return Err(Refusal::Busy(format!("one process may hold at most {share} {what}")));
         }
-        if total + more > *limit {
+        if more > 0 && total + more + leaves > *limit {
             return Err(Refusal::Busy(format!(
                 "the node's clients may hold at most {limit} {what}"
             )));
+        }
+        if let Some((permit, (_, weight))) = self.memory.as_mut().zip(memory.as_ref()) {
+            permit.grow_leaving(amount * weight.bytes, weight.leaves_bytes)?;
         }
         *own += more;
         self.amount += more;
@@ -75,5 +105,19 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [6, 2, 0]);
         drop(held);
         assert!(quota.held.lock().is_empty());
+    }
+
+    #[test]
+    fn things_of_all_kinds_share_the_memory_and_large_ones_leave_some() {
+        let memory = Quota::new("bytes", 1000);
+        let [large, small] = [(250, 20), (10, 0)].map(|(bytes, leaves_bytes)| {
+            memory.of_things("things", 100, Weight { bytes, leaves_bytes })
+        });
+        let take_all =
+            |quota: &Arc<Quota>| std::iter::from_fn(|| quota.take(None, 1).ok()).collect();
+        let held: [Vec<Permit>; 2] = [&large, &small].map(take_all);
+        assert_eq!(held.each_ref().map(Vec::len), [2, 25]);
+        drop(held);
+        assert!(memory.held.lock().is_empty());
     }
 }

@@ -23,6 +23,7 @@ use tokio::{sync::Semaphore, time::timeout};
 use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
+use crate::memory::{self, MOST_MEMORY_BYTES, RECEIVE_WINDOW_BYTES, STREAM_BUFFER_BYTES};
 use crate::{
     Backend, Feed, admission::Admission, connection::Connection, quota::Quota, service::Service,
 };
@@ -36,17 +37,14 @@ const REFUSAL_TIME: Duration = Duration::from_millis(500);
 const GRACE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const WAITING_CONNECTIONS: i32 = 128;
-/// Above the limit on all calls, so that a client is refused and does not wait in its own queue.
-const CALLS_PER_CONNECTION: u32 = crate::MOST_CALLS as u32;
-/// What is kept for a stream whose reader has stalled, besides one batch.
-const STREAM_BUFFER_BYTES: usize = 128 << 10;
-/// What a connection can make the node read before any call has looked at it.
-const RECEIVE_WINDOW_BYTES: u32 = 128 << 10;
+/// Enough for a connection that only hears why it is refused.
+const CALLS_PER_REFUSED_CONNECTION: usize = 8;
 
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
     listener: UnixListener,
     path: PathBuf,
+    memory_bytes: usize,
 }
 
 impl Server {
@@ -58,7 +56,13 @@ impl Server {
                 format!("can't serve the API on {}: {error}", path.display()),
             )
         })?;
-        Ok(Self { listener, path: path.to_owned() })
+        Ok(Self { listener, path: path.to_owned(), memory_bytes: MOST_MEMORY_BYTES })
+    }
+
+    /// Refuses whatever could make its clients hold more than `bytes` together.
+    pub fn with_memory(mut self, bytes: usize) -> Self {
+        self.memory_bytes = bytes;
+        self
     }
 
     /// Serves until shortly after [`Feed::close`].
@@ -81,7 +85,7 @@ impl Server {
             // Health is set before the first call is taken.
             biased;
             () = report_health_until_stop(&feed, health) => {}
-            () = serve_connections(listener, Arc::new(Admission::new(routes)), &open) => {}
+            () = serve_connections(listener, routes, self.memory_bytes, &open) => {}
         }
         _ = timeout(GRACE, open.shutdown()).await;
         Ok(())
@@ -90,10 +94,15 @@ impl Server {
 
 async fn serve_connections(
     listener: tokio::net::UnixListener,
-    admission: Arc<Admission>,
+    routes: Routes,
+    memory_bytes: usize,
     open: &GracefulShutdown,
 ) {
-    let connections = Quota::new("connections", MOST_CONNECTIONS);
+    let memory = Quota::new("bytes of memory, as `memory-limit` allows", memory_bytes);
+    let most_calls = memory::most_calls(memory_bytes);
+    let connections =
+        memory.of_things("connections", MOST_CONNECTIONS, memory::connection(most_calls));
+    let admission = Arc::new(Admission::new(routes, &memory, most_calls));
     let refusals = Arc::new(Semaphore::new(MOST_REFUSED_CONNECTIONS));
     loop {
         let stream = accept(&listener).await;
@@ -103,17 +112,16 @@ async fn serve_connections(
         let (admission, verdict) =
             (admission.clone(), permit.as_ref().map(drop).map_err(Clone::clone));
         let answer = service_fn(move |request: Request<Incoming>| {
-            let (admission, verdict) = (admission.clone(), verdict.clone());
-            let answer = async move {
-                verdict?;
-                admission.call(process, request).await
-            };
+            let admitted = verdict.clone().and_then(|()| admission.admit(process, request));
             async {
-                io::Result::Ok(answer.await.unwrap_or_else(|why| Status::from(why).into_http()))
+                let answer = async { admitted?.await }.await;
+                io::Result::Ok(answer.unwrap_or_else(|why| Status::from(why).into_http()))
             }
         });
+        // More than one process may open, so that a client is refused and does not wait in its own queue.
+        let calls = if permit.is_ok() { most_calls } else { CALLS_PER_REFUSED_CONNECTION };
         let connection = http2::Builder::new(TokioExecutor::new())
-            .max_concurrent_streams(CALLS_PER_CONNECTION)
+            .max_concurrent_streams(calls as u32)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_send_buf_size(STREAM_BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), answer);

@@ -78,7 +78,7 @@ impl Node {
             Arc::new(Reloads { source: host.settings.clone(), refusal: Mutex::default() });
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
-        let server = Server::bind(&core.settings.api_socket_path())?;
+        let server = Server::bind(&core.settings.api_socket_path())?.with_memory(plan.api_bytes);
 
         // From here on, an early return drops the node, which stops what has started.
         let mut node = Self {

@@ -7,8 +7,8 @@ use keelway_stream::archive::ARCHIVE_BYTES;
 use super::{Settings, SettingsError, Size};
 
 const MIB: usize = 1 << 20;
-/// Code, stacks, the API, the schedule, the log's write buffer and fragments from the host.
-const PROGRAM_BYTES: usize = 28 * MIB;
+/// Code, stacks, the schedule, the log's write buffer, and the one request that is being decoded.
+const PROGRAM_BYTES: usize = 20 * MIB;
 /// A worker's receive buffers and its scratch space.
 const OWNER_BYTES: usize = 3 * MIB;
 /// Fragments that wait to be relayed or forwarded.
@@ -26,8 +26,10 @@ const ROWS_PER_TICK: usize = 128 << 10;
 const INCOMPLETE_BYTES: [usize; 2] = [14 * MIB, 48 * MIB];
 const LEDGER_QUEUE_BYTES: [usize; 2] = [8 * MIB, 32 * MIB];
 const LOG_CACHES_BYTES: [usize; 2] = [4 * MIB, 32 * MIB];
-/// Subscribers' batches, fetches, and freed memory that the allocator can't reuse yet.
-const SLACK_BYTES: [usize; 2] = [2 * MIB, 48 * MIB];
+/// All that clients of the API hold. The least has room for any one call.
+const API_BYTES: [usize; 2] = [10 * MIB, keelway_api::MOST_MEMORY_BYTES];
+/// Freed memory that the allocator can't reuse yet, of the parts that have grown.
+const SLACK_BYTES: [usize; 2] = [0, 24 * MIB];
 
 /// The ceilings that keep a node under its memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,8 @@ pub struct MemoryPlan {
     pub signature_table_bytes: usize,
     /// Half of what the log's two caches share. Past this, consumers read from the disk.
     pub log_cache_bytes: usize,
+    /// Connections and calls. Past this, newcomers are refused.
+    pub api_bytes: usize,
 }
 
 fn window_slots(settings: &Settings) -> usize {
@@ -46,10 +50,13 @@ fn window_slots(settings: &Settings) -> usize {
 
 /// The parts that grow with the limit, in the order in which they are filled. The least for rows is
 /// enough while a third of the leaders lie, and the most is enough when all do.
-fn parts(settings: &Settings) -> [[usize; 2]; 5] {
+fn parts(settings: &Settings) -> [[usize; 2]; 6] {
     let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES;
-    let rows = [rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES), rows];
-    [rows, LOG_CACHES_BYTES, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, SLACK_BYTES]
+    let half = rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES);
+    // A third of liars need less than half, and the API has more use for the difference.
+    let lent = if half < rows { (rows / 20).min(API_BYTES[0]) } else { 0 };
+    let (rows, api) = ([half - lent, rows], [API_BYTES[0] + lent, API_BYTES[1]]);
+    [rows, LOG_CACHES_BYTES, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, api, SLACK_BYTES]
 }
 
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
@@ -85,7 +92,7 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         };
-        let [row_bytes, caches, report_bytes, incomplete, _] =
+        let [row_bytes, caches, report_bytes, incomplete, api_bytes, _] =
             parts(settings).map(|[least, most]| {
                 let more = most.saturating_sub(least).min(free);
                 free -= more;
@@ -96,6 +103,6 @@ impl MemoryPlan {
         let rows = if rows < slots * MOST_ROWS_PER_SLOT { rows - ROWS_PER_TICK } else { rows };
         let sets = MemoryLimits { incomplete_bytes: incomplete + free, report_bytes, rows };
         let signature_table_bytes = slots * SLOT_TABLE_BYTES;
-        Ok(Self { sets, signature_table_bytes, log_cache_bytes: caches / 2 })
+        Ok(Self { sets, signature_table_bytes, log_cache_bytes: caches / 2, api_bytes })
     }
 }

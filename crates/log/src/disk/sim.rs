@@ -130,7 +130,9 @@ struct State {
     /// Files opened before a crash don't work after it.
     boot: u64,
     steps: u64,
+    reads: u64,
     read_bytes: u64,
+    time: Duration,
     crash_at_step: Option<u64>,
     crashed: bool,
     syncs_until_failure: Option<u64>,
@@ -201,7 +203,9 @@ impl SimDisk {
             next_file: 0,
             boot: 0,
             steps: 0,
+            reads: 0,
             read_bytes: 0,
+            time: Duration::ZERO,
             crash_at_step: None,
             crashed: false,
             syncs_until_failure: None,
@@ -223,6 +227,16 @@ impl SimDisk {
     /// How many steps have been taken.
     pub fn steps(&self) -> u64 {
         self.0.lock().steps
+    }
+
+    /// Tells the log the time, by which its caches age, unless it has a clock.
+    pub fn set_time(&self, now: Duration) {
+        self.0.lock().time = now;
+    }
+
+    /// How many reads have been made.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
     }
 
     /// How many bytes have been read.
@@ -416,7 +430,8 @@ impl Disk for SimDisk {
     }
 
     fn now(&self) -> Duration {
-        self.0.lock().clock.as_mut().map_or(Duration::ZERO, |clock| clock())
+        let State { clock, time, .. } = &mut *self.0.lock();
+        clock.as_mut().map_or(*time, |clock| clock())
     }
 
     fn allows_threads(&self) -> bool {
@@ -462,6 +477,7 @@ impl DiskFile for SimFile {
         let mut state = self.disk.0.lock();
         let rest = self.contents(&mut state)?.bytes.get(offset as usize..).unwrap_or_default();
         let bytes = Bytes::copy_from_slice(&rest[..len.min(rest.len())]);
+        state.reads += 1;
         state.read_bytes += bytes.len() as u64;
         Ok(bytes)
     }

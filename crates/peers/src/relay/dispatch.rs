@@ -16,22 +16,11 @@ use super::round::Round;
 use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_fresh};
 use super::{Shared, Slots};
 use crate::counters::Counter;
-use crate::duty::WIRE_BYTES;
 
-/// By then the receivers have asked for repair.
-pub const MAX_WAIT: Duration = Duration::from_secs(2);
-const FRAGMENTS_PER_ROUND: usize = 512;
-/// A round takes about this long at most, so that the fair queue decides what goes next.
-pub const LONGEST_ROUND: Duration = Duration::from_millis(25);
 /// A helper is woken for each so much of a round's cost: about a millisecond of CPU.
 const COST_PER_THREAD: usize = 400;
 /// How often an idle member looks for a coming slot of its own.
 const IDLE_WAIT: Duration = Duration::from_millis(100);
-
-/// How long a fragment waits for the rest of its run. The more a round costs, the more that saves.
-pub fn batching_wait(members: usize) -> Duration {
-    Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
-}
 
 pub(super) struct Dispatcher<S> {
     pub shared: Arc<Shared>,
@@ -53,7 +42,8 @@ impl<S: Slots> Dispatcher<S> {
             if now >= probe_at {
                 probe_at = now + self.probe(&routes, tip, now);
             }
-            let fragments = self.take(&routes, tip, now);
+            let (fragments, too_old) = self.shared.queue.lock().waiting.take(&routes, tip, now);
+            self.shared.counters.add(Counter::RelayDropped, too_old);
             let overdue = self.shared.echoes.lock().due(now);
             let round = Arc::new(self.plan(&routes, &fragments, &overdue, tip));
             self.await_echoes(&routes, fragments, now);
@@ -100,32 +90,6 @@ impl<S: Slots> Dispatcher<S> {
     fn key_for<'a>(&self, routes: &'a Routes, slot: u64) -> Option<&'a dyn Signer> {
         let me = routes.own_entry()?.identity;
         routes.signer.as_deref().filter(|_| self.slots.leader(slot) == Some(me))
-    }
-
-    /// Takes a round's worth from the queue, once that has had time to fill.
-    fn take(&self, routes: &Routes, tip: u64, now: Duration) -> Vec<Relayed> {
-        let copy_bits = routes.members(tip).max(1) as u64 * WIRE_BYTES * 8;
-        let bits = (routes.upload().bits_per_s() as f64 * LONGEST_ROUND.as_secs_f64()) as u64;
-        let mut copies_left = (bits / copy_bits).max(1);
-        let (mut queue, mut fragments) = (self.shared.queue.lock(), Vec::new());
-        queue.fragments.advance(now);
-        if queue.due_at.is_none_or(|due_at| now < due_at) {
-            return fragments;
-        }
-        while fragments.len() < FRAGMENTS_PER_ROUND && copies_left > 0 {
-            let Some((_, (queued_at, fragment))) = queue.fragments.pop() else { break };
-            if now > queued_at + MAX_WAIT {
-                self.shared.counters.add(Counter::RelayDropped, 1);
-                continue;
-            }
-            let id = fragment_id(fragment.key, fragment.position);
-            copies_left -= u64::from(fragment.permit.is_some() || routes.relays(id));
-            fragments.push(fragment);
-        }
-        if queue.fragments.items() == 0 {
-            queue.due_at = None;
-        }
-        fragments
     }
 
     fn plan(

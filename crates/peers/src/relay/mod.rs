@@ -8,6 +8,7 @@ mod echoes;
 mod liveness;
 mod outlet;
 mod permit;
+mod queue;
 mod round;
 mod route;
 
@@ -20,27 +21,22 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use keelway_fragment::{Fragment, SetKey};
-use keelway_reassembly::{FairQueue, Packet, RelayFilter, Relayed};
+use keelway_reassembly::{Packet, RelayFilter, Relayed};
 use keelway_signature::PublicKey;
 use parking_lot::{Condvar, Mutex};
 
 use self::dispatch::Dispatcher;
-pub use self::dispatch::{LONGEST_ROUND, MAX_WAIT, batching_wait};
 pub use self::echoes::{ECHO_WAIT, Echoes};
 pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe};
 use self::outlet::Outlet;
+pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
 use self::round::Round;
 use self::route::fragment_id;
 pub use self::route::{Hop, Routes};
 use crate::counters::{Counter, Counters};
-use crate::duty::WIRE_BYTES;
 
-/// 20 MB, or 80 ms of a full load's fragments.
-const QUEUED_FRAGMENTS: usize = 16_384;
 /// How many of the host's own slots are remembered.
 const OWN_SLOTS: usize = 32;
-/// A member sends no faster than its listed upload, except for a burst of this long.
-const BURST: Duration = Duration::from_millis(25);
 
 /// A flood of probes then costs little more than reading it. A limit for each asker would let a
 /// trickle of spoofed ones make the node look dead.
@@ -54,11 +50,9 @@ pub trait Slots: Send + 'static {
     fn leader(&self, slot: u64) -> Option<PublicKey>;
 }
 
+#[derive(Default)]
 struct Queue {
-    /// Each with the time at which it came, at its cost in datagrams.
-    fragments: FairQueue<(Duration, Relayed)>,
-    /// When the next round starts, if anything waits.
-    due_at: Option<Duration>,
+    waiting: RelayQueue,
     is_closed: bool,
 }
 
@@ -70,8 +64,7 @@ struct Shared {
     changed: Condvar,
     liveness: Mutex<Liveness>,
     echoes: Mutex<Echoes<Relayed>>,
-    /// When the listed upload will have carried all that was sent.
-    uplink_free_at: Mutex<Duration>,
+    uplink: Mutex<Uplink>,
     started: Instant,
     counters: Arc<Counters>,
 }
@@ -97,7 +90,7 @@ impl Shared {
     /// Waits for a change, a due round or `deadline`. Returns whether the relay is still open.
     fn wait(&self, deadline: Option<Duration>) -> bool {
         let mut queue = self.queue.lock();
-        match deadline.into_iter().chain(queue.due_at).min() {
+        match deadline.into_iter().chain(queue.waiting.due_at).min() {
             _ if queue.is_closed => {}
             Some(until) if until <= self.now() => {}
             Some(until) => _ = self.changed.wait_until(&mut queue, self.started + until),
@@ -108,15 +101,11 @@ impl Shared {
 
     /// Sends shares of `round` until none is left.
     fn send(&self, round: &Round, outlet: &mut Outlet) {
-        let bits_per_s = self.routes.load().upload().bits_per_s();
+        let upload = self.routes.load().upload();
         while let Some(share) = round.take_share() {
             let paced = share.iter().filter(|(batch, _)| batch.is_paced);
             let datagrams = paced.map(|(batch, _)| batch.datagrams() as u64).sum::<u64>();
-            let takes = Duration::from_nanos(datagrams * WIRE_BYTES * 8_000_000_000 / bits_per_s);
-            let (mut free_at, now) = (self.uplink_free_at.lock(), self.now());
-            let wait = free_at.saturating_sub(now + BURST);
-            *free_at = now.max(*free_at) + takes;
-            drop(free_at);
+            let wait = self.uplink.lock().reserve(datagrams, upload, self.now());
             std::thread::sleep(wait);
             outlet.send(&share);
         }
@@ -151,15 +140,14 @@ impl Relay {
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
         let new_outlet = || Outlet::new(listen, counters.clone());
-        let fragments = FairQueue::default();
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
-            queue: Mutex::new(Queue { fragments, due_at: None, is_closed: false }),
+            queue: Mutex::default(),
             changed: Condvar::new(),
             liveness: Mutex::default(),
             echoes: Mutex::default(),
-            uplink_free_at: Mutex::default(),
+            uplink: Mutex::default(),
             started: Instant::now(),
             counters: counters.clone(),
         });
@@ -192,27 +180,16 @@ impl Relay {
                 || shared.wants(it.key, it.position)
                 || shared.routes.load().may_substitute(fragment_id(it.key, it.position))
         });
-        let Some(slot) = fragments.first().map(|first| first.key.slot) else { return };
-        let now = shared.now();
-        let routes = shared.routes.load();
-        let members = if shared.is_own(slot) { 0 } else { routes.members(slot) };
-        let due_at = now + batching_wait(members);
-        let mut queue = shared.queue.lock();
-        let waiting = &mut queue.fragments;
-        waiting.advance(now);
-        for fragment in fragments.drain(..) {
-            let slot = fragment.key.slot;
-            let copies = if shared.is_own(slot) { 1 } else { routes.copies(&fragment) };
-            waiting.credit(slot, fragment.packets);
-            waiting.push(slot, copies, (now, fragment));
-            if waiting.items() > QUEUED_FRAGMENTS {
-                waiting.last().map(|dearest| waiting.pop_of(dearest));
-                shared.counters.add(Counter::RelayDropped, 1);
-            }
+        if fragments.is_empty() {
+            return;
         }
-        if queue.due_at.is_none_or(|known| due_at < known) {
-            queue.due_at = Some(due_at);
-            drop(queue);
+        let (routes, now, mut queue) = (shared.routes.load(), shared.now(), shared.queue.lock());
+        let was_due_at = queue.waiting.due_at;
+        let dropped = queue.waiting.push(fragments, &routes, |slot| shared.is_own(slot), now);
+        let is_sooner = queue.waiting.due_at != was_due_at;
+        drop(queue);
+        shared.counters.add(Counter::RelayDropped, dropped);
+        if is_sooner {
             shared.changed.notify_one();
         }
     }
@@ -254,9 +231,7 @@ impl Relay {
 
     /// Whether the host should wait before it submits more.
     pub fn is_backed_up(&self) -> bool {
-        let fragments = &self.0.shared.queue.lock().fragments;
-        let is_long = |slot| fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16;
-        fragments.next(|slot| self.0.shared.is_own(slot) && is_long(slot)).is_some()
+        self.0.shared.queue.lock().waiting.is_backed_up(|slot| self.0.shared.is_own(slot))
     }
 
     /// What the relay has done.
@@ -274,7 +249,7 @@ impl Relay {
         let shared = &self.0.shared;
         shared.routes.store(Arc::new(routes));
         // An empty round, so that the first thread sees them.
-        shared.queue.lock().due_at = Some(Duration::ZERO);
+        shared.queue.lock().waiting.due_at = Some(Duration::ZERO);
         shared.changed.notify_one();
     }
 }

@@ -1,0 +1,111 @@
+//! What waits to be passed on, and when the upload has room for it, without I/O.
+
+use std::time::Duration;
+
+use keelway_reassembly::{FairQueue, Relayed};
+
+use super::route::{Routes, fragment_id};
+use crate::duty::WIRE_BYTES;
+use crate::upload::Upload;
+
+/// By then the receivers have asked for repair.
+pub const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A round takes about this long at most, so that the fair queue decides what goes next.
+pub const LONGEST_ROUND: Duration = Duration::from_millis(25);
+const FRAGMENTS_PER_ROUND: usize = 512;
+/// 20 MB, or 80 ms of a full load's fragments.
+const QUEUED_FRAGMENTS: usize = 16_384;
+/// A member sends no faster than its listed upload, except for a burst of this long.
+const BURST: Duration = Duration::from_millis(25);
+
+/// How long a fragment waits for the rest of its run. The more a round costs, the more that saves.
+pub fn batching_wait(members: usize) -> Duration {
+    Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
+}
+
+/// The fragments that wait for a round. Slots share it fairly.
+#[derive(Default)]
+pub struct RelayQueue {
+    /// Each with the time at which it came, at its cost in datagrams.
+    fragments: FairQueue<(Duration, Relayed)>,
+    /// When the next round starts, if anything waits.
+    pub due_at: Option<Duration>,
+}
+
+impl RelayQueue {
+    /// Takes all of `fragments`, and returns how many were dropped to make room. `is_own` says
+    /// whether the host submitted a slot.
+    pub fn push(
+        &mut self,
+        fragments: &mut Vec<Relayed>,
+        routes: &Routes,
+        is_own: impl Fn(u64) -> bool,
+        now: Duration,
+    ) -> usize {
+        let Some(slot) = fragments.first().map(|first| first.key.slot) else { return 0 };
+        let due_at = now + batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
+        self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
+        let (waiting, mut dropped) = (&mut self.fragments, 0);
+        waiting.advance(now);
+        for fragment in fragments.drain(..) {
+            let slot = fragment.key.slot;
+            let copies = if is_own(slot) { 1 } else { routes.copies(&fragment) };
+            waiting.credit(slot, fragment.packets);
+            waiting.push(slot, copies, (now, fragment));
+            if waiting.items() > QUEUED_FRAGMENTS {
+                waiting.last().map(|dearest| waiting.pop_of(dearest));
+                dropped += 1;
+            }
+        }
+        dropped
+    }
+
+    /// Takes a round's worth, once that has had time to fill. Also returns how many were too old.
+    pub fn take(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Vec<Relayed>, usize) {
+        let copy_bits = routes.members(tip).max(1) as u64 * WIRE_BYTES * 8;
+        let bits = (routes.upload().bits_per_s() as f64 * LONGEST_ROUND.as_secs_f64()) as u64;
+        let mut copies_left = (bits / copy_bits).max(1);
+        let (mut fragments, mut dropped) = (Vec::new(), 0);
+        self.fragments.advance(now);
+        if self.due_at.is_none_or(|due_at| now < due_at) {
+            return (fragments, dropped);
+        }
+        while fragments.len() < FRAGMENTS_PER_ROUND && copies_left > 0 {
+            let Some((_, (queued_at, fragment))) = self.fragments.pop() else { break };
+            if now > queued_at + MAX_WAIT {
+                dropped += 1;
+                continue;
+            }
+            let id = fragment_id(fragment.key, fragment.position);
+            copies_left -= u64::from(fragment.permit.is_some() || routes.relays(id));
+            fragments.push(fragment);
+        }
+        if self.fragments.items() == 0 {
+            self.due_at = None;
+        }
+        (fragments, dropped)
+    }
+
+    /// Whether one of these slots has so much waiting that its host should wait too.
+    pub(super) fn is_backed_up(&self, is_own: impl Fn(u64) -> bool) -> bool {
+        let is_long = |slot| self.fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16;
+        self.fragments.next(|slot| is_own(slot) && is_long(slot)).is_some()
+    }
+}
+
+/// Keeps a member's sends within its listed upload.
+#[derive(Default)]
+pub struct Uplink {
+    /// When it will have carried all that was sent.
+    pub free_at: Duration,
+}
+
+impl Uplink {
+    /// Takes on `datagrams`, and returns how long their sender must wait first.
+    pub fn reserve(&mut self, datagrams: u64, upload: Upload, now: Duration) -> Duration {
+        let takes = datagrams * WIRE_BYTES * 8_000_000_000 / upload.bits_per_s();
+        let wait = self.free_at.saturating_sub(now + BURST);
+        self.free_at = now.max(self.free_at) + Duration::from_nanos(takes);
+        wait
+    }
+}

@@ -81,10 +81,14 @@ fn the_memory_plan_leaves_room_for_the_window() {
         + plan.sets.rows * keelway_reassembly::ROW_BYTES
         + 2 * plan.log_cache_bytes
         + plan.signature_table_bytes
-        + plan.sets.report_bytes;
+        + plan.sets.report_bytes
+        + plan.api_bytes;
     assert!(planned as u64 + Size::mib(48).0 < limit.0);
     let largest = keelway_reassembly::MOST_ROWS_PER_SLOT;
-    assert_eq!(plan.sets.rows, 167 * largest);
+    assert!(plan.sets.rows > 150 * largest && plan.api_bytes > 16 << 20);
+    let default = Settings { peers: Some("peers".into()), ..Settings::default() };
+    let default = MemoryPlan::new(&default).unwrap();
+    assert_eq!((default.sets.rows, default.api_bytes), (167 * largest, 80 << 20));
     let member =
         Settings { memory_limit: limit, peers: Some("peers".into()), ..Settings::default() };
     assert!(MemoryPlan::new(&member).unwrap().sets.rows > 56 * largest + 111 * largest / 6);

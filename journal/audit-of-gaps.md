@@ -73,7 +73,19 @@ Another model, which wrote none of the changes above and no product code, judged
 On 0.3.0 it failed `conflicts` four times in 630, and nothing else. In each case a leader gave the two sides of a partition different versions. One side had both, and reported
 them. A node on the other side completed its version, and the partition outlasted the window, so nobody compared that slot again.
 
-The check was wrong. The contract has a conflict reported as soon as the node holds the evidence, and has repair ask for what the window lacks. A node that has
-the block lacks nothing, and a validator that needs the other version fetches it by id. Bringing such proofs would mean comparing every old block with every new partner, for ever.
-The check now excuses exactly this: the node logged a `block` of the slot before the end of a partition that lasted from the slot's own time until it left the window.
-A node that has no block of the slot is still owed the proof.
+The check was wrong. The contract has a conflict reported as soon as the node holds the evidence, and has repair ask for what the window lacks. Beyond the window it promises
+only blocks without a conflict. A validator that needs the other version fetches it by id. Bringing such proofs would mean comparing every old slot with every new partner, for ever.
+
+The first mend excused only a node that had completed the slot. That was too narrow once slots ended by a timer: a node that let the slot expire in the partition gets no proof either,
+and may get the block as `late` from a peer that completed it before the evidence came. Version 0.3.0 kept such a slot open, and so fetched its proof. The check now excuses a node
+that was apart from node 0 from the slot's own time until it left the window, and no other.
+
+## Late blocks
+
+With `no-lost-block`, 0.3.0 failed seed 2 of `long-outages` on a second run: three blocks that node 0 held never reached up to three other nodes. Seed 3 passed, so the timing matters.
+Its `outages` and `silent-hosts` failed too, once an owed slot had to end within a window and 2 s, and not 30 s.
+
+| The audit's own mistake on the new node | Fix |
+| --- | --- |
+| A live start that is given an older block gets a gap for the slots in between, and those may be in the window | such a gap may name any slot up to the one in which the consumer joined |
+| A consumer that left early was owed from its lowest block, even if that came in its last second, from a new log | only blocks that are old enough to make others due set its start |

@@ -17,7 +17,7 @@ use crate::findings::hold;
 use crate::node::PRIMARY;
 use crate::proto::SetRootRequest;
 use crate::proto::subscribe_request::{Oldest, Start};
-use crate::record::{Disk, MS, Role, SECOND, now_us};
+use crate::record::{Disk, MS, Partition, Role, SECOND, now_us};
 use crate::run::{Audit, SMALL_BLOCK_SETS};
 use crate::scenario::{DOWNTIME_US, FILLING_US, Fault};
 
@@ -129,7 +129,7 @@ impl Audit {
                     _ => sleep(outage).await,
                 }
                 heal().await?;
-                self.partitions.push(from_us..now_us());
+                self.partitions.push(Partition { time: from_us..now_us(), side });
             }
         }
         for node in hit.clone() {

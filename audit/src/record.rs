@@ -25,8 +25,15 @@ pub struct Record {
     pub nodes: Vec<NodeRecord>,
     /// Consumers that take their cursor from one node to the next.
     pub nomads: Vec<Life>,
-    /// When the nodes were split in two.
-    pub partitions: Vec<Range<u64>>,
+    pub partitions: Vec<Partition>,
+}
+
+/// A time in which the nodes were split in two.
+#[derive(Debug)]
+pub struct Partition {
+    pub time: Range<u64>,
+    /// The nodes of one side.
+    pub side: Vec<usize>,
 }
 
 #[derive(Default)]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
@@ -23,7 +22,9 @@ use crate::leader::{Chain, base58};
 use crate::node::{Node, Setup};
 use crate::proto::event::Kind;
 use crate::proto::subscribe_request::{Oldest, Start};
-use crate::record::{Disk, Life, Piece, Place, Record, Role, SECOND, Seen, Sent, now_us};
+use crate::record::{
+    Disk, Life, Partition, Piece, Place, Record, Role, SECOND, Seen, Sent, now_us,
+};
 use crate::scenario::{Fault, Name, SEARCH_US, Scenario};
 use crate::traffic::Traffic;
 use crate::wire::CHAIN_VERSION;
@@ -39,7 +40,7 @@ pub struct Audit {
     pub findings: Findings,
     /// When a paused node was flooded, and how many packets the kernel then dropped.
     pub flood: Option<(u64, u64)>,
-    pub partitions: Vec<Range<u64>>,
+    pub partitions: Vec<Partition>,
     /// No leader signs an earlier slot.
     pub first_slot: u64,
     /// Each with its node, unless it is a nomad.
@@ -170,7 +171,8 @@ impl Audit {
         self.expect_refusal(CHAIN_VERSION).await?;
         self.settle(2 * scenario.window_us()).await;
         if let Some(last) = self.partitions.last() {
-            sleep(Duration::from_micros((last.end + SEARCH_US).saturating_sub(now_us()))).await;
+            sleep(Duration::from_micros((last.time.end + SEARCH_US).saturating_sub(now_us())))
+                .await;
         }
         // A last start shows what the clean stop logged.
         self.inflict(Fault::Terminate).await?;

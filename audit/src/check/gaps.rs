@@ -29,7 +29,13 @@ pub(super) fn no_false_gap(
         let tip = record.chain.slot_at(if got.seq > 0 { got.unix_us } else { at_us });
         // A short log can trim a slot that is still in the window.
         let trimmed = got.seq == 0 && life.role.accepts_trims() && !scenario.long_log;
-        let past = last.saturating_add(if trimmed { 0 } else { scenario.window_behind }) <= tip;
+        // One that joins a stream in its middle is told of the slots that had ended before it came.
+        let joined = life.entries.iter().find(|it| matches!(it.seen, Seen::Opened { .. }));
+        let was_before = got.seq == 0
+            && !matches!(life.start, Start::FromSlot(_))
+            && joined.is_some_and(|it| last <= record.chain.slot_at(it.at_us));
+        let margin = if trimmed || was_before { 0 } else { scenario.window_behind };
+        let past = last.saturating_add(margin) <= tip;
         hold!(findings, "no-false-gap", past && first <= last, "{who} at slot {tip} got {got}");
         let also = had.range(first..=last.max(first)).next();
         hold!(findings, "no-false-gap", also.is_none(), "{who} got slot {also:?} and {got}");
@@ -69,12 +75,12 @@ pub(super) fn no_silent_hole(
     scenario: &Scenario,
     findings: &mut Findings,
 ) {
-    let Some(start) = first_owed(record, life) else { return };
     let due_us = match home {
         _ if life.is_drained() => u64::MAX,
         Some(home) => overdue_before_us(record, home, life, scenario),
         None => 0,
     };
+    let Some(start) = first_owed(record, life, due_us) else { return };
     let mut owed = BTreeSet::new();
     for (&child, _) in life.whole_blocks().iter().filter(|(_, (_, got))| got.unix_us < due_us) {
         for slot in ancestors(record, child).take_while(|&slot| slot >= start) {
@@ -105,9 +111,10 @@ fn ancestors(record: &Record, child: u64) -> impl Iterator<Item = u64> {
 
 /// A start by slot says where the debt begins. Any other begins with the consumer's lowest block,
 /// but in a log that it did not read from the first event, only with the slots that came after it.
-pub(super) fn first_owed(record: &Record, life: &Life) -> Option<u64> {
+/// Blocks that were logged from `by_us` on don't count.
+pub(super) fn first_owed(record: &Record, life: &Life, by_us: u64) -> Option<u64> {
     let opened = life.entries.iter().find(|entry| matches!(entry.seen, Seen::Opened { .. }))?;
-    let lowest = life.blocks().into_keys().next();
+    let lowest = life.blocks().into_iter().find(|(_, (_, got))| got.unix_us < by_us).map(|it| it.0);
     match life.start {
         Start::FromSlot(slot) => Some(slot),
         Start::Oldest(_) if life.events().next()?.1.seq == 1 => lowest,

@@ -82,7 +82,11 @@ pub(super) fn only_with_cause(record: &Record, scenario: &Scenario, findings: &m
             let runs = &node.runs[node.run_at(since_us) + 1
                 ..node.run_at(got.unix_us).max(node.run_at(since_us)) + 1];
             let kept = runs.iter().any(|run| run.disk != Disk::Own)
-                || record.partitions.iter().any(|it| since_us < it.end && it.start < got.unix_us);
+                || record
+                    .partitions
+                    .iter()
+                    .map(|it| &it.time)
+                    .any(|it| since_us < it.end && it.start < got.unix_us);
             hold!(findings, "as-ranges", kept, "node {number} gave {got}");
         }
     }
@@ -107,7 +111,7 @@ pub(super) fn none_lost(record: &Record, scenario: &Scenario, findings: &mut Fin
             _ => None,
         });
         let node = &record.nodes[home.or(moves).unwrap_or(0)];
-        let Some(start) = super::gaps::first_owed(record, life) else { continue };
+        let Some(start) = super::gaps::first_owed(record, life, u64::MAX) else { continue };
         let (own, first) = (life.whole_blocks(), start.max(log_begins(record, node)));
         for slot in kept.range(first..) {
             hold!(findings, "no-lost-block", own.contains_key(slot), "{who} never got {slot}");

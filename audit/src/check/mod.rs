@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
-use crate::record::{Disk, Life, MS, NodeRecord, Record, SECOND, SignedSlot};
+use crate::record::{Disk, Life, MS, NodeRecord, Partition, Record, SECOND, SignedSlot};
 use crate::scenario::{FILLING_US, Fault, SEARCH_US, Scenario};
 
 /// Time for a slot's events, and a report of lost packets, to be logged and read.
@@ -108,7 +108,8 @@ fn debt(record: &Record, node: &NodeRecord, slot: u64, scenario: &Scenario) -> D
         let unfilled = chain.start_us(slot)..end_us;
         node.runs.iter().any(|it| it.disk == Disk::Empty && unfilled.contains(&it.started_us))
     };
-    if partition_over(record, slot, scenario).is_some_and(|it| is_wiped_before(it.end + SEARCH_US))
+    if partition_over(record, slot, scenario)
+        .is_some_and(|it| is_wiped_before(it.time.end + SEARCH_US))
     {
         return Debt::OnlyNamed;
     }
@@ -123,14 +124,10 @@ fn debt(record: &Record, node: &NodeRecord, slot: u64, scenario: &Scenario) -> D
 }
 
 /// The partition that lasted from the slot's own time until it was about to leave the window.
-fn partition_over<'a>(
-    record: &'a Record,
-    slot: u64,
-    scenario: &Scenario,
-) -> Option<&'a Range<u64>> {
+fn partition_over<'a>(record: &'a Record, slot: u64, scenario: &Scenario) -> Option<&'a Partition> {
     let [sent_us, gone_us] =
         [1, scenario.window_behind - 1].map(|it| record.chain.start_us(slot + it));
-    record.partitions.iter().find(|it| it.start < sent_us && gone_us < it.end)
+    record.partitions.iter().find(|it| it.time.start < sent_us && gone_us < it.time.end)
 }
 
 /// Which slots node 0 surely got every packet of.

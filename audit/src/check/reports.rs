@@ -11,8 +11,8 @@ use crate::scenario::Scenario;
 /// How far apart two sends must be before a node surely took them in that order.
 const QUEUEING_US: u64 = 200 * MS;
 
-/// Every node reports each lie that node 0 reported or was surely told. But repair is for what a node
-/// lacks, so one that has a block is owed its proof only if a partition ended while that was in the window.
+/// Every node reports each lie that node 0 reported or was surely told. But proofs are repaired only
+/// within the window, so none is owed across a partition that outlasted it.
 pub(super) fn conflicts_owed(
     record: &Record,
     scenario: &Scenario,
@@ -24,7 +24,6 @@ pub(super) fn conflicts_owed(
         conflicts.filter_map(|(got, _)| got.slot()).collect()
     };
     let reported: Vec<_> = record.nodes.iter().map(conflicted).collect();
-    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
     for (slot, signed) in &record.sent.slots {
         let Conduct::Lie(kind) = signed.conduct else { continue };
         let parent = record.sent.slots.get(&signed.sets[0].parent_slot);
@@ -37,9 +36,8 @@ pub(super) fn conflicts_owed(
                 let node = &record.nodes[number];
                 let kept = reported.contains(slot)
                     || debt(record, node, *slot, scenario) == Debt::OnlyNamed
-                    || partition_over(record, *slot, scenario).is_some_and(|partition| {
-                        blocks[number].get(slot).is_some_and(|it| it.1.unix_us < partition.end)
-                    });
+                    || partition_over(record, *slot, scenario)
+                        .is_some_and(|it| it.side.contains(&number) != it.side.contains(&0));
                 hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
             }
         }

@@ -45,6 +45,7 @@ pub(crate) struct Surroundings<'a> {
     /// The first slot of which no leader has sent anything yet.
     pub first_unsent: u64,
     pub node: usize,
+    pub consumer: usize,
     pub now: Duration,
     pub tally: &'a mut Tally,
 }
@@ -165,6 +166,13 @@ impl Consumer {
             }
         }
         let mut start = self.start.clone();
+        if !matches!(start, Start::Cursor(_)) {
+            crate::trace(
+                at.node,
+                at.now,
+                format_args!("consumer {} starts: {start:?}", at.consumer),
+            );
+        }
         if self.fills {
             let (fill, from) = Fill::new(start)?;
             (self.filler, start) = (Some(Filler::new(fill, at.now)), from);
@@ -205,7 +213,7 @@ impl Consumer {
     fn take(&mut self, event: &Event, log: &LogReader, at: &mut Surroundings<'_>) -> Result<()> {
         let kind = event.kind.as_ref().context("no kind")?;
         if self.fills || event.seq == 0 || matches!(kind, Kind::Gap(_) | Kind::Late(_)) {
-            let who = if self.fills { "a fill" } else { "a consumer" };
+            let who = format!("{} {}", if self.fills { "fill" } else { "consumer" }, at.consumer);
             crate::trace(at.node, at.now, format_args!("{who} got {}", describe(event)));
         }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));

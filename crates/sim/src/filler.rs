@@ -72,7 +72,11 @@ impl Filler {
         self.history.take_if(|(running, _)| Some(&*running) != wanted.as_ref());
         let Some(slots) = wanted else { return Ok(false) };
         if self.history.is_none() {
-            crate::trace(at.node, at.now, format_args!("a fill asks History for {slots:?}"));
+            crate::trace(
+                at.node,
+                at.now,
+                format_args!("fill {} asks History for {slots:?}", at.consumer),
+            );
         }
         let (_, call) = self
             .history

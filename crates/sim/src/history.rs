@@ -23,8 +23,7 @@ pub(crate) struct History {
     sets: BTreeSet<SetKey>,
     /// The segment that has each set.
     roots: BTreeMap<Root, u64>,
-    /// Where the log begins: the true tip at its first start with a right clock, or its lowest set.
-    pub first_slot: Option<u64>,
+    started_in: Option<u64>,
     next_index: BTreeMap<u64, u32>,
     first_segments: BTreeMap<u64, u64>,
     ended: BTreeSet<u64>,
@@ -63,7 +62,6 @@ impl History {
             Record::Set(set) => {
                 ensure!(self.sets.insert(set.claim.key), "{:?} was logged twice", set.claim.key);
                 self.roots.insert(set.claim.root, position.segment());
-                self.reach_back_to(set.claim.key.slot);
             }
             Record::LateSet { set, logged_at } => {
                 self.roots.insert(set.claim.root, logged_at.unwrap_or(position).segment());
@@ -196,8 +194,20 @@ impl History {
         !self.has_rotted && last.is_some_and(|last| block.plan.path_to(last).iter().all(is_kept))
     }
 
-    pub fn reach_back_to(&mut self, slot: u64) {
-        self.first_slot = Some(self.first_slot.map_or(slot, |first| first.min(slot)));
+    pub fn note_start(&mut self, tip: u64) {
+        self.started_in.get_or_insert(tip);
+    }
+
+    /// An empty log has only the clock to tell where it began.
+    pub fn note_wrong_clock(&mut self) {
+        if self.sets.is_empty() {
+            self.started_in = Some(u64::MAX);
+        }
+    }
+
+    /// Where the log begins: the true tip at its first start, or its lowest set.
+    pub fn first_slot(&self) -> Option<u64> {
+        self.sets.first().map(|key| key.slot).into_iter().chain(self.started_in).min()
     }
 
     /// The stream reads the same for every consumer, before and after any crash.

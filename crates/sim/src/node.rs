@@ -94,6 +94,9 @@ impl Node {
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.make_room_if_due(at.now);
         self.reload_if_due(at);
+        if at.now < self.ailments.clock_wrong_until {
+            self.history.note_wrong_clock();
+        }
         if self.ailments.restarts_at.take_if(|due| at.now >= *due).is_some() {
             self.stop(at.now, at)?;
         }
@@ -354,9 +357,7 @@ impl Node {
             }
             self.history.note(position, record, at.tally)?;
             match record {
-                Record::Started { .. } if at.now >= self.ailments.clock_wrong_until => {
-                    self.history.reach_back_to(tip);
-                }
+                Record::Started { .. } => self.history.note_start(tip),
                 Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
                 Record::Event { event: Event::Block { slot, .. }, .. } => {
                     self.completed_in.entry(slot).or_insert(tip);
@@ -430,13 +431,19 @@ impl Node {
             expire_below: run.expire_below,
             tip,
             node: self.index,
+            consumer: 0,
             now: at.now,
             first_unsent: tip + u64::from(at.scenario.window.ahead) + 1,
             tally: at.tally,
         };
         requests.poll(&mut surroundings)?;
-        let mut awake =
-            self.consumers.iter_mut().filter(|consumer| at.now >= consumer.stalled_until);
-        awake.try_for_each(|consumer| consumer.read(&log, &mut surroundings, at.rng))
+        for (number, consumer) in self.consumers.iter_mut().enumerate() {
+            if at.now >= consumer.stalled_until {
+                surroundings.consumer = number;
+                (consumer.read(&log, &mut surroundings, at.rng))
+                    .with_context(|| format!("consumer {number}"))?;
+            }
+        }
+        Ok(())
     }
 }

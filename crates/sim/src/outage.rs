@@ -27,6 +27,8 @@ const GENTLE_FAULTS: [Fault; 9] = [
     Fault::StartWithWrongClock,
     Fault::Pause,
 ];
+/// Time for a block to spread from one peer before the way to it closes.
+const REPAIR_SLOTS: u64 = 3;
 const LONE_HOLDER_ONE_IN: u32 = 5;
 const CONSUMER_FAULTS: [Fault; 3] = [Fault::StallConsumer, Fault::NewConsumer, Fault::Request];
 
@@ -171,22 +173,24 @@ impl Outage {
         let is_clear_of_it = slot + 1 < self.slots.start || slot > self.slots.end;
         // A node can't tell a slow or cut-off peer from a dead one. But it knows when it reaches none.
         let is_alone = self.is_partition() && self.nodes == 1 && self.hits(node);
-        let is_in_reach = |peer: &&Node| match self.kind {
-            _ if is_alone => true,
-            OutageKind::CutOff | OutageKind::LoneHolder => {
-                is_clear_of_it || self.hits(peer.index) == self.hits(node)
-            }
-            OutageKind::SlowLink => !self.hits(peer.index) && (is_clear_of_it || !self.hits(node)),
-            _ => !self.hits(peer.index),
-        };
         // A replay can bring a peer a block at any time, even after the slot has rightly ended here.
         let mut in_time = slot + u64::from(scenario.window.behind) / 2;
         if self.hits(node) && self.slots.contains(&slot) && (is_alone || self.stops_nodes()) {
             in_time = in_time.max(self.slots.end);
         }
-        let is_held = all.iter().filter(is_in_reach).any(|peer| {
+        let is_held = all.iter().any(|peer| {
+            let is_hindered = match self.kind {
+                _ if is_alone => false,
+                _ if self.is_partition() => self.hits(peer.index) != self.hits(node),
+                OutageKind::SlowLink => self.hits(peer.index) || self.hits(node),
+                _ => false,
+            };
             let had_in = peer.completed_in.get(&slot).zip(peer.first_ready_in);
-            had_in.is_some_and(|(&completed, ready)| completed.max(ready) <= in_time)
+            had_in.map(|(&completed, ready)| completed.max(ready)).is_some_and(|had_in| {
+                let is_way_open = slot > self.slots.end || had_in + REPAIR_SLOTS < self.slots.start;
+                let is_steady = self.is_partition() || !self.hits(peer.index);
+                had_in <= in_time && is_steady && (is_way_open || !is_hindered)
+            })
         });
         self.is_gentle
             && all[node].first_logged_in.is_some_and(|first| first <= slot)

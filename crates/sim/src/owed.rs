@@ -40,8 +40,11 @@ fn check_block(node: &Node, slot: u64, at: &Moment<'_>) -> Result<()> {
         return Ok(());
     }
     for (number, consumer) in node.consumers.iter().enumerate() {
+        // What was trimmed, a fill gets from History, and no promise bounds the time of that.
+        let is_due = at.is_winding_down || !consumer.fills || node.segments().start == 0;
+        let is_owed = is_due && consumer.rules.is_owed(slot);
         ensure!(
-            consumer.has_block(slot) || consumer.has_late(slot) || !consumer.rules.is_owed(slot),
+            consumer.has_block(slot) || consumer.has_late(slot) || !is_owed,
             "block {slot} is in the log, and consumer {number} got neither `block` nor `late`"
         );
     }
@@ -52,7 +55,7 @@ fn check_block(node: &Node, slot: u64, at: &Moment<'_>) -> Result<()> {
 /// of its log is left to History.
 fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
     let after_root = at.scenario.host.word(node.index, at).root.map(|root| root + 1);
-    let first = node.history.first_slot.into_iter().chain(after_root).min();
+    let first = node.history.first_slot().into_iter().chain(after_root).min();
     let has_room = node.segments().start == 0 && node.disk.used_bytes() < at.scenario.log_bytes / 2;
     node.peers.is_some() && has_room && first.is_some_and(|first| first <= slot)
 }

@@ -27,7 +27,7 @@ fn partitioned() -> Record {
     let lives = vec![Life { role: Role::Prompt, start: Start::FromSlot(90), entries }];
     let runs = vec![Run { up_us: Some(MS), stopped_us: u64::MAX, ..Run::default() }];
     record.nodes.push(NodeRecord { runs, lives, ..NodeRecord::default() });
-    record.partitions.push(90 * SLOT_US..LATE_US - 1);
+    record.partitions.push(Partition { time: 90 * SLOT_US..LATE_US - 1, side: vec![1] });
     record
 }
 
@@ -56,8 +56,7 @@ fn broken_after(doctor: Doctor) -> Vec<&'static str> {
     let quick = Name::QuickNode.scenario();
     let scenario = Scenario { nodes: 2, long_log: true, must_exercise: &[], ..quick };
     crate::check::all(&record, &scenario, &mut findings);
-    // The second node is not given the lie's proof.
-    findings.broken().into_iter().filter(|&name| name != "conflicts").collect()
+    findings.broken()
 }
 
 #[test]
@@ -67,7 +66,7 @@ fn a_late_block_that_is_fetched_passes() {
 
 #[test]
 fn lost_blocks_and_bad_lates_are_caught() {
-    let cases: [(&str, Doctor); 11] = [
+    let cases: [(&str, Doctor); 13] = [
         ("no-lost-block", |r| _ = second(r).drain(LATE..=FETCHED)),
         ("complete", |r| _ = second(r).remove(FETCHED)),
         ("late-bytes", |r| _ = second(r).remove(FETCHED)),
@@ -82,6 +81,8 @@ fn lost_blocks_and_bad_lates_are_caught() {
             let abandoned = proto::Abandoned { slot, reason, ..Default::default() };
             *kind(r, GAP) = Some(Kind::Abandoned(abandoned));
         }),
+        ("conflicts", |r| r.partitions[0].side.push(0)),
+        ("conflicts", |r| r.partitions[0].time.end = 110 * SLOT_US),
         ("as-ranges", |r| r.partitions.clear()),
     ];
     for (count, (promise, doctor)) in cases.into_iter().enumerate() {

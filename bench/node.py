@@ -17,6 +17,7 @@ from typing import Any
 
 LONE = "--nodes 1 --load full"
 TIGHT = f"{LONE} --node-arg=--memory-limit=256MiB"
+FOUR = f"{LONE} --node-cores 4"
 CASES = {
     "full": LONE,
     "3-cores": f"{LONE} --pin 0,1,2",
@@ -40,11 +41,18 @@ CASES = {
     "holes": "--nodes 4 --lies holes --lie-every 2 --faults kill --fault-seconds 6 --fault-gap 26",
     "overlaps": f"{LONE} --node-cores 4 --lies overlaps",
     "siblings": f"{LONE} --node-cores 2 --attack siblings",
+    "groups": f"{FOUR} --attack siblings",
+    "groups-at-tip": f"{FOUR} --attack siblings --aim-at-tip",
+    "bogus-at-tip": f"{LONE} --aim-at-tip",
+    "busy-cores": f"{FOUR} --spinners 4",
+    "busier-cores": f"{FOUR} --spinners 8",
+    "pauses": f"{FOUR} --shapes mixed-data-only --block-bytes 300kB --attack scatter"
+    " --faults pause --fault-seconds 0.2 --fault-gap 1",
     "late-set": f"{LONE} --attack late-set",
     "1-core": f"{LONE} --node-cores 1",
     "light": "--nodes 1 --lies --noise 0",
     "busy-disk": f"{LONE} --attack busy-disk",
-    "member": "--member 1",
+    "member": "--member 1 --batches",
     "large-member": "--member 32 --upload 100Gbit",
     "largest-dies": "--nodes 6 --load full --faults kill --fault-largest --fault-nodes 1"
     " --fault-seconds 4 --fault-gap 4",

@@ -24,7 +24,7 @@ use crate::report::Tally;
 use crate::run::Run;
 use crate::send::{hostile, leader};
 use crate::traffic::SLOT;
-use crate::{busy_disk, member};
+use crate::{busy_cores, busy_disk, member};
 
 const STEP: Duration = Duration::from_millis(10);
 /// A machine that stands still for this long was frozen from outside.
@@ -164,6 +164,9 @@ impl Host<'_> {
         }
         let group = plays(Role::Nodes).then(|| Group::start(run, &self.part.program, network));
         let mut group = group.transpose()?;
+        if group.is_some() {
+            senders.extend(busy_cores::start(run)?);
+        }
         if plan.busy_disk && group.is_some() {
             senders.extend(busy_disk::start(run)?);
         }

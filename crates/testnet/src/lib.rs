@@ -5,6 +5,7 @@
 //! all the records gives the verdict. [`local::run`] does all of that on one machine.
 
 mod blocks;
+mod busy_cores;
 mod busy_disk;
 pub mod capture;
 pub mod check;

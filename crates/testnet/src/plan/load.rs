@@ -31,6 +31,9 @@ pub struct Noise {
     pub siblings: f64,
     /// The size of such a group.
     pub siblings_per_root: u8,
+    /// Whether bogus keys and siblings name only the current slot.
+    #[serde(default)]
+    pub aimed_at_tip: bool,
 }
 
 pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Chain, Weather)> {
@@ -49,6 +52,9 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
     weather.packets_per_fragment *= (wanted / largest as f64).max(1.0);
     if is_cluster || options.load == Load::Burst || options.shapes.is_data_only() {
         weather = Weather::CALM;
+    }
+    if options.attack.contains(&Attack::Scatter) {
+        (weather.delayed, weather.longest_delay_us) = (1.0, 150_000);
     }
 
     let mut usual_lies = Vec::new();
@@ -100,6 +106,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
             Attack::StalledConsumer
             | Attack::BacklogReader
             | Attack::LateSet
+            | Attack::Scatter
             | Attack::BusyDisk => {}
         }
     }
@@ -112,5 +119,6 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
         garbage,
         siblings,
         siblings_per_root: options.siblings,
+        aimed_at_tip: options.aim_at_tip,
     }
 }

@@ -71,6 +71,9 @@ pub struct Plan {
     pub block_span: Duration,
     /// Whether the first set of each block is sent half a slot late.
     pub late_set: bool,
+    /// Whether honest packets go out in GSO batches, as from relays.
+    #[serde(default)]
+    pub batches: bool,
     /// Hostile packets.
     pub noise: Noise,
     /// In order of time.
@@ -83,6 +86,9 @@ pub struct Plan {
     pub backlog_reader: bool,
     /// Whether another writer keeps the disk busy.
     pub busy_disk: bool,
+    /// Threads that keep the nodes' cores busy.
+    #[serde(default)]
+    pub spinners: u8,
     /// Flags for every node.
     pub node_args: Vec<String>,
     /// The cores for nodes, or none for all.
@@ -106,6 +112,7 @@ impl Plan {
         ensure!(honest > 0, "--dead and --hostile leave no honest node");
         let feed = options.feed.unwrap_or(if nodes == 1 { Feed::Direct } else { Feed::Submit });
         let is_cluster = feed != Feed::Direct;
+        ensure!(!options.batches || honest == 1 && !is_cluster, "--batches needs --nodes 1");
         let needed = faults::time_needed(options);
         ensure!(
             options.faults.is_empty() || options.seconds >= needed,
@@ -141,12 +148,14 @@ impl Plan {
             weather,
             block_span: if options.load == Load::Burst { Duration::from_millis(40) } else { SLOT },
             late_set: options.attack.contains(&Attack::LateSet),
+            batches: options.batches,
             noise: load::noise(options, nodes.div_ceil(hosts)),
             faults: faults::draw(options, honest)?,
             loss_percent: options.loss,
             stalled_consumer: options.attack.contains(&Attack::StalledConsumer),
             backlog_reader: options.attack.contains(&Attack::BacklogReader),
             busy_disk: options.attack.contains(&Attack::BusyDisk),
+            spinners: options.spinners,
             node_args: options.node_arg.clone(),
             pin: match node_cores {
                 Some(each) if options.pin.is_empty() => {

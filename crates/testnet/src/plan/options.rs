@@ -62,6 +62,8 @@ pub enum Attack {
     BacklogReader,
     /// The first set of each block comes 200 ms late, and releases half a block of waiting sets
     LateSet,
+    /// Each honest packet is delayed by up to 150 ms, as if every position had a relay of its own
+    Scatter,
     /// Another writer syncs 32 MiB at a time to the same disk, and a bare synced write is timed beside it
     BusyDisk,
 }
@@ -116,6 +118,12 @@ pub struct Options {
     /// Forgeries under each bogus root of the siblings attack
     #[arg(long, default_value_t = 2, value_name = "N", value_parser = value_parser!(u8).range(1..=64), help_heading = "Traffic")]
     pub siblings: u8,
+    /// Bogus keys and siblings all name the current slot, and not any slot of the window
+    #[arg(long, help_heading = "Traffic")]
+    pub aim_at_tip: bool,
+    /// A lone node gets honest packets as relays send them: one position of a run of sets in each GSO batch
+    #[arg(long, help_heading = "Traffic")]
+    pub batches: bool,
     /// Multiplies all hostile packet rates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub noise: f64,
@@ -154,6 +162,9 @@ pub struct Options {
     /// Give each node this many cores of its own, from --pin or else from core 0 up
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), help_heading = "Nodes")]
     pub node_cores: Option<u16>,
+    /// Threads that spin on the nodes' cores, as other programs would
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Nodes")]
+    pub spinners: u8,
     /// The stakes in the peer list; node 0 has the largest
     #[arg(long, default_value = "real", help_heading = "Nodes")]
     pub stakes: Stakes,

@@ -40,7 +40,7 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
     let nodes = nodes.filter(|node| Some(node % plan.hosts()) != own_host);
     let targets: Vec<_> = nodes.map(|node| run.addresses[node]).collect();
     let victims = if own_host.is_some() { run.own_nodes().len() } else { plan.honest };
-    let Noise { bogus, one_set, tampered, replays, garbage, siblings, siblings_per_root } =
+    let Noise { bogus, one_set, tampered, replays, garbage, siblings, siblings_per_root, .. } =
         plan.noise;
     let rates = [
         (Kind::Bogus, bogus),
@@ -142,7 +142,11 @@ impl Source<'_> {
 
     fn fresh_key(&mut self, now: Duration) -> SetKey {
         let tip = self.run.plan.slot_at(now);
-        self.forger.fresh_key(tip - SLOTS_BEHIND..=tip + SLOTS_AHEAD, SetIndices::Unused)
+        let slots = match self.run.plan.noise.aimed_at_tip {
+            true => tip..=tip,
+            false => tip - SLOTS_BEHIND..=tip + SLOTS_AHEAD,
+        };
+        self.forger.fresh_key(slots, SetIndices::Unused)
     }
 
     /// Makes a bogus key whenever there is no real fragment to start from.

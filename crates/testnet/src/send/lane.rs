@@ -92,6 +92,7 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
         }
         job.packets.clear();
     }
+    let mut last = None;
     for _ in 0..BATCH {
         let Some(&packet) = job.packets.front().filter(|_| job.due() <= now) else { break };
         job.packets.pop_front();
@@ -103,6 +104,10 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
             sending.known.note_sent(packet.set.into(), packet.position, run.clock.now_us());
         }
         let (slot, bytes) = (block.plan.slot, block.fragment(packet.set, packet.position));
+        let place = (packet.at_us, packet.position);
+        if run.plan.batches && last.replace(place) == Some(place) && sender.extend_last(bytes) {
+            continue;
+        }
         let Some(leader) = run.plan.chain.leader_node(slot).map(|node| run.address(node)) else {
             honest.iter().for_each(|&to| sender.push(run.source(packet.source), to, bytes));
             continue;

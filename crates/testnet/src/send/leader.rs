@@ -14,7 +14,7 @@ use super::{LONGEST_LAG, submit, threads_for};
 use crate::blocks::KnownSlot;
 use crate::plan::{Feed, Plan};
 use crate::run::Run;
-use crate::traffic::{Chain, SLOT, SignedBlock, Weather};
+use crate::traffic::{Chain, SLOT, SignedBlock, Weather, run_of};
 
 /// What one thread can sign in a slot on the slowest CPU path, with time to spare.
 const BYTES_PER_SIGNER: usize = 10_000_000;
@@ -127,6 +127,9 @@ impl Leader {
         let (start, span) = plan.sending(slot);
         let mut timeline =
             weather.timeline(&block.plan, span, &mut plan.chain.seed.rng("weather", slot));
+        if plan.batches && block.plan.lie.is_none() {
+            timeline.gather_runs(&block.plan, span);
+        }
         if plan.late_set {
             timeline.delay_first_set(span / 2);
         }
@@ -136,11 +139,15 @@ impl Leader {
         let lanes_left = AtomicUsize::new(lanes.len());
         let sets_topped_up = timeline.sets_topped_up;
         let sending = Arc::new(Sending { block, known, start, sets_topped_up, lanes_left });
+        let turn_of = |set: u16| match plan.batches {
+            true => run_of(&sending.block.plan.sets[usize::from(set)]) as usize,
+            false => usize::from(set),
+        };
         for (number, lane) in lanes.iter().enumerate() {
             let own = timeline
                 .packets
                 .iter()
-                .filter(|packet| usize::from(packet.set) % lanes.len() == number);
+                .filter(|packet| turn_of(packet.set) % lanes.len() == number);
             // A lane is gone only once the test has stopped.
             let _ = lane.send(Job { sending: sending.clone(), packets: own.copied().collect() });
         }

@@ -1,4 +1,5 @@
-//! Sends datagrams in batches, each from an address of its own, with no segmentation offload.
+//! Sends datagrams in batches, each from an address of its own. Only those that are extended use
+//! segmentation offload.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
@@ -13,10 +14,29 @@ struct SourceOption {
     info: libc::in_pktinfo,
 }
 
+/// A `UDP_SEGMENT` control message, which has the kernel cut a datagram into ones of this size.
+#[repr(C)]
+struct SegmentOption {
+    header: libc::cmsghdr,
+    bytes: u16,
+}
+
+#[repr(C)]
+struct Options {
+    from: SourceOption,
+    segment: SegmentOption,
+}
+
 struct Datagram {
     bytes: Vec<u8>,
     to: libc::sockaddr_in,
-    from: SourceOption,
+    options: Options,
+}
+
+impl Datagram {
+    fn segments(&self) -> usize {
+        self.bytes.len().checked_div(self.options.segment.bytes.into()).unwrap_or(1)
+    }
 }
 
 pub(super) struct Sender {
@@ -36,14 +56,17 @@ impl Sender {
     pub fn open(loopback_only: bool) -> io::Result<Self> {
         let ip = if loopback_only { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         let empty = |_| {
-            // SAFETY: both are plain C structures, for which all zeros is a valid value.
-            let (mut to, mut from): (libc::sockaddr_in, SourceOption) =
+            // SAFETY: all are plain C structures, for which all zeros is a valid value.
+            let (mut to, mut from, mut segment): (libc::sockaddr_in, SourceOption, SegmentOption) =
                 unsafe { std::mem::zeroed() };
             to.sin_family = libc::AF_INET as _;
             from.header.cmsg_len =
                 (size_of::<libc::cmsghdr>() + size_of::<libc::in_pktinfo>()) as _;
             (from.header.cmsg_level, from.header.cmsg_type) = (libc::IPPROTO_IP, libc::IP_PKTINFO);
-            Datagram { bytes: Vec::new(), to, from }
+            segment.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+            (segment.header.cmsg_level, segment.header.cmsg_type) =
+                (libc::SOL_UDP, libc::UDP_SEGMENT);
+            Datagram { bytes: Vec::new(), to, options: Options { from, segment } }
         };
         let batch = (0..BATCH).map(empty).collect();
         Ok(Self { socket: UdpSocket::bind((ip, 0))?, batch, queued: 0, sent: 0 })
@@ -54,11 +77,19 @@ impl Sender {
         let datagram = &mut self.batch[self.queued];
         bytes.clone_into(&mut datagram.bytes);
         (datagram.to.sin_addr, datagram.to.sin_port) = (in_addr(*to.ip()), to.port().to_be());
-        datagram.from.info.ipi_spec_dst = in_addr(from.unwrap_or(Ipv4Addr::UNSPECIFIED));
+        datagram.options.segment.bytes = bytes.len() as u16;
+        datagram.options.from.info.ipi_spec_dst = in_addr(from.unwrap_or(Ipv4Addr::UNSPECIFIED));
         self.queued += 1;
         if self.queued == BATCH {
             self.flush();
         }
+    }
+
+    /// Adds a datagram to the GSO batch of the last one queued. Returns false if there is none of its size.
+    pub fn extend_last(&mut self, bytes: &[u8]) -> bool {
+        let last = self.batch[..self.queued].last_mut();
+        let last = last.filter(|last| usize::from(last.options.segment.bytes) == bytes.len());
+        last.map(|last| last.bytes.extend_from_slice(bytes)).is_some()
     }
 
     /// Sends what is queued. A datagram that the kernel refuses is skipped and not counted.
@@ -76,8 +107,11 @@ impl Sender {
             (message.msg_iov, message.msg_iovlen) = (piece, 1);
             message.msg_name = (&raw mut datagram.to).cast();
             message.msg_namelen = size_of::<libc::sockaddr_in>() as _;
-            message.msg_control = (&raw mut datagram.from).cast();
-            message.msg_controllen = size_of::<SourceOption>() as _;
+            message.msg_control = (&raw mut datagram.options).cast();
+            message.msg_controllen = match datagram.segments() {
+                1 => size_of::<SourceOption>(),
+                _ => size_of::<Options>(),
+            } as _;
         }
         let mut done = 0;
         while done < queued {
@@ -87,7 +121,8 @@ impl Sender {
             let sent = unsafe {
                 libc::sendmmsg(self.socket.as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0)
             };
-            self.sent += sent.max(0) as u64;
+            let taken = &self.batch[done..][..sent.max(0) as usize];
+            self.sent += taken.iter().map(|datagram| datagram.segments() as u64).sum::<u64>();
             done += sent.max(1) as usize;
         }
     }
@@ -108,6 +143,22 @@ mod tests {
         for n in 0..40 {
             let (bytes, from) = receiver.recv_from(&mut [0; 100]).unwrap();
             assert_eq!((bytes, from.ip()), (n.into(), crate::source_address(n).into()));
+        }
+    }
+
+    #[test]
+    fn an_extended_datagram_arrives_as_its_parts() {
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, receiver.local_addr().unwrap().port());
+        let mut sender = Sender::open(true).unwrap();
+        assert!(!sender.extend_last(&[0; 50]));
+        sender.push(None, to, &[0; 50]);
+        assert!(sender.extend_last(&[1; 50]) && !sender.extend_last(&[2; 51]));
+        sender.flush();
+        assert_eq!(sender.sent, 2);
+        for part in 0..2 {
+            let mut bytes = [9; 100];
+            assert_eq!((receiver.recv(&mut bytes).unwrap(), bytes[49]), (50, part));
         }
     }
 }

@@ -24,6 +24,7 @@ pub use keelway_reassembly::SLOT_DURATION as SLOT;
 pub use lies::Lie;
 pub use seed::Seed;
 pub use stakes::{MEAN_STAKE, stakes};
+pub(crate) use weather::run_of;
 pub use weather::{Packet, Timeline, Weather};
 
 /// The size of a block at full load.

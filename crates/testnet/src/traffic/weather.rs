@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use keelway_fragment::Positions;
+use keelway_peers::FragmentId;
 use rand::Rng;
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, HONEST_SOURCES};
+use super::{BlockPlan, HONEST_SOURCES, SetSpec};
 
 /// A duplicate took another path, which is up to this much longer.
 const DUPLICATE_LAG_US: u32 = 10_000;
@@ -57,6 +58,37 @@ impl Timeline {
         first.for_each(|packet| packet.at_us += delay.as_micros() as u32);
         self.packets.sort_by_key(|packet| packet.at_us);
     }
+
+    /// Sends each run of sets a position at a time, as its relays do. The packets of one position then
+    /// leave together, unless they are delayed. `span` is the one that the timeline was made with.
+    pub fn gather_runs(&mut self, plan: &BlockPlan, span: Duration) {
+        let fragments: usize = plan.sets.iter().map(|spec| spec.sent.len()).sum();
+        let time_us =
+            |sent: usize| (sent as f64 * (span.as_micros() as f64 / fragments as f64)) as u32;
+        // For each set: the fragments before it, those before its run, and the sets of that run.
+        let (mut places, mut before) = (Vec::new(), 0);
+        for run in plan.sets.chunk_by(|one, other| run_of(one) == run_of(other)) {
+            let before_run = before;
+            for spec in run {
+                places.push((before, before_run, run.len()));
+                before += spec.sent.len();
+            }
+        }
+        for packet in &mut self.packets {
+            let (before, before_run, sets) = places[usize::from(packet.set)];
+            let position = usize::from(packet.position);
+            let delay_us = packet.at_us - time_us(before + position);
+            packet.at_us = time_us(before_run + position * sets) + delay_us;
+            packet.completes = false;
+        }
+        self.packets.sort_by_key(|packet| packet.at_us);
+        mark_completions(plan, &mut self.packets);
+    }
+}
+
+/// The number of the set's run, whose positions keep their relays.
+pub(crate) fn run_of(set: &SetSpec) -> u32 {
+    FragmentId { slot: 0, set_index: set.index, position: 0 }.run()
 }
 
 impl Weather {

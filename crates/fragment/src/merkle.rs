@@ -92,8 +92,17 @@ impl Tree {
 
     pub fn write_proof(&self, position: u8, proof: &mut [u8]) {
         for (level, sibling) in proof.as_chunks_mut().0.iter_mut().enumerate() {
-            *sibling = self.nodes
-                [usize::from(self.level_starts[level]) + usize::from(position >> level ^ 1)];
+            *sibling = *self.sibling(position, level);
         }
+    }
+
+    /// Whether `proof` is the one of `position`. It must be as long as the tree is high.
+    pub fn has_proof(&self, position: u8, proof: &[Node]) -> bool {
+        proof.iter().enumerate().all(|(level, node)| node == self.sibling(position, level))
+    }
+
+    #[inline]
+    fn sibling(&self, position: u8, level: usize) -> &Node {
+        &self.nodes[usize::from(self.level_starts[level]) + usize::from(position >> level ^ 1)]
     }
 }

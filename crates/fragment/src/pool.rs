@@ -25,7 +25,8 @@ impl RootedBuf {
     /// The memory that each takes.
     pub const BYTES: usize = size_of::<Contents>() + size_of::<Self>();
 
-    fn blank() -> Self {
+    /// A buffer that is yet to be [filled](Self::fill).
+    pub fn blank() -> Self {
         let place = Place { layout: Layout::data(1, false), position: 0 };
         Self(Box::new(Contents {
             place,
@@ -35,7 +36,8 @@ impl RootedBuf {
         }))
     }
 
-    fn fill(spare: Option<Self>, &Rooted { fragment, path, root }: &Rooted<'_>) -> Self {
+    /// Copies a fragment into `spare`, or into a new buffer if there is none.
+    pub fn fill(spare: Option<Self>, &Rooted { fragment, path, root }: &Rooted<'_>) -> Self {
         let mut buffer = spare.unwrap_or_else(Self::blank);
         let contents = &mut *buffer.0;
         (contents.place, contents.path, contents.root) = (fragment.place, path, root);
@@ -74,15 +76,6 @@ impl Pool {
     pub fn copy(&self, rooted: &Rooted<'_>) -> RootedBuf {
         let spare = self.0.lock().pop();
         RootedBuf::fill(spare, rooted)
-    }
-
-    /// [`Self::copy`] for a pool that threads share: it is locked once, and not while copying.
-    pub fn copy_all(&self, fragments: &[&Rooted<'_>]) -> Vec<RootedBuf> {
-        let mut all = self.0.lock();
-        let kept = all.len().saturating_sub(fragments.len());
-        let mut spares = all.split_off(kept);
-        drop(all);
-        fragments.iter().map(|rooted| RootedBuf::fill(spares.pop(), rooted)).collect()
     }
 
     /// Adds spare buffers, so that the first traffic does not wait for their pages.

@@ -8,11 +8,11 @@ use std::ops::Range;
 use keelway_kernels::gf256;
 use keelway_kernels::sha256::Digest;
 
-use crate::merkle::{self, Tree};
+use crate::merkle::{self, Node, Tree};
 use crate::rules::contradict;
 use crate::{
-    Coding, Fragment, FragmentBuf, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES, PartialSet, Positions,
-    Root, SetPlan, Signature, WholeSet,
+    Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES, PartialSet,
+    Positions, Root, SetPlan, Signature, WholeSet,
 };
 
 /// Scratch memory for recovery, to be reused. It allocates on first use, 165 KB at most.
@@ -32,6 +32,57 @@ struct Recovered {
     plan: SetPlan,
     signature: Signature,
     rebuilt: Positions,
+}
+
+/// The fragments that a recovery starts from: those of a set, and any that it has not taken yet.
+struct Sources<'a> {
+    set: &'a PartialSet,
+    new: &'a [Hashed<'a>],
+    /// For each position of `new`, its index there.
+    new_at: [u8; MAX_POSITIONS],
+    positions: Positions,
+    /// As in [`PartialSet`], whatever contradicts one of the fragments contradicts one of these two.
+    last_data: Option<Fragment<'a>>,
+    any_parity: Option<Fragment<'a>>,
+}
+
+impl<'a> Sources<'a> {
+    fn held_by(set: &'a PartialSet) -> Self {
+        let (positions, last_data, any_parity) = (set.held(), set.last_data(), set.any_parity());
+        Self { set, new: &[], new_at: [0; _], positions, last_data, any_parity }
+    }
+
+    /// `None` unless each of `new` has the set's signature and a position of its own, and contradicts no other.
+    fn with(set: &'a PartialSet, new: &'a [Hashed<'a>]) -> Option<Self> {
+        let mut sources = Self { new, ..Self::held_by(set) };
+        for (index, fragment) in new.iter().map(Hashed::fragment).enumerate() {
+            let mut witnesses = [sources.last_data, sources.any_parity].into_iter().flatten();
+            if fragment.signature() != set.signature()
+                || !sources.positions.insert(fragment.position())
+                || witnesses.any(|witness| contradict(witness, fragment))
+            {
+                return None;
+            }
+            sources.new_at[usize::from(fragment.position())] = index as u8;
+            if !fragment.is_data() {
+                sources.any_parity.get_or_insert(fragment);
+            } else if sources.last_data.is_none_or(|last| last.position() < fragment.position()) {
+                sources.last_data = Some(fragment);
+            }
+        }
+        Some(sources)
+    }
+
+    /// The fragment at one of the positions, and its leaf.
+    #[inline]
+    fn at(&self, position: u8) -> (Fragment<'a>, &'a Node) {
+        if self.set.held().contains(position) {
+            let (fragment, path) = self.set.at(position);
+            return (fragment, &path[0]);
+        }
+        let hashed = &self.new[usize::from(self.new_at[usize::from(position)])];
+        (hashed.fragment(), &hashed.leaf)
+    }
 }
 
 impl Workspace {
@@ -57,10 +108,10 @@ impl Workspace {
         }
     }
 
-    /// Writes the shards at the `wanted` positions from those at `sources`.
-    fn code(&mut self, set: &PartialSet, plan: &SetPlan, sources: Positions, wanted: Positions) {
-        let mut known = Vec::with_capacity(sources.len());
-        known.extend(sources.iter().map(|position| (position, set.at(position).0.shard())));
+    /// Writes the shards at the `wanted` positions from the sources.
+    fn code(&mut self, sources: &Sources, plan: &SetPlan, wanted: Positions) {
+        let mut known = Vec::with_capacity(sources.positions.len());
+        known.extend(sources.positions.iter().map(|at| (at, sources.at(at).0.shard())));
         let mut outputs = Vec::with_capacity(wanted.len());
         let buffers =
             (0..).zip(&mut self.buffers).filter(|(position, _)| wanted.contains(*position));
@@ -94,38 +145,47 @@ impl Workspace {
             _ => k,
         };
         if coded_end < positions.end {
-            self.code(set, plan, set.held(), (coded_end..positions.end).collect());
+            self.code(&Sources::held_by(set), plan, (coded_end..positions.end).collect());
             self.coded = Some((*set.root(), k..positions.end));
         }
         self.hash(plan, positions.collect());
     }
 
-    /// Checks the tree of the held `sources` and the `rebuilt` leaves, then the rebuilt data's headers.
-    fn finish(
-        &mut self,
-        set: &PartialSet,
-        plan: SetPlan,
-        sources: Positions,
-        rebuilt: Positions,
-    ) -> Option<WholeSet> {
-        let shape = plan.coding.shape;
-        for position in sources.iter() {
-            self.tree.leaves_mut()[usize::from(position)] = set.at(position).1[0];
+    /// Rebuilds every position but those of the `k` sources, and checks every rule.
+    fn rebuild(&mut self, sources: &Sources, coding: Coding) -> Option<WholeSet> {
+        let (plan, all) = (sources.set.plan(coding), 0..coding.shape.total() as u8);
+        let rebuilt = all.filter(|position| !sources.positions.contains(*position)).collect();
+        self.prepare(&plan);
+        self.coded = None;
+        self.code(sources, &plan, rebuilt);
+        self.hash(&plan, rebuilt);
+        self.finish(sources, plan, rebuilt)
+    }
+
+    /// Checks the tree of the sources' and the `rebuilt` leaves, the proofs that the set has not
+    /// checked, and then the rebuilt data's headers.
+    fn finish(&mut self, sources: &Sources, plan: SetPlan, rebuilt: Positions) -> Option<WholeSet> {
+        let (set, shape) = (sources.set, plan.coding.shape);
+        for position in sources.positions.iter() {
+            self.tree.leaves_mut()[usize::from(position)] = *sources.at(position).1;
         }
-        if self.tree.build(shape.total(), shape.height()) != *set.root() {
+        let mut new = sources.new.iter().map(Hashed::fragment);
+        if self.tree.build(shape.total(), shape.height()) != *set.root()
+            || !new.all(|fragment| self.tree.has_proof(fragment.position(), fragment.proof()))
+        {
             return None;
         }
         let mut data: Vec<Fragment> = Vec::with_capacity(shape.k.into());
-        let parity = set.any_parity();
         for position in 0..shape.k {
-            if sources.contains(position) {
-                data.push(set.at(position).0);
+            if sources.positions.contains(position) {
+                data.push(sources.at(position).0);
                 continue;
             }
             let fragment =
                 Fragment::parse(&self.buffers[usize::from(position)], plan.chain_version).ok()?;
-            let mut witnesses =
-                [parity, set.last_data(), data.first().copied()].into_iter().flatten();
+            let mut witnesses = [sources.any_parity, sources.last_data, data.first().copied()]
+                .into_iter()
+                .flatten();
             if fragment.place != plan.place(position)
                 || witnesses.any(|witness| contradict(witness, fragment))
             {
@@ -146,23 +206,31 @@ impl PartialSet {
     pub fn recover(&self, workspace: &mut Workspace) -> Result<WholeSet, Vec<FragmentBuf>> {
         assert!(self.is_recoverable(), "recovery needs the shape and k fragments");
         let coding = self.coding().expect("a recoverable set has parity");
-        let (plan, k) = (self.plan(coding), usize::from(coding.shape.k));
-        let sources: Positions = self.held().iter().take(k).collect();
-        let rebuilt = (0..coding.shape.total() as u8)
-            .filter(|position| !sources.contains(*position))
-            .collect();
-        workspace.prepare(&plan);
-        workspace.coded = None;
-        workspace.code(self, &plan, sources, rebuilt);
-        workspace.hash(&plan, rebuilt);
-        workspace.finish(self, plan, sources, rebuilt).ok_or_else(|| {
-            // Any k fail alike. These start with parity, so that whoever gets them knows the shape at once.
-            let mut proof: Vec<_> =
-                self.held().iter().map(|position| self.at(position).0.to_buf()).collect();
-            proof.reverse();
-            proof.truncate(k);
-            proof
-        })
+        let k = usize::from(coding.shape.k);
+        let positions = self.held().iter().take(k).collect();
+        workspace.rebuild(&Sources { positions, ..Sources::held_by(self) }, coding).ok_or_else(
+            || {
+                // Any k fail alike. These start with parity, so that whoever gets them knows the shape at once.
+                let mut proof: Vec<_> =
+                    self.held().iter().map(|position| self.at(position).0.to_buf()).collect();
+                proof.reverse();
+                proof.truncate(k);
+                proof
+            },
+        )
+    }
+
+    /// Recovers the set from what it holds and `new`, which must bring it to exactly `k` positions.
+    ///
+    /// This is cheaper than offering them first: none is copied, and their proofs are only compared with
+    /// the whole tree. Success shows that all of `new` are authentic. A failure says nothing against
+    /// the set or any of them, and they must then be offered one by one.
+    pub fn recover_with(&self, new: &[Hashed], workspace: &mut Workspace) -> Option<WholeSet> {
+        workspace.recovered = None;
+        let sources = Sources::with(self, new)?;
+        let coding = sources.any_parity?.coding()?;
+        (sources.positions.len() == usize::from(coding.shape.k))
+            .then(|| workspace.rebuild(&sources, coding))?
     }
 
     /// Recovers a set that holds all its data and no parity, if `coding` is the right guess.
@@ -200,7 +268,9 @@ impl PartialSet {
             return Err(probed as u32);
         }
         workspace.guess_parity(self, &plan, probe_end..total);
-        workspace.finish(self, plan, self.held(), (k..total).collect()).ok_or(coding.shape.m.into())
+        workspace
+            .finish(&Sources::held_by(self), plan, (k..total).collect())
+            .ok_or(coding.shape.m.into())
     }
 
     /// What rebuilt fragments share with the held ones. Data headers come out of the code, not out of this.

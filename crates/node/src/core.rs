@@ -14,10 +14,11 @@ use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::crew::Crew;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
 use crate::udp::Port;
-use crate::wake::{Channel, EventFd, Unparker};
+use crate::wake::{Channel, Unparker};
 use crate::worker_thread::Submission;
 use crate::{NodeError, Settings};
 
@@ -38,13 +39,7 @@ pub struct Core {
     pub last_datagram_unix_ms: AtomicU64,
     pub shared: Arc<Shared>,
     pub submissions: Channel<Submission>,
-    pub first_worker: EventFd,
-    /// Until when the first worker sleeps, in monotonic time. 0 while it is awake or only naps.
-    pub sleeps_until_us: AtomicU64,
-    /// The next time for a read that no worker has taken yet.
-    pub next_read_us: AtomicU64,
-    /// Each with the time until which it is needed.
-    pub further_workers: Vec<(Unparker, AtomicU64)>,
+    pub crew: Crew,
     pub workers_have_ended: AtomicBool,
 
     pub ledger_thread: Unparker,
@@ -185,7 +180,7 @@ impl Core {
             let part =
                 Submission { fragments: part.to_vec(), origin, received_unix, _done: done.clone() };
             let _ = self.submissions.sender.send(part).await;
-            self.first_worker.notify();
+            self.crew.wake_reader();
         }
         drop(done);
         all_done.recv().await;
@@ -202,12 +197,10 @@ impl Core {
         answered.await.ok()
     }
 
-    /// Wakes the first worker if another thread has given the owner work before it would wake.
+    /// Wakes the reader if another thread has given the owner work before it would wake.
     pub fn wake_for_deadline(&self) {
         let deadline = self.shared.owner().next_deadline();
-        if deadline.is_some_and(|due| due.as_micros() < self.sleeps_until_us.load(SeqCst).into()) {
-            self.first_worker.notify();
-        }
+        self.crew.wake_reader_by(deadline);
     }
 
     pub fn change_readiness(&self, change: impl FnOnce(&mut Readiness)) {
@@ -222,8 +215,7 @@ impl Core {
         *first_failure = first_failure.take().or(failure);
         self.ending.requested.store(true, SeqCst);
         self.ending.changed.notify_all();
-        self.first_worker.notify();
-        self.further_workers.iter().for_each(|(worker, _)| worker.unpark());
+        self.crew.wake_all();
     }
 
     pub fn is_stopping(&self) -> bool {

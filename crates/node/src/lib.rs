@@ -54,6 +54,7 @@
 
 mod cluster;
 mod core;
+mod crew;
 mod error;
 mod fetch;
 mod handle;

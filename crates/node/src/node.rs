@@ -20,13 +20,14 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::cluster::{Cluster, listen_on};
 use crate::core::{Clock, Core, Readiness};
+use crate::crew::Crew;
 use crate::handle::ApiBackend;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
 use crate::reload::{Reloads, SettingsSource};
 use crate::settings::MemoryPlan;
 use crate::udp::Port;
-use crate::wake::{Channel, EventFd};
+use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
 use crate::{NodeError, NodeHandle, Settings, schedules};
 
@@ -109,7 +110,7 @@ impl Node {
         }
         tracing::info!(
             listen = %node.local_addr(),
-            workers = node.core.further_workers.len() + 1,
+            workers = node.core.crew.workers(),
             cpu_path = CpuPath::active().name(),
             socket_buffer_bytes = node.core.port.buffer_bytes,
             tip = node.core.window().tip,
@@ -176,16 +177,10 @@ impl Node {
             core.schedule(),
             core.window(),
         );
-        for index in 0..=core.further_workers.len() {
-            let thread = WorkerThread {
-                core: core.clone(),
-                index,
-                worker: worker.clone(),
-                relay: relay.clone(),
-                usual_step_us: 0,
-            };
+        for index in 0..core.crew.workers() {
+            let (core, worker, relay) = (core.clone(), worker.clone(), relay.clone());
             self.spawn_holding(format!("kw-worker-{index}"), alive.clone(), move || {
-                Ok(thread.run()?)
+                Ok(WorkerThread::new(core, index, worker, relay).run()?)
             })?;
         }
         self.prepare_tables(verifier);
@@ -308,10 +303,7 @@ fn open(
         last_datagram_unix_ms: 0.into(),
         shared: Shared::new(Owner::new(plan.sets)),
         submissions: Channel::new(MOST_SUBMISSIONS),
-        first_worker: EventFd::new()?,
-        sleeps_until_us: 0.into(),
-        next_read_us: 0.into(),
-        further_workers: (1..workers).map(|_| Default::default()).collect(),
+        crew: Crew::new(workers)?,
         workers_have_ended: false.into(),
         ledger_thread: Default::default(),
         jobs: Channel::new(Semaphore::MAX_PERMITS),

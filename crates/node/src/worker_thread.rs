@@ -1,13 +1,13 @@
-//! The threads that read packets.
+//! The threads that read packets: one reader, and helpers that sleep until it needs them.
 //!
-//! Idle, the first sleeps in `poll`. Under load the sockets are read at a steady interval, because
-//! waking for each packet costs more than the packet does, and a batch fills the vector lanes. The
-//! workers that are awake take those reads in turn. One whose step outlasts its turn wakes the next,
-//! which parks again once it is no longer needed. None waits for the disk, the network or a consumer.
+//! Idle, the reader sleeps in `poll`. Under load it reads at a steady interval, because waking for each
+//! packet costs more than the packet does, and a batch fills the vector lanes. It leaves the checks
+//! that can wait to a helper. Whenever the work is late, helpers take the same steps as the reader.
+//! None waits for the disk, the network or a consumer.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,18 +16,14 @@ use keelway_reassembly::{Load, Origin, Packet, Worker};
 use tokio::sync::mpsc;
 
 use crate::core::Core;
+use crate::crew::knob;
 use crate::udp::Batch;
 
-const LONGEST_INTERVAL_US: u64 = 500;
-/// A worker that was woken takes turns for this long.
-const STAY_AWAKE_US: u64 = 10_000;
+const LONGEST_INTERVAL: Duration = Duration::from_micros(500);
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u64 = 1152;
-/// A worker wakes the next once packets have waited this long, or this many are unverified.
-const HELP_AFTER: Duration = Duration::from_micros(1500);
-const HELP_FROM_UNVERIFIED: usize = 512;
-/// Packets that have waited this long go before the signature checks.
-const BEHIND_AFTER: Duration = Duration::from_millis(3);
+/// The kernel gives buffer space back a quarter at a time, so a socket that is fuller may overflow.
+const NEARLY_FULL: f32 = 0.67;
 /// About 1 ms of work, for which this worker reads no packet.
 const SUBMISSIONS_PER_STEP: usize = 4;
 /// How long a stop goes on reading packets that have already come.
@@ -42,12 +38,13 @@ pub struct Submission {
 }
 
 pub struct WorkerThread {
-    pub core: Arc<Core>,
-    pub index: usize,
-    pub worker: Worker,
-    pub relay: Relay,
-    /// How long its recent steps took.
-    pub usual_step_us: u64,
+    core: Arc<Core>,
+    /// 0 for the reader.
+    index: usize,
+    worker: Worker,
+    relay: Relay,
+    batch: Batch,
+    saturation: Saturation,
 }
 
 /// What a step found, which decides how long the next can wait.
@@ -59,159 +56,146 @@ enum Found {
 }
 
 impl WorkerThread {
-    /// Runs until the node stops.
-    pub fn run(mut self) -> io::Result<()> {
-        let batch = &mut Batch::new(!self.core.further_workers.is_empty());
-        // A burst that starts between two reads may fill a quarter of the sockets' buffers.
-        let port = &self.core.port;
-        let buffer_bytes = u64::from(port.buffer_bytes) * port.sockets.len() as u64;
-        let interval_us = (buffer_bytes / 4 / BURST_BYTES_PER_US).min(LONGEST_INTERVAL_US);
-        if self.index == 0 { self.lead(batch, interval_us) } else { self.help(batch, interval_us) }
+    pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
+        let batch = Batch::new(core.crew.workers() > 1);
+        Self { core, index, worker, relay, batch, saturation: Saturation::default() }
     }
 
-    fn lead(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<()> {
-        let mut is_dense = false;
-        while !self.core.is_stopping() {
-            match self.timed_step(batch, interval_us)? {
+    /// Runs until the node stops.
+    pub fn run(mut self) -> io::Result<()> {
+        let index = self.index;
+        if knob("SLICE", 1) & (1 << index.min(1)) != 0 {
+            keelway_pool::ask_for_short_slices();
+        }
+        match index.checked_sub(1) {
+            Some(helper) => self.help(helper),
+            None => {
+                if knob("PIN", 1) == 2 {
+                    self.core.crew.keep_to_own_cores(self.core.crew.workers() - 1);
+                }
+                self.read()
+            }
+        }
+    }
+
+    fn read(&mut self) -> io::Result<()> {
+        let core = self.core.clone();
+        // A burst that starts between two reads may fill a quarter of the sockets' buffers.
+        let buffer_bytes = u64::from(core.port.buffer_bytes) * core.port.sockets.len() as u64;
+        let interval = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US);
+        let _ = LONGEST_INTERVAL;
+        let (interval, mut is_dense) =
+            (interval.min(Duration::from_micros(knob("NAP", 400))), false);
+        while !core.is_stopping() {
+            let next_read = self.now() + interval;
+            match self.step()? {
                 Found::MoreToDo => {}
                 Found::CaughtUp if is_dense => {
-                    self.core.first_worker.wait(&[], Some(self.take_turn(interval_us)))
+                    if core.crew.workers() > 1 || !self.check_unverified() {
+                        core.crew.nap(next_read.saturating_sub(self.now()));
+                    }
                 }
+                _ if self.check_unverified() => {}
                 _ => {
-                    let since_us = self.now_us();
-                    self.sleep();
+                    let since = self.now();
+                    core.crew.sleep(&core.port.sockets, core.clock, || {
+                        core.shared.owner().next_deadline()
+                    });
                     // A nap after a lone packet would only add a wake-up.
-                    is_dense = self.now_us() - since_us < interval_us;
+                    is_dense = self.now() - since < interval;
                 }
             }
         }
         let since = Instant::now();
-        while self.step(batch)? != Found::Nothing && since.elapsed() < LAST_READS {}
+        while (self.step()? != Found::Nothing || self.check_unverified())
+            && since.elapsed() < LAST_READS
+        {}
         Ok(())
     }
 
-    fn sleep(&self) {
-        let core = &self.core;
-        // Until the true time is known, any new deadline must wake this thread.
-        core.sleeps_until_us.store(u64::MAX, SeqCst);
-        let deadline = core.shared.owner().next_deadline();
-        core.sleeps_until_us.store(deadline.map_or(u64::MAX, |it| it.as_micros() as u64), SeqCst);
-        let timeout = deadline.map(|deadline| deadline.saturating_sub(core.now().monotonic));
-        core.first_worker.wait(&core.port.sockets, timeout);
-        core.sleeps_until_us.store(0, SeqCst);
-    }
-
-    fn help(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<()> {
+    fn help(&mut self, helper: usize) -> io::Result<()> {
         let core = self.core.clone();
-        let (unparker, needed_until_us) = &core.further_workers[self.index - 1];
-        unparker.register();
-        let mut found = Found::Nothing;
+        core.crew.join(helper);
         while !core.is_stopping() {
-            match found {
-                Found::MoreToDo => {}
-                Found::CaughtUp if self.now_us() < needed_until_us.load(Relaxed) => {
-                    std::thread::sleep(self.take_turn(interval_us));
-                }
-                _ => {
-                    core.wake_for_deadline();
-                    std::thread::park();
-                }
+            if core.crew.is_late(self.now()) {
+                self.step()?;
+            } else if !self.check_unverified() {
+                core.wake_for_deadline();
+                core.crew.rest(helper, self.now());
             }
-            found = self.timed_step(batch, interval_us)?;
         }
         Ok(())
     }
 
-    /// Takes the next read that no other worker has taken, and returns the time until then.
-    fn take_turn(&self, interval_us: u64) -> Duration {
-        let now_us = self.now_us();
-        // A nap that is cut short must not push later reads ever further off.
-        let latest_us = now_us + interval_us * (self.index as u64 + 2);
-        let own = |next_us: u64| next_us.clamp(now_us, latest_us);
-        let taken = (self.core.next_read_us)
-            .fetch_update(Relaxed, Relaxed, |next_us| Some(own(next_us) + interval_us));
-        Duration::from_micros(own(taken.unwrap_or_default()) - now_us)
+    fn now(&self) -> Duration {
+        self.core.now().monotonic
     }
 
-    fn timed_step(&mut self, batch: &mut Batch, interval_us: u64) -> io::Result<Found> {
-        let started_us = self.now_us();
-        let found = self.step(batch)?;
-        self.usual_step_us = (self.usual_step_us * 7 + self.now_us() - started_us) / 8;
-        // With more workers awake each has longer for its step, and each further one costs colder caches.
-        self.wake_next(usize::from(self.usual_step_us > interval_us * (2 * self.index as u64 + 1)));
-        Ok(found)
-    }
-
-    fn now_us(&self) -> u64 {
-        self.core.now().monotonic.as_micros() as u64
-    }
-
-    fn step(&mut self, batch: &mut Batch) -> io::Result<Found> {
-        let core = self.core.clone();
-        let sockets_hold_more = batch.receive(&core.port.sockets)?;
+    /// Takes one batch from the sockets and a few submissions, and does the owner's work that is due.
+    fn step(&mut self) -> io::Result<Found> {
+        let (core, began) = (self.core.clone(), self.now());
+        let sockets_hold_more = self.batch.receive(&core.port)?;
         (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
         let now = core.now();
-        let mut packets = batch.packets(now.unix);
-        let mut load = Load::Normal;
+        let mut packets = self.batch.packets(now.unix);
+        let (mut load, mut has_worked) = (Load::Busy, !packets.is_empty());
         if let Some((first, last)) = packets.first().zip(packets.last()) {
             core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
-            let delay = now.unix.saturating_sub(first.received_unix);
-            if sockets_hold_more {
-                load = load_of(core.port.fullness()?, delay);
-                self.wake_next(if load > Load::Normal {
-                    usize::MAX
-                } else {
-                    usize::from(delay > HELP_AFTER)
-                });
-            }
+            let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
+            load = self.saturation.load(fullness, now.unix.saturating_sub(first.received_unix));
+            core.crew.call_if_late(now.monotonic);
         }
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
         self.worker.step(&packets, now, load);
-        self.publish();
+        let mut is_due = self.publish();
 
         let mut submissions = 0;
         while submissions < SUBMISSIONS_PER_STEP
             && let Some(submission) = core.submissions.try_recv()
         {
             let Submission { ref fragments, origin, received_unix, .. } = submission;
-            submissions += 1;
+            (submissions, has_worked) = (submissions + 1, true);
             // Its sender may have moved the window or added leaders since this step began.
             (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
             let packet = |bytes| Packet { bytes, origin, received_unix };
             let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
             self.worker.step(&packets, core.now(), load);
-            self.publish();
+            is_due = self.publish();
         }
-        if !sockets_hold_more && self.worker.check_unverified(now) {
-            self.publish();
+        if sockets_hold_more || is_due || submissions == SUBMISSIONS_PER_STEP {
+            core.crew.call_if_late(self.now());
+            return Ok(Found::MoreToDo);
         }
-        let unverified = core.shared.unverified();
-        self.wake_next(unverified / HELP_FROM_UNVERIFIED);
-        let is_due = core.shared.owner().next_deadline().is_some_and(|due| due <= now.monotonic);
-        Ok(match sockets_hold_more || is_due || submissions > 0 || unverified > 0 {
-            true => Found::MoreToDo,
-            false if packets.is_empty() => Found::Nothing,
-            false => Found::CaughtUp,
-        })
+        core.crew.note_caught_up(began);
+        Ok(if has_worked { Found::CaughtUp } else { Found::Nothing })
     }
 
-    fn wake_next(&self, workers: usize) {
-        for (next, needed_until_us) in
-            self.core.further_workers.iter().skip(self.index).take(workers)
-        {
-            needed_until_us.store(self.now_us() + STAY_AWAKE_US, Relaxed);
-            next.unpark();
+    /// Makes some of the checks that were put off. Returns false if there were none.
+    fn check_unverified(&mut self) -> bool {
+        let has_checked = self.worker.check_unverified(self.core.now());
+        if has_checked {
+            self.publish();
         }
+        has_checked
     }
 
-    fn publish(&mut self) {
-        if std::mem::take(&mut self.core.shared.owner().has_urgent_report) {
-            self.core.ledger_thread.unpark();
+    /// Wakes the threads that have work now. Returns whether the owner has work that is due.
+    fn publish(&mut self) -> bool {
+        let (core, now) = (&self.core, self.now());
+        let mut owner = core.shared.owner();
+        let has_report = std::mem::take(&mut owner.has_urgent_report);
+        let (unverified, deadline) = (owner.unverified(), owner.next_deadline());
+        drop(owner);
+        if has_report {
+            core.ledger_thread.unpark();
         }
         self.relay.pass_on(&mut self.worker.relayed);
+        core.crew.call_for_checks(unverified, now);
+        deadline.is_some_and(|due| due <= now)
     }
 }
 
+/// No sender may wait for a reader that has ended.
 impl Drop for WorkerThread {
     fn drop(&mut self) {
         if self.index == 0 {
@@ -220,12 +204,40 @@ impl Drop for WorkerThread {
     }
 }
 
-/// For a batch that was queued for `delay`, and left the sockets this full.
-fn load_of(fullness: f32, delay: Duration) -> Load {
-    match fullness {
-        0.67.. => Load::Saturated,
-        0.25.. => Load::Behind,
-        _ if delay > BEHIND_AFTER => Load::Behind,
-        _ => Load::Normal,
+/// Tells sockets that are filling from those that a pause has left full, and that are emptying.
+#[derive(Default)]
+struct Saturation {
+    /// The shortest wait of a batch since the sockets became nearly full.
+    least_delay: Option<Duration>,
+}
+
+impl Saturation {
+    /// More than the waits of batches differ by while a backlog shrinks.
+    const GROWTH: Duration = Duration::from_millis(20);
+
+    /// For a batch that waited for `delay`, and left the sockets this full.
+    fn load(&mut self, fullness: f32, delay: Duration) -> Load {
+        self.least_delay =
+            (fullness > NEARLY_FULL).then(|| self.least_delay.map_or(delay, |it| it.min(delay)));
+        match self.least_delay {
+            Some(least) if delay > least + Self::GROWTH => Load::Saturated,
+            _ => Load::Busy,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_sockets_are_saturated_only_while_the_wait_grows() {
+        let mut saturation = Saturation::default();
+        let mut load = |fullness, ms| saturation.load(fullness, Duration::from_millis(ms));
+        let after_a_pause = [load(0.99, 900), load(0.9, 800), load(0.9, 805), load(0.7, 600)];
+        assert_eq!(after_a_pause, [Load::Busy; 4]);
+        assert_eq!([load(0.1, 10), load(0.6, 120), load(0.7, 140)], [Load::Busy; 3]);
+        assert_eq!([load(0.8, 170), load(0.7, 165)], [Load::Saturated; 2]);
+        assert_eq!(load(0.6, 165), Load::Busy);
     }
 }

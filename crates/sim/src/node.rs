@@ -129,7 +129,7 @@ impl Node {
         while let Some(run) = &mut self.run {
             let load = match at.now < self.ailments.behind_until {
                 true if at.rng.random() => Load::Saturated,
-                true => Load::Behind,
+                true => Load::Busy,
                 false => Load::Normal,
             };
             has_news |= run.has_input(&datagrams) || run.ledger_is_due(now);

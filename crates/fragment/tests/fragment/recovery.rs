@@ -49,6 +49,38 @@ fn any_k_of_every_shape() {
 }
 
 #[test]
+fn fragments_that_were_never_offered_complete_a_set_only_if_all_are_authentic() {
+    let (mut rng, mut workspace) = (rng(3), Workspace::default());
+    for _ in 0..200 {
+        let (k, m) = (rng.random_range(2..=MAX_SHARDS), rng.random_range(1..=MAX_SHARDS));
+        let (plan, set) = (plan(k, m), honest(&plan(k, m)));
+        let mut positions: Vec<u8> = (0..k + m).collect();
+        positions.shuffle(&mut rng);
+        let (held, new) = positions[..k.into()].split_at(rng.random_range(1..k).into());
+        let partial = gather(&set, held.iter().copied()).unwrap();
+        let new: Vec<_> = new.iter().map(|&at| set.fragments[usize::from(at)].clone()).collect();
+        let mut recover = |packets: &[Vec<u8>]| {
+            let parsed = packets.iter().map(|packet| Fragment::parse(packet, CHAIN).ok());
+            let hashed: Option<Vec<_>> = parsed.map(|fragment| fragment.map(Hashed::new)).collect();
+            partial.recover_with(&hashed?, &mut workspace).map(|whole| whole.payload().to_vec())
+        };
+        let has_parity = positions[..k.into()].iter().any(|&at| at >= k);
+        assert_eq!(recover(&new), has_parity.then(|| full_payload(&plan)), "{k}:{m}");
+        assert_eq!(recover(&new[1..]), None);
+        assert_eq!(
+            recover(&[&new[1..], &[set.fragments[usize::from(held[0])].clone()]].concat()),
+            None
+        );
+        // The signature, the header, the bytes and the proof.
+        for at in [rng.random_range(0..64), rng.random_range(64..89), 200, new[0].len() - 1] {
+            let mut forged = new.clone();
+            forged[0][at] ^= 1 << rng.random_range(0..8);
+            assert_eq!(recover(&forged), None, "{k}:{m}, byte {at}");
+        }
+    }
+}
+
+#[test]
 fn data_alone_proves_the_right_coding_and_no_other() {
     let (mut rng, mut workspace) = (rng(2), Workspace::default());
     for k in 1..=MAX_SHARDS {

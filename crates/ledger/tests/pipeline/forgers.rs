@@ -1,9 +1,10 @@
 //! Packets that no leader signed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use keelway_fragment::{PARITY_BYTES, Stage, encode_set_with, offset};
-use keelway_reassembly::{Load, Outcome};
+use keelway_fragment::{PARITY_BYTES, Shape, Stage, encode_set_with, offset};
+use keelway_reassembly::{Load, Outcome, Packet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -46,6 +47,24 @@ fn bogus_groups(count: usize, siblings: usize, repeats: usize) -> Vec<Vec<u8>> {
     groups.flatten().take(count).collect()
 }
 
+/// A node that has used up the checks that it had saved, and has no packet waiting.
+fn flooded_rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.feed(&bogus(2_400, false), Load::Normal);
+    rig
+}
+
+/// Feeds packets that arrived `gap` apart while the node was paused, with no time to spare.
+fn feed_backlog(rig: &mut Rig, packets: &[Vec<u8>], gap: Duration, load: Load) {
+    let (paused_at, pause) = (rig.now.unix, gap * packets.len() as u32);
+    (rig.now.monotonic, rig.now.unix) = (rig.now.monotonic + pause, paused_at + pause);
+    let stamped = (0..).zip(packets).map(|(number, bytes)| Packet {
+        received_unix: paused_at + gap * number,
+        ..from_network(bytes)
+    });
+    rig.pipeline.ingest(&stamped.collect::<Vec<_>>(), rig.now, load);
+}
+
 #[test]
 fn a_worker_that_is_behind_keeps_honest_sets_at_the_same_cost_whatever_the_forgeries() {
     const FORGERIES: usize = 20_000;
@@ -59,20 +78,22 @@ fn a_worker_that_is_behind_keeps_honest_sets_at_the_same_cost_whatever_the_forge
         let mixed =
             rest.chunks(30).zip(honest).flat_map(|(forged, one)| forged.iter().chain([one]));
         let packets: Vec<_> = lead_in.iter().chain(mixed).chain(&forged[..640]).cloned().collect();
-        let mut rig = Rig::new();
-        rig.feed(&packets, Load::Behind);
+        let mut rig = flooded_rig();
+        let before = rig.pipeline.counters();
+        rig.feed(&packets, Load::Busy);
         rig.assert_delivered(&sets);
-        let counters = rig.pipeline.counters();
-        let checks = counters[Outcome::BadSignature] as usize / (siblings * repeats);
+        let refused =
+            rig.pipeline.counters()[Outcome::BadSignature] - before[Outcome::BadSignature];
+        let checks = refused as usize / (siblings * repeats);
         assert!(checks <= packets.len() / 16, "{checks} checks for {siblings} siblings");
         assert!(rig.pipeline.shared.unverified() <= 8192);
         rig.send(&[]);
-        assert_eq!(rig.pipeline.counters().packets(), packets.len() as u64);
+        assert_eq!(rig.pipeline.counters().packets() - before.packets(), packets.len() as u64);
     }
 }
 
 #[test]
-fn a_flood_that_there_is_no_time_to_queue_leaves_honest_sets_enough_positions() {
+fn a_flood_at_sockets_that_are_about_to_overflow_leaves_honest_sets_enough_positions() {
     for (siblings, repeats) in [(1, 1), (2, 1), (2, 32), (8, 1), (15, 1), (33, 1), (64, 3)] {
         let (sets, forged) = (block(9, &[EVEN; 5]), bogus_groups(20_000, siblings, repeats));
         let (lead_in, rest) = forged.split_at(10_000);
@@ -81,10 +102,22 @@ fn a_flood_that_there_is_no_time_to_queue_leaves_honest_sets_enough_positions() 
         let mixed =
             rest.chunks(30).zip(honest).flat_map(|(forged, one)| forged.iter().chain([one]));
         let packets: Vec<_> = lead_in.iter().chain(mixed).cloned().collect();
-        let mut rig = Rig::new();
+        let mut rig = flooded_rig();
         rig.feed(&packets, Load::Saturated);
         rig.assert_delivered(&sets);
-        assert!(rig.pipeline.shared.unverified() < 6_500, "{siblings} siblings were queued");
+    }
+}
+
+/// Packets that claim one signature and many positions get their first checked early, whatever their roots.
+#[test]
+fn forgeries_that_only_look_like_one_set_take_no_check_from_an_honest_one() {
+    let sets = block(9, &[EVEN; 20]);
+    for siblings in [8, 16, 17, 32] {
+        let mut forged = bogus_groups(40_000, siblings, 1);
+        (0..).zip(&mut forged).for_each(|(number, packet)| packet[200] ^= number as u8 | 1);
+        let mut rig = flooded_rig();
+        rig.feed(&spread_among(&sets, 20_000, &forged), Load::Busy);
+        rig.assert_delivered(&sets);
     }
 }
 
@@ -98,22 +131,73 @@ fn a_short_stall_costs_a_set_no_packet_however_many_forgeries_came_meanwhile() {
 
 #[test]
 fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overflow() {
-    let others = vec![vec![0; 100]; 5];
-    let packets: Vec<_> =
-        bogus(10_000, false).into_iter().flat_map(|one| [&others[..], &[one]].concat()).collect();
-    for (load, turned_away) in [(Load::Behind, 0), (Load::Saturated, 10_000 - 8192)] {
-        let mut rig = Rig::new();
-        rig.feed(&packets, load);
+    // One data fragment alone looks like any forgery, and is the first that a full queue would lose.
+    let sets = block(9, &[Shape { k: 1, m: 1 }]);
+    let packets = [sets[0].data(), &bogus(20_000, false)[1..]].concat();
+    for (load, turned_away, story) in [(Load::Busy, 0, "rB"), (Load::Saturated, 20_000 - 8192, "")]
+    {
+        let mut rig = flooded_rig();
+        feed_backlog(&mut rig, &packets, Duration::from_secs(1) / 50_000, load);
+        rig.send(&[]);
         assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
+        assert_eq!(rig.story(9), story);
     }
+}
+
+#[test]
+fn a_flood_holds_up_the_sockets_for_no_more_checks_than_its_time_of_arrival_earns() {
+    let mut rig = flooded_rig();
+    let before = rig.pipeline.counters()[Outcome::BadSignature];
+    feed_backlog(&mut rig, &bogus_groups(40_000, 2, 1), Duration::from_micros(2), Load::Busy);
+    let checks = (rig.pipeline.counters()[Outcome::BadSignature] - before) / 2;
+    assert!((4_900..=5_000 + 16).contains(&checks), "{checks} checks for 80 ms");
+}
+
+#[test]
+fn a_busy_worker_recovers_a_set_before_it_checks_the_lone_forgeries_of_its_own_slot() {
+    let (sets, mut rig) = (block(9, &[EVEN]), Rig::new());
+    rig.feed(&[&bogus(30, false), sets[0].parity()].concat(), Load::Busy);
+    rig.assert_delivered(&sets);
+    assert_eq!(rig.pipeline.shared.unverified(), 30);
+    rig.send(&[]);
+    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature], 30);
+}
+
+#[test]
+fn one_failed_check_settles_the_siblings_in_its_batch_and_no_other_root() {
+    let (sets, mut rig) = (block(9, &[EVEN]), flooded_rig());
+    let before = rig.pipeline.counters()[Outcome::BadSignature];
+    // 16 packets earn one check.
+    rig.feed(&bogus_groups(16, 16, 1), Load::Saturated);
+    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature] - before, 16);
+
+    let mut tampered = sets[0].fragments[0].clone();
+    tampered[200] ^= 1;
+    rig.feed(&[&[tampered], sets[0].parity()].concat(), Load::Saturated);
+    rig.assert_delivered(&sets);
+}
+
+/// The fragment's bytes are the leader's, so the set would come out right even if it were taken.
+#[test]
+fn a_false_proof_in_the_batch_that_completes_a_set_is_neither_accepted_nor_relayed() {
+    let sets = block(9, &[EVEN]);
+    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+    let mut packets = sets[0].fragments[20..53].to_vec();
+    *packets[5].last_mut().unwrap() ^= 1;
+    rig.send(&packets);
+    rig.assert_delivered(&sets);
+    let counters = rig.pipeline.counters();
+    assert_eq!((counters[Outcome::BadProof], counters[Outcome::Accepted]), (1, 32));
+    assert_eq!(counters.recoveries, 1);
+    assert!(rig.pipeline.take_relayed().iter().all(|it| sets[0].fragments.contains(&it.bytes)));
 }
 
 #[test]
 fn a_lone_packet_in_the_queue_is_checked_as_soon_as_its_siblings_have_passed() {
     let (sets, mut rig) = (block(9, &[SMALL]), Rig::new());
-    rig.feed(&[&bogus(1_000, false), &sets[0].parity()[..1]].concat(), Load::Behind);
+    rig.feed(&[&bogus(1_000, false), &sets[0].parity()[..1]].concat(), Load::Busy);
     let packets: Vec<_> = sets[0].parity()[1..].iter().map(|bytes| from_network(bytes)).collect();
-    rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+    rig.pipeline.worker.step(&packets, rig.now, Load::Busy);
     assert_eq!(rig.pipeline.counters().recoveries, 1);
 }
 
@@ -184,7 +268,7 @@ fn spread_among(sets: &[Set], spread: usize, hostile: &[Vec<u8>]) -> Vec<Vec<u8>
 fn sets_that_come_from_far_apart_outlast_forged_groups_of_any_size() {
     let sets = block(9, &[EVEN; 20]);
     let lost = [1, 2, 4, 8, 12, 32].map(|siblings| {
-        let mut rig = Rig::new();
+        let mut rig = flooded_rig();
         let packets = spread_among(&sets, 80_000, &bogus_groups(100_000, siblings, 1));
         rig.feed(&packets, Load::Saturated);
         20 - rig.pipeline.counters().recoveries
@@ -195,7 +279,7 @@ fn sets_that_come_from_far_apart_outlast_forged_groups_of_any_size() {
 /// Each copy of a rival version takes a signature check, and passes it.
 #[test]
 fn replays_of_rival_versions_go_no_further_ahead_than_forgeries() {
-    let (sets, kept, mut rig) = (block(9, &[EVEN; 20]), block(20, &[SMALL; 30]), Rig::new());
+    let (sets, kept, mut rig) = (block(9, &[EVEN; 20]), block(20, &[SMALL; 30]), flooded_rig());
     rig.send(&everything(&kept));
     let rivals = block_on(20, &[SMALL; 30], [0; 32], 1);
     rig.send(&everything(&rivals));

@@ -28,7 +28,7 @@ impl Slots for Chain {
 
 /// A reload can make the list large, so the threads follow the machine and not the list.
 pub fn start(core: &Arc<Core>, counters: Arc<Counters>) -> io::Result<Relay> {
-    let threads = match core.settings.peers.is_some() && !core.further_workers.is_empty() {
+    let threads = match core.settings.peers.is_some() && core.crew.workers() > 1 {
         true => std::thread::available_parallelism()?.get().min(MOST_THREADS),
         false => 1,
     };

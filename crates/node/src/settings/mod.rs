@@ -167,8 +167,10 @@ impl Settings {
     pub fn owner_count(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
         // A config that starts on a small machine must not be refused on a larger one.
-        let most_that_fit =
-            || (1..=cores().min(6)).rfind(|&count| MemoryPlan::has_room_for(self, count));
+        let most_that_fit = || {
+            (1..=(cores() + usize::from(cores() > 1)).min(6))
+                .rfind(|&count| MemoryPlan::has_room_for(self, count))
+        };
         self.owners.or_else(most_that_fit).unwrap_or(1)
     }
 

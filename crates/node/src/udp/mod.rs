@@ -7,6 +7,7 @@ mod sys;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
@@ -24,6 +25,8 @@ pub struct Port {
     pub address: SocketAddr,
     /// What the kernel granted to each socket.
     pub buffer_bytes: u32,
+    /// For each socket, the receive time of the last packet that was read from it, in nanoseconds.
+    read_up_to: Vec<AtomicU64>,
     /// The kernel's wrapping count as last read, and the true total.
     drops: Mutex<(u32, u64)>,
 }
@@ -47,7 +50,8 @@ impl Port {
         if let Err(error) = sys::spread_at_random(&sockets) {
             tracing::warn!(%error, "the kernel spreads packets over the sockets by sender");
         }
-        Ok(Self { sockets, address, buffer_bytes, drops: Mutex::default() })
+        let read_up_to = sockets.iter().map(|_| AtomicU64::new(0)).collect();
+        Ok(Self { sockets, address, buffer_bytes, read_up_to, drops: Mutex::default() })
     }
 
     /// How much of the buffers is in use, from 0 to 1. One socket stands for all.
@@ -97,7 +101,7 @@ mod tests {
     fn next_batch(port: &Port) -> Batch {
         crate::wake::EventFd::new().unwrap().wait(&port.sockets, Some(Duration::from_secs(10)));
         let mut batch = Batch::new(false);
-        batch.receive(&port.sockets).unwrap();
+        batch.receive(port).unwrap();
         batch
     }
 
@@ -133,7 +137,7 @@ mod tests {
         (0..sent).for_each(|_| _ = sender.send_to(&[0; 1228], port.address).unwrap());
         let (mut batch, mut received, mut more) = (Batch::new(false), 0, true);
         while more {
-            more = batch.receive(&port.sockets).unwrap();
+            more = batch.receive(&port).unwrap();
             received += batch.packets(Duration::ZERO).len() as u64;
         }
         assert!(received < sent);

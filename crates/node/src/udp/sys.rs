@@ -5,9 +5,12 @@ use std::io;
 use std::mem::{size_of, size_of_val, zeroed};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_reassembly::{Origin, Packet};
+
+use super::Port;
 
 /// A batch ends once it has this many packets.
 const BATCH: usize = 256;
@@ -35,8 +38,6 @@ pub struct Batch {
     messages: Vec<u8>,
     envelopes: [Envelope; MESSAGES_PER_CALL],
     headers: [libc::mmsghdr; MESSAGES_PER_CALL],
-    /// For each socket, the receive time of the last packet that was read from it.
-    read_up_to: Vec<Option<Duration>>,
 }
 
 impl Batch {
@@ -47,23 +48,25 @@ impl Batch {
         let messages = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
         let mut bytes = Vec::with_capacity(BATCH * DATAGRAM_BYTES + messages.len());
         bytes.resize(usize::from(touch) * BATCH * DATAGRAM_BYTES, 1);
-        Self { bytes, packets: Vec::new(), messages, envelopes, headers, read_up_to: Vec::new() }
+        Self { bytes, packets: Vec::new(), messages, envelopes, headers }
     }
 
     /// Replaces the batch by what the sockets hold, without waiting, and returns whether they may
     /// hold more. The one that lags most is read first, or a backlog would scatter each set over many batches.
-    pub fn receive(&mut self, sockets: &[UdpSocket]) -> io::Result<bool> {
+    pub fn receive(&mut self, port: &Port) -> io::Result<bool> {
+        let Port { sockets, read_up_to, .. } = port;
         self.bytes.clear();
         self.packets.clear();
-        self.read_up_to.resize(sockets.len(), None);
         let mut unemptied: Vec<_> = (0..sockets.len()).collect();
         while self.packets.len() < BATCH
             && let Some(place) =
-                (0..unemptied.len()).min_by_key(|&at| self.read_up_to[unemptied[at]])
+                (0..unemptied.len()).min_by_key(|&at| read_up_to[unemptied[at]].load(Relaxed))
         {
             let count = self.read(&sockets[unemptied[place]])?;
             (0..count).for_each(|message| self.unpack(message));
-            self.read_up_to[unemptied[place]] = self.packets.last().and_then(|&(.., time)| time);
+            if let Some(&(.., Some(time))) = self.packets.last() {
+                read_up_to[unemptied[place]].store(time.as_nanos() as u64, Relaxed);
+            }
             if count < MESSAGES_PER_CALL {
                 unemptied.swap_remove(place);
             }

@@ -9,6 +9,7 @@ use keelway_fragment::{
 };
 
 use super::sets::{Incomplete, State};
+use super::shortcut::Shortcut;
 use super::{Owner, RelaySource, Relayed};
 use crate::fair::Pace;
 use crate::worker::Receipt;
@@ -57,6 +58,11 @@ impl Owner {
             Some(set) => Standing::Known(set),
             None => Standing::Unverified,
         }
+    }
+
+    /// Whether an incomplete set has the fragment's key and signature.
+    pub(crate) fn is_collecting(&self, fragment: Fragment<'_>) -> bool {
+        self.sets.partial(fragment.key()).is_some_and(|set| set.signature() == fragment.signature())
     }
 
     /// Whether a slot takes no new set. The sequencer closes it at the first one past the limit.
@@ -173,7 +179,7 @@ impl Owner {
         }
     }
 
-    fn note_added(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
+    pub(super) fn note_added(&mut self, fragment: Fragment<'_>, receipt: Receipt) {
         let (key, position) = (fragment.key(), fragment.position());
         let set = self.sets.incomplete(key).expect("a fragment was added to it");
         if !std::mem::replace(&mut set.touched, true) {
@@ -181,7 +187,7 @@ impl Owner {
         }
         set.repaired += u8::from(receipt.origin == Origin::Repair);
         set.received_unix = set.received_unix.max(receipt.received_unix);
-        let coding = set.partial.is_recoverable().then(|| set.partial.coding()).flatten();
+        let is_recoverable = set.partial.is_recoverable();
         match self.accepted.last_mut() {
             Some((slot, packets)) if *slot == key.slot => *packets += 1,
             _ => self.accepted.push((key.slot, 1)),
@@ -200,14 +206,24 @@ impl Owner {
             }
         }
         self.leaves_earned += LEAVES_PER_FRAGMENT;
-        if let Some(leaves) = coding.map(|coding| coding.shape.total()) {
-            self.recoverable.push(key.slot, leaves, key.index);
+        if is_recoverable {
+            let leaves = self.queue_if_recoverable(key);
             // The host and repair bring no more than the workers take, so they need no pace.
             self.recoverable
                 .credit(key.slot, if receipt.origin.is_network() { 0 } else { leaves / PRICE });
             // The host may stop the node as soon as it has its answer.
             self.leaves_earned += leaves * usize::from(receipt.origin == Origin::Host);
         }
+    }
+
+    /// Has a set with k positions wait for its turn, unless a worker is on it. Returns its cost in leaves.
+    pub(super) fn queue_if_recoverable(&mut self, key: SetKey) -> usize {
+        let set = self.sets.incomplete(key).filter(|set| set.shortcut != Shortcut::Running);
+        let partial = set.map(|set| &set.partial).filter(|partial| partial.is_recoverable());
+        let Some(coding) = partial.and_then(|partial| partial.coding()) else { return 0 };
+        let leaves = coding.shape.total();
+        self.recoverable.push(key.slot, leaves, key.index);
+        leaves
     }
 
     /// A replay, which refuses no set, has no pace either.

@@ -1,7 +1,7 @@
 //! The one owner of all sets: it collects and drops them, and queues what the sequencer
 //! must hear.
 //!
-//! It keeps nothing of a packet before its signature is known to be good, and has each set recovered at
+//! It keeps nothing lasting of a packet before its signature is known to be good, and has each set recovered at
 //! most once. [`Worker`](crate::Worker)s hash, check signatures and recover, and lock the owner
 //! only to file what comes of it.
 
@@ -9,6 +9,7 @@ mod collect;
 mod reports;
 mod sets;
 mod shape_search;
+mod shortcut;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::reports::Reports;
 use self::sets::{Incomplete, Sets};
 use self::shape_search::SearchQueue;
 use crate::fair::Pace;
+use crate::worker::Unverified;
 use crate::{Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SlotSet};
 
 /// A set that gets nothing for this long is reported as stalled.
@@ -73,6 +75,8 @@ pub struct Owner {
     pub has_urgent_report: bool,
     closed: SlotSet,
     pub(crate) sets: Sets,
+    /// Under the same lock as the sets, so that no packet stays here once its set is open.
+    pub(crate) unverified: Unverified,
     pub(crate) relayed: Vec<Relayed>,
     /// Sets that gained a fragment in this batch.
     touched: Vec<SetKey>,
@@ -146,6 +150,11 @@ impl Owner {
     /// Bytes in reports that wait for the sequencer.
     pub fn report_bytes(&self) -> usize {
         self.reports.queue.cost()
+    }
+
+    /// Packets that wait for [`Worker::check_unverified`](crate::Worker::check_unverified), and are not counted yet.
+    pub fn unverified(&self) -> usize {
+        self.unverified.len()
     }
 
     /// Bytes in incomplete sets.

@@ -12,6 +12,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use keelway_fragment::{Authentic, Coding, PartialSet, Pool, Positions, SetKey};
 
+use super::shortcut::Shortcut;
 use crate::{
     Claim, KnownSet, MAX_SETS_PER_SLOT, Origin, Report, SetTable, SignatureTag, Tag, Witnessed,
 };
@@ -81,6 +82,7 @@ pub(crate) struct Incomplete {
     pub last_added: Duration,
     pub touched: bool,
     pub timer_armed: bool,
+    pub shortcut: Shortcut,
     pub parity_hint: Option<u32>,
     /// Codings still to try against the root, likeliest last.
     pub untried: Vec<Coding>,
@@ -212,6 +214,7 @@ impl Sets {
             last_added: Duration::ZERO,
             touched: false,
             timer_armed: false,
+            shortcut: Shortcut::Untried,
             parity_hint: None,
             untried: Vec::new(),
             reported: None,

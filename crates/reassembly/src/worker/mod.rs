@@ -2,41 +2,30 @@
 //!
 //! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
 //! packet under one [`Outcome`], or leaves it in the queue of unverified packets for any worker to
-//! check. It waits for nothing but the two locks.
+//! check. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
 mod batch;
-mod sightings;
 mod unverified;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use keelway_fragment::{
-    Pool, PublicKey, Rooted, Schedule, Signature, Verifier, Workspace, authenticate,
+    PublicKey, Root, RootedBuf, Schedule, Signature, Verifier, Workspace, authenticate,
 };
 
-use self::sightings::Sightings;
 pub use self::unverified::UNVERIFIED_BYTES;
-use self::unverified::{Group, MOST_PACKETS, Unverified};
+pub(crate) use self::unverified::Unverified;
+use self::unverified::Waiting;
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
-/// Signatures checked together.
-const FULL_CHECKS: usize = 64;
-/// However far behind, a worker makes one check for this many packets. So no flood can starve a set
-/// that shows twice as many positions.
-const PACKETS_PER_CHECK: usize = 16;
-/// Full load needs a check for one packet in six. More than one in this many is a flood.
-const FLOOD_ONE_IN: usize = 4;
-/// That share is taken over about this many packets, since honest ones come a set at a time.
-const RECENT_PACKETS: usize = 4096;
-/// Once a flood makes packets this late, those that can't be checked at once are not queued.
-const SHED_AFTER: Duration = Duration::from_millis(4);
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
-/// For each of the two pools.
+/// For the sets' fragments, and as much again for unverified packets.
 const RESERVED_BYTES: usize = 2 << 20;
 /// About 50 µs.
 const SPINS: usize = 128;
@@ -77,76 +66,75 @@ pub(crate) struct Receipt {
     pub received_unix: Duration,
 }
 
-/// How well the node is keeping up with its sockets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// How long the checks of lone packets are put off: those whose root no other position has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Load {
-    /// Packets are read about as they come.
+    /// Not at all, as in a replay. A step makes them with its other checks.
     Normal,
-    /// Packets are queueing, after a stall or in a flood. Only a flood's are turned away.
-    Behind,
-    /// The sockets will soon overflow: turn away unverified packets, whatever the cause.
+    /// Until there is spare time, or the queue of unverified packets is half full.
+    Busy,
+    /// Until there is spare time. The sockets are about to overflow, which would cost more.
     Saturated,
 }
 
-/// Spins first, since sleeping and waking cost more than these locks are held for. `parking_lot`
-/// would yield the CPU instead, which costs a whole time slice on a busy machine.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    for _ in 0..SPINS {
-        if let Ok(guard) = mutex.try_lock() {
-            return guard;
-        }
-        (0..16).for_each(|_| std::hint::spin_loop());
-    }
-    // A panic stops the node, so poisoning tells nothing new.
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// What a node's workers and its ledger share.
-pub struct Shared {
-    owner: Mutex<Owner>,
-    unverified: Mutex<Unverified>,
-    /// For the packets in that queue.
-    pool: Pool,
-    sightings: OnceLock<Sightings>,
-}
+pub struct Shared(Mutex<Owner>);
 
 impl Shared {
-    /// Shares `owner`, and an empty queue of unverified packets.
+    /// Puts `owner` behind a lock.
     pub fn new(owner: Owner) -> Arc<Self> {
-        Arc::new(Self {
-            owner: Mutex::new(owner),
-            unverified: Mutex::default(),
-            pool: Pool::default(),
-            sightings: OnceLock::new(),
-        })
+        Arc::new(Self(Mutex::new(owner)))
     }
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
+    ///
+    /// It spins first, since sleeping and waking cost more than the lock is held for. `parking_lot`
+    /// would yield the CPU instead, which costs a whole time slice on a busy machine.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
-        lock(&self.owner)
+        for _ in 0..SPINS {
+            if let Ok(guard) = self.0.try_lock() {
+                return guard;
+            }
+            (0..16).for_each(|_| std::hint::spin_loop());
+        }
+        static POLL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var("KEELWAY_TRY_POLL").map_or(0, |it| it.parse().unwrap())
+        });
+        while *POLL > 0 {
+            if *POLL == 1 {
+                std::thread::yield_now()
+            } else {
+                std::thread::sleep(Duration::from_micros(*POLL));
+            }
+            for _ in 0..16 {
+                if let Ok(guard) = self.0.try_lock() {
+                    return guard;
+                }
+                (0..16).for_each(|_| std::hint::spin_loop());
+            }
+        }
+        // A panic stops the node, so poisoning tells nothing new.
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
     /// enough that they would need many more.
     pub fn reserve_buffers(&self) {
-        self.pool.reserve(RESERVED_BYTES);
-        self.owner().sets.pool.reserve(RESERVED_BYTES);
+        let mut owner = self.owner();
+        owner.unverified.reserve(RESERVED_BYTES);
+        owner.sets.pool.reserve(RESERVED_BYTES);
     }
 
-    /// Packets that wait for [`Worker::check_unverified`], and are not counted yet.
+    /// See [`Owner::unverified`].
     pub fn unverified(&self) -> usize {
-        self.queue().len()
-    }
-
-    fn queue(&self) -> MutexGuard<'_, Unverified> {
-        lock(&self.unverified)
+        self.owner().unverified()
     }
 
     /// For a clean stop, after the workers' last steps: turns away what is still unverified, and
     /// drops every incomplete set.
     pub fn shut_down(&self) {
-        let unverified = std::mem::take(&mut *self.queue()).len();
         let mut owner = self.owner();
+        let unverified = std::mem::take(&mut owner.unverified).len();
         owner.counters[Outcome::TurnedAway] += unverified as u64;
         owner.shut_down();
     }
@@ -169,8 +157,10 @@ pub struct Worker {
     workspace: Workspace,
     /// Not yet added to the owner's.
     counters: Counters,
-    recent_packets: usize,
-    recently_queued: usize,
+    /// For copies of unverified packets.
+    buffers: Vec<RootedBuf>,
+    /// The checks that have failed in this batch, which settle their siblings too.
+    refused: HashSet<(PublicKey, Root, Signature)>,
 }
 
 /// Another worker for the same owner and signature tables.
@@ -190,7 +180,7 @@ impl Worker {
         schedule: Arc<Schedule>,
         window: Window,
     ) -> Self {
-        let (relayed, workspace, counters, recent_packets, recently_queued) = Default::default();
+        let (relayed, workspace, counters, buffers, refused) = Default::default();
         Self {
             window,
             schedule,
@@ -200,38 +190,20 @@ impl Worker {
             verifier,
             workspace,
             counters,
-            recent_packets,
-            recently_queued,
+            buffers,
+            refused,
         }
     }
 
     /// Takes packets, in any number, and does the owner's work that is due. Those from the host and
     /// from repair are all settled on return.
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
-        let Now { monotonic: now, unix } = now;
         for batch in packets.chunks(BATCH) {
-            let is_late = load == Load::Behind && batch[0].received_unix + SHED_AFTER < unix;
-            // The queue loses no honest packet, so it takes the start of a flood and all of a stall.
-            let sheds = self.is_flooded()
-                && (is_late || load == Load::Saturated)
-                && self.shared.unverified() > MOST_PACKETS / 4 * 3;
-            let checks = self.take_batch(batch, now, load, sheds);
-            self.check_next(if sheds { 1 } else { checks }, false, now);
-            if self.recent_packets > RECENT_PACKETS {
-                self.recent_packets /= 2;
-                self.recently_queued /= 2;
-            }
-            // After a stall there is time to check every packet, and an overflow would report `overload`.
-            while !self.is_flooded()
-                && load != Load::Saturated
-                && self.shared.unverified() > MOST_PACKETS / 2
-            {
-                self.check_next(FULL_CHECKS, true, now);
-            }
-            self.finish_batch(now);
+            self.take_batch(batch, now, load);
+            self.finish_batch(now.monotonic);
         }
         if packets.is_empty() {
-            self.finish_batch(now);
+            self.finish_batch(now.monotonic);
         }
     }
 
@@ -242,69 +214,51 @@ impl Worker {
 
     /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
     pub fn check_unverified(&mut self, now: Now) -> bool {
-        let checked = self.check_next(FULL_CHECKS, true, now.monotonic);
-        if checked {
-            self.finish_batch(now.monotonic);
-        }
-        checked
-    }
-
-    fn is_flooded(&self) -> bool {
-        self.recently_queued * FLOOD_ONE_IN > self.recent_packets.max(RECENT_PACKETS / 2)
-    }
-
-    fn check_next(&mut self, most: usize, lone_too: bool, now: Duration) -> bool {
-        let groups = self.shared.queue().take(most, lone_too);
-        if groups.is_empty() {
+        let mut packets = Vec::new();
+        self.shared.owner().unverified.take_next(&mut packets);
+        if packets.is_empty() {
             return false;
         }
-        let packets = groups.iter().flat_map(|group| &group.packets);
-        let (checks, receipts): (Vec<_>, Vec<_>) =
-            packets.map(|(buffer, receipt, leader)| ((buffer.view(), *leader), *receipt)).unzip();
-        let passed = self.check(&checks, &receipts, now);
-        self.recently_queued = self.recently_queued.saturating_sub(passed);
-        self.recycle(groups);
+        self.check(&mut packets, now.monotonic, None);
+        self.finish_batch(now.monotonic);
         true
     }
 
-    fn recycle(&self, groups: Vec<Group>) {
-        let packets = groups.into_iter().flat_map(|group| group.packets);
-        self.shared.pool.recycle(packets.map(|(buffer, ..)| buffer));
-    }
-
-    /// Checks signatures, and gives the owner the fragments that pass. Returns how many did.
-    fn check(
-        &mut self,
-        checks: &[(Rooted<'_>, PublicKey)],
-        receipts: &[Receipt],
-        now: Duration,
-    ) -> usize {
+    /// Checks the signatures of all `packets`, and gives the owner the fragments that pass. Within a
+    /// batch, which has a `load`, it then takes any further checks that are earned into `packets`.
+    fn check(&mut self, packets: &mut Vec<Waiting>, now: Duration, load: Option<Load>) {
+        let checks: Vec<_> = packets.iter().map(|it| (it.buffer.view(), it.leader)).collect();
         let mut verdicts = Vec::with_capacity(checks.len());
-        authenticate(checks, &mut self.verifier, &mut verdicts);
-        let (mut owner, mut passed) = (None, 0);
-        let (mut accepted, mut refused) = (Vec::<&Rooted>::new(), Vec::new());
-        for ((verdict, receipt), (rooted, _)) in verdicts.into_iter().zip(receipts).zip(checks) {
-            let Some(authentic) = verdict else {
-                self.counters[Outcome::BadSignature] += 1;
-                refused.push(rooted);
-                continue;
-            };
-            let owner = owner.get_or_insert_with(|| self.shared.owner());
-            let outcome = owner.take_authentic(authentic, *receipt, now);
+        authenticate(&checks, &mut self.verifier, &mut verdicts);
+        let mut passed = Vec::new();
+        for (verdict, packet @ Waiting { buffer, leader, .. }) in verdicts.iter().zip(&*packets) {
+            match verdict {
+                Some(authentic) => passed.push((authentic, packet)),
+                None => self.counters[Outcome::BadSignature] += 1,
+            }
+            if verdict.is_none() && load.is_some() {
+                self.refused.insert((*leader, *buffer.root(), *buffer.fragment().signature()));
+            }
+        }
+
+        let mut owner = self.shared.owner();
+        for (&authentic, packet) in passed {
+            let outcome = owner.take_authentic(authentic, packet.receipt, now);
             self.counters[outcome] += 1;
-            passed += 1;
-            // Anyone can replay a rival version, which passes each time.
-            accepted.extend((outcome == Outcome::Accepted).then_some(rooted));
-            refused.extend((outcome == Outcome::Conflicting).then_some(rooted));
+            if owner.is_collecting(authentic.fragment()) && outcome == Outcome::Accepted {
+                // These came earlier, or by another worker during the check.
+                for sibling in owner.unverified.take_siblings(&packet.buffer) {
+                    let hashed = sibling.buffer.view().hashed();
+                    self.counters[owner.take_hashed(hashed, sibling.receipt)] += 1;
+                    self.buffers.push(sibling.buffer);
+                }
+            }
         }
-        drop(owner);
-        accepted.dedup_by_key(|rooted| *rooted.root());
-        if let Some(sightings) = self.shared.sightings.get() {
-            refused.into_iter().for_each(|rooted| sightings.note_check(rooted, false));
-            accepted.iter().for_each(|rooted| sightings.note_check(rooted, true));
+        self.buffers.extend(packets.drain(..).map(|packet| packet.buffer));
+        owner.unverified.exchange_buffers(&mut self.buffers, 0);
+        if let Some(load) = load {
+            owner.unverified.take_earned(load, packets);
         }
-        accepted.into_iter().for_each(|rooted| self.shared.queue().note_passed(rooted));
-        passed
     }
 
     /// Reports are queued with the counts, so whoever sees a packet counted can wait for its effects.

@@ -1,0 +1,209 @@
+//! When the workers sleep, and who wakes them.
+//!
+//! One worker, the *reader*, is enough while it gets a core whenever it asks. The others are *helpers*.
+//! The work is *late* if no worker has found the sockets, the submissions and the owner's timers all
+//! done for a while, be it for a flood or because other programs have the reader's core. Helpers are
+//! then called, and stay on watch for a while, since what made it late once will likely do so again.
+//!
+//! Each helper keeps to cores of its own. The kernel would otherwise wake them all on the caller's
+//! core when none is idle, where together they would get no more than that one core's share.
+
+use std::io;
+use std::net::UdpSocket;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::core::Clock;
+use crate::wake::{EventFd, Unparker};
+
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(format!("KEELWAY_TRY_{name}"))
+        .ok()
+        .and_then(|it| it.parse().ok())
+        .unwrap_or(default)
+}
+/// The work is late after this long, and one more helper is called each time that it passes again.
+static LATE_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("LATE", 1500));
+/// How long a helper stays on watch after it was last called.
+static WATCH_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("WATCH", 20_000));
+/// Checks that can wait are left this long, so that a helper makes many for each wake-up.
+static CHECK_INTERVAL_US: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| knob("CHECK", 3000));
+/// One more helper is woken for each so many unverified packets.
+const UNVERIFIED_PER_HELPER: usize = 512;
+
+#[derive(Default)]
+struct Helper {
+    unparker: Unparker,
+    on_watch_until_us: AtomicU64,
+}
+
+/// What the workers know of each other. Times are monotonic.
+pub struct Crew {
+    reader: EventFd,
+    /// Until when the reader sleeps. 0 while it is awake or only naps.
+    sleeps_until_us: AtomicU64,
+    /// When the last step began that left nothing to do.
+    caught_up_us: AtomicU64,
+    next_checks_us: AtomicU64,
+    helpers: Vec<Helper>,
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
+}
+
+impl Crew {
+    pub fn new(workers: usize) -> io::Result<Self> {
+        let (sleeps_until_us, caught_up_us, next_checks_us) = Default::default();
+        let helpers = (1..workers).map(|_| Helper::default()).collect();
+        Ok(Self { reader: EventFd::new()?, sleeps_until_us, caught_up_us, next_checks_us, helpers })
+    }
+
+    /// The reader and the helpers.
+    pub fn workers(&self) -> usize {
+        self.helpers.len() + 1
+    }
+
+    /// For the reader: waits out the time between two reads, unless it is woken.
+    pub fn nap(&self, time: Duration) {
+        if !time.is_zero() {
+            self.reader.wait(&[], Some(time));
+        }
+    }
+
+    /// For the reader: sleeps until a packet comes, it is woken, or the owner's deadline.
+    pub fn sleep(
+        &self,
+        sockets: &[UdpSocket],
+        clock: Clock,
+        deadline: impl FnOnce() -> Option<Duration>,
+    ) {
+        // Until the true time is known, any new deadline must wake this thread.
+        self.sleeps_until_us.store(u64::MAX, SeqCst);
+        let deadline = deadline();
+        self.sleeps_until_us.store(deadline.map_or(u64::MAX, micros), SeqCst);
+        self.reader.wait(sockets, deadline.map(|due| due.saturating_sub(clock.now().monotonic)));
+        self.sleeps_until_us.store(0, SeqCst);
+        self.note_caught_up(clock.now().monotonic);
+    }
+
+    pub fn wake_reader(&self) {
+        self.reader.notify();
+    }
+
+    /// Wakes the reader if it would sleep past the deadline.
+    pub fn wake_reader_by(&self, deadline: Option<Duration>) {
+        if deadline.is_some_and(|due| micros(due) < self.sleeps_until_us.load(SeqCst)) {
+            self.wake_reader();
+        }
+    }
+
+    pub fn wake_all(&self) {
+        self.wake_reader();
+        self.helpers.iter().for_each(|helper| helper.unparker.unpark());
+    }
+
+    /// Makes the calling thread that helper.
+    pub fn join(&self, helper: usize) {
+        self.helpers[helper].unparker.register();
+        if knob("PIN", 1) > 0 {
+            self.keep_to_own_cores(helper);
+        }
+    }
+
+    pub fn keep_to_own_cores(&self, helper: usize) {
+        // A refusal only leaves the choice of core to the kernel.
+        if let Ok(allowed) = sched_getaffinity(None) {
+            let n = self.helpers.len() + usize::from(knob("PIN", 1) == 2);
+            let _ = sched_setaffinity(None, &share_of(&allowed, helper, n));
+        }
+    }
+
+    /// For a helper that has nothing to do: naps if it is on watch, and else sleeps until it is called.
+    pub fn rest(&self, helper: usize, now: Duration) {
+        match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
+            true => std::thread::park_timeout(Duration::from_micros(*LATE_US)),
+            false => std::thread::park(),
+        }
+    }
+
+    /// Notes that a step which `began` then has left nothing to do.
+    pub fn note_caught_up(&self, began: Duration) {
+        self.caught_up_us.fetch_max(micros(began), Relaxed);
+    }
+
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.helpers_needed(now) > 0
+    }
+
+    /// Calls as many helpers as the lateness of the work asks for.
+    pub fn call_if_late(&self, now: Duration) {
+        for helper in self.helpers.iter().take(self.helpers_needed(now)) {
+            helper.on_watch_until_us.store(micros(now) + *WATCH_US, Relaxed);
+            helper.unparker.unpark();
+        }
+    }
+
+    /// Now and then wakes helpers for the packets that wait for a check.
+    pub fn call_for_checks(&self, unverified: usize, now: Duration) {
+        let is_time = micros(now) >= self.next_checks_us.load(Relaxed);
+        if unverified > UNVERIFIED_PER_HELPER || unverified > 0 && is_time {
+            self.next_checks_us.store(micros(now) + *CHECK_INTERVAL_US, Relaxed);
+            let helpers = self.helpers.iter().take(unverified.div_ceil(UNVERIFIED_PER_HELPER));
+            helpers.for_each(|helper| helper.unparker.unpark());
+        }
+    }
+
+    fn helpers_needed(&self, now: Duration) -> usize {
+        (micros(now).saturating_sub(self.caught_up_us.load(Relaxed)) / *LATE_US) as usize
+    }
+}
+
+/// Deals the allowed cores out to so many helpers. With more helpers than cores, some share one.
+fn share_of(allowed: &CpuSet, helper: usize, helpers: usize) -> CpuSet {
+    let shares = helpers.min(allowed.count() as usize);
+    let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    let mut share = CpuSet::new();
+    cores.skip(helper % shares).step_by(shares).for_each(|core| share.set(core));
+    share
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn helpers_share_no_core_unless_there_are_too_few() {
+        let mut allowed = CpuSet::new();
+        [2, 3, 5, 8].into_iter().for_each(|core| allowed.set(core));
+        let shares = |helpers| -> Vec<Vec<_>> {
+            let shares = (0..helpers).map(|helper| share_of(&allowed, helper, helpers));
+            shares.map(|share| (0..64).filter(|&core| share.is_set(core)).collect()).collect()
+        };
+        assert_eq!(shares(1), [[2, 3, 5, 8]]);
+        assert_eq!(shares(3), [vec![2, 8], vec![3], vec![5]]);
+        assert_eq!(shares(5), [[2], [3], [5], [8], [2]]);
+    }
+
+    #[test]
+    fn more_helpers_go_on_watch_the_longer_the_work_is_late() {
+        let (crew, start) = (Crew::new(4).unwrap(), Duration::from_secs(1));
+        crew.note_caught_up(start);
+        let on_watch = |late_us| {
+            let now = start + Duration::from_micros(late_us);
+            crew.call_if_late(now);
+            crew.helpers
+                .iter()
+                .filter(|it| it.on_watch_until_us.load(Relaxed) > micros(now))
+                .count()
+        };
+        assert_eq!(
+            [*LATE_US - 1, *LATE_US, 2 * *LATE_US, 9 * *LATE_US].map(on_watch),
+            [0, 1, 2, 3]
+        );
+    }
+}

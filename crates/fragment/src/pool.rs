@@ -25,8 +25,7 @@ impl RootedBuf {
     /// The memory that each takes.
     pub const BYTES: usize = size_of::<Contents>() + size_of::<Self>();
 
-    /// A buffer that is yet to be [filled](Self::fill).
-    pub fn blank() -> Self {
+    fn blank() -> Self {
         let place = Place { layout: Layout::data(1, false), position: 0 };
         Self(Box::new(Contents {
             place,
@@ -36,8 +35,7 @@ impl RootedBuf {
         }))
     }
 
-    /// Copies a fragment into `spare`, or into a new buffer if there is none.
-    pub fn fill(spare: Option<Self>, &Rooted { fragment, path, root }: &Rooted<'_>) -> Self {
+    fn fill(spare: Option<Self>, &Rooted { fragment, path, root }: &Rooted<'_>) -> Self {
         let mut buffer = spare.unwrap_or_else(Self::blank);
         let contents = &mut *buffer.0;
         (contents.place, contents.path, contents.root) = (fragment.place, path, root);

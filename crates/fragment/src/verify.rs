@@ -59,11 +59,6 @@ impl<'a> Rooted<'a> {
         self.fragment
     }
 
-    /// The fragment with its leaf. Nothing is hashed again.
-    pub fn hashed(&self) -> Hashed<'a> {
-        Hashed { fragment: self.fragment, leaf: self.path[0] }
-    }
-
     /// The root, which no one is yet known to have signed.
     pub fn root(&self) -> &Root {
         &self.root

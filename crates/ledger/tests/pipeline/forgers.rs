@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{PARITY_BYTES, Shape, Stage, encode_set_with, offset};
-use keelway_reassembly::{Load, Outcome, Packet};
+use keelway_reassembly::{Load, Outcome, Packet, Window};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -47,10 +47,18 @@ fn bogus_groups(count: usize, siblings: usize, repeats: usize) -> Vec<Vec<u8>> {
     groups.flatten().take(count).collect()
 }
 
-/// A node that has used up the checks that it had saved, and has no packet waiting.
+/// A node whose saved checks a flood has used down to 1/16. No packet waits.
 fn flooded_rig() -> Rig {
     let mut rig = Rig::new();
-    rig.feed(&bogus(2_400, false), Load::Normal);
+    for (siblings, count) in
+        [(1, 20), (2, 7_000), (4, 3_500), (8, 6_500), (12, 7_500), (15, 15_000)]
+    {
+        let mut flood = bogus_groups(count, siblings, 1);
+        flood.iter_mut().for_each(|packet| packet[32] ^= siblings as u8);
+        let batches = flood.chunks(64 / siblings * siblings);
+        batches.for_each(|batch| rig.feed(batch, Load::Saturated));
+    }
+    rig.send(&[]);
     rig
 }
 
@@ -108,6 +116,40 @@ fn a_flood_at_sockets_that_are_about_to_overflow_leaves_honest_sets_enough_posit
     }
 }
 
+/// The forger has seen each set's signature, and sends 20 changed copies before each real fragment.
+#[test]
+fn copies_of_an_honest_signature_hide_no_set_that_comes_slowly_in_a_flood() {
+    let (sets, forged, mut rig) = (block(9, &[EVEN]), bogus_groups(58 * 600, 8, 1), flooded_rig());
+    for (number, (real, flood)) in (1..).zip(sets[0].fragments[6..].iter().zip(forged.chunks(600)))
+    {
+        let mut copies = sets[0].fragments[..20].to_vec();
+        copies.iter_mut().for_each(|copy| copy[200] ^= number);
+        for batch in [flood, &copies, std::slice::from_ref(real)] {
+            rig.feed(batch, Load::Saturated);
+        }
+    }
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn a_small_set_outranks_a_flood_of_smaller_groups() {
+    for siblings in [1, 2, 3] {
+        let (sets, mut rig) = (block(9, &[SMALL; 10]), Rig::new());
+        rig.feed(&spread_among(&sets, 2_000, &bogus_groups(14_000, siblings, 1)), Load::Saturated);
+        rig.assert_delivered(&sets);
+    }
+}
+
+#[test]
+fn a_packet_that_waits_stays_admitted_for_a_worker_whose_window_is_old() {
+    let (sets, mut rig) = (block(900, &[Shape { k: 1, m: 1 }]), Rig::new());
+    rig.feed(&[&bogus(20, false), sets[0].parity()].concat(), Load::Busy);
+    let mut other = rig.pipeline.worker.clone();
+    other.window = Window::around(9);
+    assert!(other.check_unverified(rig.now));
+    assert_eq!(rig.pipeline.counters().recoveries, 1);
+}
+
 /// Packets that claim one signature and many positions get their first checked early, whatever their roots.
 #[test]
 fn forgeries_that_only_look_like_one_set_take_no_check_from_an_honest_one() {
@@ -133,24 +175,27 @@ fn a_short_stall_costs_a_set_no_packet_however_many_forgeries_came_meanwhile() {
 fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overflow() {
     // One data fragment alone looks like any forgery, and is the first that a full queue would lose.
     let sets = block(9, &[Shape { k: 1, m: 1 }]);
-    let packets = [sets[0].data(), &bogus(20_000, false)[1..]].concat();
-    for (load, turned_away, story) in [(Load::Busy, 0, "rB"), (Load::Saturated, 20_000 - 8192, "")]
+    let forged = bogus(20_000, false);
+    let packets = [&forged[1..5_000], sets[0].data(), &forged[5_000..]].concat();
+    for (load, turned_away, story) in
+        [(Load::Busy, 0..1, "rB"), (Load::Saturated, 8_000..9_000, "")]
     {
-        let mut rig = flooded_rig();
+        let mut rig = Rig::new();
         feed_backlog(&mut rig, &packets, Duration::from_secs(1) / 50_000, load);
         rig.send(&[]);
-        assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
+        assert!(turned_away.contains(&rig.pipeline.counters()[Outcome::TurnedAway]));
         assert_eq!(rig.story(9), story);
     }
 }
 
 #[test]
-fn a_flood_holds_up_the_sockets_for_no_more_checks_than_its_time_of_arrival_earns() {
-    let mut rig = flooded_rig();
-    let before = rig.pipeline.counters()[Outcome::BadSignature];
-    feed_backlog(&mut rig, &bogus_groups(40_000, 2, 1), Duration::from_micros(2), Load::Busy);
-    let checks = (rig.pipeline.counters()[Outcome::BadSignature] - before) / 2;
-    assert!((4_900..=5_000 + 16).contains(&checks), "{checks} checks for 80 ms");
+fn a_flood_that_overflows_the_queue_gets_one_check_for_16_packets_however_long_it_takes() {
+    let (forged, mut rig) = (bogus_groups(62_000, 2, 1), Rig::new());
+    let [start, rest] = [&forged[..30_000], &forged[30_000..]].map(|packets| {
+        feed_backlog(&mut rig, packets, Duration::from_micros(2), Load::Busy);
+        rig.pipeline.counters()[Outcome::BadSignature] / 2
+    });
+    assert_eq!(rest - start, 32_000 / 16);
 }
 
 #[test]
@@ -165,11 +210,9 @@ fn a_busy_worker_recovers_a_set_before_it_checks_the_lone_forgeries_of_its_own_s
 
 #[test]
 fn one_failed_check_settles_the_siblings_in_its_batch_and_no_other_root() {
-    let (sets, mut rig) = (block(9, &[EVEN]), flooded_rig());
-    let before = rig.pipeline.counters()[Outcome::BadSignature];
-    // 16 packets earn one check.
-    rig.feed(&bogus_groups(16, 16, 1), Load::Saturated);
-    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature] - before, 16);
+    let (sets, mut rig) = (block(9, &[EVEN]), Rig::new());
+    rig.feed(&[bogus(20, false), bogus_groups(16, 16, 1)].concat(), Load::Busy);
+    assert_eq!(rig.pipeline.counters()[Outcome::BadSignature], 16);
 
     let mut tampered = sets[0].fragments[0].clone();
     tampered[200] ^= 1;

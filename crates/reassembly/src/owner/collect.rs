@@ -227,7 +227,7 @@ impl Owner {
     }
 
     /// A replay, which refuses no set, has no pace either.
-    fn is_paced(&self, slot: u64) -> bool {
+    pub(super) fn is_paced(&self, slot: u64) -> bool {
         self.recoverable.cost_per_packet(slot) > PRICE as f32 && !self.sets.least_life.is_zero()
     }
 

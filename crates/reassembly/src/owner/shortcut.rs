@@ -38,7 +38,8 @@ impl Owner {
     ) -> Option<Arc<PartialSet>> {
         // Sets that cost more to rebuild than their packets have paid for must wait for their turn.
         let is_cheap = shape.m <= shape.k && new * LEAST_NEW_ONE_IN >= shape.k.into();
-        let has_room = self.reports.has_room(key.slot, self.coming_bytes);
+        let has_room =
+            self.reports.has_room(key.slot, self.coming_bytes) && !self.is_paced(key.slot);
         let set = self.sets.incomplete(key).filter(|set| set.shortcut == Shortcut::Untried)?;
         (is_cheap && has_room).then(|| {
             set.shortcut = Shortcut::Running;
@@ -104,11 +105,11 @@ mod tests {
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_some());
         (32..63).for_each(|at| _ = owner.take_hashed(Hashed::new(fragment(at)), receipt));
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
-        assert!(owner.take_recoverable().is_empty());
+        assert!(owner.take_recoverable(Duration::ZERO).is_empty());
 
         let workspace = &mut Workspace::default();
         assert!(!owner.finish_shortcut(plan.key, None, std::iter::empty(), workspace, |_| {}));
         assert!(owner.begin_shortcut(plan.key, shape, 31).is_none());
-        assert_eq!(owner.take_recoverable().len(), 1);
+        assert_eq!(owner.take_recoverable(Duration::ZERO).len(), 1);
     }
 }

@@ -1,64 +1,55 @@
 //! Hashing no more of a batch than it takes to settle its packets.
 //!
-//! Packets with one set key and one signature form a *bundle*, whose set is looked up once a round.
-//! Usually a bundle is part of a new honest set, and takes three rounds:
+//! A [bundle](super::bundle) is usually part of a new honest set, and takes three rounds:
 //!
-//! 1. Its first packet joins the unverified ones, ranked by all the bundle's positions, and is checked.
+//! 1. Its first packet is checked, unless [the rule](super::unverified) has the whole bundle wait.
 //! 2. The set is now open, so proofs alone decide. Only as many are hashed as recovery needs.
 //! 3. The rest are duplicates. If forgeries have left the set short, all are hashed, so none is starved.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use keelway_fragment::{
-    Fragment, Hashed, Malformed, PartialSet, Positions, PublicKey, RootedBuf, Shape, climb,
-    hash_leaves, offset, prefetch_header,
+    Fragment, Hashed, PartialSet, Positions, Rooted, Shape, authenticate, climb, hash_leaves,
+    prefetch_header,
 };
 
-use super::unverified::Waiting;
-use super::{Load, Origin, Packet, Receipt, Worker};
+use super::bundle::{Arrival, Batch, Bundle};
+use super::unverified::{Decision, Shown, Waiting};
+use super::{Load, Origin, Packet, Worker};
 use crate::owner::Standing;
-use crate::{Now, Outcome};
+use crate::{Outcome, Owner};
 
 const ROUNDS: usize = 3;
 /// A batch's checks for fragments that this node must pass on, beside those that are earned.
 const DUTY_CHECKS: usize = 4;
 
-/// A well-formed fragment in the window.
-#[derive(Clone, Copy)]
-struct Arrival<'a> {
-    fragment: Fragment<'a>,
-    packet: &'a Packet<'a>,
-    bundle: usize,
-}
-
-impl Arrival<'_> {
-    fn receipt(&self) -> Receipt {
-        let &Packet { bytes, origin, received_unix } = self.packet;
-        let permit = bytes[self.fragment.bytes().len()..].try_into().ok();
-        Receipt { origin, permit, received_unix }
-    }
-}
-
 /// What follows once a packet's leaf is hashed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Next {
     /// Its set checks its proof.
     Offer,
-    /// Its signature is checked at once.
-    Check(PublicKey),
-    /// It joins the unverified packets, and stands for these positions.
-    Queue(PublicKey, Positions),
+    /// Its signature is checked.
+    Check,
+    /// The rule is asked about its root.
+    Ask,
 }
 
 /// What one round does with a bundle.
 enum Plan<'a> {
     Count(Outcome),
     Offer(Needs<'a>),
-    First(Next),
-    Wait,
-    CheckAll(PublicKey),
-    QueueAll(PublicKey),
+    Unverified,
+}
+
+/// What one round does with an unverified bundle.
+#[derive(Clone, Copy)]
+enum Course {
+    CheckFirst,
+    Hash(Next),
+    Queue,
+    NextRound,
 }
 
 /// What an incomplete set lacks.
@@ -86,102 +77,58 @@ impl Needs<'_> {
     }
 }
 
-/// What one round hashes.
+/// What one round works on.
+#[derive(Default)]
 struct Round<'a> {
     work: Vec<(Arrival<'a>, Next)>,
     /// The bundles that seem to complete their sets, which the owner has lent for that.
     shortcuts: Vec<(usize, Arc<PartialSet>)>,
+    to_queue: Vec<Arrival<'a>>,
 }
 
 impl Worker {
-    /// Settles or queues each packet, and makes the checks that are earned.
-    pub(super) fn take_batch(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
-        let (mut arrivals, bundles) = self.bundle(packets);
-        if packets[0].origin.is_network() {
-            let waited = now.unix.saturating_sub(packets[0].received_unix);
-            let arrived = now.monotonic.saturating_sub(waited);
-            self.shared.owner().unverified.earn(packets.len(), arrived);
-        }
-        for round in 1..=ROUNDS {
-            let picked = self.pick_round(&mut arrivals, &bundles, round);
-            let mut checks = self.run_round(picked, load);
-            while !checks.is_empty() {
-                self.check(&mut checks, now.monotonic, Some(load));
+    /// Settles or queues each packet.
+    pub(super) fn take_batch(&mut self, packets: &[Packet<'_>], now: Duration, load: Load) {
+        packets.iter().for_each(|packet| prefetch_header(packet.bytes));
+        let schedule = self.schedule.clone();
+        let admitted = packets.iter().filter_map(|packet| match self.admit(packet.bytes) {
+            Ok(fragment) => Some((fragment, packet)),
+            Err(outcome) => {
+                self.counters[outcome] += 1;
+                None
             }
-            if arrivals.is_empty() {
+        });
+        let batch = Batch::new(admitted, |_, slot| schedule.leader(slot).copied());
+        self.run_rounds(batch, now, load);
+    }
+
+    /// Settles packets from the queue. They stay admitted, whatever this worker's window and schedule.
+    pub(super) fn take_waiting(&mut self, waiting: &[Box<Waiting>], now: Duration) {
+        let packets: Vec<_> = waiting.iter().map(|it| it.packet()).collect();
+        packets.iter().for_each(|packet| prefetch_header(packet.bytes));
+        let parse = |bytes| Fragment::parse(bytes, self.chain_version).expect("it was admitted");
+        let admitted = packets.iter().map(|packet| (parse(packet.bytes), packet));
+        let batch = Batch::new(admitted, |number, _| Some(waiting[number].leader));
+        self.run_rounds(batch, now, Load::Normal);
+    }
+
+    fn run_rounds(&mut self, mut batch: Batch<'_>, now: Duration, load: Load) {
+        for number in 1..=ROUNDS {
+            if batch.arrivals.is_empty() {
                 break;
             }
+            let round = self.pick_round(&mut batch, number, load);
+            self.run_round(round, &mut batch.bundles, now);
         }
-        self.refused.clear();
     }
 
-    /// The packets that are admitted, and each bundle's positions.
-    fn bundle<'a>(&mut self, packets: &'a [Packet<'a>]) -> (Vec<Arrival<'a>>, Vec<Positions>) {
-        packets.iter().for_each(|packet| prefetch_header(packet.bytes));
-        let (mut arrivals, mut bundles) = (Vec::with_capacity(packets.len()), Vec::new());
-        let (mut numbers, mut last) = (HashMap::with_capacity(packets.len()), None);
-        for packet @ &Packet { bytes, origin, .. } in packets {
-            let fragment = match self.admit(bytes) {
-                Ok(fragment) => fragment,
-                Err(outcome) => {
-                    self.counters[outcome] += 1;
-                    continue;
-                }
-            };
-            let name = (fragment.key(), origin.is_network(), fragment.signature());
-            let bundle = match last {
-                Some((last_name, bundle)) if last_name == name => bundle,
-                _ => *numbers.entry(name).or_insert_with(|| {
-                    bundles.push(Positions::default());
-                    bundles.len() - 1
-                }),
-            };
-            last = Some((name, bundle));
-            bundles[bundle].insert(fragment.position());
-            arrivals.push(Arrival { fragment, packet, bundle });
-        }
-        (arrivals, bundles)
-    }
-
-    /// The examples that it notes let the status tell a wrong setting or clock from an idle chain.
-    fn admit<'a>(&mut self, bytes: &'a [u8]) -> Result<Fragment<'a>, Outcome> {
-        let fragment = match Fragment::parse(bytes, self.chain_version) {
-            Ok(fragment) => fragment,
-            Err(Malformed::WrongChainVersion) => {
-                let field = bytes[offset::CHAIN_VERSION..].first_chunk();
-                self.counters.other_chain_version = field.copied().map(u16::from_le_bytes);
-                return Err(Outcome::WrongChainVersion);
-            }
-            Err(_) => return Err(Outcome::Malformed),
-        };
-        let slot = fragment.slot();
-        if (self.window.first..=self.window.last).contains(&slot) {
-            return Ok(fragment);
-        }
-        self.counters.outside_window_slot = Some(slot);
-        Err(if slot < self.window.first { Outcome::TooOld } else { Outcome::TooNew })
-    }
-
-    /// Settles what needs no hashing, takes out this round's work, and leaves the rest in `arrivals`.
-    fn pick_round<'a>(
-        &mut self,
-        arrivals: &mut Vec<Arrival<'a>>,
-        bundles: &[Positions],
-        round: usize,
-    ) -> Round<'a> {
-        let mut work = Vec::with_capacity(arrivals.len());
+    /// Settles what needs no hashing, takes out this round's work, and leaves the rest in the batch.
+    fn pick_round<'a>(&mut self, batch: &mut Batch<'a>, number: usize, load: Load) -> Round<'a> {
+        let Batch { arrivals, bundles } = batch;
+        let mut round = Round { work: Vec::with_capacity(arrivals.len()), ..Round::default() };
         let mut plans: Vec<_> = bundles.iter().map(|_| None).collect();
+        let mut unverified = Vec::with_capacity(bundles.len());
         let mut owner = self.shared.owner();
-        // A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
-        let mut duty_checks = DUTY_CHECKS;
-        let mut is_duty = |arrival: &Arrival<'_>| {
-            let wanted = owner.relay_filter.as_ref().filter(|_| duty_checks > 0);
-            let (key, position) = (arrival.fragment.key(), arrival.fragment.position());
-            let is_duty =
-                wanted.is_some_and(|it| arrival.receipt().permit.is_some() || it(key, position));
-            duty_checks -= usize::from(is_duty);
-            is_duty
-        };
         arrivals.retain(
             |arrival @ &Arrival { fragment, packet: &Packet { origin, .. }, bundle }| {
                 let plan =
@@ -191,42 +138,25 @@ impl Worker {
                             let shape = set.coding().map(|coding| coding.shape);
                             Plan::Offer(Needs { set, expected: set.held(), shape })
                         }
-                        Standing::Unverified => match self.schedule.leader(fragment.slot()) {
-                            None => Plan::Count(Outcome::Unscheduled),
-                            Some(&leader) if round > 1 && origin.is_network() => {
-                                Plan::QueueAll(leader)
-                            }
-                            Some(&leader) if round > 1 => Plan::CheckAll(leader),
-                            Some(&leader) if !origin.is_network() || is_duty(arrival) => {
-                                Plan::First(Next::Check(leader))
-                            }
-                            Some(&leader) => Plan::First(Next::Queue(leader, bundles[bundle])),
-                        },
+                        Standing::Unverified if bundles[bundle].leader.is_none() => {
+                            Plan::Count(Outcome::Unscheduled)
+                        }
+                        Standing::Unverified => {
+                            unverified.push(*arrival);
+                            Plan::Unverified
+                        }
                     });
-                match *plan {
-                    Plan::Count(outcome) => self.counters[outcome] += 1,
+                match plan {
+                    Plan::Count(outcome) => self.counters[*outcome] += 1,
                     // The host's copy must reach the set, which is then kept for it.
-                    Plan::Offer(ref needs)
-                        if origin != Origin::Host && needs.set.holds(fragment) =>
-                    {
+                    Plan::Offer(needs) if origin != Origin::Host && needs.set.holds(fragment) => {
                         self.counters[Outcome::Duplicate] += 1;
                     }
-                    Plan::Offer(ref mut needs) => {
-                        match round == ROUNDS || needs.include(fragment) {
-                            true => work.push((*arrival, Next::Offer)),
-                            false => return true,
-                        }
-                    }
-                    Plan::First(next) => {
-                        work.push((*arrival, next));
-                        *plan = Plan::Wait;
-                    }
-                    Plan::Wait => return true,
-                    Plan::CheckAll(leader) => work.push((*arrival, Next::Check(leader))),
-                    Plan::QueueAll(leader) => {
-                        let own = Positions::from_iter([fragment.position()]);
-                        work.push((*arrival, Next::Queue(leader, own)));
-                    }
+                    Plan::Offer(needs) => match number == ROUNDS || needs.include(fragment) {
+                        true => round.work.push((*arrival, Next::Offer)),
+                        false => return true,
+                    },
+                    Plan::Unverified => return true,
                 }
                 false
             },
@@ -236,21 +166,32 @@ impl Worker {
             let new = needs.expected.len() - needs.set.held().len();
             Some((bundle, needs.set.key(), needs.complete_shape()?, new))
         });
-        let shortcuts = (completed.collect::<Vec<_>>().into_iter())
-            .filter_map(|(bundle, key, shape, new)| {
-                Some((bundle, owner.begin_shortcut(key, shape, new)?))
-            })
-            .collect();
-        let copies = work.iter().filter(|(_, next)| !matches!(next, Next::Offer)).count();
-        owner.unverified.exchange_buffers(&mut self.buffers, copies);
-        Round { work, shortcuts }
+        for (bundle, key, shape, new) in completed.collect::<Vec<_>>() {
+            round.shortcuts.extend(owner.begin_shortcut(key, shape, new).map(|set| (bundle, set)));
+        }
+        let mut courses = choose_courses(&mut owner, &unverified, bundles, number, load);
+        if load != Load::Normal && !unverified.is_empty() {
+            owner.unverified.exchange_buffers(&mut self.buffers, arrivals.len());
+        }
+        drop(owner);
+
+        arrivals.retain(|arrival| {
+            match courses[arrival.bundle] {
+                Course::CheckFirst => {
+                    round.work.push((*arrival, Next::Check));
+                    courses[arrival.bundle] = Course::NextRound;
+                }
+                Course::Hash(next) => round.work.push((*arrival, next)),
+                Course::Queue => round.to_queue.push(*arrival),
+                Course::NextRound => return true,
+            }
+            false
+        });
+        round
     }
 
-    /// Hashes the round's packets and files them. Returns the packets that are to be checked now.
-    fn run_round(&mut self, Round { work, shortcuts }: Round<'_>, load: Load) -> Vec<Waiting> {
-        if work.is_empty() {
-            return Vec::new();
-        }
+    fn run_round(&mut self, round: Round<'_>, bundles: &mut [Bundle], now: Duration) {
+        let Round { work, shortcuts, mut to_queue } = round;
         let fragments: Vec<_> = work.iter().map(|(arrival, _)| arrival.fragment).collect();
         let mut hashed = Vec::with_capacity(work.len());
         hash_leaves(&fragments, &mut hashed);
@@ -259,27 +200,36 @@ impl Worker {
                 self.take_shortcut(set, bundle, &work, &hashed).then_some(bundle)
             })
             .collect();
-        let (mut checks, queued) = self.copy_unverified(&work, &hashed);
 
-        let mut owner = self.shared.owner();
-        for ((arrival, next), hashed) in work.iter().zip(hashed) {
-            if matches!(next, Next::Offer) && !recovered.contains(&arrival.bundle) {
+        let (mut owner, mut unverified, mut leaves) = (None, Vec::new(), Vec::new());
+        for (&(arrival, next), hashed) in work.iter().zip(hashed) {
+            if next != Next::Offer {
+                unverified.push((arrival, next));
+                leaves.push(hashed);
+            } else if !recovered.contains(&arrival.bundle) {
+                let owner = owner.get_or_insert_with(|| self.shared.owner());
                 self.counters[owner.take_hashed(hashed, arrival.receipt())] += 1;
             }
         }
-        for (packet, positions) in queued {
-            if owner.is_collecting(packet.buffer.fragment()) {
-                // Another worker has opened its set meanwhile.
-                self.counters[owner.take_hashed(packet.buffer.view().hashed(), packet.receipt)] +=
-                    1;
-                self.buffers.push(packet.buffer);
-            } else {
-                self.counters[Outcome::TurnedAway] +=
-                    owner.unverified.push(packet, positions) as u64;
+        drop(owner);
+
+        let mut rooted = Vec::with_capacity(leaves.len());
+        climb(&leaves, &mut rooted);
+        let (mut to_check, mut to_ask) = (Vec::with_capacity(rooted.len()), Vec::new());
+        for ((arrival, next), rooted) in unverified.into_iter().zip(&rooted) {
+            match next {
+                _ if bundles[arrival.bundle].refused == Some(*rooted.root()) => {
+                    self.counters[Outcome::BadSignature] += 1;
+                }
+                Next::Ask => to_ask.push((arrival, rooted)),
+                _ => to_check.push((arrival, rooted)),
             }
         }
-        owner.unverified.take_earned(load, &mut checks);
-        checks
+        for (packet, checks) in to_ask.iter().zip(self.ask_by_root(&to_ask, bundles)) {
+            if checks { to_check.push(*packet) } else { to_queue.push(packet.0) }
+        }
+        self.queue(&to_queue, bundles);
+        self.check(&to_check, bundles, now);
     }
 
     /// Tries to recover `set` with this bundle's part of the work. Returns whether that has settled it.
@@ -299,31 +249,109 @@ impl Worker {
         self.shared.owner().finish_shortcut(set.key(), whole, new, &mut self.workspace, count)
     }
 
-    /// Copies the packets that need a check, with their roots: those to check at once, and those to queue.
-    fn copy_unverified(
-        &mut self,
-        work: &[(Arrival<'_>, Next)],
-        hashed: &[Hashed<'_>],
-    ) -> (Vec<Waiting>, Vec<(Waiting, Positions)>) {
-        let unverified = || work.iter().zip(hashed).filter(|(it, _)| !matches!(it.1, Next::Offer));
-        let leaves: Vec<_> = unverified().map(|(_, hashed)| *hashed).collect();
-        let mut rooted = Vec::with_capacity(leaves.len());
-        climb(&leaves, &mut rooted);
+    /// Says for each packet whether the rule has its root checked now.
+    fn ask_by_root(&self, packets: &[(Arrival<'_>, &Rooted<'_>)], bundles: &[Bundle]) -> Vec<bool> {
+        let mut roots: HashMap<_, (Shown, Option<bool>)> = HashMap::default();
+        for (arrival, rooted) in packets {
+            roots.entry((arrival.bundle, rooted.root())).or_default().0.add(arrival.fragment);
+        }
+        let mut owner = None;
+        let answers = packets.iter().map(|(arrival, rooted)| {
+            let (shown, answer) = roots.entry((arrival.bundle, rooted.root())).or_default();
+            *answer.get_or_insert_with(|| {
+                let unverified = &mut owner.get_or_insert_with(|| self.shared.owner()).unverified;
+                unverified.decide_by_root(bundles[arrival.bundle].id, rooted.root(), *shown)
+            })
+        });
+        answers.collect()
+    }
 
-        let (mut checks, mut queued) = (Vec::new(), Vec::with_capacity(leaves.len()));
-        for ((&(arrival, next), _), rooted) in unverified().zip(&rooted) {
-            let (Next::Check(leader) | Next::Queue(leader, _)) = next else { continue };
-            if self.refused.contains(&(leader, *rooted.root(), *arrival.fragment.signature())) {
-                self.counters[Outcome::BadSignature] += 1;
-                continue;
-            }
-            let buffer = RootedBuf::fill(self.buffers.pop(), rooted);
-            let packet = Waiting { buffer, receipt: arrival.receipt(), leader };
-            match next {
-                Next::Queue(_, positions) => queued.push((packet, positions)),
-                _ => checks.push(packet),
+    fn queue(&mut self, arrivals: &[Arrival<'_>], bundles: &[Bundle]) {
+        if arrivals.is_empty() {
+            return;
+        }
+        let copy = |&Arrival { fragment, packet, bundle }| {
+            Waiting::copy(self.buffers.pop(), packet, fragment, bundles[bundle].leader())
+        };
+        let copies: Vec<_> = arrivals.iter().map(copy).collect();
+        let mut owner = self.shared.owner();
+        for (arrival, copy) in arrivals.iter().zip(copies) {
+            // Another worker may have opened its set meanwhile.
+            if owner.is_collecting(arrival.fragment) {
+                self.taken.push(copy);
+            } else if owner.unverified.push(bundles[arrival.bundle].id, copy) {
+                self.counters[Outcome::TurnedAway] += 1;
             }
         }
-        (checks, queued)
     }
+
+    /// Checks signatures, gives the owner the fragments that pass, and takes their siblings from the queue.
+    fn check(
+        &mut self,
+        packets: &[(Arrival<'_>, &Rooted<'_>)],
+        bundles: &mut [Bundle],
+        now: Duration,
+    ) {
+        if packets.is_empty() {
+            return;
+        }
+        let with_leader =
+            |&(arrival, rooted): &(Arrival, &_)| (*rooted, bundles[arrival.bundle].leader());
+        let checks: Vec<_> = packets.iter().map(with_leader).collect();
+        let mut verdicts = Vec::with_capacity(checks.len());
+        authenticate(&checks, &mut self.verifier, &mut verdicts);
+        let mut owner = None;
+        for (verdict, (arrival, rooted)) in verdicts.into_iter().zip(packets) {
+            let Some(authentic) = verdict else {
+                self.counters[Outcome::BadSignature] += 1;
+                bundles[arrival.bundle].refused = Some(*rooted.root());
+                continue;
+            };
+            let owner = owner.get_or_insert_with(|| self.shared.owner());
+            let was_open = owner.is_collecting(arrival.fragment);
+            let outcome = owner.take_authentic(authentic, arrival.receipt(), now);
+            self.counters[outcome] += 1;
+            if outcome == Outcome::Accepted && !was_open {
+                owner.unverified.take_siblings(bundles[arrival.bundle].id, &mut self.taken);
+            }
+        }
+    }
+}
+
+/// Chooses a course for each bundle, given the first packets of those that are `unverified`.
+fn choose_courses(
+    owner: &mut Owner,
+    unverified: &[Arrival<'_>],
+    bundles: &mut [Bundle],
+    round: usize,
+    load: Load,
+) -> Vec<Course> {
+    let (mut courses, mut duty_checks) = (vec![Course::NextRound; bundles.len()], DUTY_CHECKS);
+    for first @ &Arrival { fragment, packet, bundle } in unverified {
+        let Bundle { id, shown, .. } = &mut bundles[bundle];
+        *id = owner.unverified.id_of(fragment);
+        let must_settle = load == Load::Normal || !packet.origin.is_network();
+        // A relay's own fragment is the first of its set to come, and the whole cluster waits for it.
+        let is_duty = || {
+            owner.relay_filter.as_ref().is_some_and(|wanted| {
+                first.receipt().permit.is_some() || wanted(fragment.key(), fragment.position())
+            })
+        };
+        courses[bundle] = match round {
+            1 if must_settle || owner.unverified.checks_at_once(unverified.len()) => {
+                Course::CheckFirst
+            }
+            1 if duty_checks > 0 && is_duty() => {
+                duty_checks -= 1;
+                Course::CheckFirst
+            }
+            1 => match owner.unverified.decide(*id, *shown) {
+                Decision::Check => Course::CheckFirst,
+                Decision::AskByRoot => Course::Hash(Next::Ask),
+                Decision::Wait => Course::Queue,
+            },
+            _ => Course::Hash(if must_settle { Next::Check } else { Next::Ask }),
+        };
+    }
+    courses
 }

@@ -5,20 +5,18 @@
 //! check. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
 mod batch;
+mod bundle;
 mod unverified;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use foldhash::HashSet;
-use keelway_fragment::{
-    PublicKey, Root, RootedBuf, Schedule, Signature, Verifier, Workspace, authenticate,
-};
+use keelway_fragment::{Schedule, Signature, Verifier, Workspace};
 
+use self::unverified::Buffers;
 pub use self::unverified::UNVERIFIED_BYTES;
 pub(crate) use self::unverified::Unverified;
-use self::unverified::Waiting;
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
@@ -66,14 +64,14 @@ pub(crate) struct Receipt {
     pub received_unix: Duration,
 }
 
-/// How long the checks of lone packets are put off: those whose root no other position has shown.
+/// How much time a worker has for signature checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Load {
-    /// Not at all, as in a replay. A step makes them with its other checks.
+    /// As much as they take, as in a replay. Every packet is settled at once.
     Normal,
-    /// Until there is spare time, or the queue of unverified packets is half full.
+    /// Packets keep coming, as on a live node. Checks that the traffic has not earned wait for spare time.
     Busy,
-    /// Until there is spare time. The sockets are about to overflow, which would cost more.
+    /// The sockets are about to overflow, so the passing of time earns no checks.
     Saturated,
 }
 
@@ -96,22 +94,6 @@ impl Shared {
                 return guard;
             }
             (0..16).for_each(|_| std::hint::spin_loop());
-        }
-        static POLL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("KEELWAY_TRY_POLL").map_or(0, |it| it.parse().unwrap())
-        });
-        while *POLL > 0 {
-            if *POLL == 1 {
-                std::thread::yield_now()
-            } else {
-                std::thread::sleep(Duration::from_micros(*POLL));
-            }
-            for _ in 0..16 {
-                if let Ok(guard) = self.0.try_lock() {
-                    return guard;
-                }
-                (0..16).for_each(|_| std::hint::spin_loop());
-            }
         }
         // A panic stops the node, so poisoning tells nothing new.
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
@@ -157,10 +139,10 @@ pub struct Worker {
     workspace: Workspace,
     /// Not yet added to the owner's.
     counters: Counters,
-    /// For copies of unverified packets.
-    buffers: Vec<RootedBuf>,
-    /// The checks that have failed in this batch, which settle their siblings too.
-    refused: HashSet<(PublicKey, Root, Signature)>,
+    /// For copies of packets that have to wait.
+    buffers: Buffers,
+    /// Packets that have left the queue, and that this worker must settle.
+    taken: Buffers,
 }
 
 /// Another worker for the same owner and signature tables.
@@ -180,7 +162,7 @@ impl Worker {
         schedule: Arc<Schedule>,
         window: Window,
     ) -> Self {
-        let (relayed, workspace, counters, buffers, refused) = Default::default();
+        let (relayed, workspace, counters, buffers, taken) = Default::default();
         Self {
             window,
             schedule,
@@ -191,7 +173,7 @@ impl Worker {
             workspace,
             counters,
             buffers,
-            refused,
+            taken,
         }
     }
 
@@ -199,7 +181,15 @@ impl Worker {
     /// from repair are all settled on return.
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
         for batch in packets.chunks(BATCH) {
-            self.take_batch(batch, now, load);
+            self.take_batch(batch, now.monotonic, load);
+            // The kernel's stamp on the clock that can't jump. Submissions don't queue in the sockets.
+            let waited = now.unix.saturating_sub(batch[0].received_unix);
+            let arrived = now.monotonic.saturating_sub(waited);
+            let arrived = if batch[0].origin.is_network() { arrived } else { Duration::ZERO };
+            self.settle_taken(now.monotonic, |unverified, taken| {
+                unverified.pass_time(arrived, load != Load::Saturated);
+                unverified.take_overdue(taken);
+            });
             self.finish_batch(now.monotonic);
         }
         if packets.is_empty() {
@@ -214,50 +204,30 @@ impl Worker {
 
     /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
     pub fn check_unverified(&mut self, now: Now) -> bool {
-        let mut packets = Vec::new();
-        self.shared.owner().unverified.take_next(&mut packets);
-        if packets.is_empty() {
+        self.shared.owner().unverified.take_oldest(&mut self.taken);
+        if self.taken.is_empty() {
             return false;
         }
-        self.check(&mut packets, now.monotonic, None);
+        self.settle_taken(now.monotonic, |_, _| {});
         self.finish_batch(now.monotonic);
         true
     }
 
-    /// Checks the signatures of all `packets`, and gives the owner the fragments that pass. Within a
-    /// batch, which has a `load`, it then takes any further checks that are earned into `packets`.
-    fn check(&mut self, packets: &mut Vec<Waiting>, now: Duration, load: Option<Load>) {
-        let checks: Vec<_> = packets.iter().map(|it| (it.buffer.view(), it.leader)).collect();
-        let mut verdicts = Vec::with_capacity(checks.len());
-        authenticate(&checks, &mut self.verifier, &mut verdicts);
-        let mut passed = Vec::new();
-        for (verdict, packet @ Waiting { buffer, leader, .. }) in verdicts.iter().zip(&*packets) {
-            match verdict {
-                Some(authentic) => passed.push((authentic, packet)),
-                None => self.counters[Outcome::BadSignature] += 1,
+    /// Settles the packets that were taken from the queue, the siblings of those that open a set, and
+    /// whatever `take_more` takes, until there are none.
+    fn settle_taken(&mut self, now: Duration, take_more: impl Fn(&mut Unverified, &mut Buffers)) {
+        loop {
+            if !self.taken.is_empty() {
+                let mut taken = std::mem::take(&mut self.taken);
+                self.take_waiting(&taken, now);
+                self.buffers.append(&mut taken);
             }
-            if verdict.is_none() && load.is_some() {
-                self.refused.insert((*leader, *buffer.root(), *buffer.fragment().signature()));
+            let unverified = &mut self.shared.owner().unverified;
+            unverified.exchange_buffers(&mut self.buffers, 0);
+            take_more(unverified, &mut self.taken);
+            if self.taken.is_empty() {
+                return;
             }
-        }
-
-        let mut owner = self.shared.owner();
-        for (&authentic, packet) in passed {
-            let outcome = owner.take_authentic(authentic, packet.receipt, now);
-            self.counters[outcome] += 1;
-            if owner.is_collecting(authentic.fragment()) && outcome == Outcome::Accepted {
-                // These came earlier, or by another worker during the check.
-                for sibling in owner.unverified.take_siblings(&packet.buffer) {
-                    let hashed = sibling.buffer.view().hashed();
-                    self.counters[owner.take_hashed(hashed, sibling.receipt)] += 1;
-                    self.buffers.push(sibling.buffer);
-                }
-            }
-        }
-        self.buffers.extend(packets.drain(..).map(|packet| packet.buffer));
-        owner.unverified.exchange_buffers(&mut self.buffers, 0);
-        if let Some(load) = load {
-            owner.unverified.take_earned(load, packets);
         }
     }
 

@@ -1,148 +1,232 @@
-//! The packets that wait for a signature check, and the one rule for which are checked and when.
+//! The one rule for which signatures are checked at once, and the queue in which the others wait.
 //!
-//! Packets with the same set, root and signature form a *group*, which one check settles.
+//! **Traffic saves up checks, and the more positions a signature has shown, the deeper it may dip into
+//! the savings.** With n positions it is checked while over 1/(n + 1) of the full savings are left.
+//! Otherwise its packets wait, unhashed, for spare time. A full queue turns its oldest packets away.
 //!
-//! **Traffic earns checks, and the groups with the most positions get them.** One check is earned by
-//! every 16 packets, or by every 16 µs over which they arrived if that gives more. A worker makes the
-//! earned checks before it reads on. Spare time makes the others, and a full queue turns its oldest
-//! group away.
-//!
-//! - Full load has 50,000 forgeries a second, and a second earns 62,500 checks. Time is counted at
-//!   the socket, so that holds for the backlog after a pause too, and nothing is turned away.
-//! - In a flood, a forger must pay for a place ahead of an honest set with as many packets as that set
-//!   has shown. With 16 packets a root he pays for his own checks, and holds up no one.
+//! - Every 16 unverified packets earn a check. Forged groups of 16 or more therefore pay for their own.
+//!   Smaller ones, say of 8, use the savings down to 1/9, and leave the rest to sets that show more.
+//! - Every 16 µs earn one too, which covers the 50,000 forgeries a second of full load. Time is counted
+//!   at the socket, so the backlog after a pause is checked whole. It earns nothing while the queue
+//!   overflows, since those checks could not keep up anyway.
+//! - A lone position is nearly always a forgery, and no set should wait for its check. It draws on the
+//!   savings only on a quiet node, or once the queue is half full.
 //!
 //! Slots, the tip, repeats and senders' addresses count for nothing, since a forger can pick them all.
 
-use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use keelway_fragment::{Positions, PublicKey, RootedBuf};
-use smallvec::SmallVec;
+use foldhash::fast::RandomState;
+use keelway_fragment::{Fragment, PARITY_BYTES, PublicKey, Root, Signature};
 
-use super::{Load, Receipt};
+use super::{Origin, Packet};
 
 /// At 700,000 forgeries a second a packet stays for 11 ms.
 const MOST_PACKETS: usize = 8192;
-/// The most memory that the queue takes: each packet may be a group, with its index entries.
-pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (RootedBuf::BYTES + size_of::<Group>() + 176);
-/// What a table of 8,192 places holds without growing.
-const MOST_SHOWN: usize = 7168;
+/// What a table of 16,384 places holds without growing. Two such tables remember a signature's
+/// positions for at least 20 ms after its last packet, since a set's relays can be far apart.
+const MOST_SHOWN: usize = 14_336;
+/// The most memory that the queue and the tables take.
+pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (size_of::<Waiting>() + 32) + 2 * 16_384 * 17;
 /// The packets, or the microseconds, that earn one check.
 const CHECK_PRICE: usize = 16;
-/// Unused checks are saved up to this many, which bounds the delay at the start of a flood.
-const MOST_SAVED_CHECKS: usize = 2048;
-/// Checks that are made together, to fill the vector lanes.
-const CHECKS_AT_ONCE: usize = 64;
-/// So few packets cost too little to put off. A quiet node therefore settles all in order of arrival.
-const FEW_PACKETS: usize = 8;
+/// Enough for all that several workers have read from a backlog at once. It is also what the start of
+/// a flood can cost: 50 ms of one core without AVX-512.
+const FULL_SAVINGS: usize = 4096 * CHECK_PRICE;
+/// How long time earns nothing after an overflow.
+const FLOOD_LASTS: Duration = Duration::from_millis(10);
+/// Packets that leave the queue together, to fill the vector lanes.
+const PACKETS_AT_ONCE: usize = 64;
+/// So few checks cost too little to put off. A quiet node thus settles packets in order of arrival.
+const FEW_CHECKS: usize = 8;
+/// Stands for the positions of a signature that has had its check.
+const CHECKED: u64 = u64::MAX;
 
-/// A packet that waits for its check.
+/// A copy of an admitted packet.
 pub(super) struct Waiting {
-    pub buffer: RootedBuf,
-    pub receipt: Receipt,
+    /// The fragment, and a relay's permit if it has one.
+    bytes: [u8; PARITY_BYTES + size_of::<Signature>()],
+    len: usize,
+    origin: Origin,
+    received_unix: Duration,
     /// Who should have signed it.
     pub leader: PublicKey,
 }
 
-#[derive(Default)]
-struct Group {
-    /// Never empty, except in the place of a group that has left.
-    packets: SmallVec<[Waiting; 1]>,
-    id: u64,
-    positions: Positions,
-    /// The logarithm of the number of positions.
-    rank: u32,
+impl Waiting {
+    fn blank() -> Box<Self> {
+        let (origin, received_unix, leader) = (Origin::Host, Duration::ZERO, PublicKey([0; 32]));
+        Box::new(Self { bytes: [0; _], len: 0, origin, received_unix, leader })
+    }
+
+    /// Copies `packet`, which holds `fragment`, into a spare buffer or else a new one.
+    pub fn copy(
+        spare: Option<Box<Self>>,
+        packet: &Packet<'_>,
+        fragment: Fragment<'_>,
+        leader: PublicKey,
+    ) -> Box<Self> {
+        let has_permit = packet.bytes.len() == fragment.bytes().len() + size_of::<Signature>();
+        let kept = if has_permit { packet.bytes } else { fragment.bytes() };
+        let mut copy = spare.unwrap_or_else(Self::blank);
+        copy.bytes[..kept.len()].copy_from_slice(kept);
+        (copy.len, copy.leader) = (kept.len(), leader);
+        (copy.origin, copy.received_unix) = (packet.origin, packet.received_unix);
+        copy
+    }
+
+    pub fn packet(&self) -> Packet<'_> {
+        let Self { ref bytes, len, origin, received_unix, .. } = *self;
+        Packet { bytes: &bytes[..len], origin, received_unix }
+    }
+}
+
+/// Boxed, so that only pointers move while the owner is locked.
+pub(super) type Buffers = Vec<Box<Waiting>>;
+
+/// A keyed hash of a set key and a signature, or of those and a root. A collision affects only the
+/// order of checks, since every packet gets its own verdict.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(super) struct Id(u64);
+
+/// Some packets of one batch that have one [`Id`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct Shown {
+    packets: usize,
+    /// A bit for each position, modulo 64.
+    positions: u64,
+}
+
+impl Shown {
+    pub fn add(&mut self, fragment: Fragment<'_>) {
+        self.packets += 1;
+        self.positions |= 1 << (fragment.position() % 64);
+    }
+}
+
+/// What the rule says of some packets with one signature.
+pub(super) enum Decision {
+    /// Check the first of them now.
+    Check,
+    /// The signature has failed with one root, but anyone can copy it from an honest set. So hash
+    /// them, and ask again for each root.
+    AskByRoot,
+    Wait,
 }
 
 #[derive(Default)]
 pub(crate) struct Unverified {
-    /// Oldest first, and numbered from `first`.
-    groups: VecDeque<Group>,
-    first: usize,
-    /// By a keyed hash. A collision affects only the order, since every packet gets its own verdict.
-    numbers: HashMap<u64, usize>,
-    /// The groups of two positions or more.
-    ranked: BTreeSet<(Reverse<u32>, usize)>,
-    packets: usize,
-    /// The positions of ranked groups that were turned away, each at a place that its id picks.
-    /// They still count, since a set's relays can be far apart.
-    shown: HashMap<usize, (u64, Positions)>,
-    /// What has been spent of the saved checks and not yet earned again, in packets or microseconds.
+    hasher: RandomState,
+    /// Oldest first. A packet that has left early leaves a gap.
+    packets: VecDeque<Option<Box<Waiting>>>,
+    /// Part of each one's [`Id`], apart from the rest so that a search is quick.
+    short_ids: VecDeque<u32>,
+    len: usize,
+    spare_buffers: Buffers,
+    /// The positions of each id: the current table, and the one before it.
+    shown: [HashMap<Id, u64>; 2],
+    /// What is missing from the full savings.
     spent: usize,
-    /// The monotonic time of arrival up to which checks have been earned.
-    earned_until: Duration,
-    spare_buffers: Vec<RootedBuf>,
+    /// The monotonic times of the latest arrival, and from which time earns checks.
+    last_arrival: Duration,
+    earns_from: Duration,
 }
 
 impl Unverified {
     pub fn len(&self) -> usize {
-        self.packets
+        self.len
     }
 
-    /// Earns the checks for so many packets, the first of which `arrived` at that monotonic time.
-    pub(super) fn earn(&mut self, packets: usize, arrived: Duration) {
-        let micros = arrived.saturating_sub(self.earned_until).as_micros() as usize;
-        self.earned_until = self.earned_until.max(arrived);
-        self.spent = self.spent.saturating_sub(packets.max(micros));
+    pub(super) fn id_of(&self, fragment: Fragment<'_>) -> Id {
+        Id(self.hasher.hash_one((fragment.key(), fragment.signature())))
     }
 
-    /// Takes the next few groups whose checks are earned and should not wait for spare time.
-    pub(super) fn take_earned(&mut self, load: Load, taken: &mut Vec<Waiting>) {
-        // A group of one position is nearly always a forgery, and no set should wait for its check.
-        let lone_may_wait = match load {
-            _ if self.packets <= FEW_PACKETS => 0,
-            Load::Normal => 0,
-            Load::Busy => MOST_PACKETS / 2,
-            Load::Saturated => MOST_PACKETS,
-        };
-        let earned = MOST_SAVED_CHECKS - self.spent.div_ceil(CHECK_PRICE);
-        self.spent +=
-            self.take_best(earned.min(CHECKS_AT_ONCE), lone_may_wait, taken) * CHECK_PRICE;
+    /// Moves time on to a batch that `arrived` at that monotonic time.
+    pub(super) fn pass_time(&mut self, arrived: Duration, earns: bool) {
+        let since = self.last_arrival.max(self.earns_from);
+        self.last_arrival = self.last_arrival.max(arrived);
+        let micros = if earns { arrived.saturating_sub(since).as_micros() as usize } else { 0 };
+        self.spent = self.spent.saturating_sub(micros);
     }
 
-    /// Takes the next few groups, for a worker that has time to spare.
-    pub(super) fn take_next(&mut self, taken: &mut Vec<Waiting>) {
-        self.take_best(CHECKS_AT_ONCE, 0, taken);
+    /// Pays for the check of one of a batch's `unverified` signatures, if they are few and none waits.
+    pub(super) fn checks_at_once(&mut self, unverified: usize) -> bool {
+        self.len == 0 && unverified <= FEW_CHECKS && self.spend(1)
     }
 
-    /// Takes the group that `packet` would join.
-    pub(super) fn take_siblings(&mut self, packet: &RootedBuf) -> SmallVec<[Waiting; 1]> {
-        let number = self.numbers.get(&self.id_of(packet)).copied();
-        number.map(|number| self.remove(number).packets).unwrap_or_default()
-    }
-
-    /// Adds a packet that stands for these positions, and returns how many were turned away for it.
-    pub(super) fn push(&mut self, packet: Waiting, positions: Positions) -> usize {
-        let turned_away = self.make_room();
-        let id = self.id_of(&packet.buffer);
-        let number = *self.numbers.entry(id).or_insert_with(|| {
-            let positions = match self.shown.entry(id as usize % MOST_SHOWN) {
-                Entry::Occupied(shown) if shown.get().0 == id => shown.remove().1,
-                _ => Positions::default(),
-            };
-            self.groups.push_back(Group { id, positions, ..Group::default() });
-            self.first + self.groups.len() - 1
-        });
-        let group = &mut self.groups[number - self.first];
-        group.packets.push(packet);
-        self.packets += 1;
-        positions.iter().for_each(|position| _ = group.positions.insert(position));
-        let rank = group.positions.len().ilog2();
-        if rank > group.rank {
-            self.ranked.remove(&(Reverse(std::mem::replace(&mut group.rank, rank)), number));
-            self.ranked.insert((Reverse(rank), number));
+    /// Applies the rule to packets that have just come with the signature of `id`.
+    pub(super) fn decide(&mut self, id: Id, shown: Shown) -> Decision {
+        self.spent = self.spent.saturating_sub(shown.packets);
+        match self.note_positions(id, shown) {
+            CHECKED => Decision::AskByRoot,
+            positions if positions.is_power_of_two() || !self.spend(positions) => Decision::Wait,
+            _ => {
+                self.shown[0].insert(id, CHECKED);
+                Decision::Check
+            }
         }
-        turned_away
     }
 
-    /// Takes or gives spare buffers until a worker has `wanted`, as far as there are any. It fills them
-    /// without the lock.
-    pub(super) fn exchange_buffers(&mut self, own: &mut Vec<RootedBuf>, wanted: usize) {
+    /// Applies the rule to those of them that have this root. Returns whether to check it now.
+    pub(super) fn decide_by_root(&mut self, id: Id, root: &Root, shown: Shown) -> bool {
+        let id = Id(self.hasher.hash_one((id, root)));
+        let positions = self.note_positions(id, shown);
+        let checks = !positions.is_power_of_two() && self.spend(positions);
+        if checks {
+            // Or each repeat of one packet would have all those positions.
+            self.shown[0].insert(id, 0);
+        }
+        checks
+    }
+
+    /// Adds a packet, and returns whether the oldest was turned away for it.
+    pub(super) fn push(&mut self, id: Id, packet: Box<Waiting>) -> bool {
+        let is_full = self.packets.len() == MOST_PACKETS;
+        if is_full {
+            let oldest = self.pop_oldest();
+            self.spare_buffers.extend(oldest);
+            self.earns_from = self.last_arrival + FLOOD_LASTS;
+        }
+        self.packets.push_back(Some(packet));
+        self.short_ids.push_back(id.0 as u32);
+        self.len += 1;
+        is_full
+    }
+
+    /// Takes the next few packets that must make room, as far as the savings allow.
+    pub(super) fn take_overdue(&mut self, taken: &mut Buffers) {
+        while taken.len() < PACKETS_AT_ONCE
+            && self.packets.len() > MOST_PACKETS / 2
+            && self.spend(1)
+        {
+            taken.extend(self.pop_oldest());
+        }
+    }
+
+    /// Takes the next few packets, for a worker that has time to spare.
+    pub(super) fn take_oldest(&mut self, taken: &mut Buffers) {
+        for _ in 0..self.len.min(PACKETS_AT_ONCE) {
+            taken.extend(self.pop_oldest());
+        }
+    }
+
+    /// Takes the packets with the signature of `id`, whose set has just been opened.
+    pub(super) fn take_siblings(&mut self, id: Id, taken: &mut Buffers) {
+        let short_id = id.0 as u32;
+        if self.short_ids.contains(&short_id) {
+            let places = self.short_ids.iter().zip(&mut self.packets);
+            let before = taken.len();
+            taken.extend(places.filter(|(it, _)| **it == short_id).filter_map(|(_, it)| it.take()));
+            self.len -= taken.len() - before;
+            self.close_gaps();
+        }
+    }
+
+    /// Takes or gives spare buffers until a worker has `wanted`, as far as there are any.
+    pub(super) fn exchange_buffers(&mut self, own: &mut Buffers, wanted: usize) {
         match wanted.checked_sub(own.len()) {
             None => self.spare_buffers.extend(own.drain(wanted..)),
             Some(more) => {
@@ -154,50 +238,39 @@ impl Unverified {
 
     /// Adds spare buffers, so that the first traffic does not wait for their pages.
     pub(super) fn reserve(&mut self, bytes: usize) {
-        self.spare_buffers.extend((0..bytes / RootedBuf::BYTES).map(|_| RootedBuf::blank()));
+        self.spare_buffers.extend((0..bytes / size_of::<Waiting>()).map(|_| Waiting::blank()));
     }
 
-    /// Takes up to `most` groups, best first, and returns how many. Those of one position are taken
-    /// only while more than `lone_may_wait` packets are left.
-    fn take_best(&mut self, most: usize, lone_may_wait: usize, taken: &mut Vec<Waiting>) -> usize {
-        for count in 0..most {
-            let oldest = (self.packets > lone_may_wait).then_some(self.first);
-            let Some(number) = self.ranked.first().map(|&(_, number)| number).or(oldest) else {
-                return count;
-            };
-            taken.extend(self.remove(number).packets);
+    /// Returns all the positions that `id` has shown lately.
+    fn note_positions(&mut self, id: Id, shown: Shown) -> u64 {
+        if self.shown[0].len() == MOST_SHOWN {
+            self.shown.swap(0, 1);
+            self.shown[0].clear();
         }
-        most
+        let [current, earlier] = &mut self.shown;
+        let positions = current.entry(id).or_insert_with(|| earlier.get(&id).copied().unwrap_or(0));
+        *positions |= shown.positions;
+        *positions
     }
 
-    fn make_room(&mut self) -> usize {
-        if self.packets.max(self.groups.len()) < MOST_PACKETS {
-            return 0;
-        }
-        let oldest = self.remove(self.first);
-        if oldest.rank > 0 {
-            self.shown.insert(oldest.id as usize % MOST_SHOWN, (oldest.id, oldest.positions));
-        }
-        let count = oldest.packets.len();
-        self.spare_buffers.extend(oldest.packets.into_iter().map(|packet| packet.buffer));
-        count
+    /// Pays for one check, if so many positions may.
+    fn spend(&mut self, positions: u64) -> bool {
+        let may = FULL_SAVINGS - self.spent > FULL_SAVINGS / (positions.count_ones() as usize + 1);
+        self.spent += usize::from(may) * CHECK_PRICE;
+        may
     }
 
-    fn id_of(&self, packet: &RootedBuf) -> u64 {
-        let fragment = packet.fragment();
-        self.numbers.hasher().hash_one((fragment.key(), packet.root(), fragment.signature()))
+    fn pop_oldest(&mut self) -> Option<Box<Waiting>> {
+        let packet = self.packets.front_mut()?.take();
+        self.len -= 1;
+        self.close_gaps();
+        packet
     }
 
-    fn remove(&mut self, number: usize) -> Group {
-        let group = std::mem::take(&mut self.groups[number - self.first]);
-        self.numbers.remove(&group.id);
-        if group.rank > 0 {
-            self.ranked.remove(&(Reverse(group.rank), number));
+    /// The oldest place is never a gap.
+    fn close_gaps(&mut self) {
+        while self.packets.pop_front_if(|packet| packet.is_none()).is_some() {
+            self.short_ids.pop_front();
         }
-        self.packets -= group.packets.len();
-        while self.groups.pop_front_if(|group| group.packets.is_empty()).is_some() {
-            self.first += 1;
-        }
-        group
     }
 }

@@ -22,6 +22,10 @@ We had hoped to delete most of `window.rs`. What went was the history of tips an
 A gap refuses packets, so a gap over coming slots on every node would keep those slots' leaders from getting their blocks in at all, and no peer would have a block to give late.
 For the same reason a slot at or past the host's tip does not become a gap while the chain is halted there.
 
+Two promises meet where only one leader has signed lately: that looks the same on a chain that has stopped as under a fast clock with a leader who signs for the future.
+If two leaders' earlier slots contradict the clock, the node believes them, and the gap waits. On a log without such slots it at first never gave a gap, which the simulator showed as a silent hole (seed 2236).
+There it now believes the clock and that one leader, after a window's length.
+
 The simulator's check of expiry had the old rule. With the new timer it refused 12 of 600 seeds: an owed slot now may end inside the window, and time counts from when the slot could first be seen.
 The check was rewritten to say that. Its first rewrite still refused 6 of 1,000, by its own faults: it counted a halted chain's time in slots, and missed the time before a run's first step.
 

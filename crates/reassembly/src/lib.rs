@@ -37,8 +37,8 @@ pub use owner::{Owner, RelayFilter, RelaySource, Relayed};
 pub use proof::{ProofError, authenticate_all, decode_fragments, encode_fragments, verify_proof};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use sequencer::{
-    IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, Overdue, ROW_BYTES,
-    Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, ROW_BYTES, Sequencer,
+    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use set_table::SetTable;
 pub use slot_set::SlotSet;

@@ -165,6 +165,8 @@ pub struct WindowTracker {
     /// See [`Self::follow`].
     chain_reached: u64,
     chain_tip: u64,
+    /// The newest slot that any leader has signed.
+    newest_signed: u64,
     /// The end of the newest window's length in which most slots were seen. A third of the leaders
     /// can't put it a window ahead of the chain.
     most_leaders_reached: u64,
@@ -192,6 +194,7 @@ impl WindowTracker {
             tip_logged_unix: None,
             chain_reached: 0,
             chain_tip: 0,
+            newest_signed: 0,
             most_leaders_reached: 0,
             chain_pace: None,
             repair_from: None,
@@ -269,6 +272,7 @@ impl WindowTracker {
             slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
         };
         let Some((newest, leader)) = signed().next() else { return };
+        self.newest_signed = newest;
         let around = newest.saturating_sub(SHARE_SLOTS)..newest.saturating_add(SHARE_SLOTS);
         let votes = around.filter_map(|slot| schedule.leader(slot));
         let leads_most = votes.map(|other| if other == leader { 1 } else { -1 }).sum::<i32>() > 0;
@@ -287,19 +291,21 @@ impl WindowTracker {
         let tip = self.chain_tip.clamp(least, most);
         // Two liars can move the tip while the host is silent, so nothing final may rest on it.
         let passed = self.tail_of(self.most_leaders_reached.clamp(least, tip));
+        self.run_timers(now.monotonic);
+        let patience = SLOT_DURATION * self.settings.behind;
+        let has_waited = self.waited >= patience;
         // A clock can be fast, so it counts only as far as signatures and monotonic time bear it out.
         let (passed, gap_below) = match (self.host().tip, self.chain_pace) {
             (Some(_), _) => (passed, passed.max(least)),
-            (None, None) => (passed, 0),
+            // One leader will do if no second has come to contradict it in a window's length.
+            (None, None) => (passed, if has_waited { tip.min(self.newest_signed) } else { 0 }),
             (None, Some(_)) => {
                 let reached = tip.min(self.surely_reached(now));
                 (self.tail_of(reached), reached)
             }
         };
-        self.run_timers(now.monotonic);
         let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
         let first = self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX));
-        let patience = SLOT_DURATION * self.settings.behind;
         Window {
             first,
             held_below: self.tail_of(tip),
@@ -308,7 +314,7 @@ impl WindowTracker {
             last: most.saturating_add(ahead),
             expire_below: passed.min(root),
             gap_below,
-            lost_below: if self.waited < patience { 0 } else { passed.min(gap_below).min(first) },
+            lost_below: if has_waited { passed.min(gap_below).min(first) } else { 0 },
             waited: self.waited,
             patience,
             host: self.host_has_set.then(|| self.host()),

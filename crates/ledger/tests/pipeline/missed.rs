@@ -318,6 +318,18 @@ fn a_fast_clock_and_one_leader_can_not_make_the_future_a_gap() {
 }
 
 #[test]
+fn a_log_that_has_only_one_leaders_blocks_still_names_their_missed_parent() {
+    let mut rig = rig_at(1_000);
+    let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+    [1_000, 1_002].into_iter().for_each(|slot| lead(&mut rig, slot..slot + 1));
+    for now in [after(0, 1_002), after(150, 1_152)] {
+        tracker.follow(rig.pipeline.books.sequencer(), &rotation(), now);
+        rig.move_window(tracker.window(now));
+    }
+    assert_eq!(gaps(&rig), [(1_001, 1_002)]);
+}
+
+#[test]
 fn a_clock_that_stays_fast_neither_expires_live_slots_nor_makes_a_gap_of_coming_ones() {
     let mut rig = rig_at(1_000);
     let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });

@@ -30,7 +30,7 @@ use keelway_log::Position;
 use self::late::Arriving;
 pub use self::late::{LateBlocks, LatePart};
 pub use self::missed::Missed;
-pub use self::needs::{IncompleteSet, Lacking, Overdue, SlotNeeds, SlotStatus};
+pub use self::needs::{IncompleteSet, Lacking, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;
 pub use self::room::{MOST_ROWS_PER_SLOT, ROW_BYTES};
 use self::row::Logged;

@@ -154,12 +154,3 @@ fn needs_of(slot: u64, state: &Slot) -> SlotNeeds {
         state.collecting.iter().map(|(&index, set)| IncompleteSet { index, held: set.held });
     SlotNeeds { slot, next_index: state.next_index, incomplete: incomplete.collect() }
 }
-
-/// A slot that the node is ready to give up on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Overdue {
-    /// The slot.
-    pub slot: u64,
-    /// Where the gaps would start that come of it.
-    pub gaps_from: Option<u64>,
-}

@@ -226,13 +226,13 @@ fn a_gap_that_a_leader_can_cause_holds_up_nothing() {
 }
 
 #[test]
-fn only_a_hole_that_history_has_gone_well_past_is_taken_for_skipped() {
+fn every_slot_of_a_gap_that_gives_no_block_is_passed_on() {
     let gaps = |slots: Vec<u64>| {
         let mut story = Node::with_chain(slots, vec![(0, gap(1, 100))]).story("0");
         story.retain(|words| words.starts_with("gap"));
         story
     };
-    assert_eq!(gaps((1..=100).filter(|slot| slot % 40 > 0).collect()), ["gap 80-80"]);
+    assert_eq!(gaps((1..=100).filter(|slot| slot % 40 > 0).collect()), ["gap 40-40", "gap 80-80"]);
     assert_eq!(gaps(vec![1, 5, 100]), ["gap 2-4", "gap 6-99"]);
 }
 

@@ -45,7 +45,7 @@ const MOST_SEARCHES: usize = 256;
 /// How many runs of given slots it remembers. It keeps more for late blocks that a search has yet to reach.
 const USUAL_RUNS: usize = 96;
 const MOST_RUNS: usize = 512;
-/// A hole is taken for skipped only under this many given blocks, since fewer may all be a fork.
+/// A resumed search goes back this many blocks, which may all be a fork above a hole.
 const FORK_BLOCKS: usize = 32;
 /// As much of a root as the node's cursors keep.
 const ROOT_PREFIX_BYTES: usize = 20;
@@ -154,20 +154,13 @@ impl Fill {
             }
             Ok(Some(HistoryItem::Gap(gap))) => {
                 search.next = search.next.max(gap.last_slot.saturating_add(1));
-                // What is missing may descend from a hole near below, which this call may not cover.
-                let from = first.max(self.fork_reach(gap.first_slot));
-                self.tell(from..=gap.last_slot.min(last));
-            }
-            Ok(None) => {
-                // History may have had only a fork's blocks to go by after the last of these slots.
-                self.tell(first.max(self.fork_reach(last.saturating_add(1)))..=last);
-                self.progress.untold.remove(first..=last);
-                self.end_search();
+                self.tell(first..=gap.last_slot.min(last));
             }
             Err(error) if error.is_temporary() => {
                 (self.history, self.history_retry_at) = (None, Some(now + RETRY));
             }
-            Err(_) => self.end_search(),
+            // What is left may only have been skipped, but no block proves that.
+            Ok(None) | Err(_) => self.end_search(),
         }
     }
 
@@ -268,21 +261,14 @@ impl Fill {
         is_taken
     }
 
-    /// The lowest slot that a block at `slot` or above may descend from without a given block showing it.
-    fn fork_reach(&self, slot: u64) -> u64 {
-        let mut given = self
-            .progress
-            .given
-            .iter()
-            .rev()
-            .flat_map(|run| (*run.start()..slot.min(run.end().saturating_add(1))).rev());
-        given.nth(FORK_BLOCKS - 1).unwrap_or(0)
-    }
-
     /// Where a call for this search starts: at the lowest hole that a fork may yet show to be a block.
     fn start_of(&self, search: &Search) -> Option<u64> {
         let open = self.progress.open.range(search.slots.clone()).next();
-        let from = self.fork_reach(search.next).min(open.map_or(u64::MAX, |it| *it.0));
+        let below_next = |run: &RangeInclusive<u64>| {
+            (*run.start()..search.next.min(run.end().saturating_add(1))).rev()
+        };
+        let fork = self.progress.given.iter().rev().flat_map(below_next).nth(FORK_BLOCKS - 1);
+        let from = fork.unwrap_or(0).min(open.map_or(u64::MAX, |it| *it.0));
         self.progress.given.gaps(&search.slots).find(|it| *it.end() >= from).map(|it| *it.start())
     }
 
@@ -361,12 +347,8 @@ impl Fill {
                 *search.slots.start() <= last && run.start() <= search.slots.end()
             })
         {
-            let Search { slots, next } = self.progress.searches[at].clone();
-            let dropped = *slots.start()..=last.min(*slots.end());
-            if self.fork_reach(next) > last {
-                self.progress.untold.remove(dropped.clone());
-            }
-            self.tell(dropped);
+            let slots = self.progress.searches[at].slots.clone();
+            self.tell(*slots.start()..=last.min(*slots.end()));
             match last < *slots.end() {
                 true => self.progress.searches[at].slots = last + 1..=*slots.end(),
                 false => _ = self.progress.searches.remove(at),

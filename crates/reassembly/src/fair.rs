@@ -21,7 +21,6 @@ struct Lane<T> {
     held: usize,
     recent_cost: usize,
     recent_packets: usize,
-    served: usize,
 }
 
 impl<T> Lane<T> {
@@ -54,7 +53,7 @@ impl<T> FairQueue<T> {
             self.lanes.retain(|_, lane| {
                 lane.recent_cost >>= more.min(63);
                 lane.recent_packets >>= more.min(63);
-                lane.served + lane.items.len() + lane.recent_cost + lane.recent_packets > 0
+                lane.items.len() + lane.recent_cost + lane.recent_packets > 0
             });
             self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
         }
@@ -101,7 +100,6 @@ impl<T> FairQueue<T> {
         let lane = self.lanes.get_mut(&slot)?;
         let (cost, item) = lane.items.pop_front()?;
         lane.held -= cost;
-        lane.served += cost;
         (self.held, self.items) = (self.held - cost, self.items - 1);
         Some((cost, item))
     }
@@ -145,17 +143,11 @@ impl<T> FairQueue<T> {
 
     fn waiting(&self) -> impl Iterator<Item = (u64, f32)> {
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.items.is_empty());
-        lanes.map(|(&slot, lane)| (slot, lane.served as f32))
+        lanes.map(|(&slot, lane)| (slot, lane.cost_per_packet()))
     }
 
     fn lane(&mut self, slot: u64) -> &mut Lane<T> {
-        let new = || Lane {
-            items: VecDeque::new(),
-            held: 0,
-            recent_cost: 0,
-            recent_packets: 0,
-            served: 0,
-        };
+        let new = || Lane { items: VecDeque::new(), held: 0, recent_cost: 0, recent_packets: 0 };
         self.lanes.entry(slot).or_insert_with(new)
     }
 }

@@ -46,7 +46,7 @@ impl Sequencer {
             self.backlog.pop_of(slot);
             let turn = &mut Turn { now, store };
             let cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn)
-                + self.deliver(slot, |released, _| released < EVENTS_PER_TURN, turn);
+                + self.release(slot, |released, _| released < EVENTS_PER_TURN, turn);
             self.pace.iter_mut().for_each(|pace| pace.charge(cost, now.monotonic));
         }
     }
@@ -75,9 +75,23 @@ impl Sequencer {
         EVENT_BYTES + self.open_slots * OPEN_SLOT_BYTES
     }
 
+    /// Releases a batch's own ranges. They leave less spare for the backlog, since consumers read
+    /// them too, but never use up the burst of a slot whose packets pay.
+    pub(super) fn deliver(
+        &mut self,
+        slot: u64,
+        may_go: impl Fn(usize, u32) -> bool,
+        turn: &mut Turn<'_>,
+    ) {
+        let (cost, now) = (self.release(slot, may_go, turn), turn.now.monotonic);
+        if let Some(pace) = self.pace.as_mut().filter(|it| it.due(2 * Pace::SPARE_BURST) <= now) {
+            pace.charge(cost, now);
+        }
+    }
+
     /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot
     /// is waiting for its turn. Returns their cost. Nothing of the slot may be unsettled.
-    pub(super) fn deliver(
+    fn release(
         &mut self,
         slot: u64,
         may_go: impl Fn(usize, u32) -> bool,

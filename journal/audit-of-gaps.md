@@ -89,3 +89,4 @@ Its `outages` and `silent-hosts` failed too, once an owed slot had to end within
 | --- | --- |
 | A live start that is given an older block gets a gap for the slots in between, and those may be in the window | such a gap may name any slot up to the one in which the consumer joined |
 | A consumer that left early was owed from its lowest block, even if that came in its last second, from a new log | only blocks that are old enough to make others due set its start |
+| A node was wiped and then ran with a clock ten minutes fast. It was owed a slot of that run, which had left the window when its clock came right | an empty log begins with its first right clock. It has nothing else to go by, and the consumer got a gap |

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
-use crate::record::{Disk, Life, MS, NodeRecord, Partition, Record, SECOND, SignedSlot};
+use crate::record::{Disk, Life, MS, NodeRecord, Partition, Record, Run, SECOND, SignedSlot};
 use crate::scenario::{FILLING_US, Fault, SEARCH_US, Scenario};
 
 /// Time for a slot's events, and a report of lost packets, to be logged and read.
@@ -105,8 +105,11 @@ fn debt(record: &Record, node: &NodeRecord, slot: u64, scenario: &Scenario) -> D
     // Two slots' grace, for the node to start and ask.
     let gone_us = chain.start_us(slot + scenario.window_behind - 1);
     let is_wiped_before = |end_us| {
-        let unfilled = chain.start_us(slot)..end_us;
-        node.runs.iter().any(|it| it.disk == Disk::Empty && unfilled.contains(&it.started_us))
+        // An empty log that has a wrong clock can't tell where it is, so it begins only after that run.
+        let begins_us =
+            |it: &Run| if it.clock_error_ms == 0 { it.started_us } else { it.stopped_us };
+        let mut wipes = node.runs.iter().filter(|it| it.disk == Disk::Empty);
+        wipes.any(|it| chain.start_us(slot) <= begins_us(it) && it.started_us < end_us)
     };
     if partition_over(record, slot, scenario)
         .is_some_and(|it| is_wiped_before(it.time.end + SEARCH_US))

@@ -1,5 +1,7 @@
 //! Runs that once failed, written out so that they don't depend on what a seed draws.
 
+use std::ops::Range;
+
 use keelway_reassembly::WindowSettings;
 use keelway_testnet::traffic::{Chain, Lie, Seed};
 
@@ -18,6 +20,10 @@ fn scenario(seed: u64, nodes: usize, stormy: u64, split: u64) -> Scenario {
     }
     let window = WindowSettings { behind: 24, ahead: 4 };
     Scenario { storm_ends: FIRST_SLOT + stormy, window, ..Scenario::calm(chain, nodes) }
+}
+
+fn silent_host(slots: Range<u64>, is_gentle: bool) -> Outage {
+    Outage { kind: OutageKind::SilentHost, slots, nodes: 1, is_gentle }
 }
 
 /// The sync of a spare segment fails in the storm's last slot, and the two slots after it are skipped.
@@ -41,10 +47,36 @@ fn a_stale_tip_does_not_hide_the_proof_of_the_newest_slot() {
     for (seed, beyond) in (0..4).flat_map(|seed| (3..7).map(move |beyond| (seed, beyond))) {
         let (killed, split) = (FIRST_SLOT + 8, FIRST_SLOT + 8 + beyond);
         let mut scenario = scenario(seed, 6, 20, split);
-        let slots = killed + 1..split + 4;
-        scenario.outage =
-            Some(Outage { kind: OutageKind::SilentHost, slots, nodes: 1, is_gentle: true });
+        scenario.outage = Some(silent_host(killed + 1..split + 4, true));
         (scenario.host.sets_tip, scenario.script) = (true, vec![(killed..split + 1, Fault::Kill)]);
         world::run(&scenario).unwrap_or_else(|error| panic!("{seed}, {beyond}: {error:#}"));
     }
+}
+
+/// The host's last tip waits for a slow disk. After a restart under the silent host, the window must
+/// still reach the chain, so the tip's age counts from when the host set it.
+#[test]
+fn a_tip_that_a_slow_disk_logged_late_has_its_true_age_after_a_restart() {
+    for seed in 0..4 {
+        let silent = FIRST_SLOT + 4;
+        let mut scenario = scenario(seed, 1, 24, FIRST_SLOT + 100);
+        scenario.outage = Some(silent_host(silent..silent + 40, false));
+        scenario.script = vec![
+            (silent - 1..silent + 16, Fault::SlowDisk),
+            (silent + 17..silent + 17, Fault::Kill),
+        ];
+        scenario.host.sets_tip = true;
+        world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+/// A new log has blocks of one leader only. Their missed parent still ends in a gap.
+#[test]
+fn a_missed_parent_under_one_leaders_blocks_is_named() {
+    let mut scenario = scenario(0, 2, 4, FIRST_SLOT + 100);
+    let missed = FIRST_SLOT + 2;
+    // Its leader's node is down when it is sent, so nobody ever has it.
+    scenario.chain.leaders[2] = 0;
+    scenario.script = vec![(missed..missed + 1, Fault::Kill)];
+    world::run(&scenario).unwrap();
 }

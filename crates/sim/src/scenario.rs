@@ -108,7 +108,7 @@ impl Scenario {
             },
             memory: MemoryLimits {
                 incomplete_bytes,
-                report_bytes: pick(rng, &[128 << 10, 32 << 20]),
+                report_bytes: pick(rng, &[512 << 10, 32 << 20]),
                 ..MemoryLimits::default()
             },
             log_bytes: pick(rng, &[768 << 10, 2 << 20, 64 << 20]),

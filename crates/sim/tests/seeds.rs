@@ -10,6 +10,15 @@ fn every_promise_holds_and_the_faults_are_reached() {
     let tally = tally.unwrap_or_else(|error| panic!("{error:#}"));
     for reached in [
         "block",
+        "block fetched by id",
+        "block from History",
+        "block from a fill",
+        "block kept through an outage: LoneHolder",
+        "History refused while cut off",
+        "late after a gap",
+        "late after expiry",
+        "late block fetched",
+        "outage: SlowLink",
         "both versions of a split block completed",
         "abandoned: conflict",
         "abandoned: expired",
@@ -39,33 +48,6 @@ fn every_promise_holds_and_the_faults_are_reached() {
     ] {
         assert!(tally.count(reached) > 0, "no run got to: {reached}");
     }
-}
-
-/// A node restarts under a silent host, and the newest block of its only live peer has a conflict.
-#[test]
-fn a_split_block_does_not_hide_from_a_node_that_its_tip_is_stale() {
-    keelway_sim::run(568).unwrap();
-}
-
-/// The slot has left the window since it was offered: by a jump of the clock, and in its own time.
-#[test]
-fn a_peer_that_does_not_give_what_it_offered_does_not_count_for_catching_up() {
-    for seed in [60_047, 72_679] {
-        keelway_sim::run(seed).unwrap();
-    }
-}
-
-/// The tip moves past the peer's newest block: by a silent host's chain, and by a jump of the clock.
-#[test]
-fn a_peer_that_is_asked_afresh_still_owes_what_it_first_offered() {
-    for seed in [81_861, 94_804, 97_511] {
-        keelway_sim::run(seed).unwrap();
-    }
-}
-
-#[test]
-fn a_tip_that_a_slow_disk_logged_late_has_its_true_age_after_a_restart() {
-    keelway_sim::run(17_692).unwrap();
 }
 
 #[test]

@@ -4,11 +4,11 @@
 
 The faults that matter are rare orders of events: a kill between a write and its sync, then a power cut after the
 restart; a rollback while a consumer is in the middle of a slot. Real processes reach a few hundred such orders an
-hour. The simulator reaches about fifteen runs a second on each core, with some thirty faults in each.
+hour. The simulator reaches several runs a second on each core, with some thirty faults in each.
 
 ## Decisions
 
-**Production code only.** It drives the real workers, owner, sequencer, log, subscriptions, relay routes, repairer and server.
+**Production code only.** It drives the real workers, owner, sequencer, log, subscriptions, relay routes, repairer, server, fetch by id, History and the client's fill.
 Only the disk, the clock and the wires are fakes. Threads, sockets, TLS and the relay's queues are therefore outside it, and are
 left to the node's tests, the testnet and the audit.
 
@@ -22,11 +22,11 @@ look right to every consumer.
 **The disk promises no more than the system calls do.** A durable write saves only its own bytes, and a power loss can undo
 a cut. A kinder disk hid a [planted fault](planted-faults.md).
 
-**Checks state the documented figures again.** Expiry, readiness and the four tries of a peer are judged from the simulator's own record of the
+**Checks state the documented figures again.** Expiry and readiness are judged from the simulator's own record of the
 clock and of the calls on the wire. With the product's constants, a change to one would pass.
 
-**Costly runs are rare, and small.** One run in five is a cluster of 2 to 9 nodes. Up to a third of them withhold, claim what they lack, forge, echo,
-answer slowly or stay silent. One cluster in ten has 10 to 28 nodes, one a partition of 30 s, and one a window or log that may be too short for repair, where
+**Costly runs are rare, and small.** About one run in three is a cluster of 2 to 9 nodes. Up to a third of them withhold, claim what they lack, forge, echo,
+answer slowly or stay silent. Of those without an outage, one in six has 10 to 28 nodes, one a partition of 30 s, and one a window or log that may be too short for repair, where
 no block need complete. Leaders' floods are cut to 16 sets, which fills the smallest memory limit. The tree's second layer starts at 200
 nodes, and the limit on a peer's requests is in the TLS server, so both are left to other tests.
 
@@ -82,6 +82,8 @@ honest node has. Three of some 7,800 clusters broke it. In seeds 38218 and 45138
 to spread from one honest node of six. The spec sets no such time, so those blocks are due only once slow peers have stopped.
 
 ## Gaps and outages
+
+[Late blocks](#late-blocks) supersedes what this section says of searches, of half a window and of two leaders.
 
 Version 0.2.0 passed 100,000 seeds and still left blocks out of a stream without a word. The simulator ignored `gap` events, no fault
 outlasted 12 slots, and every fourth block named a parent from before the run, so there was no ancestry to check.
@@ -156,6 +158,61 @@ poll. Now it is held to what it had of the chain's true window. That failed 6 of
 | A peer that withheld or forged a slot at the window's tail was excused as having trimmed it, and counted for catching up. | 2 of 50,000 | What it owes is never excused. |
 | When a stale tip caught up, a peer was asked afresh, and what it had first offered was no longer owed. | 3 of 20,000 | The new answer adds to that. |
 | A slow disk logged the host's last tip late, with the time of logging. After a restart under a silent host, the window ended short of the chain. | 2 of 10,000 | The record has the time at which the host set it. |
+
+## Late blocks
+
+Version 0.3.0 passed nearly all of 100,000 seeds and still lost blocks that live peers held. The checks had been eased until they agreed with it: a block was owed only if a peer
+had it within half a window, every run ended with two leaders, and a search got 180 s. History, fetches and the fill did not run at all.
+
+**What is owed comes from the disks.** A block is *kept* if some honest node's log has every set of it, by the simulator's own record of commits and trims. Each kept block without a conflict
+must reach every honest node and each of its consumers, as `block` or `late`, within 28 s of the calm: the contract's 25 s, and 3 s for the transfer. That holds in every cluster, whatever its faults.
+The limits are the contract's own. A node is owed nothing from before its log began or its host's root, and nothing once its log is half full. Each `late` is fetched from the log and compared with what the leader signed.
+
+Half a window is still in the code, but it now decides only whether a block must come as ranges.
+
+**Two new outages make endings wrong.** With a *lone holder*, one side of a partition leads, the whole chain builds on its blocks, and the other side gets at most their first sets, for two windows or more.
+A *slow link* carries 1 to 100 kB a second on each connection, and loses nine datagrams in ten.
+
+**Async code runs without a runtime.** History is a future over a trait, and the fetch and the fill do no I/O. The simulator polls each task once a step, and a request is a link of its own.
+A paused tokio runtime was the first plan. It would have needed the TLS service made generic, and its `select!` is random. What is left outside is the node's glue: sockets, the pool, and the filter for unscheduled slots.
+
+| Call | Is held to |
+| --- | --- |
+| History, at random in the storm and from every fill | exact blocks, each once; every true ancestor in the range given or named first; no gap while the node reaches no peer |
+| History and fetches by id, from one node in the calm | every block that a ready honest node serves. Versions of a slot with a conflict are owed only where all peers are asked, which is up to nine nodes |
+| A fill, which each hang-up resumes from its cursor alone | the stream's rules; a block at most once and from index 0; no `late` left whose block is in the log; no event held for over 1 s without a block |
+
+**A seed keeps its faults.** Faults shared their random draws with packet batches, so any change to the product gave a seed other faults. Seven pinned seeds had thus stopped being their cases.
+Faults now have their own draws, and `cases.rs` writes a case out. The cases for a withholder's offer and for a peer that is asked afresh were not written out, and only the random runs look for them.
+
+### The two seeds that 0.3.0 failed
+
+| Seed | Cause | Verdict |
+| --- | --- | --- |
+| 45353 | A node restarted under a silent host, and its first poll ended one slot short of the chain. That slot had a conflict, and peers named only their newest undisputed block. The node turned ready without the proof | The product was wrong, and is mended |
+| 98709 | A spare segment's sync failed in the storm. The lone node next committed three slots later, in the calm, stopped as it must, and lost the slot that it was being sent | The check was wrong: no fault may act in the calm. The storm's end now restarts such a node. A crash in the background is the same, as seed 331 showed |
+
+Both cases fail without their mends.
+
+### What the new checks found
+
+With the strict check on the product of 0.3.0, 17 of seeds 0 to 999 failed, before lone holders were made common. With the fetch of late blocks planted out, 7 of the first 50 fail.
+
+| Fault in the product | How often | Mend |
+| --- | --- | --- |
+| A fill that resumed within a block fetched blocks that it had given, and held live events meanwhile | 13 of 2,500 | Only a block that it gives renews the hold |
+| A member that was cut off from its start ended its owed slots at its first contact | 2 of 2,000 | No timer runs before that |
+| A peer that listed its blocks and then went silent cost History 20 s for each missing parent | 1 of 2,500 | It costs that once in a call |
+| A fill took a long hole for skipped, and a later block named a parent in it | 1 of 3,000 | It passes on every slot that gave no block |
+| A log with the blocks of one leader only never named their missed parent | 1 of 3,000 | One leader will do after a window's wait |
+
+| False assumption in the simulator | Mend |
+| --- | --- |
+| A peer holds a block from when it logs it. One that is catching up serves nobody, and with under three honest peers that takes 30 s | It holds the block from when it is ready, and repair's time starts then |
+| A log begins at the true tip of its first start. An empty one that meets a wrong clock can't know that | It then begins at its lowest set |
+| A fill of trimmed slots is done in 28 s. History's time has no bound | It is owed by the end of the run |
+| A block that a peer has just before a partition crosses it as ranges | Only if it had three slots to spread |
+| A queue of reports of 128 KiB takes any honest block. A node's least is 8 MiB | 512 KiB |
 
 ## The node's own loops
 

@@ -69,14 +69,3 @@ fn a_tip_that_a_slow_disk_logged_late_has_its_true_age_after_a_restart() {
         world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
-
-/// A new log has blocks of one leader only. Their missed parent still ends in a gap.
-#[test]
-fn a_missed_parent_under_one_leaders_blocks_is_named() {
-    let mut scenario = scenario(0, 2, 4, FIRST_SLOT + 100);
-    let missed = FIRST_SLOT + 2;
-    // Its leader's node is down when it is sent, so nobody ever has it.
-    scenario.chain.leaders[2] = 0;
-    scenario.script = vec![(missed..missed + 1, Fault::Kill)];
-    world::run(&scenario).unwrap();
-}

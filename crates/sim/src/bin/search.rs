@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use keelway_sim::search::{Cost, Finding, Recipe, ordinary_costs, search, worst};
+use rayon::prelude::*;
 use strum::VariantArray;
 
 /// Searches what one leader can sign, and forgeries, for what costs a node most.
@@ -20,18 +21,22 @@ struct Args {
     /// How many rounds. Each after the first varies the worst attacks so far
     #[arg(long, default_value_t = 2)]
     rounds: u64,
-    /// Run only this attack
-    #[arg(long)]
-    only: Option<Recipe>,
+    /// The costs that later rounds try to raise. All by default
+    #[arg(long, value_delimiter = ',')]
+    aim: Vec<Cost>,
+    /// Run only these attacks
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Recipe>,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Args { first, attacks, rounds, only } = Args::parse();
-    let ordinary = ordinary_costs()?;
-    let findings = match only {
-        Some(recipe) => vec![Finding::new(recipe)],
-        None => search(first..first + attacks, rounds),
-    };
+    let Args { first, attacks, rounds, aim, only } = Args::parse();
+    let aims = if aim.is_empty() { Cost::VARIANTS } else { &aim };
+    let (ordinary, findings) = rayon::join(ordinary_costs, || match only.is_empty() {
+        true => search(first..first + attacks, rounds, aims),
+        false => only.into_par_iter().with_max_len(1).map(Finding::new).collect(),
+    });
+    let ordinary = ordinary?;
     println!("{:<38}{:>12}{:>12}{:>12}  attack", "", "ordinary", "worst", "bound");
     let mut shown: Vec<&Finding> = Vec::new();
     for &cost in Cost::VARIANTS {

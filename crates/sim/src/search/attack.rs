@@ -12,6 +12,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use strum::VariantArray;
 
+use super::rivals::Rivals;
 use crate::scenario::{CHAIN_VERSION, pick};
 
 /// Enough to log twice the bound of a slot.
@@ -144,6 +145,7 @@ pub(super) struct Forged {
 pub(super) enum Attack {
     Signed(Signed),
     Forged(Forged),
+    Rivals(Rivals),
 }
 
 impl Attack {
@@ -153,11 +155,25 @@ impl Attack {
         if first % 8 == 7 {
             return Self::Forged(Forged::draw(&mut Seed(recipe.0.iter().sum()).rng("forged", 0)));
         }
+        let changes = changes.iter().map(|&change| Seed(change).rng("change", *first));
+        if matches!(first % 8, 0 | 1 | 5) {
+            let mut rivals = Rivals::draw(rng);
+            changes.for_each(|mut rng| rivals.change(&mut rng));
+            return Self::Rivals(rivals);
+        }
         let mut signed = Signed::draw(rng);
-        changes.iter().for_each(|&change| signed.change(&mut Seed(change).rng("change", *first)));
+        changes.for_each(|mut rng| signed.take_some_of(&Signed::draw(&mut rng), &mut rng));
         Self::Signed(signed)
     }
 }
+
+/// Takes about one in five of these choices from `$other`.
+macro_rules! mix {
+    ($own:ident, $other:ident, $rng:ident, $($choice:ident)*) => {
+        $(if $rng.random_ratio(1, 5) { $own.$choice = $other.$choice })*
+    };
+}
+pub(super) use mix;
 
 /// Most choices that break a rule would hide what the others cost, so half of the draws break none.
 fn often_first<T: VariantArray + Copy>(rng: &mut impl Rng) -> T {
@@ -184,22 +200,53 @@ impl Signed {
         }
     }
 
-    /// Draws about two of the choices again.
-    fn change(&mut self, rng: &mut impl Rng) {
-        let other = Self::draw(rng);
-        macro_rules! mix {
-            ($($choice:ident)*) => { $(if rng.random_ratio(1, 5) { self.$choice = other.$choice })* };
+    /// Sets that cost much for their packets, or just less than honest ones. Most break no rule.
+    pub fn draw_costly(rng: &mut impl Rng) -> Self {
+        let shapes =
+            [(1, 1), (1, 1), (2, 2), (2, 2), (1, 67), (1, 67), (3, 2), (32, 28), (67, 1), (0, 0)];
+        let (k, m) = pick(rng, &shapes);
+        let any = Self {
+            sets: pick(rng, &[1_956, 16_384, 16_384, 16_385]),
+            k,
+            m,
+            withholds_first_set: false,
+            order: pick(rng, &[Order::VARIANTS, &[Order::Rising, Order::Shuffled]].concat()),
+            packets_per_s: pick(rng, &[5_000, 50_000, 80_000, 250_000]),
+            ..Self::draw(rng)
+        };
+        if rng.random_ratio(1, 4) {
+            return any;
         }
-        mix!(sets k m data parity flaw sent withholds_first_set order passes packets_per_s);
-        mix!(slots_ahead audience incomplete_mib);
+        Self {
+            sets: if k > 4 { DATA_INDICES as usize / usize::from(k) } else { any.sets },
+            data: Spacing::Tiled,
+            parity: Spacing::Tiled,
+            flaw: Flaw::None,
+            sent: if k == 2 && rng.random_ratio(2, 3) {
+                Sent::OneParity
+            } else {
+                Sent::EnoughWithParity
+            },
+            passes: 1,
+            ..any
+        }
+    }
+
+    pub fn take_some_of(&mut self, other: &Self, rng: &mut impl Rng) {
+        mix!(self, other, rng, sets k m data parity flaw sent withholds_first_set order passes packets_per_s);
+        mix!(self, other, rng, slots_ahead audience incomplete_mib);
+    }
+
+    /// The most packets that an attack on one slot sends.
+    pub fn most_packets(&self) -> usize {
+        MOST_PACKETS.min(self.packets_per_s * MOST_SECONDS)
     }
 
     /// Indices that run out start again, which is a conflict like any other.
-    pub fn plan(&self, slot: u64) -> BlockPlan {
+    pub fn plan(&self, slot: u64, most_packets: usize) -> BlockPlan {
         let rng = &mut Seed(slot).rng("shapes", 0);
         let (mut sets, mut packets) = (Vec::<SetSpec>::new(), 0);
-        let most_packets = MOST_PACKETS.min(self.packets_per_s * MOST_SECONDS) / self.passes;
-        while sets.len() < self.sets && packets < most_packets {
+        while sets.len() < self.sets && packets < most_packets / self.passes {
             let [k, m] =
                 [self.k, self.m].map(|n| if n == 0 { rng.random_range(1..=67) } else { n });
             let (number, shape) = (sets.len(), Shape { k, m });

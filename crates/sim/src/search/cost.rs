@@ -6,8 +6,22 @@ use keelway_reassembly::MAX_SETS_PER_SLOT;
 use strum::{EnumCount, VariantArray};
 
 /// One measure of an attack. Those of one node are the worst node's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, VariantArray, strum::Display)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, EnumCount, VariantArray, strum::Display, clap::ValueEnum,
+)]
 pub enum Cost {
+    /// Honest blocks that a node's consumer never got, with no repair.
+    #[strum(to_string = "honest blocks lost")]
+    BlocksLost,
+    /// From an honest set's being deliverable until a consumer has it, at p99.
+    #[strum(to_string = "honest consumer's delay, ms")]
+    ConsumerDelayMs,
+    /// From an honest fragment's arrival until its last copy is on the wire, at p99.
+    #[strum(to_string = "honest relay's delay, ms")]
+    RelayDelayMs,
+    /// The most that a consumer has begun and not ended. Its cursor names each.
+    #[strum(to_string = "open slots")]
+    OpenSlots,
     /// A node's CPU time while the slot is sent, its consumer's reads included.
     #[strum(to_string = "CPU, ms")]
     CpuMs,
@@ -55,6 +69,10 @@ impl Cost {
     pub fn bound(self) -> Option<u64> {
         Some(match self {
             Self::CpuMs | Self::CpuPercent | Self::CpuNsPerForgery => return None,
+            Self::BlocksLost => 0,
+            Self::ConsumerDelayMs | Self::RelayDelayMs => 50,
+            // A window's length, and 128.
+            Self::OpenSlots => 295,
             // No more is read than may be logged.
             Self::LogBytes | Self::ReadBytes => 200_000_000,
             Self::Relayed | Self::Repaired => 196_608,

@@ -5,13 +5,15 @@
 
 mod attack;
 mod cost;
+mod meters;
+mod rivals;
+mod timed;
 mod trial;
 
 use std::ops::Range;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use strum::VariantArray;
 
 pub use self::attack::Recipe;
 use self::attack::{Attack, Forged};
@@ -38,6 +40,7 @@ impl Finding {
         match Attack::new(&self.recipe) {
             Attack::Signed(signed) => format!("{signed:?}"),
             Attack::Forged(forged) => format!("{forged:?}"),
+            Attack::Rivals(rivals) => format!("{rivals:?}"),
         }
     }
 
@@ -47,16 +50,15 @@ impl Finding {
     }
 }
 
-/// Runs one attack for each seed, and as many again in each further round.
-pub fn search(seeds: Range<u64>, rounds: u64) -> Vec<Finding> {
+/// Runs one attack for each seed, and as many again in each further round, to raise each of `aims`.
+pub fn search(seeds: Range<u64>, rounds: u64, aims: &[Cost]) -> Vec<Finding> {
     let mut findings: Vec<Finding> = Vec::new();
     for round in 0..rounds {
         let recipe = |(seed, cost): (u64, &Cost)| {
             let base = worst(&findings, *cost).map_or(&[][..], |worst| &worst.recipe.0);
             Recipe([base, &[seed + round * (seeds.end - seeds.start)]].concat())
         };
-        let recipes: Vec<_> =
-            seeds.clone().zip(Cost::VARIANTS.iter().cycle()).map(recipe).collect();
+        let recipes: Vec<_> = seeds.clone().zip(aims.iter().cycle()).map(recipe).collect();
         findings.par_extend(recipes.into_par_iter().with_max_len(1).map(Finding::new));
     }
     findings
@@ -71,5 +73,9 @@ pub fn worst(findings: &[Finding], cost: Cost) -> Option<&Finding> {
 pub fn ordinary_costs() -> Result<Costs> {
     let mut costs = trial::honest_block()?;
     costs[Cost::CpuNsPerForgery] = trial::forgeries(&Forged::SINGLE)?[Cost::CpuNsPerForgery];
+    let timed = timed::run(&rivals::Rivals::none())?;
+    for cost in [Cost::BlocksLost, Cost::ConsumerDelayMs, Cost::RelayDelayMs, Cost::OpenSlots] {
+        costs[cost] = timed[cost];
+    }
     Ok(costs)
 }

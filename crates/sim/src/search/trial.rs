@@ -71,13 +71,14 @@ pub(super) fn attack(attack: &Attack) -> Result<Costs> {
     match attack {
         Attack::Signed(signed) => signed_attack(signed),
         Attack::Forged(forged) => forgeries(forged),
+        Attack::Rivals(rivals) => super::timed::run(rivals),
     }
 }
 
 fn signed_attack(signed: &Signed) -> Result<Costs> {
     let slot = ATTACK_BEGINS.saturating_add_signed(signed.slots_ahead);
     let scenario = scenario(slot, signed.audience, signed.incomplete_mib);
-    let plan = signed.plan(slot);
+    let plan = signed.plan(slot, signed.most_packets());
     let packets = signed.sign(&plan, &scenario.chain.leader(slot));
     let (packets_per_s, audience) = (signed.packets_per_s, signed.audience);
     run(

@@ -1,0 +1,235 @@
+//! The space of attacks on honest slots: what the leaders of a third of the slots send beside them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_reassembly::{MAX_SETS_PER_SLOT, SLOT_DURATION};
+use keelway_testnet::traffic::{BlockPlan, Chain, Content, Seed, SetSpec, Shapes};
+use rand::Rng;
+use strum::VariantArray;
+
+use super::attack::{Signed, mix};
+use crate::scenario::{CHAIN_VERSION, pick};
+
+/// The first slot with an honest block.
+pub(super) const FIRST_SLOT: u64 = 3_000;
+const RUN_SLOTS: u64 = 7;
+const FULL_LOAD_PACKETS_PER_S: usize = 300_000;
+/// An honest block takes one packet a second for each so many of its bytes.
+const BYTES_PER_PACKET_PER_S: usize = 160;
+/// For all lying slots together, so that an attack takes seconds and fits in memory.
+const MOST_PACKETS: usize = 12 * (MAX_SETS_PER_SLOT + 1);
+const MOST_FRAGMENTS: usize = 3 * 68 * MAX_SETS_PER_SLOT;
+const SAVING_PACKETS_PER_S: usize = 80_000;
+/// After this long, what was saved up has left the log's cache.
+const REST: Duration = Duration::from_millis(1_200);
+/// A slot that was opened this long before the honest blocks expires among them.
+const UNTIL_EXPIRY: Duration = Duration::from_millis(59_500);
+
+/// Where the lying slots are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+enum Place {
+    Old,
+    /// Every third slot of the run, and of those after it.
+    NextToTip,
+}
+
+/// What sets off the work. All else is sent before the honest blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+enum Trigger {
+    /// Nothing is saved up.
+    None,
+    FirstSet,
+    LastSet,
+    LastPacketOfEachSet,
+    /// A second version of the first set.
+    Equivocation,
+    /// The slots leave the window.
+    Expiry,
+}
+
+/// The node's place in its cluster. Its upload is 10 Gbit/s.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Duty {
+    pub members: u16,
+    pub stake_percent: f64,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Rivals {
+    /// What each lying slot holds.
+    each: Signed,
+    slots: usize,
+    place: Place,
+    /// Whether their packets alternate, or one slot follows another.
+    is_together: bool,
+    trigger: Trigger,
+    /// A third of so many slots before the run are left open, with one packet each.
+    open_among: u64,
+    /// The honest blocks.
+    blocks: (usize, Shapes),
+    pub honest_late_ms: u64,
+    pub duty: Duty,
+    /// Whether the node has the smallest memory limit, or the default.
+    pub is_small: bool,
+}
+
+/// All that the liars send.
+#[derive(Default)]
+pub(super) struct Lies {
+    pub plans: BTreeMap<u64, BlockPlan>,
+    /// Each with its time of arrival, and whether it is the first of its set.
+    pub packets: Vec<(Duration, bool, Bytes)>,
+    /// The fragments in a set, on average.
+    pub set_width: usize,
+}
+
+pub(super) fn start_of(slot: u64) -> Duration {
+    SLOT_DURATION * slot as u32
+}
+
+/// Every third slot is a liar's.
+fn lying_slots_before(slot: u64) -> impl Iterator<Item = u64> {
+    (0..slot).rev().filter(|slot| slot % 3 == (FIRST_SLOT + 2) % 3)
+}
+
+impl Rivals {
+    /// Full load, and no liar.
+    pub fn none() -> Self {
+        let (blocks, duty) =
+            ((40_000_000, Shapes::Even), Duty { members: 100, stake_percent: 3.5 });
+        let any = Self::draw(&mut Seed(0).rng("attack", 0));
+        Self { slots: 0, place: Place::Old, open_among: 0, blocks, duty, is_small: false, ..any }
+    }
+
+    pub fn draw(rng: &mut impl Rng) -> Self {
+        let (members, stake_percent) = pick(rng, &[(100, 3.5), (100, 3.5), (2_500, 0.1)]);
+        let even = [4, 10, 40, 40].map(|megabytes| (megabytes, Shapes::Even));
+        let (megabytes, shapes) =
+            pick(rng, &[&even[..], &[(4, Shapes::Mixed), (10, Shapes::DataOnly)]].concat());
+        let likelier = [Trigger::None, Trigger::None, Trigger::None, Trigger::FirstSet];
+        Self {
+            each: Signed::draw_costly(rng),
+            slots: pick(rng, &[1, 3, 4, 12]),
+            place: pick(rng, Place::VARIANTS),
+            is_together: rng.random(),
+            trigger: pick(rng, &[Trigger::VARIANTS, &likelier].concat()),
+            open_among: pick(rng, &[0, 0, 140, 140, 1_800]),
+            blocks: (megabytes * 1_000_000, shapes),
+            honest_late_ms: pick(rng, &[0, 0, 1_000, 2_000]),
+            duty: Duty { members, stake_percent },
+            is_small: rng.random_ratio(1, 4),
+        }
+    }
+
+    /// Draws about three of the choices again.
+    pub fn change(&mut self, rng: &mut impl Rng) {
+        let other = Self::draw(rng);
+        self.each.take_some_of(&other.each, rng);
+        mix!(self, other, rng, slots place is_together trigger open_among blocks honest_late_ms duty is_small);
+    }
+
+    /// The host's root, if the slots that are left open need it to hold the window's tail.
+    pub fn root(&self) -> Option<u64> {
+        (self.open_among > 150).then(|| FIRST_SLOT - self.open_among)
+    }
+
+    /// The honest blocks, each on the one before.
+    pub fn chain(&self) -> Chain {
+        let slots = FIRST_SLOT..FIRST_SLOT + RUN_SLOTS;
+        let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, slots.clone(), self.blocks.0);
+        chain.shapes = self.blocks.1;
+        let (lying, mut parent) = (self.lying_slots(), FIRST_SLOT - 2);
+        for slot in slots {
+            let is_honest = !lying.contains(&slot);
+            chain.parents.insert(slot, is_honest.then(|| std::mem::replace(&mut parent, slot)));
+        }
+        chain
+    }
+
+    fn lying_slots(&self) -> Vec<u64> {
+        match (self.trigger, self.place) {
+            (Trigger::Expiry, _) => lying_slots_before(FIRST_SLOT - 151).take(self.slots).collect(),
+            (_, Place::Old) => lying_slots_before(FIRST_SLOT - 30).take(self.slots).collect(),
+            (_, Place::NextToTip) => {
+                (FIRST_SLOT + 2..).step_by(3).take(self.slots.min(4)).collect()
+            }
+        }
+    }
+
+    /// Signs and schedules everything. Honest leaders and liars together keep to full load's rate.
+    pub fn lies(&self, chain: &Chain) -> Lies {
+        let (mut lies, slots) = (Lies::default(), self.lying_slots());
+        let (mut saved, mut live) = (Vec::new(), Vec::new());
+        for (number, &slot) in slots.iter().enumerate() {
+            let mut plan = self.each.plan(slot, MOST_PACKETS / slots.len());
+            let fragments = plan.sets.iter().map(|set| set.coding.shape.total()).sum::<usize>();
+            lies.set_width = fragments / plan.sets.len();
+            plan.sets.truncate(MOST_FRAGMENTS / slots.len() / lies.set_width);
+            if self.trigger == Trigger::Equivocation {
+                plan.sets.push(SetSpec { content: Content(0), ..plan.sets[0].clone() });
+            }
+            let mut sent = vec![0; plan.sets.len()];
+            for (turn, (set, bytes)) in
+                self.each.sign(&plan, &chain.leader(slot)).into_iter().enumerate()
+            {
+                sent[set] += 1;
+                let is_live = match self.trigger {
+                    Trigger::None => true,
+                    Trigger::FirstSet => set == 0,
+                    Trigger::LastSet | Trigger::Equivocation => set + 1 == sent.len(),
+                    Trigger::LastPacketOfEachSet => sent[set] >= plan.sets[set].sent.len(),
+                    Trigger::Expiry => false,
+                };
+                let order = if self.is_together { (turn, number) } else { (number, turn) };
+                let packets = if is_live { &mut live } else { &mut saved };
+                packets.push((order, slot, sent[set] == 1, bytes));
+            }
+            lies.plans.insert(slot, plan);
+        }
+
+        let gap = Duration::from_secs(1) / SAVING_PACKETS_PER_S as u32;
+        let mut at = match self.trigger {
+            Trigger::Expiry => start_of(FIRST_SLOT) - UNTIL_EXPIRY,
+            _ => start_of(FIRST_SLOT) - REST - gap * saved.len() as u32,
+        };
+        saved.sort_by_key(|(order, ..)| *order);
+        for (_, _, is_first, bytes) in saved {
+            at += gap;
+            lies.packets.push((at, is_first, bytes));
+        }
+        self.leave_open(chain, &slots.iter().copied().collect(), &mut lies);
+
+        let spare = FULL_LOAD_PACKETS_PER_S - self.blocks.0 / BYTES_PER_PACKET_PER_S;
+        let gap = Duration::from_secs(1) / self.each.packets_per_s.min(spare) as u32;
+        let late = Duration::from_millis(self.honest_late_ms);
+        at = start_of(FIRST_SLOT) + late + SLOT_DURATION / 2;
+        live.sort_by_key(|(order, ..)| *order);
+        for (_, slot, is_first, bytes) in live {
+            at = gap
+                + if self.is_together {
+                    at.max(start_of(slots[0] - 1))
+                } else {
+                    at.max(start_of(slot - 1))
+                };
+            if at < start_of(chain.slots.end) + late {
+                lies.packets.push((at, is_first, bytes));
+            }
+        }
+        lies
+    }
+
+    fn leave_open(&self, chain: &Chain, taken: &BTreeSet<u64>, lies: &mut Lies) {
+        let slots = lying_slots_before(FIRST_SLOT).take(self.open_among as usize / 3);
+        for (number, slot) in (0..).zip(slots.filter(|slot| !taken.contains(slot))) {
+            let mut plan = BlockPlan::honest(Seed(0), slot, 500, 1, Shapes::Even);
+            (plan.sets[0].coding.shape.k, plan.sets[0].coding.shape.m) = (1, 1);
+            plan.sets[0].last_flags = 0;
+            let mut block = plan.sign(&chain.leader(slot), CHAIN_VERSION, [0xbb; 32]);
+            let at = start_of(FIRST_SLOT) - REST + Duration::from_millis(number);
+            lies.packets.push((at, true, block.sets[0].fragments.remove(1).into()));
+            lies.plans.insert(slot, block.plan);
+        }
+    }
+}

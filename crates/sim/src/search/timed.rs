@@ -1,0 +1,296 @@
+//! Runs liars beside honest blocks on one node whose work takes time, and measures the honest delays.
+//!
+//! The workers, the ledger, a consumer and the relay each run the production code, and are then busy
+//! for as long as real ones would be. docs/worst-cases.md says how each cost was measured.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use keelway_fragment::{Schedule, SetKey, Verifier};
+use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
+use keelway_log::{Options, Position, SimDisk};
+use keelway_reassembly::{
+    Load, MemoryLimits, Now, Origin, Packet, Record, SLOT_DURATION, TipSource, WindowSettings,
+    WindowTracker,
+};
+use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Weather};
+
+use super::meters::{Consumer, Relay, nanos, p99_ms};
+use super::rivals::{FIRST_SLOT, Rivals, start_of};
+use super::{Cost, Costs};
+use crate::scenario::CHAIN_VERSION;
+
+const TICK: Duration = Duration::from_micros(250);
+/// What has not come by this long after the last honest slot counts as coming then.
+const AFTERMATH: Duration = Duration::from_secs(3);
+const SEGMENT_BYTES: u64 = 32 << 20;
+
+const WORKERS: f64 = 6.0;
+const PACKET_NS: f64 = 1_700.0;
+const SIGNATURE_NS: f64 = 13_000.0;
+const REBUILT_FRAGMENT_NS: f64 = 900.0;
+
+const SYNC_NS: f64 = 400_000.0;
+const RECORD_NS: f64 = 2_000.0;
+const LOGGED_BYTE_NS: f64 = 1.5;
+/// The ledger waits for each.
+const LEDGER_READ_NS: f64 = 100_000.0;
+
+/// A packet on its way. The earliest comes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Arrival {
+    at: Duration,
+    number: usize,
+    /// Whether it needs a signature check.
+    is_first_of_set: bool,
+    /// The fragments of the honest set that it completes.
+    rebuilds: usize,
+    bytes: Bytes,
+}
+
+struct Trial {
+    chain: Chain,
+    schedule: Arc<Schedule>,
+    plans: BTreeMap<u64, BlockPlan>,
+    arrivals: BinaryHeap<Reverse<Arrival>>,
+    /// From when each honest set and all before it could be recovered.
+    ready_at: HashMap<SetKey, Duration>,
+    lying_set_width: usize,
+    disk: SimDisk,
+    tracker: WindowTracker,
+    pipeline: Pipeline,
+    workers_free_at: Duration,
+    ledger_free_at: Duration,
+    consumer: Consumer,
+    relay: Relay,
+    /// By slot: the fragments that a node which passes on all of them would send.
+    relayed: Arc<Mutex<BTreeMap<u64, u64>>>,
+    logged_bytes: BTreeMap<u64, u64>,
+}
+
+fn clock(at: Duration) -> Now {
+    Now { monotonic: at, unix: at }
+}
+
+fn bytes_before(position: Position) -> u64 {
+    position.segment() * SEGMENT_BYTES + u64::from(position.offset())
+}
+
+pub(super) fn run(rivals: &Rivals) -> Result<Costs> {
+    let (chain, late) = (rivals.chain(), Duration::from_millis(rivals.honest_late_ms));
+    let (mut trial, mut now) = Trial::new(rivals, chain.clone())?;
+    let (mut signer, mut unsent) = (chain.signer(), chain.slots.clone().peekable());
+    let end = start_of(chain.slots.end) + late + AFTERMATH;
+    while now < end {
+        let due = unsent.next_if(|&slot| start_of(slot) + late <= now);
+        if let Some(block) = due.and_then(|slot| signer.sign(slot)) {
+            trial.send(block, now);
+        }
+        trial.step(now).with_context(|| format!("at {now:?}"))?;
+        now += TICK;
+    }
+    Ok(trial.costs(end))
+}
+
+impl Trial {
+    /// Also returns when it starts.
+    fn new(rivals: &Rivals, chain: Chain) -> Result<(Self, Duration)> {
+        let lies = rivals.lies(&chain);
+        let first =
+            lies.packets.iter().map(|(at, ..)| *at).fold(start_of(FIRST_SLOT), Duration::min);
+        let now = clock(first - SLOT_DURATION);
+        let arrivals =
+            lies.packets.into_iter().enumerate().map(|(number, (at, is_first_of_set, bytes))| {
+                Reverse(Arrival { at, number, is_first_of_set, rebuilds: 0, bytes })
+            });
+        let source = TipSource::Clock { genesis_unix: Duration::ZERO };
+        let mut tracker = WindowTracker::new(WindowSettings::default(), source, now);
+        tracker.set_root(rivals.root());
+        let window = tracker.window(now);
+        let schedule = Arc::new(chain.schedule(window.first..=chain.slots.end + 32));
+
+        let [incomplete_bytes, report_bytes, cache_bytes] =
+            if rivals.is_small { [14, 8, 2] } else { [48, 32, 16] }.map(|mib| mib << 20);
+        let memory = MemoryLimits { incomplete_bytes, report_bytes, ..MemoryLimits::default() };
+        let log = Options {
+            segment_bytes: SEGMENT_BYTES,
+            cache_bytes,
+            ..Options::new(CHAIN_VERSION, 16 << 30)
+        };
+        let disk = SimDisk::new(0);
+        let mut ledger = Ledger::open(
+            Arc::new(disk.clone()),
+            LedgerSettings { log, memory, mark: 1 },
+            window,
+            now,
+        )?;
+        ledger.commit(now)?;
+        let consumer = Consumer::new(ledger.log().reader(), disk.clone())?;
+
+        let (relay, relayed) = (Relay::new(rivals.duty)?, Arc::<Mutex<BTreeMap<_, _>>>::default());
+        let (routes, counts) = (relay.routes.clone(), relayed.clone());
+        let wants = move |key: SetKey, position| {
+            *counts.lock().expect("one thread").entry(key.slot).or_default() += 1;
+            routes.wants(key, position)
+        };
+        let settings = PipelineSettings {
+            chain_version: CHAIN_VERSION,
+            schedule: schedule.clone(),
+            window,
+            memory,
+            verifier: Verifier::new(32 << 20),
+            relay: Some(Arc::new(wants)),
+        };
+        let trial = Self {
+            chain,
+            schedule,
+            plans: lies.plans,
+            arrivals: arrivals.collect(),
+            ready_at: HashMap::new(),
+            lying_set_width: lies.set_width,
+            disk,
+            tracker,
+            pipeline: Pipeline::new(settings, ledger),
+            workers_free_at: Duration::ZERO,
+            ledger_free_at: Duration::ZERO,
+            consumer,
+            relay,
+            relayed,
+            logged_bytes: BTreeMap::new(),
+        };
+        Ok((trial, now.monotonic))
+    }
+
+    /// Sends an honest block, with full load's loss, duplicates and delays.
+    fn send(&mut self, SignedBlock { plan, sets, .. }: SignedBlock, now: Duration) {
+        let timeline =
+            Weather::FULL.timeline(&plan, SLOT_DURATION, &mut Seed(0).rng("weather", plan.slot));
+        let fragments: Vec<Vec<Bytes>> = sets
+            .into_iter()
+            .map(|set| set.fragments.into_iter().map(Bytes::from).collect())
+            .collect();
+        let mut completed_at = vec![None; plan.sets.len()];
+        for (number, packet) in timeline.packets.into_iter().enumerate() {
+            let (set, at) =
+                (usize::from(packet.set), now + Duration::from_micros(packet.at_us.into()));
+            let is_first_of_set = completed_at[set].is_none();
+            if is_first_of_set || packet.completes {
+                completed_at[set] = Some(at);
+            }
+            let rebuilds = if packet.completes { fragments[set].len() } else { 0 };
+            let bytes = fragments[set][usize::from(packet.position)].clone();
+            self.arrivals.push(Reverse(Arrival { at, number, is_first_of_set, rebuilds, bytes }));
+        }
+        let mut ready_at = now;
+        for (set, at) in plan.sets.iter().zip(completed_at.into_iter().flatten()) {
+            ready_at = ready_at.max(at);
+            self.ready_at.insert(SetKey { slot: plan.slot, index: set.index }, ready_at);
+        }
+        self.plans.insert(plan.slot, plan);
+    }
+
+    fn step(&mut self, now: Duration) -> Result<()> {
+        self.disk.set_time(now);
+        self.pipeline.worker.window = self.tracker.window(clock(now));
+        self.workers_free_at = self.workers_free_at.max(now);
+        while self.workers_free_at < now + TICK && self.work(now) {}
+        let has_reports = || std::mem::take(&mut self.pipeline.shared.owner().has_urgent_report);
+        if self.ledger_free_at <= now && (has_reports() || self.pipeline.books.next_step() <= now) {
+            self.commit(now)?;
+        }
+        self.relay.send(self.pipeline.worker.window.tip, now);
+        self.consumer.read((now, now + TICK), &self.chain, &self.plans)
+    }
+
+    /// One step of a worker. Returns whether it got anything done.
+    fn work(&mut self, now: Duration) -> bool {
+        let mut arrived = Vec::new();
+        while self.arrivals.peek().is_some_and(|next| next.0.at <= now) {
+            arrived.extend(self.arrivals.pop().map(|next| next.0));
+        }
+        if arrived.is_empty() && self.pipeline.next_deadline().is_none_or(|due| due > now) {
+            return false;
+        }
+        let origin = Origin::Network(SocketAddr::from((Ipv4Addr::LOCALHOST, 9)));
+        let packets: Vec<_> = arrived
+            .iter()
+            .map(|it| Packet { bytes: &it.bytes, origin, received_unix: it.at })
+            .collect();
+        let before = self.pipeline.counters().recoveries;
+        self.pipeline.worker.step(&packets, clock(now), Load::Normal);
+        while self.pipeline.worker.check_unverified(clock(now)) {}
+
+        let recoveries = (self.pipeline.counters().recoveries - before) as usize;
+        let honest = arrived.iter().map(|it| it.rebuilds).filter(|&fragments| fragments > 0);
+        let lying = recoveries.saturating_sub(honest.clone().count()) * self.lying_set_width;
+        let signatures = arrived.iter().filter(|it| it.is_first_of_set).count();
+        let work = packets.len() as f64 * PACKET_NS
+            + signatures as f64 * SIGNATURE_NS
+            + (honest.sum::<usize>() + lying) as f64 * REBUILT_FRAGMENT_NS;
+        self.workers_free_at += nanos(work / WORKERS);
+        let since = arrived.first().map_or(now, |first| first.at);
+        self.relay.pass_on(&mut self.pipeline.worker.relayed, &self.chain, since, now);
+        work > 0.0
+    }
+
+    fn commit(&mut self, now: Duration) -> Result<()> {
+        let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, disk, .. } = self;
+        let (log, reads) = (books.log().reader(), disk.reads());
+        let (end, waiting) = (log.end(), shared.owner().report_bytes());
+        let logged_bytes = || bytes_before(log.end()) - bytes_before(end);
+        let after = |bytes| {
+            if bytes == 0 { now } else { now + nanos(SYNC_NS + bytes as f64 * LOGGED_BYTE_NS) }
+        };
+        let window_after = |ledger: &Ledger| {
+            tracker.follow(ledger.sequencer(), schedule, clock(now));
+            tracker.window(clock(now))
+        };
+        let stepped = books.step(shared, window_after, || clock(after(logged_bytes())))?;
+        if let Some(window) = stepped.ticked {
+            self.consumer.subscription.expire_below(window.lost_below);
+        }
+        // Reports that leave no record take time too.
+        let taken = waiting.saturating_sub(shared.owner().report_bytes()) as u64;
+        self.ledger_free_at = after(logged_bytes())
+            + nanos(taken.saturating_sub(logged_bytes()) as f64 * LOGGED_BYTE_NS)
+            + nanos(stepped.logged.len() as f64 * RECORD_NS)
+            + nanos((disk.reads() - reads) as f64 * LEDGER_READ_NS);
+        let ends = stepped.logged.iter().skip(1).map(|next| next.position).chain([log.end()]);
+        for (Logged { position, record }, end) in stepped.logged.iter().zip(ends) {
+            if let Record::Event { seq, .. } = record {
+                self.consumer.durable_at.insert(*seq, self.ledger_free_at);
+            }
+            if let Some(slot) = record.slot() {
+                *self.logged_bytes.entry(slot).or_default() +=
+                    bytes_before(end) - bytes_before(*position);
+            }
+        }
+        Ok(())
+    }
+
+    fn costs(self, end: Duration) -> Costs {
+        let (mut costs, Consumer { got_at, rules, most_open, .. }) =
+            (Costs::default(), self.consumer);
+        let lost = self
+            .chain
+            .slots
+            .clone()
+            .filter(|&slot| self.chain.is_honest(slot) && !rules.has_block(slot));
+        costs[Cost::BlocksLost] = lost.count() as u64;
+        let delay = |(key, &ready_at)| got_at.get(key).unwrap_or(&end).saturating_sub(ready_at);
+        costs[Cost::ConsumerDelayMs] = p99_ms(self.ready_at.iter().map(delay));
+        let relayed = self.relay.honest.values();
+        costs[Cost::RelayDelayMs] =
+            p99_ms(relayed.map(|&(since, left_at)| left_at.unwrap_or(end) - since));
+        costs[Cost::OpenSlots] = most_open as u64;
+        let most = |by_slot: &BTreeMap<u64, u64>| by_slot.values().copied().max().unwrap_or(0);
+        costs[Cost::LogBytes] = most(&self.logged_bytes);
+        costs[Cost::Relayed] = most(&self.relayed.lock().expect("one thread"));
+        costs
+    }
+}

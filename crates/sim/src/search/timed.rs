@@ -28,7 +28,6 @@ use crate::scenario::CHAIN_VERSION;
 const TICK: Duration = Duration::from_micros(250);
 /// What has not come by this long after the last honest slot counts as coming then.
 const AFTERMATH: Duration = Duration::from_secs(3);
-const SEGMENT_BYTES: u64 = 32 << 20;
 
 const WORKERS: f64 = 6.0;
 const PACKET_NS: f64 = 1_700.0;
@@ -77,8 +76,9 @@ fn clock(at: Duration) -> Now {
     Now { monotonic: at, unix: at }
 }
 
-fn bytes_before(position: Position) -> u64 {
-    position.segment() * SEGMENT_BYTES + u64::from(position.offset())
+/// A segment may end early, and its rest is never written.
+fn bytes_between(start: Position, end: Position) -> u64 {
+    (end.offset() - if start.segment() == end.segment() { start.offset() } else { 0 }).into()
 }
 
 pub(super) fn run(rivals: &Rivals) -> Result<Costs> {
@@ -117,11 +117,7 @@ impl Trial {
         let [incomplete_bytes, report_bytes, cache_bytes] =
             if rivals.is_small { [14, 8, 2] } else { [48, 32, 16] }.map(|mib| mib << 20);
         let memory = MemoryLimits { incomplete_bytes, report_bytes, ..MemoryLimits::default() };
-        let log = Options {
-            segment_bytes: SEGMENT_BYTES,
-            cache_bytes,
-            ..Options::new(CHAIN_VERSION, 16 << 30)
-        };
+        let log = Options { cache_bytes, ..Options::new(CHAIN_VERSION, 16 << 30) };
         let disk = SimDisk::new(0);
         let mut ledger = Ledger::open(
             Arc::new(disk.clone()),
@@ -242,7 +238,7 @@ impl Trial {
         let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, disk, .. } = self;
         let (log, reads) = (books.log().reader(), disk.reads());
         let (end, waiting) = (log.end(), shared.owner().report_bytes());
-        let logged_bytes = || bytes_before(log.end()) - bytes_before(end);
+        let logged_bytes = || bytes_between(end, log.end());
         let after = |bytes| {
             if bytes == 0 { now } else { now + nanos(SYNC_NS + bytes as f64 * LOGGED_BYTE_NS) }
         };
@@ -266,8 +262,7 @@ impl Trial {
                 self.consumer.durable_at.insert(*seq, self.ledger_free_at);
             }
             if let Some(slot) = record.slot() {
-                *self.logged_bytes.entry(slot).or_default() +=
-                    bytes_before(end) - bytes_before(*position);
+                *self.logged_bytes.entry(slot).or_default() += bytes_between(*position, end);
             }
         }
         Ok(())

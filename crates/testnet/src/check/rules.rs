@@ -228,7 +228,9 @@ impl StreamRules {
                 }
                 let is_due = match abandoned.reason.as_str() {
                     "conflict" => was_doomed || (self.may_skip && plan.lie.is_some()),
-                    "too_many_sets" => is_any_lie || plan.lie == Some(Lie::TooManySets),
+                    "too_many_sets" => {
+                        is_any_lie || matches!(plan.lie, Some(Lie::TooManySets | Lie::ClosingSets))
+                    }
                     "diverged" => plan.lie.is_some(),
                     reason => ["expired", "lost"].contains(&reason),
                 };

@@ -106,6 +106,7 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
             Attack::StalledConsumer
             | Attack::BacklogReader
             | Attack::LateSet
+            | Attack::LateBlocks
             | Attack::Scatter
             | Attack::BusyDisk => {}
         }

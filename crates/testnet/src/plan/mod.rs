@@ -71,6 +71,9 @@ pub struct Plan {
     pub block_span: Duration,
     /// Whether the first set of each block is sent half a slot late.
     pub late_set: bool,
+    /// How long after its slot begins each honest block is sent.
+    #[serde(default)]
+    pub block_delay: Duration,
     /// Whether honest packets go out in GSO batches, as from relays.
     #[serde(default)]
     pub batches: bool,
@@ -148,6 +151,8 @@ impl Plan {
             weather,
             block_span: if options.load == Load::Burst { Duration::from_millis(40) } else { SLOT },
             late_set: options.attack.contains(&Attack::LateSet),
+            block_delay: Duration::from_secs(2)
+                * options.attack.contains(&Attack::LateBlocks).into(),
             batches: options.batches,
             noise: load::noise(options, nodes.div_ceil(hosts)),
             faults: faults::draw(options, honest)?,
@@ -386,6 +391,8 @@ impl Plan {
 
     /// When the packets of `slot` start, and the time over which they are spread.
     pub fn sending(&self, slot: u64) -> (Duration, Duration) {
-        self.chain.flood_time(slot).unwrap_or((self.slot_start(slot), self.block_span))
+        self.chain
+            .flood_time(slot)
+            .unwrap_or((self.slot_start(slot) + self.block_delay, self.block_span))
     }
 }

@@ -62,6 +62,8 @@ pub enum Attack {
     BacklogReader,
     /// The first set of each block comes 200 ms late, and releases half a block of waiting sets
     LateSet,
+    /// Every honest block comes 2 s after its slot, as it does at a node whose clock is fast
+    LateBlocks,
     /// Each honest packet is delayed by up to 150 ms, as if every position had a relay of its own
     Scatter,
     /// Another writer syncs 32 MiB at a time to the same disk, and a bare synced write is timed beside it

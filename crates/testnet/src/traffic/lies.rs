@@ -12,10 +12,12 @@ use super::{BlockPlan, Content, Damage, Link, Seed, SetSpec, Shapes};
 
 const SMALL: Shape = Shape { k: 8, m: 8 };
 const TINY: Shape = Shape { k: 1, m: 1 };
+const WIDE: Shape = Shape { k: 1, m: 67 };
 const MOST_SETS: usize = 16_384;
 const SETS_WITH_HOLES: usize = 2_060;
 /// As many 32:32 sets as a slot has indices for.
 const SLOT_OF_EVEN_SETS: usize = 2_048;
+const SLOT_OF_WIDE_SETS: usize = 1_956;
 
 /// What a lying leader does with its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -59,6 +61,12 @@ pub enum Lie {
     Holes,
     /// 16,384 sets of 67:1 that overlap; enough of each to recover it, at 125,000 packets a second
     Overlaps,
+    /// 16,384 sets of 1:1 in a random order, and the first one last; one packet of each, at 50,000 a second
+    ShuffledSets,
+    /// 16,385 sets of 2:2, so that the last closes the slot; one packet of each, at 50,000 a second
+    ClosingSets,
+    /// 1,956 sets of 1:67 that break no rule; one packet of each, at 5,000 a second
+    MultipliedSets,
 }
 
 impl Lie {
@@ -97,7 +105,9 @@ impl Lie {
     /// Floods without a pace are spread over the slots since the last lie.
     pub(super) fn pace(self) -> Option<Pace> {
         let (sets, packets_per_set, packets_per_s) = match self {
-            Self::ParityOverlaps | Self::WideSets => (MOST_SETS, 1, 50_000.0),
+            Self::ParityOverlaps | Self::WideSets | Self::ShuffledSets => (MOST_SETS, 1, 50_000.0),
+            Self::ClosingSets => (MOST_SETS + 1, 1, 50_000.0),
+            Self::MultipliedSets => (SLOT_OF_WIDE_SETS, 1, 5_000.0),
             Self::UnfinishedSets => (MOST_SETS, 1, 200_000.0),
             Self::Holes => (SETS_WITH_HOLES, 1, 50_000.0),
             Self::Overlaps => (MOST_SETS, 67, 125_000.0),
@@ -118,9 +128,11 @@ impl Lie {
         };
         let mut plan = match self {
             Self::TooManySets => sets_of(17_000, TINY),
-            Self::ParityOverlaps => sets_of(MOST_SETS, TINY),
+            Self::ParityOverlaps | Self::ShuffledSets => sets_of(MOST_SETS, TINY),
             Self::UnfinishedSets => sets_of(MOST_SETS, Shape { k: 4, m: 4 }),
-            Self::WideSets => sets_of(MOST_SETS, Shape { k: 1, m: 67 }),
+            Self::WideSets => sets_of(MOST_SETS, WIDE),
+            Self::MultipliedSets => sets_of(SLOT_OF_WIDE_SETS, WIDE),
+            Self::ClosingSets => sets_of(MOST_SETS + 1, Shape { k: 2, m: 2 }),
             Self::Holes => sets_of(SETS_WITH_HOLES, TINY),
             Self::Overlaps => sets_of(MOST_SETS, Shape { k: 67, m: 1 }),
             // In even slots each fragment finishes its set, and in odd slots none does.
@@ -167,9 +179,12 @@ impl Lie {
                     sets.push(SetSpec { link, ..rival(&sets[twin]) });
                 }
             }
-            Self::TooManySets | Self::TinySets | Self::UnfinishedSets => {
-                send_only(sets, one_parity)
-            }
+            Self::TooManySets
+            | Self::TinySets
+            | Self::UnfinishedSets
+            | Self::ShuffledSets
+            | Self::ClosingSets
+            | Self::MultipliedSets => send_only(sets, one_parity),
             Self::ParityOverlaps | Self::WideSets => {
                 sets.iter_mut().for_each(|set| set.coding.first_parity = 0);
                 send_only(sets, one_parity);

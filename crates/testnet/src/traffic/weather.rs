@@ -6,9 +6,10 @@ use keelway_fragment::Positions;
 use keelway_peers::FragmentId;
 use rand::Rng;
 use rand::distr::{Distribution, weighted::WeightedIndex};
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{BlockPlan, HONEST_SOURCES, SetSpec};
+use super::{BlockPlan, HONEST_SOURCES, Lie, SetSpec};
 
 /// A duplicate took another path, which is up to this much longer.
 const DUPLICATE_LAG_US: u32 = 10_000;
@@ -106,7 +107,12 @@ impl Weather {
         let gap_us = span.as_micros() as f64 / fragments as f64;
         let (mut packets, mut originals) = (Vec::new(), Vec::new());
         let (mut slots_used, mut sets_topped_up, mut losing) = (0, 0, false);
-        for (set, spec) in plan.sets.iter().enumerate() {
+        let mut order: Vec<_> = plan.sets.iter().enumerate().collect();
+        if plan.lie == Some(Lie::ShuffledSets) {
+            order[1..].shuffle(rng);
+            order.reverse();
+        }
+        for (set, spec) in order {
             let (first, mut lost) = (packets.len(), Vec::new());
             for position in spec.sent.clone() {
                 let at_us = (f64::from(slots_used) * gap_us) as u32;

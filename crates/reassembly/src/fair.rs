@@ -45,8 +45,8 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
-    /// Lets past packets and costs fade, up to this monotonic time.
-    pub fn advance(&mut self, now: Duration) {
+    /// Lets past packets and costs fade, up to this monotonic time. Returns how often they were halved.
+    pub fn advance(&mut self, now: Duration) -> u32 {
         let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);
         if more > 0 {
             self.halvings += more;
@@ -57,6 +57,7 @@ impl<T> FairQueue<T> {
             });
             self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
         }
+        more.min(63) as u32
     }
 
     /// Notes authentic packets of a slot, which pay for its costs.

@@ -90,6 +90,21 @@ fn sets_that_are_cheap_to_send_and_dear_to_recover_take_turns_by_slot() {
 }
 
 #[test]
+fn duplicates_pay_for_relaying_too_but_can_not_be_saved_up() {
+    let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
+    let sets = block(9, &[EVEN; 3]);
+    let paid = [0, 0, 1].into_iter().zip(&sets).map(|(seconds, set)| {
+        rig.pass(Duration::from_secs(seconds));
+        rig.feed(&[b"noise".to_vec()], Load::Normal);
+        rig.feed(set.data(), Load::Normal);
+        rig.feed(&set.parity()[..1], Load::Normal);
+        rig.feed(&set.parity()[1..], Load::Normal);
+        rig.pipeline.take_relayed().iter().map(|it| it.packets).sum::<usize>()
+    });
+    assert_eq!(paid.collect::<Vec<_>>(), [33, 64, 33]);
+}
+
+#[test]
 fn overlapping_sets_relay_each_index_once() {
     let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
     let overlap = |set: &Set| set.edited(|plan| plan.coding.first_parity = plan.key.index);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelway_reassembly::{FairQueue, Relayed};
 
-use super::route::{Routes, fragment_id};
+use super::route::{Routes, fragment_id, is_fresh};
 use crate::duty::WIRE_BYTES;
 use crate::upload::Upload;
 
@@ -18,6 +18,11 @@ const QUEUED_FRAGMENTS: usize = 16_384;
 /// A member sends no faster than its listed upload, except for a burst of this long.
 const BURST: Duration = Duration::from_millis(25);
 
+/// A slot is dear if the upload could not carry this many packets a second at its cost for each.
+const PAYING_PACKETS_PER_S: u64 = 150_000;
+/// Dear slots may fill the uplink only this far ahead, since others' fragments then wait behind them.
+const SPARE_BURST: Duration = Duration::from_millis(10);
+
 /// How long a fragment waits for the rest of its run. The more a round costs, the more that saves.
 pub fn batching_wait(members: usize) -> Duration {
     Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
@@ -30,6 +35,8 @@ pub struct RelayQueue {
     fragments: FairQueue<(Duration, Relayed)>,
     /// When the next round starts, if anything waits.
     pub due_at: Option<Duration>,
+    /// When the upload will have carried the duty of all rounds so far.
+    busy_until: Duration,
 }
 
 impl RelayQueue {
@@ -62,22 +69,34 @@ impl RelayQueue {
 
     /// Takes a round's worth, once that has had time to fill. Also returns how many were too old.
     pub fn take(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Vec<Relayed>, usize) {
-        let copy_bits = routes.members(tip).max(1) as u64 * WIRE_BYTES * 8;
-        let bits = (routes.upload().bits_per_s() as f64 * LONGEST_ROUND.as_secs_f64()) as u64;
-        let mut copies_left = (bits / copy_bits).max(1);
+        let datagrams_per_s = routes.upload().bits_per_s() / (WIRE_BYTES * 8);
+        let price = datagrams_per_s as f32 / PAYING_PACKETS_PER_S as f32;
+        let copy_time = Duration::from_secs(routes.members(tip) as u64) / datagrams_per_s as u32;
+        let began = self.busy_until.clamp(now, now + BURST);
         let (mut fragments, mut dropped) = (Vec::new(), 0);
         self.fragments.advance(now);
         if self.due_at.is_none_or(|due_at| now < due_at) {
             return (fragments, dropped);
         }
-        while fragments.len() < FRAGMENTS_PER_ROUND && copies_left > 0 {
-            let Some((_, (queued_at, fragment))) = self.fragments.pop() else { break };
+        self.busy_until = began;
+        while fragments.len() < FRAGMENTS_PER_ROUND
+            && let Some(slot) = self.fragments.next(|_| true)
+        {
+            let is_dear = self.fragments.cost_per_packet(slot) > price;
+            if is_dear && self.busy_until >= now + SPARE_BURST {
+                self.due_at = Some(self.busy_until - SPARE_BURST / 2);
+                break;
+            } else if !fragments.is_empty() && self.busy_until + copy_time > began + LONGEST_ROUND {
+                break;
+            }
+            let Some((_, (queued_at, fragment))) = self.fragments.pop_of(slot) else { break };
             if now > queued_at + MAX_WAIT {
                 dropped += 1;
                 continue;
             }
             let id = fragment_id(fragment.key, fragment.position);
-            copies_left -= u64::from(fragment.permit.is_some() || routes.relays(id));
+            let is_duty = fragment.permit.is_some() || routes.relays(id);
+            self.busy_until += copy_time * u32::from(is_duty && is_fresh(&fragment, tip));
             fragments.push(fragment);
         }
         if self.fragments.items() == 0 {

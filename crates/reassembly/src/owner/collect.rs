@@ -60,6 +60,14 @@ impl Owner {
         }
     }
 
+    /// Half of an honest slot's packets come after their sets are recovered. If only the others paid
+    /// for relaying, a liar who sends just k of each set would be cheaper.
+    pub(crate) fn note_duplicate(&self, slot: u64) {
+        if let Some(slot) = self.relay_filter.as_ref().and_then(|_| self.sets.slots.get(&slot)) {
+            slot.packets_since_relay.update(|packets| packets + 1);
+        }
+    }
+
     /// Whether an incomplete set has the fragment's key and signature.
     pub(crate) fn is_collecting(&self, fragment: Fragment<'_>) -> bool {
         self.sets.partial(fragment.key()).is_some_and(|set| set.signature() == fragment.signature())
@@ -88,6 +96,7 @@ impl Owner {
         match self.sets.incomplete(fragment.key()) {
             Some(set) if !set.partial.is_recoverable() => {
                 let offer = Arc::make_mut(&mut set.partial).offer(hashed);
+                set.is_forged |= matches!(offer, Offer::NotProven);
                 self.settle_offer(fragment, receipt, offer)
             }
             Some(_) => Outcome::Duplicate,
@@ -195,13 +204,13 @@ impl Owner {
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
         {
-            slot.packets_since_relay += 1;
+            slot.packets_since_relay.update(|packets| packets + 1);
             let Receipt { origin, permit, .. } = receipt;
             if slot.mark_relayed(fragment.is_data(), fragment.index())
                 && (permit.is_some() || wanted(key, position))
             {
                 let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(origin));
-                let packets = std::mem::take(&mut slot.packets_since_relay);
+                let packets = slot.packets_since_relay.take();
                 self.relayed.push(Relayed { key, position, bytes, source, permit, packets });
             }
         }
@@ -302,7 +311,7 @@ impl Owner {
                     && let Some(fragment) = workspace.fragment(position)
                 {
                     let (bytes, permit) = (fragment.bytes().to_vec(), None);
-                    let packets = std::mem::take(&mut slot.packets_since_relay);
+                    let packets = slot.packets_since_relay.take();
                     self.relayed.push(Relayed { key, position, bytes, source, permit, packets });
                 }
             }

@@ -60,7 +60,7 @@ pub struct Relayed {
     /// The bytes after it, if they could be the leader's signature that names this node a
     /// substitute relay. They are unchecked, and the [`RelayFilter`] was not asked.
     pub permit: Option<keelway_fragment::Signature>,
-    /// The slot's packets that were accepted since its last such fragment. They pay for relaying it.
+    /// The slot's packets since its last such fragment, duplicates included. They pay for relaying it.
     pub packets: usize,
 }
 
@@ -179,7 +179,13 @@ impl Owner {
     /// Credits each slot with the packets that this batch has accepted.
     pub(crate) fn advance(&mut self, now: Duration) {
         self.reports.queue.advance(now);
-        self.recoverable.advance(now);
+        if let halvings @ 1.. = self.recoverable.advance(now) {
+            // Or a leader could save packets up for the relay.
+            self.sets
+                .slots
+                .values()
+                .for_each(|it| it.packets_since_relay.update(|it| it >> halvings));
+        }
         for (slot, packets) in self.accepted.drain(..) {
             self.reports.queue.credit(slot, packets);
             self.recoverable.credit(slot, packets);

@@ -4,6 +4,7 @@
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
 //! than its share takes no further fragment. That is the average, or its part of recent packets.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +59,8 @@ pub(crate) struct Slot {
     pub rows: SetTable<Row>,
     /// The parity indices and the data indices that have been offered to the relay.
     relayed: [FixedBitSet; 2],
-    pub packets_since_relay: usize,
+    /// Duplicates included. Workers count those while they look at its sets.
+    pub packets_since_relay: Cell<usize>,
     incomplete_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
@@ -81,6 +83,8 @@ pub(crate) struct Incomplete {
     pub received_unix: Duration,
     pub last_added: Duration,
     pub touched: bool,
+    /// A packet under its signature has had a bad proof.
+    pub is_forged: bool,
     pub timer_armed: bool,
     pub shortcut: Shortcut,
     pub parity_hint: Option<u32>,
@@ -155,6 +159,10 @@ impl Sets {
         self.incomplete.contains_key(&key)
     }
 
+    pub fn is_forged(&self, key: SetKey) -> bool {
+        self.incomplete.get(&key).is_some_and(|set| set.is_forged)
+    }
+
     pub fn partial(&self, key: SetKey) -> Option<&PartialSet> {
         self.incomplete.get(&key).map(|set| &*set.partial)
     }
@@ -213,6 +221,7 @@ impl Sets {
             received_unix: Duration::ZERO,
             last_added: Duration::ZERO,
             touched: false,
+            is_forged: false,
             timer_armed: false,
             shortcut: Shortcut::Untried,
             parity_hint: None,

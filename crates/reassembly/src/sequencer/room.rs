@@ -79,7 +79,8 @@ impl Sequencer {
         let Some(window) = self.window else { return };
         let open = self.slots.iter().filter(|(_, state)| state.ending == Ending::Open);
         let mut open: Vec<u64> = open.map(|(&slot, _)| slot).collect();
-        let most = (window.held_above - window.held_below).saturating_add(1 + SPARE_OPEN_SLOTS);
+        // One place stays free, since a new slot's first range is logged before another slot ends.
+        let most = (window.held_above - window.held_below).saturating_add(SPARE_OPEN_SLOTS);
         self.open_slots = open.len().min(most as usize);
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Fragment, Hashed, PartialSet, Positions, Rooted, Shape, authenticate, climb, hash_leaves,
+    Fragment, Hashed, PartialSet, Positions, Root, Rooted, Shape, authenticate, climb, hash_leaves,
     prefetch_header,
 };
 
@@ -30,6 +30,8 @@ const DUTY_CHECKS: usize = 4;
 enum Next {
     /// Its set checks its proof.
     Offer,
+    /// The same if it leads to this root. Forgeries of a set are then hashed without the lock.
+    Compare(Root),
     /// Its signature is checked.
     Check,
     /// The rule is asked about its root.
@@ -59,6 +61,7 @@ struct Needs<'a> {
     expected: Positions,
     /// From a held or a picked parity fragment. A forged one only makes others wait a round.
     shape: Option<Shape>,
+    next: Next,
 }
 
 impl Needs<'_> {
@@ -136,7 +139,11 @@ impl Worker {
                         Standing::Settled(outcome) => Plan::Count(outcome),
                         Standing::Known(set) => {
                             let shape = set.coding().map(|coding| coding.shape);
-                            Plan::Offer(Needs { set, expected: set.held(), shape })
+                            let next = match owner.sets.is_forged(set.key()) {
+                                true => Next::Compare(*set.root()),
+                                false => Next::Offer,
+                            };
+                            Plan::Offer(Needs { set, expected: set.held(), shape, next })
                         }
                         Standing::Unverified if bundles[bundle].leader.is_none() => {
                             Plan::Count(Outcome::Unscheduled)
@@ -147,13 +154,17 @@ impl Worker {
                         }
                     });
                 match plan {
+                    Plan::Count(Outcome::Duplicate) => {
+                        self.counters[Outcome::Duplicate] += 1;
+                        owner.note_duplicate(fragment.slot());
+                    }
                     Plan::Count(outcome) => self.counters[*outcome] += 1,
                     // The host's copy must reach the set, which is then kept for it.
                     Plan::Offer(needs) if origin != Origin::Host && needs.set.holds(fragment) => {
                         self.counters[Outcome::Duplicate] += 1;
                     }
                     Plan::Offer(needs) => match number == ROUNDS || needs.include(fragment) {
-                        true => round.work.push((*arrival, Next::Offer)),
+                        true => round.work.push((*arrival, needs.next)),
                         false => return true,
                     },
                     Plan::Unverified => return true,
@@ -203,10 +214,12 @@ impl Worker {
 
         let (mut owner, mut unverified, mut leaves) = (None, Vec::new(), Vec::new());
         for (&(arrival, next), hashed) in work.iter().zip(hashed) {
-            if next != Next::Offer {
+            if recovered.contains(&arrival.bundle) {
+                continue;
+            } else if next != Next::Offer {
                 unverified.push((arrival, next));
                 leaves.push(hashed);
-            } else if !recovered.contains(&arrival.bundle) {
+            } else {
                 let owner = owner.get_or_insert_with(|| self.shared.owner());
                 self.counters[owner.take_hashed(hashed, arrival.receipt())] += 1;
             }
@@ -216,8 +229,14 @@ impl Worker {
         let mut rooted = Vec::with_capacity(leaves.len());
         climb(&leaves, &mut rooted);
         let (mut to_check, mut to_ask) = (Vec::with_capacity(rooted.len()), Vec::new());
-        for ((arrival, next), rooted) in unverified.into_iter().zip(&rooted) {
+        for (((arrival, next), rooted), leaf) in unverified.into_iter().zip(&rooted).zip(&leaves) {
             match next {
+                Next::Compare(root) if root != *rooted.root() => {
+                    self.counters[Outcome::BadProof] += 1
+                }
+                Next::Compare(_) => {
+                    self.counters[self.shared.owner().take_hashed(*leaf, arrival.receipt())] += 1;
+                }
                 _ if bundles[arrival.bundle].refused == Some(*rooted.root()) => {
                     self.counters[Outcome::BadSignature] += 1;
                 }

@@ -277,12 +277,17 @@ fn a_spare_is_cut_off_while_its_primary_does_not_serve() {
 
 #[test]
 fn peers_that_answered_and_then_failed_are_tried_for_30_s_before_the_node_is_ready() {
-    let mut node = Node::new(0, list(5), 0, &[]);
-    node.view.slots.insert(TIP - 5, SlotView::default());
-    node.step(|_, request| holding(&[TIP - 5], request));
     let is_ready = |node: &Node| *node.repairer.readiness() == Readiness::Ready;
-    assert!(!node.run_until(secs(30), |_, _| None, is_ready));
-    assert!(node.run_until(secs(10), |_, _| None, is_ready));
+    for is_silent in [true, false] {
+        let mut node = Node::new(0, list(5), 0, &[]);
+        node.view.slots.insert(TIP - 5, SlotView::default());
+        node.step(|_, request| holding(&[TIP - 5], request));
+        let withholding =
+            |request: &_| holding(&[TIP - 5], request).unwrap_or(Answer::Fragments(Vec::new()));
+        let failing = |_, request: &_| (!is_silent).then(|| withholding(request));
+        assert!(!node.run_until(secs(29), failing, is_ready));
+        assert!(node.run_until(secs(7), failing, is_ready));
+    }
 }
 
 #[test]

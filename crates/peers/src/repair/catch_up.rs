@@ -67,13 +67,15 @@ pub(super) struct CatchUp {
     owed: Option<Range<u64>>,
     /// Since when no untried peer is left, and none of those slots has come.
     retrying_since: Option<Duration>,
+    /// Some of those slots came in this step.
+    has_progress: bool,
 }
 
 impl CatchUp {
     pub fn new() -> Self {
-        let (matched, failed, answered, owed, retrying_since) = Default::default();
+        let (matched, failed, answered, owed, retrying_since, has_progress) = Default::default();
         let readiness = Readiness::NoPeerReached { last_error: None };
-        Self { readiness, matched, failed, answered, owed, retrying_since }
+        Self { readiness, matched, failed, answered, owed, retrying_since, has_progress }
     }
 
     pub fn owed_from(&self) -> Option<u64> {
@@ -88,10 +90,7 @@ impl CatchUp {
         self.failed.len()
     }
 
-    pub fn note_failure(&mut self, peer: PublicKey, fault: Fault) {
-        if fault == Fault::Fruitless {
-            self.answered.remove(&peer);
-        }
+    pub fn note_failure(&mut self, peer: PublicKey, _: Fault) {
         if !self.matched.contains(&peer) {
             self.failed.insert(peer);
         }
@@ -109,13 +108,16 @@ impl CatchUp {
 
     /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
     pub fn note_delivery(&mut self, slot: u64) {
-        self.retrying_since.take_if(|_| self.owed.as_ref().is_some_and(|it| it.contains(&slot)));
+        self.has_progress |= self.owed.as_ref().is_some_and(|owed| owed.contains(&slot));
     }
 
     /// Addresses may have been mended, so every peer gets a new chance.
     pub fn note_new_list(&mut self, roster: &Roster) {
         self.failed.clear();
-        self.matched.retain(|peer| roster.list.index_of(peer).is_some());
+        self.retrying_since = None;
+        for peers in [&mut self.matched, &mut self.answered] {
+            peers.retain(|peer| roster.list.index_of(peer).is_some());
+        }
     }
 
     fn judge(&mut self, roster: &Roster, slots_behind: usize, now: Duration) -> Readiness {
@@ -175,6 +177,17 @@ impl Repairer {
                 catch_up.failed.remove(&partner.identity);
                 catch_up.matched.insert(partner.identity);
             }
+        }
+        // A peer that is still giving what it owes gets the whole time again.
+        let mut unmatched =
+            self.partners.iter().filter(|it| !catch_up.matched.contains(&it.identity));
+        if std::mem::take(&mut catch_up.has_progress) && unmatched.any(|it| it.has_delivered) {
+            catch_up.retrying_since = None;
+        }
+        // Those that wait on the bench for another try don't get it once the time is up.
+        if catch_up.retrying_since.is_some_and(|since| now >= since + RETRY_TIME) {
+            let absent = |peer: &&PublicKey| self.partners.iter().all(|it| it.identity != **peer);
+            catch_up.failed.extend(catch_up.answered.difference(&catch_up.matched).filter(absent));
         }
         catch_up.readiness = catch_up.judge(&self.roster, slots_behind, now);
         self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);

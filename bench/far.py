@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""Times an empty node that catches up with its peers over a long link which loses packets.
+
+    bench/far.py target/release/keelway 1:0 200:2
+
+Each case is ROUND_TRIP_MS:LOSS_PERCENT. A link with loss also holds back 5% of its packets for
+10 ms. The peers and the node run in two network namespaces of their own, joined by TUN devices with
+an MTU of 1,500. Needs root and iproute2.
+"""
+
+import argparse
+import contextlib
+import fcntl
+import json
+import multiprocessing
+import os
+import random
+import select
+import shutil
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from collections import deque
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+PEERS_IP, NODE_IP, FIRST_PORT = "10.0.0.1", "10.0.0.2", 8100
+CHAIN = ("--chain-version", "4242")
+FIRST_SLOT = 1000
+# From linux/if_tun.h: IFF_TUN, IFF_NO_PI and IFF_MULTI_QUEUE.
+TUNSETIFF, TUN_FLAGS = 0x400454CA, 0x1101
+# One process carries about 150 MB/s, so connections are spread over several.
+QUEUES = 2
+PATIENCE_S = 60
+
+
+def run(*words: object) -> str:
+    return subprocess.check_output([str(word) for word in words], text=True)
+
+
+@contextlib.contextmanager
+def running(*words: object) -> Iterator["subprocess.Popen[bytes]"]:
+    with subprocess.Popen([str(word) for word in words]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def open_queue(device: str) -> int:
+    queue = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(queue, TUNSETIFF, struct.pack("16sH", device.encode(), TUN_FLAGS))
+    return queue
+
+
+def carry(source: int, sink: int, delay: float, loss: float) -> None:
+    on_time: deque[tuple[float, bytes]] = deque()
+    held_back: deque[tuple[float, bytes]] = deque()
+    while True:
+        now = time.monotonic()
+        try:
+            for _ in range(256):
+                packet, draw = os.read(source, 1500), random.random()
+                if loss and draw > 0.95:
+                    held_back.append((now + delay + 0.01, packet))
+                elif draw >= loss:
+                    on_time.append((now + delay, packet))
+        except BlockingIOError:
+            select.select([source], [], [], 0.0005 if on_time or held_back else None)
+        for lane in (on_time, held_back):
+            while lane and lane[0][0] <= now:
+                os.write(sink, lane.popleft()[1])
+
+
+@contextlib.contextmanager
+def linked(ends: list[tuple[int, int]], case: str) -> Iterator[None]:
+    round_trip_ms, loss_percent = map(float, case.split(":"))
+    carriers = [
+        multiprocessing.Process(target=carry, args=(*way, round_trip_ms / 2e3, loss_percent / 100))
+        for pair in ends
+        for way in (pair, pair[::-1])
+    ]
+    try:
+        for carrier in carriers:
+            carrier.start()
+        yield
+    finally:
+        for carrier in carriers:
+            carrier.kill()
+
+
+def make_cluster(keelway: str, folder: Path, peers: int, blocks: int) -> int:
+    """Makes node 0's folder and those of its peers. Returns the bytes of the peers' blocks."""
+    run(keelway, "testnet", "capture", "honest", "--out", folder, "--blocks", blocks)
+    schedule = ("--schedule", folder / "schedule.json")
+    log = ("--data-dir", folder / "log", "--out", folder / "blocks")
+    events = run(keelway, "replay", folder / "fragments.pcap", *schedule, *CHAIN, *log, "--json")
+    (folder / "fragments.pcap").unlink()
+    shutil.rmtree(folder / "blocks")
+    genesis = int(time.time() * 1000) - 400 * (FIRST_SLOT + blocks)
+    settings = ("--genesis-unix-ms", genesis, "--peers", folder / "peers.txt", *schedule, *CHAIN)
+    lines = []
+    for n in range(peers + 1):
+        address = f"{PEERS_IP if n else NODE_IP}:{FIRST_PORT + n}"
+        said = run(keelway, "init", folder / str(n), "--listen", address, *settings)
+        identity = next(line for line in said.splitlines() if line.startswith("Identity"))
+        lines.append(f"{identity.split()[-1]} {address} 100\n")
+    (folder / "peers.txt").write_text("".join(lines))
+    # Peers only read the older segments, so one copy serves them all.
+    sealed = sorted((folder / "log" / "log").glob("*.segment"))[:-3]
+    for n in range(1, peers + 1):
+        shutil.copytree(
+            folder / "log",
+            folder / str(n) / "data",
+            copy_function=lambda old, new: (os.link if Path(old) in sealed else shutil.copy)(old, new),
+            dirs_exist_ok=True,
+        )
+    parsed = map(json.loads, events.splitlines())
+    return sum(event["bytes"] for event in parsed if event["event"] == "block")
+
+
+def wait_until_ready(keelway: str, node: Path) -> dict[str, Any]:
+    """Returns the node's status."""
+    words = [keelway, "status", "--json", "--config", str(node / "keelway.toml")]
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        printed = subprocess.run(words, capture_output=True).stdout
+        status: dict[str, Any] = json.loads(printed or "{}")
+        if status.get("ready"):
+            return status
+        time.sleep(0.1)
+    sys.exit(f"{node} was not ready within {PATIENCE_S} s: {status.get('not_ready_reason')}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("keelway")
+    parser.add_argument("cases", nargs="+", metavar="CASE")
+    parser.add_argument("--peers", type=int, default=16)
+    parser.add_argument("--blocks", type=int, default=24, help="of 32 MB each")
+    args = parser.parse_args()
+    if not os.environ.get("INSIDE"):
+        os.execvpe("unshare", ["unshare", "--net", *sys.argv], os.environ | {"INSIDE": "1"})
+
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        size = make_cluster(args.keelway, folder, args.peers, args.blocks)
+        ends = [(open_queue("peers"), open_queue("node")) for _ in range(QUEUES)]
+        other = stack.enter_context(running("unshare", "--net", "sleep", "1h")).pid
+        while os.readlink(f"/proc/{other}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.01)
+        far_away = ("nsenter", "--net", "--target", other)
+        run("ip", "link", "set", "node", "netns", other)
+        run("ip", "link", "set", "lo", "up")
+        for where, device, ip in [((), "peers", PEERS_IP), (far_away, "node", NODE_IP)]:
+            run(*where, "ip", "address", "add", f"{ip}/24", "dev", device)
+            run(*where, "ip", "link", "set", device, "txqueuelen", 10_000, "up")
+
+        def node(n: int) -> tuple[object, ...]:
+            flags = ("--window-behind", 1000, "--memory-limit", "2GiB", "--log-level", "error")
+            return (args.keelway, "run", "--config", folder / str(n) / "keelway.toml", *flags)
+
+        for n in range(1, args.peers + 1):
+            stack.enter_context(running(*node(n)))
+        for n in range(1, args.peers + 1):
+            wait_until_ready(args.keelway, folder / str(n))
+        for case in args.cases:
+            shutil.rmtree(folder / "0" / "data", ignore_errors=True)
+            began = time.monotonic()
+            with linked(ends, case), running(*far_away, *node(0)):
+                status = wait_until_ready(args.keelway, folder / "0")
+                took = time.monotonic() - began
+            if status["blocks"] != args.blocks:
+                sys.exit(f"the node was ready with {status['blocks']} blocks")
+            print(f"{case}: {size / 1e6:.0f} MB in {took:.1f} s, {size / 1e6 / took:.0f} MB/s")
+            print(f"    {status['peers']}", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -17,6 +17,7 @@ import os
 import random
 import select
 import shutil
+import signal
 import struct
 import subprocess
 import sys
@@ -33,7 +34,7 @@ FIRST_SLOT = 1000
 # From linux/if_tun.h: IFF_TUN, IFF_NO_PI and IFF_MULTI_QUEUE.
 TUNSETIFF, TUN_FLAGS = 0x400454CA, 0x1101
 # One process carries about 150 MB/s, so connections are spread over several.
-QUEUES = 2
+QUEUES = max(2, len(os.sched_getaffinity(0)) // 4)
 PATIENCE_S = 60
 
 
@@ -110,7 +111,7 @@ def make_cluster(keelway: str, folder: Path, peers: int, blocks: int) -> int:
         lines.append(f"{identity.split()[-1]} {address} 100\n")
     (folder / "peers.txt").write_text("".join(lines))
     # Peers only read the older segments, so one copy serves them all.
-    sealed = sorted((folder / "log" / "log").glob("*.segment"))[:-3]
+    sealed = sorted((folder / "log" / "log").glob("*.segment"))[:-2]
     for n in range(1, peers + 1):
         shutil.copytree(
             folder / "log",
@@ -122,14 +123,14 @@ def make_cluster(keelway: str, folder: Path, peers: int, blocks: int) -> int:
     return sum(event["bytes"] for event in parsed if event["event"] == "block")
 
 
-def wait_until_ready(keelway: str, node: Path) -> dict[str, Any]:
-    """Returns the node's status."""
+def wait_until_ready(keelway: str, node: Path, blocks: int = 0) -> dict[str, Any]:
+    """Returns the node's status, once it is ready and has completed so many blocks."""
     words = [keelway, "status", "--json", "--config", str(node / "keelway.toml")]
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
         printed = subprocess.run(words, capture_output=True).stdout
         status: dict[str, Any] = json.loads(printed or "{}")
-        if status.get("ready"):
+        if status.get("ready") and status["blocks"] >= blocks:
             return status
         time.sleep(0.1)
     sys.exit(f"{node} was not ready within {PATIENCE_S} s: {status.get('not_ready_reason')}")
@@ -139,12 +140,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("keelway")
     parser.add_argument("cases", nargs="+", metavar="CASE")
-    parser.add_argument("--peers", type=int, default=16)
+    parser.add_argument("--peers", type=int, default=48)
     parser.add_argument("--blocks", type=int, default=24, help="of 32 MB each")
     args = parser.parse_args()
     if not os.environ.get("INSIDE"):
         os.execvpe("unshare", ["unshare", "--net", *sys.argv], os.environ | {"INSIDE": "1"})
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         size = make_cluster(args.keelway, folder, args.peers, args.blocks)
@@ -167,14 +169,13 @@ def main() -> None:
             stack.enter_context(running(*node(n)))
         for n in range(1, args.peers + 1):
             wait_until_ready(args.keelway, folder / str(n))
+        os.sync()
         for case in args.cases:
             shutil.rmtree(folder / "0" / "data", ignore_errors=True)
             began = time.monotonic()
             with linked(ends, case), running(*far_away, *node(0)):
-                status = wait_until_ready(args.keelway, folder / "0")
+                status = wait_until_ready(args.keelway, folder / "0", args.blocks)
                 took = time.monotonic() - began
-            if status["blocks"] != args.blocks:
-                sys.exit(f"the node was ready with {status['blocks']} blocks")
             print(f"{case}: {size / 1e6:.0f} MB in {took:.1f} s, {size / 1e6 / took:.0f} MB/s")
             print(f"    {status['peers']}", flush=True)
 

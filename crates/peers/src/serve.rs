@@ -155,7 +155,7 @@ impl RateLimit {
             Request::Blocks { .. } => Duration::from_millis(20),
             // Each fragment may be forged, and cost a signature check.
             Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
-            _ => Duration::from_millis(2),
+            _ => Duration::from_millis(1),
         };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
         self.paid_until = self.paid_until.max(now) + least.max(by_size).max(work);

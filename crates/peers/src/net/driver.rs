@@ -17,23 +17,29 @@ use super::{Host, Parts, Service};
 use crate::counters::Counter;
 use crate::fetch::Fetch;
 use crate::message::{Call, MAX_REPLY_BYTES, Reply, Request};
-use crate::repair::{Action, Lag, LateBlock, MAX_OPEN_REQUESTS, Readiness, Repairer};
+use crate::repair::{
+    Action, Lag, LateBlock, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer,
+};
 use crate::serve::Store;
 
 /// The least time between two steps that commits cause: while answers are being logged, and else.
 const FETCHING_STEP: Duration = Duration::from_millis(5);
 const QUIET_STEP: Duration = Duration::from_millis(15);
 /// Repair's own calls always fit; proofs to pass on may not, and are then left to polls.
-const CALLS_QUEUED: usize = 4 * MAX_OPEN_REQUESTS;
+const CALLS_QUEUED: usize = 3 * MAX_OPEN_REQUESTS;
 const EVENTS_QUEUED: usize = 8;
 /// With this many answers waiting for the owners, nothing more is asked for.
 const ANSWERS_QUEUED: usize = 64;
+/// Answers wait in TCP until there is memory for them. Each connection has enough for a usual one, so a
+/// partner that sits on the shared memory holds up only long proofs and polls.
+const OWN_ANSWER_BYTES: usize = 1536 * REQUEST_INDICES as usize;
+const SHARED_ANSWER_BYTES: usize = 5 * MAX_REPLY_BYTES;
 
 /// A reply or the end of a connection. `link` tells it from earlier connections to the same peer.
 struct Event {
     peer: PublicKey,
     link: tokio::task::Id,
-    /// A reply comes with its share of the link's memory, which is held until the owners have had it.
+    /// A reply comes with its memory, which is held until the owners have had it.
     what: io::Result<(Reply, OwnedSemaphorePermit)>,
 }
 
@@ -50,6 +56,7 @@ struct Driver<H> {
     link_tasks: JoinSet<()>,
     ingests: JoinSet<()>,
     events: mpsc::Sender<Event>,
+    answer_memory: Arc<Semaphore>,
     late: LateTasks,
 }
 
@@ -90,6 +97,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         link_tasks: JoinSet::new(),
         ingests: JoinSet::new(),
         events,
+        answer_memory: Arc::new(Semaphore::new(SHARED_ANSWER_BYTES)),
         late: LateTasks::default(),
     };
     let mut coming = SlotSet::default();
@@ -208,8 +216,9 @@ impl<H: Host> Driver<H> {
         let link = self.links.entry(peer).or_insert_with(|| {
             let (calls, queued) = mpsc::channel(CALLS_QUEUED);
             let (service, events) = (self.service.clone(), self.events.clone());
+            let memory = self.answer_memory.clone();
             let task = self.link_tasks.spawn(async move {
-                let Err(error) = carry(&service, peer, queued, &events).await;
+                let Err(error) = carry(&service, peer, queued, &events, memory).await;
                 let _ =
                     events.send(Event { peer, link: tokio::task::id(), what: Err(error) }).await;
             });
@@ -247,6 +256,7 @@ async fn carry<H: Host>(
     peer: PublicKey,
     mut calls: mpsc::Receiver<Call>,
     events: &mpsc::Sender<Event>,
+    shared_memory: Arc<Semaphore>,
 ) -> io::Result<Infallible> {
     let (mut sender, mut receiver) = service.connect(peer).await?;
     let hung_up = || io::Error::other("this node hung up");
@@ -261,11 +271,15 @@ async fn carry<H: Host>(
         }
     };
     let receive = async {
-        // Further answers wait in TCP, so a partner takes the same memory however much is asked of it.
-        let memory = Arc::new(Semaphore::new(MAX_REPLY_BYTES));
+        let own_memory = Arc::new(Semaphore::new(OWN_ANSWER_BYTES));
         loop {
-            let room = memory.clone().acquire_many_owned(receiver.next_size().await? as u32);
-            let room = room.await.map_err(io::Error::other)?;
+            let size = receiver.next_size().await?;
+            let room = tokio::select! {
+                biased;
+                room = own_memory.clone().acquire_many_owned(size as u32), if size <= OWN_ANSWER_BYTES => room,
+                room = shared_memory.clone().acquire_many_owned(size as u32) => room,
+            };
+            let room = room.map_err(io::Error::other)?;
             let (reply, bytes) = receiver.receive().await?;
             service.count(Counter::ReceivedBytes, bytes);
             if adjust(-1) <= 0 {

@@ -1,6 +1,6 @@
 //! Turns partners' offers into requests, so that no two partners are asked for the same thing.
 //!
-//! Slots of the window take their turns fairly, by what each still lacks. Slots behind it go oldest
+//! Live slots go first, and then those of the window that lack the least. Slots behind it go oldest
 //! first, and get half of what is asked for while the window needs the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,24 +9,17 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 
-use super::partner::{OpenRequest, Partner, RESERVATION, Want, span};
+use super::partner::{OpenRequest, Partner, Want, span};
 use super::view::{SlotView, View};
 use super::{Action, Repairer};
 use crate::message::{Holding, Request};
 
-/// No partner is asked for more once all together have this many data indices open: 40 MB.
-const MAX_OPEN_INDICES: u32 = 32_768;
 /// A partner with this many indices of a slot open is getting through it quickly.
 const STREAMING_INDICES: u32 = 2048;
 /// Each stretch of an offer costs about as much work as this many indices.
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
 const MANY_STRETCHES: usize = 64;
-
-/// Whether a slot is the tip or next to it. Packets are late, and leaders' clocks early.
-fn is_at_tip(slot: u64, tip: u64) -> bool {
-    slot.abs_diff(tip) <= 1
-}
 
 /// How far a partner may join in on what another is asked for. Each is tried only when the one
 /// before has left room.
@@ -58,8 +51,12 @@ impl Repairer {
             open.map(|(is_past, n)| i64::from(n) * if is_past { 1 } else { -1 }).sum();
         let lanes = if past_lead < 0 { [&past, &window] } else { [&window, &past] };
         let order = [Sharing::Avoided, Sharing::Allowed, Sharing::Repeating];
-        for &slot in window.iter().filter(|&&slot| is_at_tip(slot, view.tip)) {
-            order.into_iter().for_each(|sharing| self.ask_for_slot(slot, view, sharing, now, out));
+        for &slot in &window {
+            if self.plans.get(&slot).is_some_and(|plan| plan.is_live(now)) {
+                order
+                    .into_iter()
+                    .for_each(|sharing| self.ask_for_slot(slot, view, sharing, now, out));
+            }
         }
         for sharing in order {
             for lane in lanes {
@@ -111,7 +108,7 @@ impl Repairer {
         }
         // After a failure whole sets are asked for, in case the positions held here were the cause.
         let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
-        let is_live = is_at_tip(slot, view.tip);
+        let is_live = plan.is_live(now);
 
         let mut nearest_first: Vec<usize> = (0..self.partners.len()).collect();
         nearest_first.sort_by_key(|&at| self.partners[at].round_trip);
@@ -123,11 +120,6 @@ impl Repairer {
             // What it has failed to give goes last, or a damaged record would cost all that follows.
             if sharing != Sharing::Repeating && plan.has_failure_of(&partner.identity) {
                 continue;
-            }
-            if !is_live
-                && self.open_requests().map(OpenRequest::indices).sum::<u32>() >= MAX_OPEN_INDICES
-            {
-                return;
             }
             let mut taken = Taken::held_in(mine);
             let mut is_streamed = false;
@@ -158,7 +150,7 @@ impl Repairer {
                     &Want::Proofs(kinds) => Request::Proofs { slot, kinds },
                 };
                 self.counters.requests += 1;
-                let reservation = if is_repair { partner.live_reservation() } else { RESERVATION };
+                let reservation = partner.reservation(is_repair);
                 let id = partner.call(request, now, out);
                 let open =
                     OpenRequest { id, slot, want, sent_at: now, reservation, answered_at: None };

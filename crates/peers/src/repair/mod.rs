@@ -10,12 +10,12 @@
 //! that the sequencer has ended meanwhile is fetched whole, as a late block.
 //!
 //! A partner is judged by the node's own log, never by its word: if what it was asked for is not
-//! durable soon after its answer, it is replaced. Each partner has its own allowance of bytes
-//! that are asked for and not yet durable, which is all the flow control there is.
+//! durable soon after its answer, it is replaced.
 //!
 //! The driver calls [`Repairer::step`] after each reply or failure, when the view has changed, and
 //! at the time that `step` returns. Calls to one peer must arrive in order or not at all.
 
+mod allowance;
 mod ask;
 mod budget;
 mod catch_up;
@@ -37,6 +37,7 @@ use bytes::Bytes;
 use keelway_signature::PublicKey;
 use rand::Rng;
 
+pub use self::allowance::{MAX_OPEN_REQUESTS, REQUEST_INDICES};
 use self::budget::FillBudget;
 use self::catch_up::CatchUp;
 pub use self::catch_up::Readiness;
@@ -44,8 +45,8 @@ use self::contact::Contact;
 pub use self::contact::Lag;
 pub use self::late::LateBlock;
 use self::late::LateFetches;
+pub use self::partner::PATIENCE;
 use self::partner::{Kind, OpenRequest, Partner, Want};
-pub use self::partner::{MAX_OPEN_REQUESTS, PATIENCE};
 use self::poll::{PARTNERS, PICK_PAUSE, Pace};
 use self::roster::{Fault, Roster};
 pub use self::slot_plan::POLLS_PER_SLOT;
@@ -343,7 +344,8 @@ impl Repairer {
 
         let polled = self.plans.range(view.polled.clone());
         let open_slots = polled.filter(|(slot, _)| view.slot(**slot).is_some_and(|it| !it.ended));
-        let nudges = open_slots.filter_map(|(_, plan)| plan.next_nudge());
+        let round_trip = self.farthest_round_trip();
+        let nudges = open_slots.filter_map(|(_, plan)| plan.next_nudge(round_trip));
         let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
         let answers = self.partners.iter().filter_map(Partner::answer_deadline);
         let reservations = self.open_requests().map(|open| open.reserved_until());
@@ -438,7 +440,8 @@ impl Repairer {
         let seen = view.slots.iter().filter(|(_, slot)| !slot.ended && slot.is_seen());
         let offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
         for &slot in seen.map(|(slot, _)| slot).chain(offered) {
-            self.plans.entry(slot).or_insert_with(|| SlotPlan::new(now));
+            let is_seen = || view.slot(slot).is_some_and(SlotView::is_seen);
+            self.plans.entry(slot).or_insert_with(|| SlotPlan::new(is_seen(), now));
         }
         for (&slot, plan) in &mut self.plans {
             view.slot(slot).inspect(|mine| plan.observe(mine, now));

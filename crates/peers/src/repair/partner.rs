@@ -8,31 +8,21 @@ use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
 use super::Action;
+use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS};
 use super::survey::Survey;
 use super::view::View;
-use crate::message::{Call, Holding, MAX_REQUEST_INDICES, Request};
+use crate::message::{Call, Holding, Request};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// After this long, another partner may be asked for the same thing.
+/// After this long and twice its slack, another partner may be asked for the same thing.
 pub(super) const RESERVATION: Duration = Duration::from_secs(1);
 /// If little is open, it may be asked after a round trip and a half, and this much.
 const SHORT_RESERVATION: Duration = Duration::from_millis(30);
-/// The most requests for sets and proofs that one partner has open.
-pub const MAX_OPEN_REQUESTS: usize = 16;
 /// Slots behind the window leave this many of them to live ones.
 const REQUESTS_KEPT_FREE: usize = 2;
 /// A log is trimmed while it is read, so a partner may lack this many old slots that it offered.
 const MOST_FAILED_OFFERS: usize = 64;
-
-/// The allowance, in data indices asked for and not yet durable: 39 kB to 10 MB. It grows while
-/// requests are durable quickly and shrinks when they are not, whether the link, the peer, the
-/// owners or the disk are the cause.
-const MIN_ALLOWANCE: u32 = 32;
-const FIRST_ALLOWANCE: u32 = 128;
-const MAX_ALLOWANCE: u32 = MAX_OPEN_REQUESTS as u32 * MAX_REQUEST_INDICES;
-const QUICK: Duration = Duration::from_millis(400);
-const SLOW: Duration = Duration::from_millis(800);
 
 /// What a request is for.
 #[derive(Clone, Debug)]
@@ -65,7 +55,7 @@ impl OpenRequest {
     pub fn indices(&self) -> u32 {
         match &self.want {
             Want::Sets(stretches) => span(stretches).len() as u32,
-            Want::Rival | Want::Proofs(_) => MIN_ALLOWANCE,
+            Want::Rival | Want::Proofs(_) => allowance::LEAST,
         }
     }
 
@@ -135,7 +125,7 @@ pub(super) struct Partner {
     pub beyond_poll: Option<u64>,
     pub requests: Vec<OpenRequest>,
     pub survey: Survey,
-    pub allowance: u32,
+    pub allowance: Allowance,
 }
 
 impl Partner {
@@ -160,7 +150,7 @@ impl Partner {
             beyond_poll: None,
             requests: Vec::new(),
             survey: Survey::default(),
-            allowance: FIRST_ALLOWANCE,
+            allowance: Allowance::new(),
         }
     }
 
@@ -217,24 +207,22 @@ impl Partner {
         self.requests.iter().map(OpenRequest::indices).sum()
     }
 
-    /// How many indices the next request may ask for, if there is room for one. A slot at the tip
+    /// How many indices the next request may ask for, if there is room for one. A live slot
     /// may go past the allowance, so that it never waits for old ones.
     pub fn room(&self, is_live: bool) -> Option<u32> {
         let (extra, requests) = match is_live {
-            true => (FIRST_ALLOWANCE, MAX_OPEN_REQUESTS),
+            true => (allowance::FIRST, MAX_OPEN_REQUESTS),
             false => (0, MAX_OPEN_REQUESTS - REQUESTS_KEPT_FREE),
         };
-        // Several requests to an allowance keep the link busy while one is being logged.
-        let size = (self.allowance / 4).next_multiple_of(MIN_ALLOWANCE).min(MAX_REQUEST_INDICES);
-        (self.open_indices() < self.allowance + extra && self.requests.len() < requests)
-            .then_some(size)
+        (self.open_indices() < self.allowance.indices() + extra && self.requests.len() < requests)
+            .then(|| self.allowance.request_indices())
     }
 
-    /// For how long a new request for a live slot is left to this partner.
-    pub fn live_reservation(&self) -> Duration {
-        match self.open_indices() < FIRST_ALLOWANCE {
+    /// For how long a new request is left to this partner. Repair of the window can't wait long.
+    pub fn reservation(&self, is_repair: bool) -> Duration {
+        match is_repair && self.open_indices() < allowance::FIRST {
             true => (self.round_trip * 3 / 2 + SHORT_RESERVATION).min(RESERVATION),
-            false => RESERVATION,
+            false => RESERVATION + 2 * allowance::slack(self.round_trip),
         }
     }
 
@@ -245,11 +233,7 @@ impl Partner {
         for met in self.requests.extract_if(.., is_done) {
             lowest = Some(lowest.map_or(met.slot, |lowest: u64| lowest.min(met.slot)));
             let took = now.saturating_sub(met.sent_at);
-            if took < QUICK {
-                self.allowance = (self.allowance + met.indices()).min(MAX_ALLOWANCE);
-            } else if took > SLOW {
-                self.allowance = self.allowance.saturating_sub(met.indices()).max(MIN_ALLOWANCE);
-            }
+            self.allowance.note_met(met.indices(), took, self.round_trip);
         }
         lowest.inspect(|&slot| self.note_delivery(slot, now));
         let has_ended = |slot: &u64| view.lacking.has_ended(*slot);

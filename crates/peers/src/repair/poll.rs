@@ -6,11 +6,12 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rand::Rng;
 
+use super::allowance::LONGEST_ROUND_TRIP;
 use super::partner::{Kind, OpenPoll, PATIENCE, Partner, RESERVATION};
 use super::roster::Roster;
 use super::slot_plan::{NEW_PARTNERS, Nudge};
 use super::{Action, Leaders, Repairer, View};
-use crate::message::Request;
+use crate::message::{Holding, Request};
 
 pub(super) const PARTNERS: usize = 4;
 /// How often the longest-serving partner is swapped for a new one.
@@ -23,12 +24,16 @@ const CALM_POLLS: Duration = Duration::from_secs(1);
 const KEEN_POLLS: Duration = Duration::from_millis(500);
 const RECENT_SLOTS: u64 = 16;
 
-/// A node calls up to this many to find the right peers sooner, or to get through a backlog: where
-/// packets are lost, one TCP connection carries little.
-pub(super) const MAX_PARTNERS: usize = 16;
-/// A backlog is more offered slots than this, for this long.
+/// The most partners that a node calls in order to find the right ones sooner.
+const MOST_SOUGHT: usize = 16;
+/// A backlog is more offered slots than this. Where packets are lost, one TCP connection carries
+/// little: 4 MB/s at 200 ms. So a backlog gets a further partner for each 1.3 MB, as far as the
+/// distance calls for them.
 const BACKLOG_SLOTS: usize = 8;
-const BACKLOG_TIME: Duration = Duration::from_secs(1);
+const BACKLOG_INDICES_PER_PARTNER: usize = 1024;
+const MS_PER_PARTNER: usize = 4;
+/// The most standing partners, for whatever reason.
+const MAX_PARTNERS: usize = 48;
 /// After a start, a node tries up to this many partners at this pace, until one is near.
 const PARTNERS_TRIED: u32 = 64;
 const TRYING_PERIOD: Duration = Duration::from_millis(150);
@@ -43,17 +48,11 @@ pub(super) struct Pace {
     rotated_at: Duration,
     rotations: u32,
     pub next_pick: Duration,
-    /// Since when partners that deliver have had many slots left to give.
-    backlog_since: Option<Duration>,
 }
 
 impl Pace {
     pub fn new(now: Duration) -> Self {
         Self { polled_at: now, rotated_at: now, next_pick: now, ..Self::default() }
-    }
-
-    fn has_backlog(&self, now: Duration) -> bool {
-        self.backlog_since.is_some_and(|since| now >= since + BACKLOG_TIME)
     }
 }
 
@@ -65,11 +64,9 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) -> Duration {
-        let has_many =
-            self.partners.iter().any(|p| p.has_delivered && p.offers.len() > BACKLOG_SLOTS);
-        self.pace.backlog_since = has_many.then(|| self.pace.backlog_since.unwrap_or(now));
-        self.rotate(now, out);
-        self.pick_partners(view, now, out);
+        let for_backlog = self.partners_for_backlog();
+        self.rotate(for_backlog > 0, now, out);
+        self.pick_partners(for_backlog, view, now, out);
 
         let is_keen = self.catch_up.is_some()
             || view
@@ -83,9 +80,30 @@ impl Repairer {
         self.pace.polled_at + period
     }
 
+    /// How many further partners the offers are worth. One partner's word counts only once it delivers.
+    fn partners_for_backlog(&self) -> usize {
+        let offering = self.partners.iter().filter(|it| it.offers.len() > BACKLOG_SLOTS);
+        let farthest_ms = self.farthest_round_trip().as_millis() as usize;
+        let is_believed = offering.clone().count() > 1;
+        let believed = offering.filter(|it| is_believed || it.has_delivered);
+        let indices = believed.map(|it| it.offers.values().map(Holding::indices).sum::<usize>());
+        let by_size = indices.max().unwrap_or(0).div_ceil(BACKLOG_INDICES_PER_PARTNER);
+        by_size.min(PARTNERS + farthest_ms / MS_PER_PARTNER)
+    }
+
+    /// About how far apart in time the runs of one set can arrive, since each takes its own two hops.
+    pub(super) fn farthest_round_trip(&self) -> Duration {
+        let serving = self.partners.iter().filter(|it| it.is_serving);
+        serving.map(|it| it.round_trip).max().unwrap_or_default().min(LONGEST_ROUND_TRIP)
+    }
+
+    fn standing(&self) -> usize {
+        self.partners.iter().filter(|it| it.kind == Kind::Standing).count()
+    }
+
     /// Lets idle visitors go, and the longest-serving idle partner when its time is up or there are
     /// too many. The nearest stays, so a node soon has a partner that is near.
-    fn rotate(&mut self, now: Duration, out: &mut Vec<Action>) {
+    fn rotate(&mut self, has_backlog: bool, now: Duration, out: &mut Vec<Action>) {
         if self.catch_up.is_some() {
             return;
         }
@@ -94,7 +112,7 @@ impl Repairer {
         let nearest = nearest.map(|at| &self.partners[at]);
         let is_trying =
             self.pace.rotations < PARTNERS_TRIED && nearest.is_some_and(|it| it.round_trip > NEAR);
-        let (nearest, has_backlog) = (nearest.map(|it| it.identity), self.pace.has_backlog(now));
+        let nearest = nearest.map(|it| it.identity);
         let is_idle = |p: &Partner| {
             let is_new = now < p.since + PATIENCE;
             let has_had_its_turn =
@@ -114,9 +132,8 @@ impl Repairer {
 
         let period = if is_trying { TRYING_PERIOD } else { ROTATION };
         let is_due = now >= self.pace.rotated_at + period;
-        let staying = self.partners.iter().filter(|p| p.kind == Kind::Standing);
         if self.roster.others() > PARTNERS
-            && staying.count() + usize::from(is_due) > PARTNERS
+            && self.standing() + usize::from(is_due) > PARTNERS
             && let Some(at) = self.farthest_or_oldest(is_trying, is_idle)
         {
             (self.pace.rotated_at, self.pace.rotations) =
@@ -125,19 +142,21 @@ impl Repairer {
         }
     }
 
-    fn pick_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+    fn pick_partners(
+        &mut self,
+        for_backlog: usize,
+        view: &View,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
         let usual = PARTNERS + self.catch_up.as_ref().map_or(0, |catch_up| catch_up.failures());
-        let most = if self.pace.has_backlog(now) { MAX_PARTNERS } else { usual.min(MAX_PARTNERS) };
-        let is_short = |partners: &[Partner]| {
-            partners.len() < MAX_PARTNERS
-                && partners.iter().filter(|p| p.kind == Kind::Standing).count() < most
-        };
-        while is_short(&self.partners) && now >= self.pace.next_pick {
+        let most = usual.min(MOST_SOUGHT) + for_backlog;
+        while self.standing() < most.min(MAX_PARTNERS) && now >= self.pace.next_pick {
             let peer = self.roster.pick(view.tip, now, |peer| {
                 self.partners.iter().all(|partner| partner.identity != *peer)
                     && self.catch_up.as_ref().is_none_or(|catch_up| !catch_up.has_tried(peer))
             });
-            if self.partners.len() >= usual || (peer.is_none() && self.catch_up.is_some()) {
+            if peer.is_none() && (self.standing() >= usual || self.catch_up.is_some()) {
                 self.pace.next_pick = now + PICK_PAUSE;
             }
             let Some(peer) = peer else { break };
@@ -213,14 +232,14 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let mut due = Vec::new();
+        let (mut due, round_trip) = (Vec::new(), self.farthest_round_trip());
         for (&slot, plan) in &mut self.plans {
             let mut open = self.partners.iter().flat_map(|partner| &partner.requests);
-            if plan.next_nudge().is_some_and(|at| at <= now)
+            if plan.next_nudge(round_trip).is_some_and(|at| at <= now)
                 && view.polled.contains(&slot)
                 && view.slot(slot).is_some_and(|mine| mine.is_seen() && !mine.ended)
                 && !open.any(|it| {
-                    it.slot == slot && it.reservation == RESERVATION && now < it.reserved_until()
+                    it.slot == slot && it.reservation >= RESERVATION && now < it.reserved_until()
                 })
             {
                 due.push((slot, plan.spend_nudge(self.partners.len(), now)));
@@ -231,7 +250,7 @@ impl Repairer {
         let has = |wanted| due.iter().any(|&(_, nudge)| nudge == wanted);
         let is_offered = |slot| self.partners.iter().any(|p| p.offers.contains_key(slot));
         if due.iter().any(|(slot, nudge)| *nudge == Nudge::More && !is_offered(slot)) {
-            for _ in 0..NEW_PARTNERS.min((PARTNERS * 2).saturating_sub(self.partners.len())) {
+            for _ in 0..NEW_PARTNERS.min((PARTNERS * 2).saturating_sub(self.standing())) {
                 let is_new = |peer: &_| self.partners.iter().all(|p| p.identity != *peer);
                 let peer = self.roster.pick(view.tip, now, is_new);
                 self.partners.extend(peer.map(|peer| Partner::new(peer, Kind::Standing, now)));
@@ -268,7 +287,7 @@ impl Repairer {
 
     fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {
         if self.position(&leader).is_none()
-            && self.partners.len() < MAX_PARTNERS
+            && self.standing() < MOST_SOUGHT
             && self.roster.is_available(&leader, now)
         {
             self.partners.push(Partner::new(leader, Kind::Standing, now));

@@ -9,10 +9,12 @@ use super::view::SlotView;
 
 /// A slot whose delivered part has not grown for this long is no longer left to the tree.
 const STALL: Duration = Duration::from_millis(20);
-/// The milliseconds before each nudge of one stall, if there is a hole.
+/// The milliseconds before each nudge of one stall.
 const WAITS_MS: [u64; 14] = [20, 30, 50, 75, 100, 100, 100, 150, 200, 300, 600, 1200, 2400, 4800];
-/// With no hole the leader may only be pausing, so after the first nudge this many are left out.
-const NUDGES_LEFT_OUT: usize = 6;
+/// With no hole the leader may only be pausing: for this long, or until its slot is over.
+const TAIL_WAIT: Duration = Duration::from_millis(150);
+const SLOT_TIME: Duration = Duration::from_millis(400);
+const LIVE_TIME: Duration = Duration::from_secs(2);
 pub(super) const NEW_PARTNERS: usize = 2;
 /// The most polls that one slot causes.
 pub const POLLS_PER_SLOT: u32 = 128;
@@ -31,6 +33,9 @@ pub(super) enum Nudge {
 
 #[derive(Debug)]
 pub(super) struct SlotPlan {
+    began_at: Duration,
+    /// Its first fragments came down the tree, before any partner offered it.
+    came_unasked: bool,
     prefix_end: u32,
     /// When the prefix last grew, or the last nudge was due.
     quiet_since: Duration,
@@ -47,8 +52,10 @@ pub(super) struct SlotPlan {
 }
 
 impl SlotPlan {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(is_seen: bool, now: Duration) -> Self {
         Self {
+            began_at: now,
+            came_unasked: is_seen,
             prefix_end: 0,
             quiet_since: now,
             stalled: false,
@@ -68,6 +75,11 @@ impl SlotPlan {
         self.stalled |= now >= self.quiet_since + STALL;
     }
 
+    /// Whether its leader is probably sending it now, wherever the tip is.
+    pub fn is_live(&self, now: Duration) -> bool {
+        self.came_unasked && now < self.began_at + LIVE_TIME
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.stalled
     }
@@ -77,28 +89,33 @@ impl SlotPlan {
         (!self.stalled).then_some(self.quiet_since + STALL)
     }
 
-    pub fn next_nudge(&self) -> Option<Duration> {
-        let wait = WAITS_MS.get(self.place()).filter(|_| self.polls < POLLS_PER_SLOT)?;
-        Some(self.quiet_since + Duration::from_millis(*wait))
+    /// The first nudge costs one poll. Later ones cost many, so they wait until the tree has had its
+    /// time: a `round_trip` to the farthest partner if there is a hole, and else the rest of the slot.
+    pub fn next_nudge(&self, round_trip: Duration) -> Option<Duration> {
+        let wait = WAITS_MS.get(self.nudges).filter(|_| self.polls < POLLS_PER_SLOT)?;
+        let due = self.quiet_since + Duration::from_millis(*wait);
+        Some(match self.nudges {
+            1 if self.has_hole => due.max(self.quiet_since + round_trip.saturating_sub(STALL)),
+            1 => (self.quiet_since + TAIL_WAIT).max(self.began_at + SLOT_TIME),
+            _ => due,
+        })
     }
 
     /// Spends a nudge, for a node with this many partners.
     pub fn spend_nudge(&mut self, partners: usize, now: Duration) -> Nudge {
         let left = (POLLS_PER_SLOT - self.polls) as usize;
-        let (nudge, polls) = match self.place() {
+        let (nudge, polls) = match self.nudges {
             0 => (Nudge::Nearest, 1),
-            2..=4 if partners + NEW_PARTNERS < left => (Nudge::More, partners + NEW_PARTNERS + 1),
+            2..=4 if self.has_hole && partners + NEW_PARTNERS < left => {
+                (Nudge::More, partners + NEW_PARTNERS + 1)
+            }
             1..=9 if partners < left => (Nudge::All, partners + 1),
             _ if left > 1 => (Nudge::Next, 2),
             _ => (Nudge::Nearest, 1),
         };
-        (self.quiet_since, self.nudges) = (now, self.place() + 1);
+        (self.quiet_since, self.nudges) = (now, self.nudges + 1);
         self.polls += polls as u32;
         nudge
-    }
-
-    fn place(&self) -> usize {
-        if self.nudges == 1 && !self.has_hole { 1 + NUDGES_LEFT_OUT } else { self.nudges }
     }
 
     pub fn note_failure(&mut self, peer: PublicKey) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 
 use super::partner::{Kind, Partner};
-use super::poll::{MAX_PARTNERS, PARTNERS};
+use super::poll::PARTNERS;
 use super::roster::Roster;
 use super::{Action, PATIENCE, Repairer, View};
 
@@ -20,8 +20,8 @@ const QUICKEST: Duration = Duration::from_millis(560);
 const MOST_COVERED: usize = 180;
 /// The pace in a larger cluster, and for followers.
 const SLOWEST: Duration = Duration::from_secs(3);
-/// Room for the visits to dead peers, each of which takes 2 s, beside a full set of partners.
-const MOST_VISITORS: usize = 4;
+/// Room for the visits to dead peers, each of which takes 2 s.
+const MOST_VISITORS: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Sweep {
@@ -89,8 +89,9 @@ impl Repairer {
             return self.partners[at].survey.repeat();
         }
         // Peers that trickle must not keep the node from meeting others, so the slowest makes way.
-        let settled = self.partners.iter().enumerate().filter(|(_, it)| now >= it.since + PATIENCE);
-        if self.partners.len() >= MAX_PARTNERS + MOST_VISITORS
+        let visitors = self.partners.iter().enumerate().filter(|(_, it)| it.kind != Kind::Standing);
+        let settled = visitors.clone().filter(|(_, it)| now >= it.since + PATIENCE);
+        if visitors.count() >= MOST_VISITORS
             && let Some((at, _)) = settled.min_by_key(|(_, it)| it.allowance)
         {
             out.push(Action::HangUp(self.partners.remove(at).identity));

@@ -1,5 +1,7 @@
 # Telling a torn tail from damage, in reused files
 
+Several commits may now be in flight, which widens the first rule below: see [commits-in-flight.md](commits-in-flight.md).
+
 **Problem.** Reusing files keeps syncs short, but then the end of the file is not the end of the log.
 Behind the last commit lie old commits, perhaps a torn attempt, and block bytes that a leader chose.
 None may pass as a record. And a torn tail must be mended while damage must not.

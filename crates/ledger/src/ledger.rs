@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
+use keelway_log::{CommitWrite, Disk, Finished, Log, LogError, LogReader, Options, Position};
 use keelway_reassembly::{
     Event, LateBlocks, LatePart, MemoryLimits, Now, Record, Sequencer, SlotSet, Store, Window,
 };
@@ -79,6 +79,8 @@ pub struct Ledger {
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
     last_commit: Now,
+    /// A segment that may be trimmed once the log is durable up to the position.
+    released: Option<(u64, Position)>,
 }
 
 impl Ledger {
@@ -101,6 +103,7 @@ impl Ledger {
             is_retrying: false,
             pace: Pace::default(),
             last_commit: now,
+            released: None,
         };
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
@@ -186,6 +189,49 @@ impl Ledger {
         }
         self.start_segment_if_due();
         Ok(std::mem::take(&mut self.journal.appended))
+    }
+
+    /// Like [`Ledger::commit`], but leaves the write to the caller. The log must
+    /// [allow](Log::may_begin_commit) it.
+    pub(crate) fn begin_commit(&mut self, now: Now) -> Result<Option<CommitWrite>, LedgerError> {
+        self.last_commit = now;
+        self.sequencer.prepare_commit(now, &mut self.journal);
+        if !self.has_unwritten() {
+            return Ok(None);
+        }
+        let to_trim = self.log().segment_to_trim().filter(|_| self.released.is_none());
+        to_trim.inspect(|&segment| self.release(segment, now));
+        let write = self.journal.log.begin_commit().inspect_err(|_| self.is_retrying = true)?;
+        self.released = self.released.or(to_trim.zip(Some(self.log().end_in_flight())));
+        self.start_segment_if_due();
+        Ok(Some(write))
+    }
+
+    /// See [`Log::finish_commit`]. A write that found no room is left for [`Ledger::commit`].
+    pub(crate) fn finish_commit(&mut self) -> Result<Option<Finished>, LedgerError> {
+        let finished = match self.journal.log.finish_commit() {
+            Err(error) if error.is_temporary() => {
+                self.is_retrying = true;
+                None
+            }
+            finished => finished?,
+        };
+        let end = self.log().reader().end();
+        if let Some((segment, _)) = self.released.take_if(|(_, needed)| end >= *needed) {
+            self.journal.log.trim_through(segment)?;
+        }
+        Ok(finished)
+    }
+
+    /// The records that have become durable since any were last returned.
+    pub(crate) fn take_durable(&mut self) -> Vec<Logged> {
+        let (end, appended) = (self.log().reader().end(), &mut self.journal.appended);
+        appended.drain(..appended.partition_point(|logged| logged.position < end)).collect()
+    }
+
+    /// Whether any record is in no commit yet.
+    pub fn has_unwritten(&self) -> bool {
+        self.journal.appended.last().is_some_and(|last| last.position >= self.log().end_in_flight())
     }
 
     /// The slots' state, for repair and status. It may be ahead of what is durable.

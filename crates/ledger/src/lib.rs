@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod ledger;
+mod overlap;
 mod pipeline;
 mod step;
 

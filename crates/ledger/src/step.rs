@@ -1,12 +1,15 @@
 //! The ledger's loop, one step at a time.
 //!
 //! A step commits whatever reports have come. Those that arrive during its sync share the next one,
-//! so commits grow with the load and with a slow disk, and no timer adds latency.
+//! so commits grow with the load and with a slow disk, and no timer adds latency. On a slow disk, a
+//! step may instead only begin its commit, as [`crate::overlap`] decides, and a later one finishes it.
 
 use std::time::Duration;
 
+use keelway_log::{CommitWrite, Finished};
 use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, Window};
 
+use crate::overlap::Overlap;
 use crate::{Ledger, LedgerError, Logged};
 
 const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
@@ -74,20 +77,28 @@ pub(crate) struct Pace {
     reported_losses: [u64; 2],
     last_sync_time: Duration,
     reports_due: Option<Duration>,
+    overlap: Overlap,
 }
 
 /// What one step made durable.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Stepped {
     /// The new records. With none, there was no sync.
     pub logged: Vec<Logged>,
-    /// How long the commit took.
+    /// How long the commit took, or the slowest of several.
     pub sync_time: Duration,
     /// The window, if the step also ticked.
     pub ticked: Option<Window>,
+    /// The write of a commit that the step only began. Run it on another thread, and then step again.
+    pub write: Option<CommitWrite>,
 }
 
 impl Ledger {
+    /// Lets steps keep so many commits in flight, where the disk gains by it.
+    pub fn allow_commits_in_flight(&mut self, most: u32) {
+        self.pace.overlap.most_commits = most;
+    }
+
     /// Applies reports, ticks with `window` once a slot, and commits. Call it when the owner has reports, and by
     /// [`Ledger::next_step`]. Errors are those of [`Ledger::commit`].
     pub fn step(
@@ -96,7 +107,17 @@ impl Ledger {
         window: impl FnOnce(&Self) -> Window,
         clock: impl Fn() -> Now,
     ) -> Result<Stepped, LedgerError> {
-        let now = clock();
+        let (now, mut stepped) = (clock(), Stepped::default());
+        while !self.is_retrying
+            && let Some(finished) = self.finish_commit()?
+        {
+            self.note_sync(finished, now, &mut stepped);
+        }
+        if now.monotonic < self.next_commit() {
+            // Reports keep their fair order while they wait in the owner's queue.
+            self.pace.reports_due = Some(Duration::ZERO);
+            return Ok(Stepped { logged: self.take_durable(), ..stepped });
+        }
         let most = self.pace.last_sync_time.as_micros() as usize * STEP_BYTES_PER_SYNC_US;
         self.sequencer.pace_backlog();
         // A commit that has found the disk full is tried again as it is.
@@ -112,24 +133,54 @@ impl Ledger {
             self.pace.next_tick = now.monotonic + SLOT_DURATION;
         }
         let before = clock();
-        let logged = self.commit(before)?;
-        let sync_time = clock().monotonic - before.monotonic;
-        self.pace.last_sync_time = sync_time;
+        if !is_retrying && self.pace.overlap.is_on(now.monotonic) && self.log().may_begin_commit() {
+            stepped.write = self.begin_commit(before)?;
+            stepped.write.iter().for_each(|_| self.pace.overlap.last_begun = before.monotonic);
+            stepped.logged = self.take_durable();
+        } else {
+            let (bytes, end) = (self.log().pending_bytes(), self.log().reader().end());
+            stepped.logged = self.commit(before)?;
+            let sync_time = clock().monotonic - before.monotonic;
+            if self.log().reader().end() > end {
+                self.note_sync(Finished { sync_time, bytes, is_alone: true }, now, &mut stepped);
+            }
+        }
         self.exchange(shared, now, true, |_, _| false);
-        Ok(Stepped { logged, sync_time, ticked: window })
+        Ok(Stepped { ticked: window, ..stepped })
     }
 
-    /// The monotonic time by which the next step is due, unless a new report comes first.
+    fn note_sync(&mut self, finished: Finished, now: Now, stepped: &mut Stepped) {
+        self.pace.overlap.note_sync(finished, now.monotonic);
+        self.pace.last_sync_time = finished.sync_time;
+        stepped.sync_time = stepped.sync_time.max(finished.sync_time);
+    }
+
+    /// The monotonic time from which the commits in flight let another begin.
+    fn next_commit(&self) -> Duration {
+        match self.log().commits_in_flight() {
+            in_flight if in_flight == 0 || self.is_retrying => Duration::ZERO,
+            in_flight => (self.pace.overlap.next_begin(in_flight))
+                .filter(|_| self.log().may_begin_commit())
+                .unwrap_or(Duration::MAX),
+        }
+    }
+
+    /// The monotonic time by which the next step is due, unless a new report comes or a write ends first.
     pub fn next_step(&self) -> Duration {
         // A step for each paced report would cost a sync for each.
         let reports =
             self.pace.reports_due.map(|due| due + LEAST_PAUSE * u32::from(!due.is_zero()));
         let due = [reports, self.sequencer.backlog_due()].into_iter().flatten();
-        let is_committed = !self.is_retrying && self.journal.appended.is_empty();
-        if is_committed { due.fold(self.pace.next_tick, Duration::min) } else { Duration::ZERO }
+        let is_committed = !self.is_retrying && !self.has_unwritten();
+        let due = if is_committed {
+            due.fold(self.pace.next_tick, Duration::min)
+        } else {
+            Duration::ZERO
+        };
+        due.max(self.next_commit())
     }
 
-    /// Whether all that was reported before the last step is durable.
+    /// Whether all that was reported before the last step is durable, or in a commit in flight.
     pub fn is_idle(&self) -> bool {
         self.pace.reports_due.is_none() && !self.is_retrying
     }

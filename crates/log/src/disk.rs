@@ -70,6 +70,10 @@ pub trait DiskFile: Send + Sync {
         self.write(offset, blocks)?;
         self.sync()
     }
+    /// Whether threads may [write durably](Self::write_durably) at once, each learning of its own failure.
+    fn allows_overlap(&self) -> bool {
+        true
+    }
     /// Makes all writes durable. Later reads give what the device holds.
     fn sync(&self) -> io::Result<()>;
     /// Cuts the file to `len` bytes.

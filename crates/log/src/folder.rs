@@ -206,6 +206,10 @@ impl SegmentFile {
         self.named("write and sync", self.file.write_durably(offset.into(), blocks))
     }
 
+    pub fn allows_overlap(&self) -> bool {
+        self.file.allows_overlap()
+    }
+
     pub fn sync(&self) -> Result<(), LogError> {
         self.named("sync", self.file.sync())
     }

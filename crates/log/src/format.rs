@@ -23,6 +23,8 @@ pub const MAGIC: [u8; 8] = *b"KEELWLOG";
 pub const SUM_BYTES: usize = 8;
 pub const COMMIT_HEAD_BYTES: usize = SUM_BYTES + 28;
 pub const RECORD_HEAD_BYTES: usize = SUM_BYTES + 13;
+/// A checkpoint's meta, if the segment before it may not have been durable when it was written.
+pub const FOLLOWS_UNSYNCED: &[u8] = &[1];
 
 /// What the file `identity` says. Its first two fields stay the same in every format.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -71,6 +73,7 @@ pub struct CommitHead {
     /// With this head, without padding.
     pub len: u32,
     /// In a segment's first commit: the segment before, which can thus not be cut short unnoticed.
+    /// In a later one, `end` is how many bytes before it were not yet durable when it was written.
     pub previous: Extent,
     /// Over all the records' checksums, so that records of two attempts can't be mixed.
     pub records_sum: u64,
@@ -80,6 +83,11 @@ impl CommitHead {
     pub fn parse(secret: Secret, position: Position, bytes: &[u8]) -> Option<Self> {
         let body = secret.unseal(position, bytes.get(..COMMIT_HEAD_BYTES)?)?;
         Self::try_from_slice(body).ok().filter(|head| head.secret == secret)
+    }
+
+    /// How much of its segment was durable when this head was written at `offset`.
+    pub fn durable_end(&self, offset: u32) -> u32 {
+        offset.saturating_sub(self.previous.end)
     }
 }
 

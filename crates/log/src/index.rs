@@ -48,6 +48,11 @@ impl Index {
         (found == offset).then(|| ((next - offset) as usize).saturating_sub(head_bytes))
     }
 
+    /// What a record adds to [`Self::stored_bytes`].
+    pub fn entry_bytes(meta: &[u8]) -> usize {
+        size_of::<(u32, u32)>() + meta.len()
+    }
+
     pub fn stored_bytes(&self) -> usize {
         SUM_BYTES + 2 * size_of::<u32>() + size_of_val(self.records.as_slice()) + self.metas.len()
     }

@@ -122,8 +122,9 @@ impl Keeper {
         Ok(self.work.spare.lock().take().expect("it was just prepared"))
     }
 
-    pub fn has_full_spare(&self) -> bool {
-        self.work.spare.lock().as_ref().is_some_and(|spare| spare.size >= self.work.segment_bytes)
+    /// The size of the next segment's file, or 0 if it is not ready.
+    pub fn spare_bytes(&self) -> u64 {
+        self.work.spare.lock().as_ref().map_or(0, |spare| spare.size)
     }
 
     /// The error that stopped housekeeping, which is final for the log too.

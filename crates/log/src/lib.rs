@@ -5,7 +5,7 @@
 //! blobs. The log is a row of numbered *segments*, one file each. Each opens with a checkpoint from
 //! the caller, and the oldest is trimmed to keep the files within a byte limit.
 //!
-//! Opening mends a torn last commit. Other damage is named by [`LogError::Damaged`], and never served.
+//! Opening mends a torn tail. Other damage is named by [`LogError::Damaged`], and never served.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -23,6 +23,7 @@
 //! ```
 
 mod cache;
+mod commit;
 mod disk;
 mod error;
 mod folder;
@@ -40,6 +41,7 @@ mod sealed_sizes;
 mod stall;
 mod writer;
 
+pub use commit::CommitWrite;
 pub use disk::{BLOCK_BYTES, Blocks, Disk, DiskFile, RealDisk, SimDisk, Snapshot};
 pub use error::LogError;
 pub use format::MAX_META_BYTES;
@@ -47,4 +49,4 @@ pub use options::Options;
 pub use position::Position;
 pub use reader::{Entry, LogReader, Page};
 pub use stall::Stall;
-pub use writer::Log;
+pub use writer::{Finished, Log};

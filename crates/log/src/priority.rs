@@ -23,16 +23,16 @@ pub struct Priority {
 
 #[derive(Default)]
 struct State {
-    /// Counts each commit's beginning and its end, so it is odd in between.
-    commit_marks: u64,
+    commits_begun: u64,
+    commits_ended: u64,
     bulk_bytes: usize,
 }
 
 impl Priority {
     pub fn commit<T>(&self, write: impl FnOnce() -> T) -> T {
-        self.state.lock().commit_marks += 1;
+        self.state.lock().commits_begun += 1;
         let outcome = write();
-        self.state.lock().commit_marks += 1;
+        self.state.lock().commits_ended += 1;
         self.committed.notify_all();
         outcome
     }
@@ -44,8 +44,9 @@ impl Priority {
         let (bytes, mut state) = (bytes.min(MOST_BULK_BYTES), self.state.lock());
         self.has_room.wait_while(&mut state, |state| state.bulk_bytes + bytes > MOST_BULK_BYTES);
         state.bulk_bytes += bytes;
-        let marks = state.commit_marks;
-        let is_same_commit = |state: &mut State| state.commit_marks == marks && marks % 2 == 1;
+        let (is_committing, ended) =
+            (state.commits_begun > state.commits_ended, state.commits_ended);
+        let is_same_commit = |state: &mut State| is_committing && state.commits_ended == ended;
         self.committed.wait_while_for(&mut state, is_same_commit, LONGEST_WAIT_FOR_COMMIT);
         drop(state);
         let outcome = transfer();

@@ -386,10 +386,6 @@ impl LogReader {
         sealed
     }
 
-    pub(crate) fn newest_index_bytes(&self) -> usize {
-        self.shared.durable.lock().index.stored_bytes()
-    }
-
     pub(crate) fn trim_to(&self, oldest: u64) {
         let mut durable = self.shared.durable.lock();
         durable.segments.start = oldest.clamp(durable.segments.start, durable.segments.end);

@@ -28,14 +28,29 @@ pub struct Newest {
 pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let mut listed = list_segments(&*folder.disk)?;
     let mut unstarted = Vec::new();
-    let mut newest = None;
-    while let Some(segment) = listed.pop() {
+    let (mut newest, mut torn) = (None, Vec::new());
+    let open = |segment: u32| {
         let file = folder.segment(segment.into())?;
+        // A killed process leaves writes that can be read, and that a power cut would still take.
         if access == Access::Write {
-            // A killed process leaves writes that can be read, and that a power cut would still take.
             file.sync()?;
         }
-        let Scan { end, index, .. } = Scan::of_newest(&file)?;
+        Ok::<_, LogError>(file)
+    };
+    while let Some(segment) = listed.pop() {
+        let file = open(segment)?;
+        let mut scan = Scan::of_newest(&file)?;
+        // Its first commit may have reached the disk while the last one of the segment before did not.
+        if scan.end > 0
+            && scan.follows_unsynced
+            && scan.durable_end == 0
+            && let Some(&before) = listed.last().filter(|&&before| before + 1 == segment)
+            && Scan::of_newest(&open(before)?)?.end < folder.extent(before.into())?.end
+        {
+            scan.discard()?;
+        }
+        let Scan { end, index, torn_heads, .. } = scan;
+        torn.extend(torn_heads.into_iter().rev().map(|offset| (file.clone(), offset)));
         if end > 0 {
             newest = Some(Newest { file, end, index });
             break;
@@ -57,20 +72,15 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     let spare = unstarted.pop();
 
     if access == Access::Write {
-        let tails = newest.iter().map(|newest| (&newest.file, newest.end));
-        for (file, end) in tails.chain(spare.iter().map(|file| (file, 0))) {
-            erase_torn_commit(file, end)?;
-        }
+        torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
     Ok(Found { oldest, newest, spare })
 }
 
-/// Without its head, no later write that is torn in turn can make a torn commit whole.
+/// Without its head, no later write that is torn in turn can make a torn commit whole, and no
+/// new commit can lead up to one that was discarded. The last goes first, so a crash here changes no verdict.
 fn erase_torn_commit(file: &SegmentFile, offset: u32) -> Result<(), LogError> {
-    if file.commit_head(offset)?.is_none() {
-        return Ok(());
-    }
-    tracing::warn!(file = %file.folder.path(file.segment).display(), offset, "discarding a torn last commit");
+    tracing::warn!(file = %file.folder.path(file.segment).display(), offset, "discarding a commit of a torn tail");
     if u64::from(offset) + BLOCK_BYTES as u64 <= file.size()? {
         file.write_durably(offset, &Blocks::zeroed(BLOCK_BYTES))
     } else {

@@ -1,12 +1,13 @@
 //! Walks a segment's commits, and tells a torn tail from damage.
 //!
-//! A commit is written only after the one before it is durable. So a faulty commit is damage if
-//! any later commit's head is in the file, and is a torn tail if none is.
+//! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
+//! damage if any head in the file says that it was durable. Otherwise a crash may have torn it, and
+//! it starts the torn tail, even if later commits that were in flight with it are whole.
 
 use bytes::Bytes;
 
 use crate::folder::SegmentFile;
-use crate::format::{COMMIT_HEAD_BYTES, CommitHead, Extent, RecordHead};
+use crate::format::{COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead};
 use crate::index::Index;
 use crate::{BLOCK_BYTES, LogError};
 
@@ -21,8 +22,14 @@ pub struct Scan<'a> {
     pub index: Index,
     /// Where the commits that were walked end.
     pub end: u32,
-    /// The start of the last commit walked, if one of its blobs fails its checksum.
-    last_with_bad_blob: Option<u32>,
+    /// Where the commits end that some head says were durable.
+    pub durable_end: u32,
+    /// The heads from `end` on, in order.
+    pub torn_heads: Vec<u32>,
+    /// Whether the segment before this one may have been in flight with this one's first commit.
+    pub follows_unsynced: bool,
+    /// Where the commits with a blob that fails its checksum start.
+    with_bad_blob: Vec<u32>,
 }
 
 impl<'a> Scan<'a> {
@@ -31,17 +38,18 @@ impl<'a> Scan<'a> {
     pub fn of_newest(file: &'a SegmentFile) -> Result<Self, LogError> {
         let mut scan = Self::new(file)?;
         while scan.walk_commit()? {}
-        if scan.has_later_head()? {
+        scan.find_heads()?;
+        if scan.durable_end > scan.end {
             // Beside a running writer, the faulty commit may have been finished in the meantime.
             (scan.size, scan.chunk) = (file.size()?, Bytes::new());
             if !scan.walk_commit()? {
                 return Err(file.folder.damaged(file.at(scan.end)));
             }
-        } else if let Some(start) = scan.last_with_bad_blob
-            && file.commit_head(scan.end)?.is_none()
-        {
+        }
+        if let Some(&start) = scan.with_bad_blob.iter().find(|&&start| start >= scan.durable_end) {
             scan.index.truncate(start);
             scan.end = start;
+            scan.find_heads()?;
         }
         Ok(scan)
     }
@@ -62,7 +70,10 @@ impl<'a> Scan<'a> {
             chunk_start: 0,
             index,
             end: 0,
-            last_with_bad_blob: None,
+            durable_end: 0,
+            torn_heads: Vec::new(),
+            follows_unsynced: false,
+            with_bad_blob: Vec::new(),
         })
     }
 
@@ -80,7 +91,10 @@ impl<'a> Scan<'a> {
 
     fn head(&mut self, offset: u32) -> Result<Option<CommitHead>, LogError> {
         let bytes = self.bytes(offset, COMMIT_HEAD_BYTES)?;
-        Ok(CommitHead::parse(self.file.folder.secret, self.file.at(offset), &bytes))
+        let head = CommitHead::parse(self.file.folder.secret, self.file.at(offset), &bytes);
+        let durable_end = head.as_ref().map_or(0, |head| head.durable_end(offset));
+        self.durable_end = self.durable_end.max(durable_end);
+        Ok(head)
     }
 
     /// Takes in the commit at `end`, if all its heads and metas are sound.
@@ -96,7 +110,7 @@ impl<'a> Scan<'a> {
             Some((next, self.walk_records(&head, bytes.get(..head.len as usize)?)?))
         }) {
             Some((next, blobs_match)) if next > start => {
-                self.last_with_bad_blob = (!blobs_match).then_some(start);
+                self.with_bad_blob.extend((!blobs_match).then_some(start));
                 self.end = next;
                 Ok(true)
             }
@@ -118,7 +132,9 @@ impl<'a> Scan<'a> {
                 record.matches(secret, position, commit[done..].get(record.blob_range())?);
             sums.extend_from_slice(record.sum);
             let is_checkpoint = position.offset() as usize == COMMIT_HEAD_BYTES;
-            if !is_checkpoint {
+            if is_checkpoint {
+                self.follows_unsynced = record.meta == FOLLOWS_UNSYNCED;
+            } else {
                 self.index.push(position.offset(), record.meta);
             }
             done += record.blob_range().end;
@@ -126,14 +142,21 @@ impl<'a> Scan<'a> {
         (secret.sum(self.file.at(self.end), &sums) == head.records_sum).then_some(blobs_match)
     }
 
-    fn has_later_head(&mut self) -> Result<bool, LogError> {
+    fn find_heads(&mut self) -> Result<(), LogError> {
         let size = u32::try_from(self.size).unwrap_or(u32::MAX);
-        for offset in (self.end..size).step_by(BLOCK_BYTES).skip(1) {
+        self.torn_heads.clear();
+        for offset in (self.end..size).step_by(BLOCK_BYTES) {
             if self.head(offset)?.is_some() {
-                return Ok(true);
+                self.torn_heads.push(offset);
             }
         }
-        Ok(false)
+        Ok(())
+    }
+
+    /// Takes all that was walked for the torn tail.
+    pub fn discard(&mut self) -> Result<(), LogError> {
+        self.end = 0;
+        self.find_heads()
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Stall {
 #[derive(Default)]
 pub struct StallWatch {
     waiting_since: Mutex<Option<Duration>>,
+    /// When the oldest commit in flight began.
+    pub in_flight_since: Mutex<Option<Duration>>,
     pub refused: Mutex<Option<LogError>>,
 }
 
@@ -38,7 +40,8 @@ impl StallWatch {
 
     pub fn stall(&self, disk: &dyn Disk) -> Option<Stall> {
         let now = disk.now();
-        match self.waiting_since.lock().map(|since| now.saturating_sub(since)) {
+        let since = self.in_flight_since.lock().or(*self.waiting_since.lock());
+        match since.map(|since| now.saturating_sub(since)) {
             Some(waited) if waited >= HUNG_AFTER => {
                 Some(Stall::Hung { folder: disk.folder().into(), waited })
             }

@@ -3,16 +3,21 @@
 //! A commit is one durable write of whole blocks that no earlier commit uses. Once the log has
 //! wrapped, or while it is written fast, those blocks are already allocated, so the file system
 //! has nothing of its own to sync.
+//!
+//! [`Log::commit`] writes and waits. On a slow disk the caller can [begin](Log::begin_commit) a
+//! commit while earlier ones are still *in flight*. Their writes may end in any order, but readers
+//! see a commit only once it and all earlier ones are durable.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::commit::{CommitWrite, Records};
 use crate::disk::HUGE_PAGE_BYTES;
-use crate::folder::Folder;
-use crate::format::{COMMIT_HEAD_BYTES, Extent, MAX_META_BYTES, RECORD_HEAD_BYTES, encode_commit};
+use crate::folder::{Folder, SegmentFile};
+use crate::format::{COMMIT_HEAD_BYTES, Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES, encode_commit};
 use crate::index::Index;
 use crate::keeper::{Chore, Keeper, Spare};
 use crate::recovery::{Access, recover};
@@ -24,6 +29,9 @@ const BUSY_PERIOD: Duration = Duration::from_secs(2);
 
 /// A larger buffer is given back after its commit.
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+/// No further commit begins while this much is in flight. It is 20 ms of full load.
+const MOST_BYTES_IN_FLIGHT: usize = 2 << 20;
 
 /// A log this large, or half as large as its disk, is trimmed when the disk is full. A smaller one waits.
 const TRIMMED_ON_FULL_DISK_FROM_BYTES: u64 = 256 << 20;
@@ -38,11 +46,14 @@ pub struct Log {
     reader: LogReader,
     keeper: Keeper,
     sealed_sizes: SealedSizes,
+    /// With the commits in flight.
     newest: Option<Segment>,
     /// The file for a started segment, while its first commit meets a full disk.
     starting_file: Option<Spare>,
     spare: SparePlan,
-    pending: Pending,
+    /// The next commit.
+    pending: Records,
+    in_flight: VecDeque<InFlight>,
     buffer: Blocks,
     /// The last commit met a full disk, and a trim is to make room.
     out_of_room: bool,
@@ -78,38 +89,25 @@ enum SparePlan {
     Filled,
 }
 
-/// The next commit.
-#[derive(Default)]
-struct Pending {
-    start: Position,
-    /// The records' bytes, heads included.
-    bytes: usize,
-    records: Vec<(Position, Range<usize>, Bytes)>,
-    metas: Vec<u8>,
+/// A commit that readers can't see yet.
+struct InFlight {
+    records: Records,
+    /// The segment that it ends, if it starts the next.
+    sealed: Option<Segment>,
+    write: CommitWrite,
+    began: Duration,
+    is_alone: bool,
 }
 
-impl Pending {
-    fn push(&mut self, meta: &[u8], blob: Bytes) -> Position {
-        let offset = self.start.offset() as usize + COMMIT_HEAD_BYTES + self.bytes;
-        self.bytes += RECORD_HEAD_BYTES + meta.len() + blob.len();
-        assert!(self.bytes < 2 << 30, "a commit holds less than 2 GiB");
-        let position = Position::new(self.start.segment(), offset as u32);
-        self.records.push((position, self.metas.len()..self.metas.len() + meta.len(), blob));
-        self.metas.extend_from_slice(meta);
-        position
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (Position, &[u8], &Bytes)> {
-        self.records
-            .iter()
-            .map(|(position, meta, blob)| (*position, &self.metas[meta.clone()], blob))
-    }
-
-    fn restart_at(&mut self, start: Position) {
-        (self.start, self.bytes) = (start, 0);
-        self.records.clear();
-        self.metas.clear();
-    }
+/// A commit that was in flight, and is now durable.
+#[derive(Clone, Copy, Debug)]
+pub struct Finished {
+    /// From its beginning until its own write ended.
+    pub sync_time: Duration,
+    /// The size of its records.
+    pub bytes: usize,
+    /// Whether no other was in flight when it began.
+    pub is_alone: bool,
 }
 
 impl Log {
@@ -141,7 +139,8 @@ impl Log {
             options,
             newest,
             starting_file: None,
-            pending: Pending { start, ..Pending::default() },
+            pending: Records::starting_at(start),
+            in_flight: VecDeque::new(),
             buffer: Blocks::default(),
             out_of_room: false,
             peak_bytes: 0,
@@ -177,39 +176,103 @@ impl Log {
 
     /// A record's blob, whether it is committed or not.
     pub fn blob(&self, position: Position) -> Result<Bytes, LogError> {
-        match self.pending.records.binary_search_by_key(&position, |record| record.0) {
-            Ok(found) => Ok(self.pending.records[found].2.clone()),
-            Err(_) => self.reader.blob(position),
-        }
+        let unseen = self.in_flight.iter().map(|commit| &commit.records).chain([&self.pending]);
+        let found = unseen.filter_map(|records| records.blob(position)).next();
+        found.map_or_else(|| self.reader.blob(position), Ok)
     }
 
-    /// Makes the pending records durable, and shows them to readers. A crash keeps all or none.
+    /// Makes the commits in flight and the pending records durable, and shows them to readers. A crash
+    /// keeps all of a commit or none, and none without those before it.
     ///
     /// After a [temporary](LogError::is_temporary) error they are still pending, and this can be called again. After any
     /// other error, every later call fails too.
     pub fn commit(&mut self) -> Result<(), LogError> {
         self.check()?;
-        if self.pending.bytes == 0 {
+        if self.pending.bytes == 0 && self.in_flight.is_empty() {
             return Ok(());
         }
-        self.write_or_fail()
+        self.watched(|log| {
+            while let Some(commit) = log.in_flight.front() {
+                log.finish_oldest(commit.write.wait()?);
+            }
+            if log.pending.bytes > 0 { log.write_pending() } else { Ok(()) }
+        })
+    }
+
+    /// Whether [`Self::begin_commit`] may be called. It is only where writes can run side by side:
+    /// a file system takes those that lengthen a file one at a time.
+    pub fn may_begin_commit(&self) -> bool {
+        let Some(Segment { base, end, .. }) = &self.newest else { return false };
+        let in_flight = || self.in_flight.iter();
+        let has_room = match self.is_starting_segment() {
+            // A segment's file is made only once the segment before it has a durable commit.
+            true => self.keeper.spare_bytes() > 0 && in_flight().all(|it| it.sealed.is_none()),
+            false => u64::from(*end) < base.size,
+        };
+        has_room
+            && base.file.allows_overlap()
+            && in_flight().map(|commit| commit.records.bytes).sum::<usize>() < MOST_BYTES_IN_FLIGHT
+    }
+
+    /// Puts the pending records in flight. The caller has the write [run](CommitWrite::run), and
+    /// then calls [`Self::finish_commit`]. Errors are those of [`Self::commit`].
+    pub fn begin_commit(&mut self) -> Result<CommitWrite, LogError> {
+        self.check()?;
+        self.watched(|log| {
+            let mut blocks = Blocks::default();
+            let (began, file) = (log.folder.disk.now(), log.encode_pending(&mut blocks)?);
+            let write = CommitWrite::new(file, log.pending.start.offset(), blocks);
+            let ((records, sealed), is_alone) = (log.take_pending(), log.in_flight.is_empty());
+            let commit = InFlight { records, sealed, write: write.clone(), began, is_alone };
+            log.in_flight.push_back(commit);
+            log.prepare_spare();
+            Ok(write)
+        })
+    }
+
+    /// Shows the oldest commit in flight to readers, if its write has ended. It never waits. After a
+    /// [temporary](LogError::is_temporary) error, [`Self::commit`] tries that write again.
+    pub fn finish_commit(&mut self) -> Result<Option<Finished>, LogError> {
+        self.check()?;
+        let Some(outcome) = self.in_flight.front().and_then(|commit| commit.write.outcome()) else {
+            return Ok(None);
+        };
+        self.watched(|log| Ok(log.finish_oldest(outcome?)))
+    }
+
+    /// How many commits are in flight.
+    pub fn commits_in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// Where [`LogReader::end`] will be once the commits in flight are durable.
+    pub fn end_in_flight(&self) -> Position {
+        self.in_flight.back().map_or_else(|| self.reader.end(), |commit| commit.records.end())
     }
 
     /// Commits, and then adds an empty commit, for a clean stop. Damage to the last records can
     /// then no longer be taken for a torn tail. On a full disk the empty commit is left out.
     pub fn seal(&mut self) -> Result<(), LogError> {
         self.commit()?;
-        match self.newest.is_some().then(|| self.write_or_fail()) {
+        match self.newest.is_some().then(|| self.watched(Self::write_pending)) {
             Some(Err(error)) if !error.is_temporary() => Err(error),
             _ => Ok(()),
         }
     }
 
-    fn write_or_fail(&mut self) -> Result<(), LogError> {
+    /// Runs a step that may wait for the disk, and keeps what its error says of the log.
+    fn watched<T>(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<T, LogError>,
+    ) -> Result<T, LogError> {
         let (reader, disk) = (self.reader.clone(), self.folder.disk.clone());
-        let outcome = reader.stall_watch().during(&*disk, || self.write_pending());
+        let outcome = reader.stall_watch().during(&*disk, || step(self));
+        *reader.stall_watch().in_flight_since.lock() = self.in_flight.front().map(|it| it.began);
         self.out_of_room = matches!(outcome, Err(LogError::Full { .. })) && self.may_shrink();
-        let error = outcome.clone().err();
+        let error = outcome.as_ref().err().cloned();
+        if error.is_some() {
+            *reader.stall_watch().in_flight_since.lock() = None;
+        }
         *reader.stall_watch().refused.lock() =
             error.clone().filter(|error| error.is_temporary() && !self.out_of_room);
         self.failure = error.filter(|error| !error.is_temporary());
@@ -234,6 +297,20 @@ impl Log {
     }
 
     fn write_pending(&mut self) -> Result<(), LogError> {
+        let (mut buffer, start) = (std::mem::take(&mut self.buffer), self.pending.start);
+        let file = self.encode_pending(&mut buffer)?;
+        self.folder.priority.commit(|| file.write_durably(start.offset(), &buffer))?;
+        if buffer.capacity() <= KEPT_BUFFER_BYTES {
+            self.buffer = buffer;
+        }
+        let (records, sealed) = self.take_pending();
+        self.publish(&records, sealed);
+        self.prepare_spare();
+        Ok(())
+    }
+
+    /// Lays out the pending records as a commit, and returns the file that it is for.
+    fn encode_pending(&mut self, out: &mut Blocks) -> Result<SegmentFile, LogError> {
         let start = self.pending.start;
         if self.is_starting_segment() && self.starting_file.is_none() {
             self.starting_file = Some(self.keeper.take_spare(start.segment())?);
@@ -243,36 +320,48 @@ impl Log {
                 (starting, newest.as_ref().map(Segment::extent).unwrap_or_default())
             }
             (None, newest) => {
-                (&newest.as_ref().expect("appending starts a segment").base, Extent::default())
+                let durable = self.reader.end().max(Position::start_of(start.segment()));
+                let unsynced = Extent { end: start.offset() - durable.offset(), index_bytes: 0 };
+                (&newest.as_ref().expect("appending starts a segment").base, unsynced)
             }
         };
         let len = (COMMIT_HEAD_BYTES + self.pending.bytes) as u32;
-        encode_commit(
-            self.folder.secret,
-            start,
-            len,
-            previous,
-            self.pending.iter(),
-            &mut self.buffer,
-        );
-        self.folder.priority.commit(|| target.file.write_durably(start.offset(), &self.buffer))?;
+        encode_commit(self.folder.secret, start, len, previous, self.pending.iter(), out);
+        Ok(target.file.clone())
+    }
 
-        let end = target.file.at(start.offset() + self.buffer.len() as u32);
-        let sealed_index = self.reader.publish(end, self.pending.iter());
-        self.pending.restart_at(end);
-        if self.buffer.capacity() > KEPT_BUFFER_BYTES {
-            self.buffer = Blocks::default();
+    /// Moves the writer past the pending records. Also returns the segment that they end, if any.
+    fn take_pending(&mut self) -> (Records, Option<Segment>) {
+        let end = self.pending.end();
+        let records = std::mem::replace(&mut self.pending, Records::starting_at(end));
+        let sealed = self.starting_file.take().and_then(|base| {
+            let index_bytes = Index::default().stored_bytes() as u32;
+            let lap = (self.folder.disk.now(), 0);
+            // Until this segment has a durable commit, no file may be made for the next.
+            self.spare = SparePlan::Filled;
+            self.newest.replace(Segment { base, end: 0, index_bytes, lap })
+        });
+        let newest = self.newest.as_mut().expect("the records have a segment");
+        newest.end = end.offset();
+        newest.index_bytes += records.index_bytes();
+        (records, sealed)
+    }
+
+    fn finish_oldest(&mut self, ended: Duration) -> Option<Finished> {
+        let InFlight { records, sealed, began, is_alone, .. } = self.in_flight.pop_front()?;
+        self.publish(&records, sealed);
+        Some(Finished { sync_time: ended.saturating_sub(began), bytes: records.bytes, is_alone })
+    }
+
+    fn publish(&mut self, records: &Records, sealed: Option<Segment>) {
+        if let Some((sealed, index)) =
+            sealed.zip(self.reader.publish(records.end(), records.iter()))
+        {
+            self.close_segment(&sealed, index);
         }
-        if let Some(base) = self.starting_file.take() {
-            let started =
-                Segment { base, end: 0, index_bytes: 0, lap: (self.folder.disk.now(), 0) };
-            if let Some((sealed, index)) = self.newest.replace(started).zip(sealed_index) {
-                self.close_segment(&sealed, index);
-            }
+        if records.start.offset() == 0 {
             self.spare = SparePlan::Nothing;
         }
-        self.note_growth(end);
-        Ok(())
     }
 
     fn close_segment(&mut self, sealed: &Segment, index: Arc<Index>) {
@@ -285,15 +374,15 @@ impl Log {
     }
 
     /// Has the next file prepared in good time, and in full only if the log is busy.
-    fn note_growth(&mut self, end: Position) {
+    fn prepare_spare(&mut self) {
         let Some(newest) = &mut self.newest else { return };
-        (newest.end, newest.index_bytes) = (end.offset(), self.reader.newest_index_bytes() as u32);
         if u64::from(newest.end - newest.lap.1) < self.options.segment_bytes / 8 {
             return;
         }
         let now = self.folder.disk.now();
         let fill = now < newest.lap.0 + BUSY_PERIOD;
         newest.lap = (now, newest.end);
+        let segment = newest.base.file.segment + 1;
         if fill
             && self.buffer.capacity() != HUGE_PAGE_BYTES
             && self.options.segment_bytes >= 8 << 20
@@ -304,7 +393,7 @@ impl Log {
         // While a trim is due, the trimmed file will be the spare.
         if plan > self.spare && !self.is_over_limit() {
             self.spare = plan;
-            self.keeper.assign(Chore::Prepare { segment: end.segment() + 1, fill });
+            self.keeper.assign(Chore::Prepare { segment, fill });
         }
     }
 
@@ -316,8 +405,9 @@ impl Log {
         let is_full = newest.used_bytes() + segment_bytes / 32 >= segment_bytes;
         // The newest index is held in memory.
         let has_many_records = u64::from(newest.index_bytes) > (segment_bytes / 32).max(64 << 10);
-        let spare_is_faster =
-            || u64::from(newest.end) > newest.base.size && self.keeper.has_full_spare();
+        let spare_is_faster = || {
+            u64::from(newest.end) > newest.base.size && self.keeper.spare_bytes() >= segment_bytes
+        };
         let has_paid_its_way = u64::from(newest.end) >= segment_bytes / 2;
         !self.is_starting_segment()
             && (is_full || has_many_records || (has_paid_its_way && spare_is_faster()))
@@ -329,8 +419,10 @@ impl Log {
     /// If anything is pending.
     pub fn start_segment(&mut self, checkpoint: Bytes) {
         assert_eq!(self.pending.bytes, 0, "a segment starts between commits");
-        self.pending.restart_at(Position::start_of(self.reader.segments().end));
-        self.pending.push(&[], checkpoint);
+        let segment = self.newest.as_ref().map_or(0, |newest| newest.base.file.segment + 1);
+        self.pending = Records::starting_at(Position::start_of(segment));
+        self.pending
+            .push(if self.in_flight.is_empty() { &[] } else { FOLLOWS_UNSYNCED }, checkpoint);
     }
 
     /// The bytes in the log's files, counting the newest segment and a spare file as full.

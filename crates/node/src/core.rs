@@ -143,10 +143,17 @@ impl Core {
         }
     }
 
-    /// Queues a job for the ledger thread, and does not wait for it.
-    pub fn on_ledger(self: &Arc<Self>, job: impl FnOnce(&Self, &mut Ledger) + Send + 'static) {
+    /// Queues a job for the ledger thread, and does not wait for it. Its result is dropped once the
+    /// state that it saw is durable.
+    pub fn on_ledger<R: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self, &mut Ledger) -> R + Send + 'static,
+    ) {
         let core = self.clone();
-        self.push_job(Box::new(move |ledger| job(&core, ledger)));
+        self.push_job(Box::new(move |ledger| {
+            let result = job(&core, ledger);
+            Box::new(move || drop(result))
+        }));
     }
 
     /// The job is dropped if the ledger's thread has ended.
@@ -186,14 +193,17 @@ impl Core {
         all_done.recv().await;
     }
 
-    /// Runs `job` on the ledger thread, once all that the owner has reported so far is durable, or
-    /// sooner behind a long backlog. `None` if the node stops first.
+    /// Runs `job` on the ledger thread, once all that the owner has reported so far is applied, or
+    /// sooner behind a long backlog. It resolves once what the job saw is durable, or to `None` if the node stops first.
     pub async fn with_ledger<R: Send + 'static>(
         &self,
         job: impl FnOnce(&mut Ledger) -> R + Send + 'static,
     ) -> Option<R> {
         let (answer, answered) = oneshot::channel();
-        self.push_job(Box::new(move |ledger| drop(answer.send(job(ledger)))));
+        self.push_job(Box::new(move |ledger| {
+            let result = job(ledger);
+            Box::new(move || drop(answer.send(result)))
+        }));
         answered.await.ok()
     }
 

@@ -97,7 +97,7 @@ impl NodeHandle {
             self.core.on_ledger(move |_, _| {
                 core.feed.expire_below(core.window().lost_below);
                 // A job that is queued from another runs after the next commit.
-                core.on_ledger(move |_, _| drop(delay));
+                core.on_ledger(move |_, _| delay);
             });
         }
         status::window(&self.core)

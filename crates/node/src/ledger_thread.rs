@@ -1,10 +1,13 @@
 //! The one thread that sequences and logs. It takes a [step](Ledger::step) whenever there is work.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use keelway_ledger::{Ledger, LedgerError, Stepped};
+use keelway_log::Position;
+use keelway_pool::Queue;
 use keelway_reassembly::SLOT_DURATION;
 use keelway_stream::archive::SummaryWriter;
 
@@ -14,13 +17,17 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// A job waits for the reports that came before it, but no longer than this for one slot's backlog.
 const JOB_PATIENCE: Duration = Duration::from_millis(50);
 
-/// Runs on the ledger thread, just after a commit.
-pub type Job = Box<dyn FnOnce(&mut Ledger) + Send>;
+/// Runs on the ledger thread, just after a commit has begun.
+pub type Job = Box<dyn FnOnce(&mut Ledger) -> Answer + Send>;
+/// What others may learn from a job. It runs once the state that the job saw is durable.
+pub type Answer = Box<dyn FnOnce() + Send>;
 
 pub struct LedgerThread {
     core: Arc<Core>,
     ledger: Ledger,
     summaries: SummaryWriter,
+    /// Each waits until the log is durable up to its position.
+    answers: VecDeque<(Position, Answer)>,
 }
 
 impl LedgerThread {
@@ -30,7 +37,7 @@ impl LedgerThread {
         ledger: Ledger,
         summaries: SummaryWriter,
     ) -> Result<Self, LedgerError> {
-        let mut this = Self { core, ledger, summaries };
+        let mut this = Self { core, ledger, summaries, answers: VecDeque::new() };
         match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
@@ -42,6 +49,7 @@ impl LedgerThread {
         let core = self.core.clone();
         core.ledger_thread.register();
         keelway_pool::ask_for_short_slices();
+        self.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
         let (mut jobs, mut last_idle, mut last_count) =
             (Vec::new(), Instant::now(), Instant::now());
         while !core.workers_have_ended.load(SeqCst) {
@@ -59,8 +67,9 @@ impl LedgerThread {
                 }
                 outcome => outcome?,
             }
-            if self.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE {
-                jobs.drain(..).for_each(|job: Job| job(&mut self.ledger));
+            let is_due = self.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE;
+            if is_due && !self.ledger.has_unwritten() {
+                jobs.drain(..).for_each(|job| self.run_job(job));
                 last_idle = Instant::now();
             }
             core.wake_for_deadline();
@@ -75,7 +84,9 @@ impl LedgerThread {
 
     fn stop_cleanly(&mut self, jobs: Vec<Job>) -> Result<(), LedgerError> {
         self.core.shared.shut_down();
-        jobs.into_iter().for_each(|job| job(&mut self.ledger));
+        self.ledger.allow_commits_in_flight(1);
+        self.commit()?;
+        jobs.into_iter().for_each(|job| self.run_job(job));
         self.core.counters();
         self.ledger.report_overload(&self.core.shared, self.core.now());
         self.step()?;
@@ -83,20 +94,53 @@ impl LedgerThread {
             self.step()?;
         }
         self.ledger.stop();
+        self.commit()
+    }
+
+    fn commit(&mut self) -> Result<(), LedgerError> {
         let logged = self.ledger.commit(self.core.now())?;
-        self.announce(Stepped { logged, sync_time: Duration::ZERO, ticked: None });
+        self.announce(Stepped { logged, ..Stepped::default() });
+        self.give_answers();
         Ok(())
     }
 
     fn step(&mut self) -> Result<(), LedgerError> {
         let core = &self.core;
-        let stepped =
+        let mut stepped =
             self.ledger.step(&core.shared, |ledger| core.window_after(ledger), || core.now())?;
+        if let Some(write) = stepped.write.take() {
+            let ledger_thread = std::thread::current();
+            keelway_pool::spawn(Queue::Commits, move || {
+                keelway_pool::ask_for_short_slices();
+                write.run();
+                ledger_thread.unpark();
+            });
+        }
         if let Some(window) = stepped.ticked {
-            core.feed.expire_below(window.lost_below);
+            let feed = core.feed.clone();
+            self.once_durable(Box::new(move || feed.expire_below(window.lost_below)));
         }
         self.announce(stepped);
+        self.give_answers();
         Ok(())
+    }
+
+    fn run_job(&mut self, job: Job) {
+        let answer = job(&mut self.ledger);
+        self.once_durable(answer);
+        self.give_answers();
+    }
+
+    fn once_durable(&mut self, answer: Answer) {
+        self.answers.push_back((self.ledger.log().end_in_flight(), answer));
+    }
+
+    fn give_answers(&mut self) {
+        while let Some((_, answer)) =
+            self.answers.pop_front_if(|(needed, _)| self.core.reader.end() >= *needed)
+        {
+            answer();
+        }
     }
 
     fn announce(&mut self, Stepped { logged, sync_time, .. }: Stepped) {

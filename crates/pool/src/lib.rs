@@ -37,6 +37,8 @@ struct Batch {
 /// Whom a job is for. The queues take turns, and no one of them gets over 3/4 of the threads.
 #[derive(Clone, Copy, Debug)]
 pub enum Queue {
+    /// The log's commits, while several are in flight.
+    Commits,
     /// What a subscriber is waiting for now.
     Subscribers,
     /// Reads ahead of any reader.
@@ -52,6 +54,11 @@ pub enum Queue {
 /// Starts threads until the pool has at least so many.
 pub fn reserve(threads: usize) -> io::Result<()> {
     POOL.reserve(threads)
+}
+
+/// How many jobs of one queue may run at once.
+pub fn most_running() -> usize {
+    POOL.most_running()
 }
 
 /// Queues a job that nobody waits for.

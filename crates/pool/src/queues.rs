@@ -54,6 +54,10 @@ impl Pool {
         Ok(())
     }
 
+    pub fn most_running(&self) -> usize {
+        self.0.lock().most_running()
+    }
+
     pub fn push(&'static self, queue: Queue, due: Option<Instant>, job: Job) {
         let mut state = self.0.lock();
         if state.threads == 0 {
@@ -102,8 +106,12 @@ impl State {
         Some((self.turn, self.waiting[self.turn].pop_front()?))
     }
 
+    fn most_running(&self) -> usize {
+        (self.threads * 3 / 4).max(1)
+    }
+
     fn next_queue(&self) -> Option<usize> {
-        let most_running = (self.threads * 3 / 4).max(1);
+        let most_running = self.most_running();
         let mut in_turn = (1..=QUEUES).map(|step| (self.turn + step) % QUEUES);
         in_turn.find(|&queue| !self.waiting[queue].is_empty() && self.running[queue] < most_running)
     }

@@ -5,6 +5,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -80,7 +81,11 @@ impl RealDisk {
         options.read(true).write(self.writable).create(create).mode(0o640);
         let file = options.open(self.path.join(name))?;
         let direct = self.direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
-        Ok(Arc::new(RealFile { file, direct, bulk_buffers: self.bulk_buffers.clone() }))
+        Ok(Arc::new(RealFile {
+            file,
+            direct: direct.into(),
+            bulk_buffers: self.bulk_buffers.clone(),
+        }))
     }
 }
 
@@ -157,16 +162,18 @@ impl Disk for RealDisk {
 
 struct RealFile {
     file: File,
-    direct: bool,
+    direct: AtomicBool,
     bulk_buffers: Arc<BulkBuffers>,
 }
 
 impl RealFile {
     /// Some file systems accept `O_DIRECT` and then refuse the transfer, as do devices with larger sectors.
     fn or_buffered<T>(&self, mut transfer: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let was_direct = self.direct.load(Relaxed);
         match transfer() {
-            Err(cause) if self.direct && Errno::from_io_error(&cause) == Some(Errno::INVAL) => {
+            Err(cause) if was_direct && Errno::from_io_error(&cause) == Some(Errno::INVAL) => {
                 rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
+                self.direct.store(false, Relaxed);
                 transfer()
             }
             result => result,
@@ -252,11 +259,16 @@ impl DiskFile for RealFile {
     }
 
     fn write_durably(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
-        if self.direct {
+        if self.direct.load(Relaxed) {
             self.or_buffered(|| self.write_with_dsync(offset, blocks))
         } else {
             self.write_then_sync(offset, blocks)
         }
+    }
+
+    /// Through the page cache, Linux reports a failed write once, to whichever thread syncs first.
+    fn allows_overlap(&self) -> bool {
+        self.direct.load(Relaxed)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -141,7 +141,7 @@ struct State {
     refuses_name_changes: bool,
     refuses_opens: bool,
     hangs: bool,
-    /// From [`SimDisk::with_threads`].
+    allows_threads: bool,
     clock: Option<Box<dyn FnMut() -> Duration + Send>>,
 }
 
@@ -214,14 +214,21 @@ impl SimDisk {
             refuses_name_changes: false,
             refuses_opens: false,
             hangs: false,
+            allows_threads: false,
             clock: None,
         })))
     }
 
     /// Lets the log start its threads, and tells it the time by `clock`. Runs then no longer repeat.
     pub fn with_threads(self, clock: impl FnMut() -> Duration + Send + 'static) -> Self {
-        self.0.lock().clock = Some(Box::new(clock));
+        self.0.lock().allows_threads = true;
+        self.set_clock(clock);
         self
+    }
+
+    /// Tells the log the time by `clock`. Without one, no time passes.
+    pub fn set_clock(&self, clock: impl FnMut() -> Duration + Send + 'static) {
+        self.0.lock().clock = Some(Box::new(clock));
     }
 
     /// How many steps have been taken.
@@ -435,7 +442,7 @@ impl Disk for SimDisk {
     }
 
     fn allows_threads(&self) -> bool {
-        self.0.lock().clock.is_some()
+        self.0.lock().allows_threads
     }
 }
 

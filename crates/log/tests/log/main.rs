@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod in_flight;
 mod limits;
 mod model;
 mod real_disk;

@@ -81,10 +81,9 @@ impl Model {
         if log.pending_bytes() == 0 && log.wants_new_segment() {
             let checkpoint = self.bytes(300);
             log.start_segment(checkpoint.clone());
-            self.in_doubt.insert(
-                Position::start_of(log.reader().segments().end),
-                (Bytes::new(), checkpoint),
-            );
+            let is_new = log.reader().segments().is_empty();
+            let segment = if is_new { 0 } else { log.end_in_flight().segment() + 1 };
+            self.in_doubt.insert(Position::start_of(segment), (Bytes::new(), checkpoint));
         }
         for _ in 0..self.random.random_range(1..4) {
             let (meta, blob) = (self.bytes(255), self.bytes(self.most_blob_bytes));

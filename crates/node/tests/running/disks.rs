@@ -1,4 +1,8 @@
-//! Disks that fill up and fail.
+//! Disks that fill up, fail or are slow.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use keelway_log::SimDisk;
 use keelway_node::proto::Kind;
@@ -6,6 +10,7 @@ use keelway_node::settings::{MemoryPlan, Size};
 use keelway_node::{NodeError, Refusal, Start};
 
 use crate::rig::{Rig, TIP, delivered, events_until, is_block, read_until, wait_for};
+use crate::slow_disk::{Device, SlowDisk};
 
 fn rig_with_disk() -> (Rig, SimDisk) {
     let (mut rig, disk) = (Rig::new(2), SimDisk::new(1));
@@ -107,4 +112,35 @@ async fn a_write_that_hangs_fails_the_health_check_and_names_the_disk() {
     }
     assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
     assert_eq!(node.health(), Ok(()));
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "the lock is what makes the disk hang")]
+async fn commits_overlap_on_a_slow_disk_and_nobody_learns_of_one_before_it_is_durable() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(8);
+    let device = Arc::new(Device { delay: Duration::from_millis(10), ..Device::default() });
+    let node = rig.start_on(Some(SlowDisk::open(rig.folder.path(), device.clone())));
+    // The log wraps, so its files need not grow.
+    for slot in TIP - 60..TIP - 10 {
+        node.submit_fragments(rig.block(slot, 8).fragments()).await.unwrap();
+        node.flush().await.unwrap();
+    }
+    let (mut subscriber, moment) =
+        (node.subscribe(Start::Live).await.unwrap(), Duration::from_millis(50));
+    subscriber.next_batch().await.unwrap();
+    for slot in TIP - 10..TIP {
+        let (block, hang) = (rig.block(slot, 3), device.gate.lock());
+        for set in block.fragments().chunks(64) {
+            node.submit_fragments(set.to_vec()).await.unwrap();
+            assert!(tokio::time::timeout(moment, node.flush()).await.is_err());
+        }
+        assert!(tokio::time::timeout(moment, subscriber.next_batch()).await.is_err());
+        drop(hang);
+        let events = read_until(&mut subscriber, is_block(slot)).await.unwrap();
+        assert!(delivered(&events, slot) == block.bytes);
+        node.flush().await.unwrap();
+    }
+    assert!(device.most_in_flight.load(SeqCst) >= 3);
+    node.stop().unwrap();
 }

@@ -4,5 +4,7 @@ mod controls;
 mod disks;
 mod packets;
 mod rig;
+#[path = "../support/slow_disk.rs"]
+mod slow_disk;
 #[path = "../support/mod.rs"]
 mod support;

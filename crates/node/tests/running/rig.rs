@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_log::SimDisk;
+use keelway_log::{Disk, SimDisk};
 use keelway_node::{Host, Keypair, Node, NodeStatus, Schedule, Settings};
 use tempfile::TempDir;
 
@@ -45,7 +45,10 @@ impl Rig {
     }
 
     pub fn start(&self) -> Node {
-        let disk = self.disk.clone().map(|disk| Arc::new(disk) as _);
+        self.start_on(self.disk.clone().map(|disk| Arc::new(disk) as _))
+    }
+
+    pub fn start_on(&self, disk: Option<Arc<dyn Disk>>) -> Node {
         let node =
             Node::start_with(self.settings.clone(), Host { disk, ..Host::default() }).unwrap();
         node.set_tip(Some(TIP));

@@ -1,0 +1,109 @@
+//! Steps that keep several commits in flight, on a log that wraps.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keelway_ledger::{Logged, decode_record};
+use keelway_log::{CommitWrite, Position};
+use keelway_reassembly::{Load, Now, Record};
+use rand::Rng;
+
+use crate::rig::{EVEN, Rig, Set, Setup, block, from_network, rng};
+
+const LOG_BYTES: u64 = 4 << 20;
+const MOST_IN_FLIGHT: usize = 4;
+
+/// Each reading of the clock is 2 ms after the last, so the disk seems slow.
+fn step(rig: &mut Rig, writes: &mut Vec<CommitWrite>) {
+    let time = Cell::new(rig.now.monotonic);
+    let tick = || time.replace(time.get() + Duration::from_millis(2));
+    let clock = || Now { monotonic: tick(), ..rig.now };
+    let (books, shared) = (&mut rig.pipeline.books, &rig.pipeline.shared);
+    books.allow_commits_in_flight(MOST_IN_FLIGHT as u32);
+    let stepped = books.step(shared, |_| rig.setup.window, clock).unwrap();
+    let end = books.log().reader().end();
+    assert!(stepped.logged.iter().all(|logged| logged.position < end), "not durable yet");
+    assert!(books.log().commits_in_flight() <= MOST_IN_FLIGHT);
+    rig.now.monotonic = time.get();
+    rig.logged.extend(stepped.logged);
+    writes.extend(stepped.write);
+}
+
+fn send(rig: &mut Rig, set: &Set) {
+    let packets: Vec<_> = set.fragments.iter().map(|bytes| from_network(bytes)).collect();
+    rig.pipeline.worker.step(&packets, rig.now, Load::Normal);
+    while rig.pipeline.worker.check_unverified(rig.now) {}
+}
+
+/// A crash may keep commits that no step had returned.
+fn crash(rig: &mut Rig) {
+    let (seen, from) = (rig.logged.len(), rig.logged.last().unwrap().position.after());
+    rig.crash_and_start();
+    rig.logged.truncate(seen);
+    let page = rig.pipeline.books.log().reader().entries(from, usize::MAX).unwrap();
+    let read = |it| Logged { record: decode_record(it).unwrap(), position: it.position };
+    rig.logged.extend(page.entries.iter().map(read));
+}
+
+fn assert_trimmed_slots_are_closed(rig: &Rig) {
+    let oldest = rig.pipeline.books.log().reader().segments().start;
+    let mut unclosed = BTreeSet::new();
+    for Logged { position, record } in &rig.logged {
+        match record {
+            Record::Set(set) if position.segment() < oldest => unclosed.insert(set.claim.key.slot),
+            Record::Closed { slot } => unclosed.remove(slot),
+            _ => false,
+        };
+    }
+    assert_eq!(unclosed, BTreeSet::new());
+}
+
+#[test]
+fn writes_that_end_in_any_order_and_crashes_lose_repeat_and_strand_nothing() {
+    // Every fifth leader leaves its slot open, so trimming must abandon it.
+    let blocks: BTreeMap<u64, _> =
+        (0..120).map(|n| (10 + 2 * n, block(10 + 2 * n, &[EVEN; 3]))).collect();
+    let is_open = |slot: u64| slot.is_multiple_of(10);
+    let (mut overlapped, mut trimmed_in_flight) = (0, 0);
+    for seed in 0..6 {
+        let (mut random, mut writes) = (rng(seed), Vec::new());
+        let mut rig = Rig::with(Setup { log_bytes: LOG_BYTES, ..Setup::default() });
+        let mut readings = (0..).map(|reading| Duration::from_millis(2 * reading));
+        rig.disk.set_clock(move || readings.next().unwrap());
+        rig.commit();
+        for (&slot, sets) in &blocks {
+            let (sets, story) =
+                if is_open(slot) { (&sets[..2], "rr") } else { (&sets[..], "rrrB") };
+            for set in sets.iter().cycle() {
+                if rig.story(slot) == story {
+                    break;
+                }
+                let oldest = |rig: &Rig| rig.pipeline.books.log().reader().segments().start;
+                let before = oldest(&rig);
+                send(&mut rig, set);
+                step(&mut rig, &mut writes);
+                overlapped += usize::from(writes.len() > 1);
+                trimmed_in_flight += usize::from(oldest(&rig) > before && !writes.is_empty());
+                if !writes.is_empty() && random.random_ratio(1, 2) {
+                    writes.swap_remove(random.random_range(..writes.len())).run();
+                }
+                if oldest(&rig) > before {
+                    assert_trimmed_slots_are_closed(&rig);
+                }
+                assert!(rig.disk.used_bytes() < LOG_BYTES + LOG_BYTES / 16);
+                if random.random_ratio(1, 150) {
+                    writes.clear();
+                    crash(&mut rig);
+                }
+                assert!(story.starts_with(&rig.story(slot)), "seed {seed}, slot {slot}");
+            }
+        }
+        let oldest = Position::start_of(rig.pipeline.books.log().reader().segments().start);
+        assert!(rig.logged[rig.logged.len() / 2].position < oldest);
+        for &slot in blocks.keys().take(30) {
+            assert_eq!(rig.story(slot), if is_open(slot) { "rrA" } else { "rrrB" }, "seed {seed}");
+        }
+    }
+    assert!(overlapped > 50 && trimmed_in_flight > 10, "{overlapped} and {trimmed_in_flight}");
+}

@@ -34,10 +34,14 @@ pub(super) fn conflicts_owed(
         if heard.all_of(signed) && evident || reported.len() > 1 && reported[0].contains(slot) {
             for (number, reported) in reported.iter().enumerate() {
                 let node = &record.nodes[number];
+                let is_apart = |slot| {
+                    partition_over(record, slot, scenario)
+                        .is_some_and(|it| it.side.contains(&number) != it.side.contains(&0))
+                };
                 let kept = reported.contains(slot)
                     || debt(record, node, *slot, scenario) == Debt::OnlyNamed
-                    || partition_over(record, *slot, scenario)
-                        .is_some_and(|it| it.side.contains(&number) != it.side.contains(&0));
+                    || is_apart(*slot)
+                    || kind == "parent_root" && is_apart(signed.sets[0].parent_slot);
                 hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
             }
         }

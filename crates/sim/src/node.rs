@@ -12,8 +12,8 @@ use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 use keelway_log::{LogError, SimDisk, Snapshot};
 use keelway_peers::PeerList;
 use keelway_reassembly::{
-    AbandonReason, DropReason, Event, Load, Now, Origin, Record, SlotStatus, TipSource, Window,
-    WindowTracker,
+    AbandonReason, DropReason, Event, Load, Now, Origin, Record, SLOT_DURATION, SlotStatus,
+    TipSource, Window, WindowTracker,
 };
 use keelway_stream::Start;
 use keelway_stream::archive::Archive;
@@ -50,12 +50,10 @@ pub(crate) struct Node {
     pub api: Option<(Fetcher, Requests)>,
     /// The slot in which it first logged a set. Until then it is like a new node.
     pub first_logged_in: Option<u64>,
-    /// The slot in which it was first ready, and so began to serve its peers.
-    pub first_ready_in: Option<u64>,
-    /// For each block, the slot in which it first had it.
-    pub completed_in: BTreeMap<u64, u64>,
+    /// When it was first ready, and so began to serve its peers.
+    pub first_ready_at: Option<Duration>,
     /// When it first logged each block, late or not.
-    block_times: BTreeMap<u64, Duration>,
+    pub block_times: BTreeMap<u64, Duration>,
     largest_commit_bytes: u64,
 }
 
@@ -74,8 +72,7 @@ impl Node {
             run: None,
             api: None,
             first_logged_in: None,
-            first_ready_in: None,
-            completed_in: BTreeMap::new(),
+            first_ready_at: None,
             block_times: BTreeMap::new(),
             largest_commit_bytes: 0,
         }
@@ -94,7 +91,10 @@ impl Node {
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
         self.make_room_if_due(at.now);
         self.reload_if_due(at);
-        if at.now < self.ailments.clock_wrong_until {
+        let by_clock = self.clock(at).unix.div_duration_f64(SLOT_DURATION) as u64;
+        let is_misled = by_clock != at.scenario.tip(at.now)
+            && at.scenario.host.word(self.index, at).tip.is_none();
+        if is_misled || at.now < self.ailments.clock_wrong_until {
             self.history.note_wrong_clock();
         }
         if self.ailments.restarts_at.take_if(|due| at.now >= *due).is_some() {
@@ -359,11 +359,10 @@ impl Node {
             match record {
                 Record::Started { .. } => self.history.note_start(tip),
                 Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
-                Record::Event { event: Event::Block { slot, .. }, .. } => {
-                    self.completed_in.entry(slot).or_insert(tip);
-                    self.block_times.entry(slot).or_insert(at.now);
-                }
-                Record::Event { event: Event::Late { slot, .. }, .. } => {
+                Record::Event {
+                    event: Event::Block { slot, .. } | Event::Late { slot, .. },
+                    ..
+                } => {
                     self.block_times.entry(slot).or_insert(at.now);
                 }
                 Record::Event { event: Event::Drop { slot, set, reason, .. }, .. } => {
@@ -422,7 +421,7 @@ impl Node {
         }
         let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
-        self.first_ready_in.get_or_insert(tip);
+        self.first_ready_at.get_or_insert(at.now);
         let mut surroundings = Surroundings {
             truth: at.truth,
             history: &mut self.history,

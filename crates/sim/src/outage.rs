@@ -28,7 +28,7 @@ const GENTLE_FAULTS: [Fault; 9] = [
     Fault::Pause,
 ];
 /// Time for a block to spread from one peer before the way to it closes.
-const REPAIR_SLOTS: u64 = 3;
+const REPAIR_SLOTS: u32 = 3;
 const LONE_HOLDER_ONE_IN: u32 = 5;
 const CONSUMER_FAULTS: [Fault; 3] = [Fault::StallConsumer, Fault::NewConsumer, Fault::Request];
 
@@ -174,9 +174,10 @@ impl Outage {
         // A node can't tell a slow or cut-off peer from a dead one. But it knows when it reaches none.
         let is_alone = self.is_partition() && self.nodes == 1 && self.hits(node);
         // A replay can bring a peer a block at any time, even after the slot has rightly ended here.
-        let mut in_time = slot + u64::from(scenario.window.behind) / 2;
+        let mut in_time =
+            scenario.start_of(slot) + SLOT_DURATION * (scenario.window.behind / 2 + 1);
         if self.hits(node) && self.slots.contains(&slot) && (is_alone || self.stops_nodes()) {
-            in_time = in_time.max(self.slots.end);
+            in_time = in_time.max(scenario.start_of(self.slots.end));
         }
         let is_held = all.iter().any(|peer| {
             let is_hindered = match self.kind {
@@ -185,11 +186,14 @@ impl Outage {
                 OutageKind::SlowLink => self.hits(peer.index) || self.hits(node),
                 _ => false,
             };
-            let had_in = peer.completed_in.get(&slot).zip(peer.first_ready_in);
-            had_in.map(|(&completed, ready)| completed.max(ready)).is_some_and(|had_in| {
-                let is_way_open = slot > self.slots.end || had_in + REPAIR_SLOTS < self.slots.start;
+            let had_at = peer.block_times.get(&slot).zip(peer.first_ready_at);
+            had_at.map(|(&completed, ready)| completed.max(ready)).is_some_and(|had_at| {
+                // Beside a slow link, this node may have been down just before.
+                let has_spread = self.is_partition()
+                    && had_at + SLOT_DURATION * REPAIR_SLOTS < scenario.start_of(self.slots.start);
+                let is_way_open = has_spread || slot > self.slots.end;
                 let is_steady = self.is_partition() || !self.hits(peer.index);
-                had_in <= in_time && is_steady && (is_way_open || !is_hindered)
+                had_at <= in_time && is_steady && (is_way_open || !is_hindered)
             })
         });
         self.is_gentle

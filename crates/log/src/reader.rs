@@ -81,6 +81,7 @@ struct Durable {
 struct Caches {
     files: BySegment<SegmentFile, 8>,
     indexes: BySegment<Arc<Index>, 3>,
+    oldest_checkpoint: BySegment<Bytes, 1>,
 }
 
 impl LogReader {
@@ -177,7 +178,25 @@ impl LogReader {
 
     /// What [`Log::start_segment`](crate::Log::start_segment) was given for this segment.
     pub fn checkpoint(&self, segment: u64) -> Result<Bytes, LogError> {
-        self.blob(Position::new(segment, COMMIT_HEAD_BYTES as u32))
+        self.shared.durable.lock().check_kept(Position::start_of(segment))?;
+        let cached = self.shared.caches.lock().oldest_checkpoint.get(segment);
+        cached.map_or_else(|| self.blob(Position::new(segment, COMMIT_HEAD_BYTES as u32)), Ok)
+    }
+
+    /// Has the pool read the oldest checkpoint. The writer's caller needs it for each new segment,
+    /// and no commit should wait for that read.
+    pub(crate) fn cache_oldest_checkpoint(&self) {
+        // Weak, since a job that waits in the pool would keep the folder locked.
+        let (shared, oldest) = (Arc::downgrade(&self.shared), self.segments().start);
+        keelway_pool::spawn(keelway_pool::Queue::Upkeep, move || {
+            let Some(shared) = shared.upgrade() else { return };
+            let reader = Self { shared, memory_only: false, held: None, plan: None };
+            // A copy, since a slice would keep all that was read with it.
+            if let Ok(checkpoint) = reader.checkpoint(oldest).map(|it| Bytes::copy_from_slice(&it))
+            {
+                reader.shared.caches.lock().oldest_checkpoint.insert(oldest, checkpoint);
+            }
+        });
     }
 
     /// Up to `max` entries at or after `from`. Checkpoints are not among them.

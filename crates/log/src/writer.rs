@@ -456,6 +456,9 @@ impl Log {
         }
         self.sealed_sizes.trim_to(segments.end);
         self.reader.trim_to(segments.end);
+        if self.folder.disk.allows_threads() {
+            self.reader.cache_oldest_checkpoint();
+        }
         let reuse =
             self.spare == SparePlan::Nothing && self.starting_file.is_none() && !self.out_of_room;
         if reuse {

@@ -42,6 +42,18 @@ fn a_second_writer_is_refused_and_a_reader_is_not() {
 }
 
 #[test]
+fn the_oldest_checkpoint_is_read_ahead_after_a_trim() {
+    let (folder, mut model) = (tempfile::tempdir().unwrap(), Model::new(3));
+    let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), TINY).unwrap();
+    while model.kept_from == 0 {
+        model.write(&mut log, 1).unwrap();
+    }
+    keelway_pool::settle();
+    let checkpoint = log.reader().memory_only().checkpoint(model.kept_from).unwrap();
+    assert_eq!(checkpoint, model.committed[&Position::start_of(model.kept_from)].1);
+}
+
+#[test]
 fn a_light_log_stays_small() {
     let folder = tempfile::tempdir().unwrap();
     let mut log =

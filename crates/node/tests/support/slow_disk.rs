@@ -1,4 +1,4 @@
-//! A real folder whose durable writes each take a set time longer, as on a disk across a network.
+//! A real folder whose reads and durable writes each take a set time longer, as on a disk across a network.
 
 use std::io;
 use std::path::Path;
@@ -84,6 +84,7 @@ impl DiskFile for SlowFile {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        std::thread::sleep(self.1.delay);
         self.0.read(offset, len)
     }
 

@@ -63,6 +63,9 @@ Strictly one block at a time would let a lying leader trickle its own block and 
 The first version ranked partners by their failures on the present connection. A visitor that was cut short left, came back clean, and won again with its older slot, so the honest holder never had a turn.
 A test with ten tricklers showed that. Failures are now kept by identity.
 
+At first only blocks came late. After a partition of 14 s with a window of 10 slots, six nodes then missed 26 of 150 lies, where 0.3.0 missed 12: the slots had ended, and took no proof.
+Now an ended slot still wants a proof, which goes to the ledger as a late block's conflict does. The same run misses 12 again, all of them `split` or `parent_root`: lies that no node held a proof of.
+
 ## Half of the log
 
 With final gaps, the rest of a long outage stayed unfetched by itself. Now the sweep would fetch it as soon as the allowance was renewed.

@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_fragment::{Root, Schedule, WholeSet};
+use keelway_fragment::{Fragment, Root, Schedule, WholeSet, peek_key};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_reassembly::{ConflictKind, Lacking, Sequencer, SlotStatus, Window, verify_proof};
+use keelway_reassembly::{
+    ConflictKind, Lacking, LatePart, Sequencer, SlotStatus, Window, verify_proof,
+};
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings};
 use parking_lot::Mutex;
@@ -191,6 +193,17 @@ impl View {
             }
         }
         view
+    }
+}
+
+impl Proof {
+    /// What logs this proof, which must be checked, in a slot that takes no more packets.
+    pub fn as_late_part(&self, slot: u64, chain_version: u16) -> Option<LatePart> {
+        let kind = *ConflictKind::ALL.get(usize::from(self.kind)).filter(|kind| kind.abandons())?;
+        let parse = |bytes: &Bytes| Some(Fragment::parse(bytes, chain_version).ok()?.to_buf());
+        let proof: Vec<_> = self.fragments.iter().map(parse).collect::<Option<_>>()?;
+        let keys = self.fragments.iter().filter_map(|bytes| peek_key(bytes));
+        Some(LatePart::Conflict { key: keys.filter(|key| key.slot == slot).max()?, kind, proof })
     }
 }
 

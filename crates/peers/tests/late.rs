@@ -235,6 +235,31 @@ fn peers_that_trickle_late_blocks_do_not_hold_up_an_honest_one() {
     assert!(node.run_until(secs(25), all, has_honest));
 }
 
+/// Every peer but the first partners lists one slot a page, so it never has nothing to give.
+#[test]
+fn visitors_that_never_finish_listing_do_not_push_out_the_partners() {
+    let (mut node, mut pages) = (Node::new(0, list(150), 0, &[]), [0; 150]);
+    node.run(secs(1), |_, request| holding(&[], request));
+    let partners: Vec<_> = node.repairer.partners().collect();
+    node.view.lacking = Lacking::new(0..WINDOW.end, SlotSet::default(), SlotSet::default());
+    while node.now < secs(60) {
+        node.now += STEP * 25;
+        node.step(|peer, request| match request {
+            Request::Blocks { .. } if !partners.contains(&key(peer)) => {
+                pages[peer] += 1;
+                Some(Answer::Blocks {
+                    held: Vec::new(),
+                    listed_below: pages[peer],
+                    reaches_from: 0,
+                })
+            }
+            _ => holding(&[], request),
+        });
+    }
+    let kept: Vec<_> = node.repairer.partners().collect();
+    assert!(kept.contains(&partners[0]) && kept.len() <= 16, "{} partners", kept.len());
+}
+
 #[test]
 fn late_blocks_past_the_budget_are_left_to_history_and_a_later_one_is_not() {
     let mut ended: Vec<u64> = (0..20).collect();

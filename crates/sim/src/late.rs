@@ -21,6 +21,7 @@ type Parts = Box<dyn Iterator<Item = Option<LatePart>>>;
 
 /// Fetches go by the numbers that repair gave them.
 pub(crate) struct LateFetches {
+    pub proofs: Vec<LatePart>,
     fetcher: Fetcher,
     running: BTreeMap<u64, Task<Draft>>,
     /// The ledger takes one block at a time.
@@ -29,7 +30,7 @@ pub(crate) struct LateFetches {
 
 impl LateFetches {
     pub fn new(fetcher: Fetcher) -> Self {
-        Self { fetcher, running: BTreeMap::new(), fetched: VecDeque::new() }
+        Self { proofs: Vec::new(), fetcher, running: BTreeMap::new(), fetched: VecDeque::new() }
     }
 
     pub fn start(&mut self, LateBlock { number, slot, id, holders }: LateBlock) {
@@ -55,6 +56,7 @@ impl LateFetches {
         now: Now,
         rng: &mut impl Rng,
     ) -> Option<(u64, bool)> {
+        self.proofs.drain(..).for_each(|proof| _ = ledger.log_late(proof, now));
         self.running.retain(|&number, task| {
             let Some(draft) = task.poll() else { return true };
             let parts: Parts = match draft.finish_late() {

@@ -201,6 +201,9 @@ impl Member {
                     at.tally.note_many("fragment repaired", fragments.len());
                     self.ingest(fragments, at);
                 }
+                Action::LateProof(slot, proof) => {
+                    self.late.proofs.extend(proof.as_late_part(slot, CHAIN_VERSION))
+                }
                 Action::FetchLate(block) => self.late.start(block),
                 Action::CancelLate(number) => self.late.cancel(number),
                 Action::RelayProofs { slot, kinds, peers } => {

@@ -11,7 +11,7 @@ use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::net::Host;
 use keelway_peers::repair::{Repairer, View};
 use keelway_pool::{Queue, run};
-use keelway_reassembly::{Origin, SlotSet};
+use keelway_reassembly::{LatePart, Origin, SlotSet};
 use tokio::sync::watch;
 
 use crate::core::Core;
@@ -117,6 +117,10 @@ impl Host for PeerHost {
             tracing::warn!(?error, "a late block could not be logged, and will be fetched again");
         }
         logged.unwrap_or(false)
+    }
+
+    fn log_late_proof(&self, proof: LatePart) {
+        self.core.on_ledger(|core, ledger| _ = ledger.log_late(proof, core.now()));
     }
 
     fn commits(&self) -> watch::Receiver<()> {

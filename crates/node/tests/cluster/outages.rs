@@ -162,6 +162,25 @@ async fn a_block_whose_slot_has_ended_comes_late_and_is_passed_on() {
 }
 
 #[tokio::test]
+async fn a_conflict_in_a_slot_that_has_ended_is_still_learned_from_peers() {
+    let (blocks, slot) = (chain(TIP - 9..=TIP, 2), TIP - 8);
+    let mut rig = Rig::new(3);
+    rig.settings.window_behind = 5;
+    rig.preload(2, &[&blocks[1], &Block::new(slot, 2, 0)]).await;
+    for node in 0..2 {
+        live_through(&rig, node, &blocks[..2], 1).await;
+        live_through(&rig, node, &blocks[2..], usize::MAX).await;
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    events_until(&rig.nodes[&0], |it| matches!(it, Kind::Abandoned(it) if it.slot == slot)).await;
+    rig.start(2);
+    let is_proof =
+        |it: &Kind| matches!(it, Kind::Conflict(it) if it.slot == slot && !it.proof.is_empty());
+    events_until(&rig.nodes[&0], is_proof).await;
+}
+
+#[tokio::test]
 async fn an_outage_takes_at_most_half_of_the_log_and_the_rest_is_a_gap() {
     let (blocks, log_bytes) = (chain(800..=TIP, 8), 32 << 20);
     let mut rig = peers_with(&blocks).await;

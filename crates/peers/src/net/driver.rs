@@ -188,6 +188,13 @@ impl<H: Host> Driver<H> {
                         drop(room);
                     });
                 }
+                Action::LateProof(slot, proof) => {
+                    let host = &service.parts.host;
+                    proof
+                        .as_late_part(slot, host.chain().version)
+                        .into_iter()
+                        .for_each(|it| host.log_late_proof(it));
+                }
                 Action::FetchLate(block) => self.late.start(service, block),
                 Action::CancelLate(number) => {
                     self.late.by_number.remove(&number).iter().for_each(AbortHandle::abort)

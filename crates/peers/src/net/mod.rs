@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::Root;
-use keelway_reassembly::SlotSet;
+use keelway_reassembly::{LatePart, SlotSet};
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -54,6 +54,8 @@ pub trait Host: Send + Sync + 'static {
     fn late_draft(&self, slot: u64, id: Root) -> impl Future<Output = Draft> + Send;
     /// Gives such a draft to the ledger if it is whole, and returns whether that took it.
     fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
+    /// Gives the ledger the proof of a conflict in a slot that may have ended.
+    fn log_late_proof(&self, _proof: LatePart) {}
     /// Changes after each commit.
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.

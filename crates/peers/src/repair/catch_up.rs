@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 
 use super::partner::Want;
-use super::roster::{Fault, Roster};
+use super::roster::Roster;
 use super::{Action, Repairer, View};
 
 /// A node is ready once it has all that this many peers held.
@@ -90,7 +90,7 @@ impl CatchUp {
         self.failed.len()
     }
 
-    pub fn note_failure(&mut self, peer: PublicKey, _: Fault) {
+    pub fn note_failure(&mut self, peer: PublicKey) {
         if !self.matched.contains(&peer) {
             self.failed.insert(peer);
         }

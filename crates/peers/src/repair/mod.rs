@@ -73,6 +73,8 @@ pub enum Action {
     HangUp(PublicKey),
     /// Feed these to the owners, as repaired packets.
     Ingest(Vec<Bytes>),
+    /// Pass [`Proof::as_late_part`] to the ledger, which takes it only if the slot has ended.
+    LateProof(u64, Proof),
     /// Run a [`Fetch`](crate::fetch::Fetch) for this block, give it to the ledger, and then call
     /// [`Repairer::on_late_done`].
     FetchLate(LateBlock),
@@ -288,6 +290,7 @@ impl Repairer {
                     && proofs.iter().all(|proof| leaders.shows_conflict(open.slot, proof)) =>
             {
                 self.plans.entry(open.slot).and_modify(|plan| plan.note_proofs_fed(kinds));
+                out.extend(proofs.iter().map(|proof| Action::LateProof(open.slot, proof.clone())));
                 proofs.into_iter().flat_map(|proof| proof.fragments).collect()
             }
             _ => Vec::new(),
@@ -422,7 +425,7 @@ impl Repairer {
             Fault::Silent => self.counters.silent_partners += 1,
             Fault::Fruitless => self.counters.fruitless_partners += 1,
         }
-        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_failure(identity, fault));
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_failure(identity));
         self.roster.note_error(&identity, why);
         self.roster.bench(identity, fault, now);
         if self.pace.next_pick <= now {

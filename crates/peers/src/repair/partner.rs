@@ -237,7 +237,8 @@ impl Partner {
         }
         lowest.inspect(|&slot| self.note_delivery(slot, now));
         let has_ended = |slot: &u64| view.lacking.has_ended(*slot);
-        self.late_offers.extend(self.offers.extract_if(.., |slot, _| has_ended(slot)));
+        self.late_offers
+            .extend(self.offers.extract_if(.., |slot, it| has_ended(slot) && !it.is_conflicted()));
         self.late_offers.retain(|slot, offer| has_ended(slot) && offer.id.is_some());
         let trim =
             |slot: &u64, offer: &mut Holding| view.slot(*slot).is_some_and(|mine| mine.trim(offer));

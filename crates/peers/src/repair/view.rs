@@ -10,11 +10,8 @@ use keelway_signature::PublicKey;
 use super::budget::FillBudget;
 use crate::message::Holding;
 
-static UNSEEN: SlotView = SlotView {
-    holding: Holding { ranges: Vec::new(), id: None, proof_kinds: 0 },
-    ended: false,
-    partial_sets: Vec::new(),
-};
+static UNSEEN: SlotView = SlotView::empty(false);
+static ENDED: SlotView = SlotView::empty(true);
 
 /// The node at one moment.
 #[derive(Clone, Debug, Default)]
@@ -51,10 +48,12 @@ pub struct SlotView {
 }
 
 impl View {
-    /// `None` if the slot takes no packets.
+    /// `None` if neither a set nor a proof of the slot is wanted.
     pub(super) fn slot(&self, slot: u64) -> Option<&SlotView> {
         let is_lacking = || !self.polled.contains(&slot) && self.lacking.takes_packets(slot);
-        self.slots.get(&slot).or_else(|| is_lacking().then_some(&UNSEEN))
+        let untracked =
+            || is_lacking().then_some(&UNSEEN).or(self.lacking.has_ended(slot).then_some(&ENDED));
+        self.slots.get(&slot).or_else(untracked)
     }
 
     /// The stretches among `slots` whose blocks are looked for.
@@ -90,6 +89,11 @@ impl View {
 }
 
 impl SlotView {
+    const fn empty(ended: bool) -> Self {
+        let holding = Holding { ranges: Vec::new(), id: None, proof_kinds: 0 };
+        Self { holding, ended, partial_sets: Vec::new() }
+    }
+
     pub(super) fn is_seen(&self) -> bool {
         !self.holding.is_empty() || !self.partial_sets.is_empty()
     }

@@ -36,3 +36,23 @@ fn a_conflict_in_every_set() {
 fn a_flood_while_the_host_submits_its_block() {
     assert_within_bounds("27", Cost::MemoryBytes, 14 << 20);
 }
+
+#[test]
+fn a_liar_whose_sets_cost_the_relay_a_little_less_than_honest_ones() {
+    assert_within_bounds("85", Cost::Relayed, 100_000);
+}
+
+#[test]
+fn wide_sets_that_fill_the_relays_upload() {
+    assert_within_bounds("57", Cost::Relayed, 131_072);
+}
+
+#[test]
+fn slots_that_are_left_open_behind_the_window() {
+    assert_within_bounds("253", Cost::OpenSlots, 295);
+}
+
+#[test]
+fn small_sets_that_are_released_in_the_order_of_the_log() {
+    assert_within_bounds("1024", Cost::LogBytes, 20_000_000);
+}

@@ -96,7 +96,10 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
         most_in_50_ms(&commits)
     };
     let [in_order, scattered] = [false, true].map(released);
-    assert!(in_order > 7_000 && scattered < 1_500, "{in_order} and {scattered} ranges");
+    assert!(
+        (4_500..6_000).contains(&in_order) && scattered < 1_500,
+        "{in_order} and {scattered} ranges"
+    );
 }
 
 #[test]

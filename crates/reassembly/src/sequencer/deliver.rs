@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_log::Position;
+use keelway_log::{BLOCK_BYTES, Position};
 
 use super::{Sequencer, Store, Turn};
 use crate::fair::Pace;
@@ -19,7 +19,8 @@ pub(super) const EVENTS_PER_TURN: usize = 16;
 const TURNS_PER_COMMIT: usize = 96;
 /// Costs are in bytes that a consumer could read meanwhile. This is what a packet pays for.
 const PRICE: f32 = 2048.0;
-const EVENT_BYTES: usize = 2048;
+/// An event takes `keelway tail` about 7 µs, whatever it holds.
+const EVENT_BYTES: usize = 5120;
 /// Every event has a cursor, which names each open slot.
 const OPEN_SLOT_BYTES: usize = 128;
 /// A set that is not next to the one before it in the log takes a disk read of its own.
@@ -111,7 +112,8 @@ impl Sequencer {
                 Some(event @ Event::Range { bytes, set, .. }) => {
                     let is_apart = last_set.replace(set).is_some_and(|last| {
                         last.segment() != set.segment()
-                            || last.offset().abs_diff(set.offset()) as usize > READ_BYTES
+                            || last.offset().abs_diff(set.offset()) as usize
+                                > bytes as usize + BLOCK_BYTES
                     });
                     let least = if is_apart { READ_BYTES } else { 0 };
                     cost += least.max(bytes as usize) + self.event_cost();

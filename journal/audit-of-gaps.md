@@ -76,9 +76,11 @@ them. A node on the other side completed its version, and the partition outlaste
 The check was wrong. The contract has a conflict reported as soon as the node holds the evidence, and has repair ask for what the window lacks. Beyond the window it promises
 only blocks without a conflict. A validator that needs the other version fetches it by id. Bringing such proofs would mean comparing every old slot with every new partner, for ever.
 
-The first mend excused only a node that had completed the slot. That was too narrow once slots ended by a timer: a node that let the slot expire in the partition gets no proof either,
-and may get the block as `late` from a peer that completed it before the evidence came. Version 0.3.0 kept such a slot open, and so fetched its proof. The check now excuses a node
-that was apart from node 0 from the slot's own time until it left the window, and no other.
+The check now excuses exactly this: the node has a `block` of the slot, and was apart from node 0 from the slot's own time until it left the window. A `parent_root` is excused
+if either of its two slots was, since it shows only while both are open to evidence.
+
+Once slots ended by a timer, the same check failed for another reason: a node that let a lying slot expire in the partition never got its proof, where 0.3.0 had kept the slot open and fetched it.
+For a short time that was excused too, as the contract does not promise it. But it was worse than the release, so the excuse was taken out, and repair now brings the proofs of ended slots.
 
 ## Late blocks
 

@@ -11,8 +11,9 @@ use crate::scenario::Scenario;
 /// How far apart two sends must be before a node surely took them in that order.
 const QUEUEING_US: u64 = 200 * MS;
 
-/// Every node reports each lie that node 0 reported or was surely told. But proofs are repaired only
-/// within the window, so none is owed across a partition that outlasted it.
+/// Every node reports each lie that node 0 reported or was surely told. But beyond the window a node
+/// asks only for slots that it lacks. So after a partition that outlasted the window, it is not owed
+/// the proof of a block that it has, nor a `parent_root`, which leaves its block sound.
 pub(super) fn conflicts_owed(
     record: &Record,
     scenario: &Scenario,
@@ -24,6 +25,7 @@ pub(super) fn conflicts_owed(
         conflicts.filter_map(|(got, _)| got.slot()).collect()
     };
     let reported: Vec<_> = record.nodes.iter().map(conflicted).collect();
+    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
     for (slot, signed) in &record.sent.slots {
         let Conduct::Lie(kind) = signed.conduct else { continue };
         let parent = record.sent.slots.get(&signed.sets[0].parent_slot);
@@ -40,8 +42,9 @@ pub(super) fn conflicts_owed(
                 };
                 let kept = reported.contains(slot)
                     || debt(record, node, *slot, scenario) == Debt::OnlyNamed
-                    || is_apart(*slot)
-                    || kind == "parent_root" && is_apart(signed.sets[0].parent_slot);
+                    || is_apart(*slot) && blocks[number].contains_key(slot)
+                    || kind == "parent_root"
+                        && [*slot, signed.sets[0].parent_slot].into_iter().any(is_apart);
                 hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
             }
         }

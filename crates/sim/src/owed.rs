@@ -16,17 +16,35 @@ pub(crate) fn kept_by_any(honest: &[Node], at: &Moment<'_>) -> BTreeSet<u64> {
     chain.slots.clone().filter(|&slot| is_sound(slot) && is_kept(slot)).collect()
 }
 
-/// No timer costs a block: each of `slots` that is still kept has come as `block` or `late`.
+/// No timer costs a block or a proof. Each of `slots` that is still kept has come as `block` or `late`.
 pub(crate) fn check_none_lost(
     honest: &[Node],
     slots: &BTreeSet<u64>,
     at: &Moment<'_>,
 ) -> Result<()> {
+    check_proofs(honest, at)?;
     let kept = kept_by_any(honest, at);
     honest.iter().try_for_each(|node| {
         (kept.intersection(slots).try_for_each(|&slot| check_block(node, slot, at)))
             .with_context(|| format!("node {}", node.index))
     })
+}
+
+/// A node that has no block of a slot gets the proof that a peer has, even once the slot has ended.
+fn check_proofs(honest: &[Node], at: &Moment<'_>) -> Result<()> {
+    let whole_logs = || honest.iter().filter(|node| node.segments().start == 0);
+    let is_proven = |&slot: &u64| whole_logs().any(|node| node.history.is_conflicted(slot));
+    for slot in at.scenario.chain.slots.clone().filter(is_proven) {
+        for node in honest.iter().filter(|node| looks_for(node, slot, at)) {
+            ensure!(
+                node.history.has_conflict(slot) || node.history.block_id(slot).is_some(),
+                "node {}: the proof of slot {slot} is lost: {}",
+                node.index,
+                node.describe(slot)
+            );
+        }
+    }
+    Ok(())
 }
 
 fn check_block(node: &Node, slot: u64, at: &Moment<'_>) -> Result<()> {

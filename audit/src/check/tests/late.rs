@@ -8,8 +8,9 @@ const LATE_US: u64 = 200 * SLOT_US;
 const GAP: usize = 1;
 const LATE: usize = 2;
 const FETCHED: usize = 3;
+const PROOF: usize = 4;
 
-/// A second node was cut off. It gives a gap, and then node 0's block as `late`.
+/// A second node was cut off. It gives a gap, then node 0's block as `late`, and its proof.
 fn partitioned() -> Record {
     let mut record = faultless();
     let fetch = Fetch { time: LATE_US..LATE_US, ..record.nodes[0].fetches[0].clone() };
@@ -21,6 +22,7 @@ fn partitioned() -> Record {
         logged(1, Kind::Gap(proto::Gap { first_slot: 90, last_slot: HOARDED })),
         logged(2, Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had: false })),
         Seen::Fetched(Box::new(fetch)),
+        Seen::Event(Got { seq: 3, unix_us: LATE_US, ..got(&mut record, CONFLICT).clone() }),
         Seen::Drained,
     ];
     let entries = seen.map(|seen| Entry { at_us: LATE_US, seen }).into();
@@ -66,7 +68,7 @@ fn a_late_block_that_is_fetched_passes() {
 
 #[test]
 fn lost_blocks_and_bad_lates_are_caught() {
-    let cases: [(&str, Doctor); 13] = [
+    let cases: [(&str, Doctor); 12] = [
         ("no-lost-block", |r| _ = second(r).drain(LATE..=FETCHED)),
         ("complete", |r| _ = second(r).remove(FETCHED)),
         ("late-bytes", |r| _ = second(r).remove(FETCHED)),
@@ -81,8 +83,7 @@ fn lost_blocks_and_bad_lates_are_caught() {
             let abandoned = proto::Abandoned { slot, reason, ..Default::default() };
             *kind(r, GAP) = Some(Kind::Abandoned(abandoned));
         }),
-        ("conflicts", |r| r.partitions[0].side.push(0)),
-        ("conflicts", |r| r.partitions[0].time.end = 110 * SLOT_US),
+        ("conflicts", |r| _ = second(r).remove(PROOF)),
         ("as-ranges", |r| r.partitions.clear()),
     ];
     for (count, (promise, doctor)) in cases.into_iter().enumerate() {

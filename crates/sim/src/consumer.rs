@@ -238,6 +238,12 @@ impl Consumer {
                 at.tally.note(format_args!("consumer's slot {}", abandoned.reason));
             }
             (Kind::Block(_), _) if event.seq == 0 => at.tally.note("block from a fill"),
+            // A fill passes on a `late` of an earlier log if nobody serves its block any more.
+            (Kind::Late(late), _)
+                if self.fills && event.seq == 0 && at.history.block_id(late.slot).is_none() =>
+            {
+                at.tally.note("late that a fill could not fetch");
+            }
             (Kind::Late(late), _) => {
                 let is_in_log = fetch_late(late, log, at)?;
                 ensure!(!self.fills || late.maybe_had || !is_in_log, "a fill did not give it");

@@ -84,7 +84,8 @@ impl<'a> Group<'a> {
     fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
         let (run, plan) = (self.run, &self.run.plan);
         let listen = listen_address(run, node);
-        let mut command = Launch::command(&self.program, plan.cores_of(node));
+        let older = plan.upgrade_from.as_ref().filter(|_| self.fault_steps_done == 0);
+        let mut command = Launch::command(older.unwrap_or(&self.program), plan.cores_of(node));
         command.arg("run").arg("--config").arg(run.dir.join(CONFIG_FILE));
         command.arg("--schedule").arg(run.dir.join(SCHEDULE_FILE));
         command.arg("--data-dir").arg(run.data_dir(node)).arg(format!("--listen={listen}"));

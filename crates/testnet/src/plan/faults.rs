@@ -74,6 +74,9 @@ pub(super) fn draw(options: &Options, honest: usize) -> anyhow::Result<Vec<Fault
             // Node 0 and its spare take turns as the member.
             FaultKind::Failover | FaultKind::Takeover => vec![faults.len() % 2 * (honest - 1)],
             _ if options.fault_largest => (0..hit).collect(),
+            _ if options.upgrade_from.is_some() => {
+                (0..hit).map(|nth| (faults.len() * hit + nth) % honest).collect()
+            }
             _ => rand::seq::index::sample(&mut rng, honest, hit).into_vec(),
         };
         faults.push(Fault { kind, from, to: from + length, nodes });

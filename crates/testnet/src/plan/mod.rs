@@ -6,7 +6,7 @@ mod load;
 mod options;
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -94,6 +94,9 @@ pub struct Plan {
     pub spinners: u8,
     /// Flags for every node.
     pub node_args: Vec<String>,
+    /// The program that each node runs until its first restart.
+    #[serde(default)]
+    pub upgrade_from: Option<PathBuf>,
     /// The cores for nodes, or none for all.
     pub pin: Vec<usize>,
     /// How many of those each node has to itself, unless all nodes share them.
@@ -162,6 +165,7 @@ impl Plan {
             busy_disk: options.attack.contains(&Attack::BusyDisk),
             spinners: options.spinners,
             node_args: options.node_arg.clone(),
+            upgrade_from: options.upgrade_from.clone(),
             pin: match node_cores {
                 Some(each) if options.pin.is_empty() => {
                     (0..each * honest.div_ceil(hosts)).collect()

@@ -1,5 +1,6 @@
 //! The flags that describe a test.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -158,6 +159,9 @@ pub struct Options {
     /// A flag for every `keelway run`, such as --node-arg=--memory-limit=256MiB; repeatable
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true, help_heading = "Nodes")]
     pub node_arg: Vec<String>,
+    /// Start nodes from this older keelway, and restart each from this one; faults then hit the nodes in turn
+    #[arg(long, value_name = "FILE", help_heading = "Nodes")]
+    pub upgrade_from: Option<PathBuf>,
     /// Run nodes only on these cores, and the testnet only on the others
     #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Nodes")]
     pub pin: Vec<usize>,

@@ -23,8 +23,7 @@ A gap refuses packets, so a gap over coming slots on every node would keep those
 For the same reason a slot at or past the host's tip does not become a gap while the chain is halted there.
 
 Two promises meet where only one leader has signed lately: that looks the same on a chain that has stopped as under a fast clock with a leader who signs for the future.
-If two leaders' earlier slots contradict the clock, the node believes them, and the gap waits. On a log without such slots it at first never gave a gap, which the simulator showed as a silent hole (seed 2236).
-There it now believes the clock and that one leader, after a window's length.
+The gap then waits for a second leader. Believing one leader was tried, and [taken back](second-reading-of-late-blocks.md).
 
 The simulator's check of expiry had the old rule. With the new timer it refused 12 of 600 seeds: an owed slot now may end inside the window, and time counts from when the slot could first be seen.
 The check was rewritten to say that. Its first rewrite still refused 6 of 1,000, by its own faults: it counted a halted chain's time in slots, and missed the time before a run's first step.
@@ -45,7 +44,7 @@ An expired slot's rows are gone, so a late block is compared with the slot's rec
 breaks a rule, and only then is that set read.
 
 A copy of every set keeps the block whole after a trim has taken the slot's first records. But the largest slot, logged a set to a commit, and a copy of it come to over 200 MB.
-So a slot that has taken over half of that limit reuses its logged sets. Its late block may then lose its head to a trim sooner. A crash in mid-block still logs those sets again.
+So a slot that has taken over half of that limit reuses its logged sets. Its late block may then lose its head to a trim sooner.
 
 ## What the log lacks
 
@@ -63,7 +62,7 @@ So a checkpoint can hold 65,536 runs, 1 MB. `SlotSet` became a sorted list, whic
 
 The released binary could not be timed beside it: after four minutes it had logged a sixth of the slots, which now take 90 s in all.
 
-Logs of 0.2.0 and 0.3.0 have no list of wanted slots. Their checkpoints keep the last 1,024 abandoned slots without the reason, which is too little. So a start reads all of such a log's indexes, until a new checkpoint is written.
+Logs of 0.2.0 and 0.3.0 have no list of wanted slots. Their checkpoints keep the last 1,024 abandoned slots without the reason, which is too little. So the node reads all of such a log's indexes, [a few at a time](second-reading-of-late-blocks.md).
 Holes that those versions had already filled in stay lost to the stream; History still gives their blocks.
 
 ## Three smaller faults

@@ -61,7 +61,7 @@ cost a look-up each. A peer's cost a whole fetch, since the peer protocol lists 
 The rule's first use here named every hole down to 32 slots in a row. In a test chain that skips one slot in ten, a history of 65 blocks then had 8 gaps, all for a loss after its end.
 It now looks back 32 blocks, as far as it looks ahead. Naming only the hole right under a missing parent would be quieter still, but a fork between two lost blocks would hide the lower one.
 
-History can still be fooled by a longer fork, or where few later blocks exist. So the fill passes on every slot of a gap that gave no block, and its consumer sees gaps for skipped slots.
+History can still be fooled by a longer fork under a block that only peers hold, or where few later blocks exist. So the fill passes on every slot of a gap that gave no block, and its consumer sees gaps for skipped slots.
 Three narrower rules were built first. One told only the last 32 slots, and the simulator's seed 2302 failed it: a fork lay over a hole of 33. One left out holes far below the tip, and one told
 the holes among the last 32 blocks (96cd45f). Each swallows a true gap after a long enough partition, and saves only a notice.
 

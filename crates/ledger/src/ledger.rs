@@ -13,6 +13,10 @@ use crate::{Checkpoint, Mark, decode_record};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
+/// Reading all of an earlier version's log at the start would take minutes on an archive.
+const OLD_RECORDS_AT_START: usize = 1 << 16;
+const OLD_RECORDS_PER_TICK: usize = 1 << 12;
+const OLD_SEGMENT_COST_RECORDS: usize = 1 << 10;
 
 /// Why a ledger can't open or go on.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -115,6 +119,7 @@ impl Ledger {
         if let Ok(oldest) = Checkpoint::read(&reader, reader.segments().start) {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }
+        ledger.read_old_segments(OLD_RECORDS_AT_START);
         ledger.tick(window, now);
         ledger.note_oldest();
         ledger.sequencer.restore_owners();
@@ -123,7 +128,24 @@ impl Ledger {
 
     /// Closes what has left the window. Call it about once a slot.
     pub fn tick(&mut self, window: Window, now: Now) {
+        self.read_old_segments(OLD_RECORDS_PER_TICK);
         self.sequencer.tick(window, now, &mut self.journal);
+    }
+
+    /// Goes on with finding the endings in an earlier version's segments, for about so many records.
+    fn read_old_segments(&mut self, mut records_left: usize) {
+        let reader = self.log().reader();
+        while records_left > 0 && self.sequencer.unread_below() > reader.segments().start {
+            let entries = match reader.entries_of(self.sequencer.unread_below() - 1) {
+                Err(error) if error.is_temporary() => return,
+                // Damage is named to whoever reads that part, and must not stop the node.
+                entries => entries.unwrap_or_default(),
+            };
+            let decoded =
+                entries.iter().filter_map(|it| Some((decode_record(it).ok()?, it.position)));
+            self.sequencer.note_unread(&decoded.collect::<Vec<_>>());
+            records_left = records_left.saturating_sub(entries.len() + OLD_SEGMENT_COST_RECORDS);
+        }
     }
 
     /// See [`Sequencer::hold_open`].
@@ -299,10 +321,7 @@ fn restore(
     };
     // An earlier version kept no list of the slots that ended without a block.
     if snapshot.late.is_none() {
-        let late: &mut LateBlocks = snapshot.late.insert(LateBlocks::default());
-        reader.visit_entries(segments.start, |entry| {
-            decode_record(entry).map(|record| late.note(&record, entry.position))
-        })?;
+        snapshot.late.insert(LateBlocks::default()).unread_below = newest.unwrap_or(0);
     }
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
     let mut sequencer = Sequencer::new(settings.log.chain_version, settings.memory, snapshot);

@@ -7,6 +7,7 @@ use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_peers::history::{self, BlockName, Listing, Scope, Sources, Step};
 use keelway_pool::Queue;
+use keelway_reassembly::SlotSet;
 
 use crate::{NodeHandle, fetch};
 
@@ -87,6 +88,10 @@ impl Sources for LogAndPeers {
         let held = keelway_pool::run(Queue::Host, move || archive.held_in(slot..slot + 1)).await;
         let (_, held) = held.ok()?.slots.into_iter().next()?;
         held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
+    }
+
+    fn far_parents(&self) -> SlotSet {
+        self.0.core.archive.far_parents()
     }
 
     async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {

@@ -6,7 +6,7 @@
 //!
 //! For example, slots 5 to 7 are asked for and nobody lists them. If block 8 names 4 as its parent
 //! they look skipped, but 8 may be a fork. So the links of the next blocks are read too, and if one
-//! names 7, all three are a gap. No gap is named unless a peer answers at that time.
+//! names 7, all three are a gap. Above a longer fork, the log knows of the link. No gap is named unless a peer answers at that time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::once;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use keelway_fragment::Root;
-use keelway_reassembly::{ANCHOR_SLOTS, holes_under};
+use keelway_reassembly::{ANCHOR_SLOTS, SlotSet, holes_under};
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
@@ -82,6 +82,8 @@ pub trait Sources {
     fn logged_parent(&self, _: BlockName) -> impl Future<Output = Option<BlockName>> + Send {
         async { None }
     }
+    /// The slots that blocks of the log name as their parents from over [`ANCHOR_SLOTS`] slots above.
+    fn far_parents(&self) -> SlotSet;
     /// The block and the parent that it names, from the log or else from peers. Peers that
     /// did not answer go in `stalled`.
     fn fetch(
@@ -187,12 +189,16 @@ impl<S: Sources> History<S> {
                         return Ok(Some(Step::Block(block)));
                     }
                 }
-                None if !is_tail_unknown => self.is_done = true,
+                None if !is_tail_unknown => match self.untold_far_parent() {
+                    Some(slot) if self.find_holder(slot..slot + 1).await => {}
+                    Some(slot) => self.name_gap(slot, None).await?,
+                    None => self.is_done = true,
+                },
                 None if self.find_holder(tail.start..u64::MAX).await => {}
                 None => {
                     self.check_contact(tail.start).await?;
-                    self.gaps.push_back(Step::Missing { slots: tail, id: None });
-                    self.is_done = true;
+                    self.gaps.push_back(Step::Missing { slots: tail.clone(), id: None });
+                    self.named.insert(tail);
                 }
             }
         }
@@ -208,7 +214,7 @@ impl<S: Sources> History<S> {
     ) -> Result<Option<S::Block>, S::Error> {
         let Some((block, parent)) = self.fetch(name, &wanted).await? else {
             if wanted.is_parent {
-                self.name_gap(name).await?;
+                self.name_gap(name.0, Some(name.1)).await?;
             }
             return Ok(None);
         };
@@ -227,7 +233,7 @@ impl<S: Sources> History<S> {
             if !is_far && self.wanted.len() < MOST_WANTED {
                 self.wanted.entry(parent).or_default().is_parent = true;
             } else {
-                self.name_gap(parent).await?;
+                self.name_gap(parent.0, Some(parent.1)).await?;
             }
         }
         Ok(None)
@@ -289,19 +295,28 @@ impl<S: Sources> History<S> {
     }
 
     /// Names a parent that can't be had, and the holes in which its own ancestors may lie.
-    async fn name_gap(&mut self, (slot, id): BlockName) -> Result<(), S::Error> {
+    async fn name_gap(&mut self, slot: u64, id: Option<Root>) -> Result<(), S::Error> {
         let holes: RangeSet<u64> = self.holes_under(slot).chain(once(slot..slot + 1)).collect();
         if let Some(lowest) = holes.first().filter(|hole| hole.start < self.slots.end) {
             self.check_contact(lowest.start).await?;
         }
         for hole in holes {
-            let id = (hole.end == slot + 1 && slot < self.slots.end).then_some(id);
+            let id = id.filter(|_| hole.end == slot + 1 && slot < self.slots.end);
             let slots = hole.start..hole.end.min(self.slots.end);
             self.gaps.extend((!slots.is_empty()).then_some(Step::Missing { slots, id }));
             self.named.insert(hole);
         }
-        self.note_told((slot, id));
+        id.inspect(|&id| self.note_told((slot, id)));
         Ok(())
+    }
+
+    /// A slot of the range that nothing was told of, though a block past those that were read names it.
+    fn untold_far_parent(&self) -> Option<u64> {
+        let read_to = self.told.last().map_or(0, |(slot, _)| *slot);
+        let slots =
+            self.slots.start.max(read_to.saturating_sub(FURTHEST_PARENT_SLOTS))..self.slots.end;
+        let far_parents = self.store.far_parents();
+        far_parents.within(slots).flatten().find(|&slot| !self.hole_below(slot + 1).is_empty())
     }
 
     fn known_below(&self, end: u64) -> Option<u64> {

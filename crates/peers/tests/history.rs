@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use keelway_peers::history::{BlockName, History, Listing, Scope, Sources, Step};
+use keelway_reassembly::{ANCHOR_SLOTS, SlotSet};
 use keelway_signature::PublicKey;
 
 const PAGE: usize = 32;
@@ -64,6 +65,11 @@ impl Sources for &Cluster {
     }
 
     fn cut_off(&self) {}
+
+    fn far_parents(&self) -> SlotSet {
+        let far = self.log.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
+        far.map(|(_, parent)| parent.0).collect()
+    }
 
     async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
         self.calls.fetch_add(1, Relaxed);
@@ -211,6 +217,26 @@ async fn a_fork_hides_no_missing_parent_at_the_end_of_the_range_or_near_it() {
         assert_eq!(cluster.history(10..13).await, [gap()]);
         assert_eq!(cluster.history(10..12).await, [missing(10..12, None)]);
         assert_eq!(cluster.history(10..14).await, [Step::Block(name(13, 0)), gap()]);
+    }
+}
+
+#[tokio::test]
+async fn a_fork_of_any_length_hides_no_parent_that_the_log_names() {
+    for fork_slots in [33, 500] {
+        let child = 13 + fork_slots;
+        let mut log = chain((1..10).chain(13..child));
+        log.insert(name(child, 0), name(12, 0));
+        let cluster = Cluster::new(log.clone(), []);
+        for end in [13, 14, child] {
+            let mut expected = given(&log, 5..end);
+            expected.push(missing(10..13, None));
+            assert_eq!(cluster.history(5..end).await, expected);
+        }
+        // Its only holder is not among the peers that are asked first.
+        let mut peers = vec![Peer::Holds(Blocks::new()); 20];
+        peers[19] = Peer::Holds(chain([9, 12]));
+        let found = Cluster::new(log, peers).history(10..13).await;
+        assert_eq!(found, [Step::Block(name(12, 0))]);
     }
 }
 

@@ -165,8 +165,6 @@ pub struct WindowTracker {
     /// See [`Self::follow`].
     chain_reached: u64,
     chain_tip: u64,
-    /// The newest slot that any leader has signed.
-    newest_signed: u64,
     /// The end of the newest window's length in which most slots were seen. A third of the leaders
     /// can't put it a window ahead of the chain.
     most_leaders_reached: u64,
@@ -194,7 +192,6 @@ impl WindowTracker {
             tip_logged_unix: None,
             chain_reached: 0,
             chain_tip: 0,
-            newest_signed: 0,
             most_leaders_reached: 0,
             chain_pace: None,
             repair_from: None,
@@ -272,7 +269,6 @@ impl WindowTracker {
             slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
         };
         let Some((newest, leader)) = signed().next() else { return };
-        self.newest_signed = newest;
         let around = newest.saturating_sub(SHARE_SLOTS)..newest.saturating_add(SHARE_SLOTS);
         let votes = around.filter_map(|slot| schedule.leader(slot));
         let leads_most = votes.map(|other| if other == leader { 1 } else { -1 }).sum::<i32>() > 0;
@@ -297,8 +293,7 @@ impl WindowTracker {
         // A clock can be fast, so it counts only as far as signatures and monotonic time bear it out.
         let (passed, gap_below) = match (self.host().tip, self.chain_pace) {
             (Some(_), _) => (passed, passed.max(least)),
-            // One leader will do if no second has come to contradict it in a window's length.
-            (None, None) => (passed, if has_waited { tip.min(self.newest_signed) } else { 0 }),
+            (None, None) => (passed, 0),
             (None, Some(_)) => {
                 let reached = tip.min(self.surely_reached(now));
                 (self.tail_of(reached), reached)

@@ -120,6 +120,10 @@ impl Sources for Fetcher {
         Some(Listing { blocks: blocks.collect(), next: listed_below })
     }
 
+    fn far_parents(&self) -> keelway_reassembly::SlotSet {
+        self.archive.far_parents()
+    }
+
     async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
         let (_, held) = self.archive.held_in(slot..slot + 1).ok()?.slots.into_iter().next()?;
         held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))

@@ -184,7 +184,14 @@ impl Archive {
 
     /// Starts checking a late block of this slot against what the log has of it.
     pub fn check_late(&self, slot: u64) -> Result<LateCheck, LedgerError> {
-        LateCheck::new(&self.reader, slot)
+        self.refresh()?;
+        let tried_in = self.with_slots(|slots| slots.late.tried_in(slot));
+        LateCheck::new(&self.reader, slot, &tried_in.unwrap_or_default())
+    }
+
+    /// The slots that a logged block names as its parent from far above, by the last refresh.
+    pub fn far_parents(&self) -> SlotSet {
+        self.with_slots(|slots| slots.late.far_parents.clone()).unwrap_or_default()
     }
 
     /// Indexes from the disk those of these slots that the log has records of.

@@ -8,8 +8,8 @@ use keelway_fragment::{Keypair, Schedule};
 use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_reassembly::{
-    Event, HostSlots, Now, Outcome, Record, SLOT_DURATION, SlotSet, TipSource, Window,
-    WindowSettings, WindowTracker,
+    AbandonReason, Event, HostSlots, Now, Outcome, Record, SLOT_DURATION, SlotSet, TipSource,
+    Window, WindowSettings, WindowTracker,
 };
 
 use crate::rig::*;
@@ -318,15 +318,27 @@ fn a_fast_clock_and_one_leader_can_not_make_the_future_a_gap() {
 }
 
 #[test]
-fn a_log_that_has_only_one_leaders_blocks_still_names_their_missed_parent() {
-    let mut rig = rig_at(1_000);
-    let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
-    [1_000, 1_002].into_iter().for_each(|slot| lead(&mut rig, slot..slot + 1));
-    for now in [after(0, 1_002), after(150, 1_152)] {
-        tracker.follow(rig.pipeline.books.sequencer(), &rotation(), now);
-        rig.move_window(tracker.window(now));
+fn on_a_new_log_a_gap_waits_for_a_second_leader() {
+    for is_clock_fast in [true, false] {
+        let mut rig = rig_at(1_000);
+        let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+        let mut tick = |rig: &mut Rig, elapsed, clock| {
+            tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(elapsed, clock));
+            rig.move_window(tracker.window(after(elapsed, clock)));
+        };
+        tick(&mut rig, 0, 998);
+        send_child(&mut rig, 990, 989);
+        send_child(&mut rig, 1_010, 1_009);
+        (1..400).step_by(10).for_each(|elapsed| tick(&mut rig, elapsed, 998 + elapsed));
+        assert_eq!(gaps(&rig), []);
+
+        let slot = if is_clock_fast { 1_000 } else { 1_400 };
+        tick(&mut rig, 402, slot as u32);
+        send_child(&mut rig, slot, if is_clock_fast { 990 } else { 1_010 });
+        tick(&mut rig, 402, slot as u32);
+        assert_eq!(rig.story(slot), "rB");
+        assert_eq!(gaps(&rig), if is_clock_fast { vec![] } else { vec![(991, 1_010)] });
     }
-    assert_eq!(gaps(&rig), [(1_001, 1_002)]);
 }
 
 #[test]
@@ -426,18 +438,29 @@ fn thousands_of_closed_slots_ahead_shut_out_neither_live_slots_nor_an_outage() {
 
 /// A log as version 0.2.0 left it: these slots are closed, and it has this gap.
 fn released_log(closed: impl Iterator<Item = u64>, gap: Range<u64>, tip: u64) -> Rig {
+    released_segments(closed, [Event::Gap { start: gap.start, end: gap.end }], tip)
+}
+
+/// Each event is in a segment of its own.
+fn released_segments(
+    closed: impl Iterator<Item = u64>,
+    events: impl IntoIterator<Item = Event>,
+    tip: u64,
+) -> Rig {
     let mut rig = rig_at(tip);
     rig.disk = SimDisk::new(2);
     let mut log = Log::open(Arc::new(rig.disk.clone()), Options::new(CHAIN, 1 << 30)).unwrap();
     let (marks, none) = (Vec::<(u64, u64)>::new(), SlotSet::default());
-    let checkpoint = (marks, 1u64, &none, &none, closed.collect::<SlotSet>(), None::<u64>, 0u64);
-    log.start_segment(borsh::to_vec(&checkpoint).unwrap().into());
-    let event = Event::Gap { start: gap.start, end: gap.end };
-    for record in [Record::Event { seq: 1, unix_us: 0, event }, Record::Stopped] {
-        let position = log.append(&record.encode(), Default::default());
-        rig.logged.push(Logged { position, record });
+    let closed: SlotSet = closed.collect();
+    for (seq, event) in (1u64..).zip(events) {
+        let checkpoint = (&marks, seq, &none, &none, &closed, None::<u64>, 0u64);
+        log.start_segment(borsh::to_vec(&checkpoint).unwrap().into());
+        for record in [Record::Event { seq, unix_us: 0, event }, Record::Stopped] {
+            let position = log.append(&record.encode(), Default::default());
+            rig.logged.push(Logged { position, record });
+        }
+        log.commit().unwrap();
     }
-    log.commit().unwrap();
     drop(log);
     rig.crash_and_start();
     rig
@@ -451,6 +474,20 @@ fn a_released_versions_gap_over_the_future_shuts_out_no_slot_and_hides_no_gap() 
     rig.move_window(Window::around(1_600));
     assert_eq!((rig.story(1_000), rig.story(1_400)), ("rB".into(), "rB".into()));
     assert_eq!(gaps(&rig)[1..], [(1_040, 1_400)]);
+}
+
+#[test]
+fn a_released_versions_long_log_is_read_after_the_start_and_through_crashes() {
+    let expired = |slot| Event::Abandoned { slot, reason: AbandonReason::Expired };
+    let mut rig = released_segments(500..1_000, (500..700).map(expired), 1_000);
+    let wanted = |rig: &Rig| {
+        let lacking = rig.pipeline.books.sequencer().lacking(Window::around(1_000));
+        (0..1_000).filter(|&slot| lacking.has_ended(slot)).count()
+    };
+    assert!((1..100).contains(&wanted(&rig)));
+    rig.crash_and_start();
+    (0..50).for_each(|_| rig.move_window(Window::around(1_000)));
+    assert_eq!(wanted(&rig), 200);
 }
 
 #[test]

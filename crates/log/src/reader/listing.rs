@@ -45,7 +45,8 @@ impl LogReader {
         })
     }
 
-    fn entries_of(&self, segment: u64) -> Result<Vec<Entry>, LogError> {
+    /// Every entry of one segment.
+    pub fn entries_of(&self, segment: u64) -> Result<Vec<Entry>, LogError> {
         let (from, mut entries) = (Position::start_of(segment), Vec::new());
         if !self.list_newest(from, usize::MAX, &mut entries)? {
             let index = self.sealed_index(segment);

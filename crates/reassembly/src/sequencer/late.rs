@@ -4,7 +4,7 @@
 //! order, over as many commits as they take, and count only once `late` follows them. After a crash
 //! in between, the slot is still wanted and its block is logged anew.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,12 +14,14 @@ use keelway_log::Position;
 use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
-    AbandonReason, Claim, ConflictKind, Event, LoggedSet, Now, Record, SlotSet, encode_fragments,
+    ANCHOR_SLOTS, AbandonReason, Claim, ConflictKind, Event, LoggedSet, Now, Record, SlotSet,
+    encode_fragments,
 };
 
 /// A log with more holes than this counts as beginning at the newest ones. They span at least
 /// twice as many slots as a node keeps of past schedules.
 const MOST_HOLES: usize = 65_536;
+const MOST_FAR_PARENTS: usize = 4096;
 
 /// One step in logging a late block.
 #[derive(Debug)]
@@ -60,11 +62,27 @@ pub struct LateBlocks {
     pub(super) wanted: SlotSet,
     /// For each segment, the slots whose late records start in it.
     by_segment: BTreeMap<u64, SlotSet>,
+    /// For each late block that has no end yet, the segments with bytes of it.
+    unfinished: BTreeMap<u64, BTreeSet<u64>>,
+    /// The latest slots that a block names as its parent from over [`ANCHOR_SLOTS`] slots above.
+    pub far_parents: SlotSet,
+    /// An earlier version wrote the segments below this one, and their records are yet to be noted.
+    pub unread_below: u64,
 }
 
 impl LateBlocks {
     /// Takes on what a record says. Reading a stretch of the log again changes nothing.
     pub fn note(&mut self, record: &Record, position: Position) {
+        if let Record::Event { event, .. } = *record
+            && let Event::Block { slot, parent_slot, parent_id, .. }
+            | Event::Late { slot, parent_slot, parent_id, .. } = event
+            && slot.saturating_sub(parent_slot) > ANCHOR_SLOTS
+            && parent_id != Root::default()
+        {
+            self.far_parents.insert(parent_slot);
+            let oldest = self.far_parents.start_of_newest_runs(MOST_FAR_PARENTS);
+            self.far_parents.remove_run(0..oldest);
+        }
         match *record {
             Record::GivenUp { start, end } => self.wanted.insert_run(start..end),
             Record::Event {
@@ -77,7 +95,11 @@ impl LateBlocks {
             Record::Event { event: Event::Conflict { slot, kind, .. }, .. } if kind.abandons() => {
                 self.wanted.remove_run(slot..slot + 1);
             }
+            Record::LateSet { set, logged_at: None } => {
+                self.unfinished.entry(set.claim.key.slot).or_default().insert(position.segment());
+            }
             Record::LateEnd { slot, first_segment } => {
+                self.unfinished.remove(&slot);
                 let segment = first_segment.unwrap_or(position.segment());
                 self.by_segment.entry(segment).or_default().insert(slot);
             }
@@ -90,6 +112,11 @@ impl LateBlocks {
         self.by_segment.iter().find(|(_, slots)| slots.contains(slot)).map(|(&segment, _)| segment)
     }
 
+    /// The segments with sets from tries at a slot's late block that were cut short.
+    pub fn tried_in(&self, slot: u64) -> BTreeSet<u64> {
+        self.unfinished.get(&slot).cloned().unwrap_or_default()
+    }
+
     /// The slots that have late records, segment by segment.
     pub fn slots(&self) -> impl Iterator<Item = &SlotSet> {
         self.by_segment.values()
@@ -99,6 +126,7 @@ impl LateBlocks {
     pub fn forget_before(&mut self, slot: u64, segment: u64) {
         self.wanted.remove_run(0..slot);
         self.by_segment = self.by_segment.split_off(&segment);
+        self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
     }
 }
 
@@ -127,6 +155,21 @@ impl Sequencer {
                 false
             }
         }
+    }
+
+    /// See [`LateBlocks::unread_below`].
+    pub fn unread_below(&self) -> u64 {
+        self.late.unread_below
+    }
+
+    /// Takes on the endings in the newest segment that was unread, given its records.
+    pub fn note_unread(&mut self, records: &[(Record, Position)]) {
+        records.iter().for_each(|(record, position)| self.late.note(record, *position));
+        // After a crash, a segment may be read again when its slots have had their late blocks.
+        for run in self.late.by_segment.values().flat_map(SlotSet::runs) {
+            self.late.wanted.remove_run(*run.start()..run.end() + 1);
+        }
+        self.late.unread_below -= 1;
     }
 
     fn wants_late(&self, slot: u64) -> bool {

@@ -1,7 +1,7 @@
 //! Late blocks, whose records lie apart from the rest of their slot's: holding a new one against
 //! what the log has, and reading a logged one back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use keelway_fragment::{Fragment, FragmentBuf, WholeSet};
@@ -29,12 +29,20 @@ struct LoggedClaim {
 }
 
 impl LateCheck {
-    pub(super) fn new(reader: &LogReader, slot: u64) -> Result<Self, LedgerError> {
+    /// Sets from earlier tries, which lie in the segments `tried_in`, count like any others.
+    pub(super) fn new(
+        reader: &LogReader,
+        slot: u64,
+        tried_in: &BTreeSet<u64>,
+    ) -> Result<Self, LedgerError> {
         unless_overtaken(|| {
             let (mut logged, mut slot_bytes) = (Vec::new(), 0);
             let mut note = |position, record: &Record| {
                 let (Claim { key, root, .. }, bytes) = match *record {
-                    Record::Set(set) => (set.claim, Some(set.bytes)),
+                    _ if record.slot() != Some(slot) => return,
+                    Record::Set(set) | Record::LateSet { set, logged_at: None } => {
+                        (set.claim, Some(set.bytes))
+                    }
                     Record::Remnant { claim, .. } => (claim, None),
                     _ => return,
                 };
@@ -45,10 +53,19 @@ impl LateCheck {
             };
             if let Some(first) = first_segment_of(reader, slot)? {
                 walk(reader, &mut Position::start_of(first.segment), |position, record| {
-                    if record.slot() == Some(slot) {
+                    if !matches!(record, Record::LateSet { .. }) {
                         note(position, record);
                     }
                     Ok(stop_if(*record == Record::Closed { slot }))
+                })?;
+            }
+            for &segment in tried_in.range(reader.segments().start..) {
+                walk(reader, &mut Position::start_of(segment), |position, record| {
+                    let is_past = position.segment() > segment;
+                    if !is_past && matches!(record, Record::LateSet { .. }) {
+                        note(position, record);
+                    }
+                    Ok(stop_if(is_past))
                 })?;
             }
             logged.sort_unstable_by_key(|it| std::cmp::Reverse(it.index));
@@ -66,7 +83,7 @@ impl LateCheck {
             if (other.index, other.root) == own {
                 let is_kept = self.reader.segments().contains(&other.position.segment());
                 let is_reused = self.avoids_copies && other.is_whole && is_kept;
-                logged_at = logged_at.or(is_reused.then_some(other.position));
+                logged_at = logged_at.max(is_reused.then_some(other.position));
             } else if let Some(conflict) = LatePart::conflict(&set, self.witnesses(&other)?) {
                 return Ok(conflict);
             }

@@ -244,6 +244,9 @@ fn the_parent_of_a_late_block_is_owed_like_any_other() {
     node.end_below(50);
     let gaps = events(&node.reader()).into_iter().filter(|it| matches!(it, Event::Gap { .. }));
     assert!(gaps.eq([43, 1].map(|start| Event::Gap { start, end: start + 1 })));
+    let archive = Archive::new(node.reader());
+    archive.refresh().unwrap();
+    assert_eq!(archive.far_parents(), [0, 1].into_iter().collect());
 }
 
 #[test]
@@ -304,6 +307,21 @@ fn the_largest_slot_and_its_late_block_stay_within_one_slots_limit() {
     node.send(&[]);
     assert!(node.disk.used_bytes() < MAX_LOG_BYTES_PER_SLOT, "{}", node.disk.used_bytes());
     assert!(fetch(&archive, 1, &sets[sets.len() - 1].root) == Some(bytes));
+}
+
+#[test]
+fn crashes_in_a_late_block_never_take_its_slot_past_the_limit() {
+    let plan = BlockPlan { chain_version: CHAIN, slot: 2, parent_offset: 1, parent_id: [0; 32] };
+    let (bytes, shape) = (vec![3; 45 << 20], Shape { k: 32, m: 1 });
+    let encoded: Vec<_> = BlockEncoder::new(plan).finish(&leader(), shape, &bytes).collect();
+    let (sets, mut node) = (whole(2, &encoded), Node::with_endings(ROOMY, &chain(0..4)));
+    for _ in 0..5 {
+        assert!(log_late(&mut node.pipeline.books, &sets[..sets.len() - 1]));
+        node = node.restart(ROOMY);
+    }
+    assert!(log_late(&mut node.pipeline.books, &sets));
+    assert!(node.disk.used_bytes() < MAX_LOG_BYTES_PER_SLOT, "{}", node.disk.used_bytes());
+    assert!(fetch(&Archive::new(node.reader()), 2, &encoded[sets.len() - 1].root) == Some(bytes));
 }
 
 /// Version 0.3.0 wrote the folder from `chain(0..16)`. It had only the first set of slot 1, nothing

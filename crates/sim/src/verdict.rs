@@ -91,6 +91,12 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
 
 /// Each consumer can tell every missed slot from a skipped one.
 pub(crate) fn check_no_silent_hole(node: &Node, at: &Moment<'_>) -> Result<()> {
+    // One leader and a clock can't show that a slot has passed, and this chain has no further leader.
+    let seen = at.scenario.chain.slots.clone().filter(|&slot| node.history.has_ended(slot));
+    let leaders: BTreeSet<_> = seen.map(|slot| at.truth.schedule.leader(slot)).collect();
+    if leaders.len() == 1 && node.run.as_ref().is_some_and(|run| run.window.gap_below == 0) {
+        return Ok(());
+    }
     for (number, consumer) in node.consumers.iter().enumerate() {
         let holes = consumer.rules.holes(&at.scenario.chain);
         ensure!(holes.is_empty(), "silent hole: consumer {number} has no event for {holes:?}");

@@ -8,7 +8,6 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::header::USER_AGENT;
 use hyper::{Request, Response};
 use keelway_proto::{Refusal, keelway_server};
 use tonic::body::Body;
@@ -16,9 +15,10 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
+use crate::client::{Caller, Client};
 use crate::memory::{BULK_BYTE, CALL, method_bytes};
-use crate::progress::{Caller, Outbox};
-use crate::quota::{Permit, Process, Quota};
+use crate::progress::Outbox;
+use crate::quota::{Permit, Quota};
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
 pub const MOST_CALLS: usize = 256;
@@ -56,24 +56,22 @@ impl Admission {
     /// Refuses at once, so that a call without a permit holds next to nothing.
     pub fn admit(
         self: &Arc<Self>,
-        process: Process,
+        client: Client,
         request: Request<Incoming>,
     ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
-        let (call, admission) = (self.calls.take(process, 1)?, self.clone());
-        Ok(Box::pin(async move { admission.call(process, call, request).await }))
+        let (call, admission) = (self.calls.take(&client, 1)?, self.clone());
+        Ok(Box::pin(async move { admission.call(client, call, request).await }))
     }
 
     async fn call(
         &self,
-        process: Process,
+        client: Client,
         call: Permit,
         request: Request<Incoming>,
     ) -> Result<Response<Body>, Refusal> {
-        let mut bytes = self.request_bytes.take(process, 0)?;
+        let mut bytes = self.request_bytes.take(&client, 0)?;
         let (mut head, body) = request.into_parts();
-        let agent = head.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
-        let pid = process.map(i32::cast_unsigned).filter(|&pid| pid > 0);
-        head.extensions.insert(Caller::new(agent.unwrap_or_default(), pid));
+        head.extensions.insert(Caller::new(client.clone(), &head.headers));
         let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
         let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
             let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
@@ -84,7 +82,7 @@ impl Admission {
         } else {
             (Body::new(Limited::new(body, SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
         };
-        let permits = Arc::new([call, self.method_bytes.take(process, more_bytes?)?]);
+        let permits = Arc::new([call, self.method_bytes.take(&client, more_bytes?)?]);
         let Ok(response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
         // The library's own refusals, such as of a message that it can't decode. No retry cures them.
         if let Some(status) = response.extensions().get::<Status>()

@@ -8,7 +8,8 @@ use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
 use keelway_stream::{IfTooOld, Subscription};
 use tokio::sync::watch;
 
-use crate::progress::{Caller, Consumers};
+use crate::client::Caller;
+use crate::progress::Consumers;
 use crate::{Latencies, Subscriber};
 
 /// A node's log, as consumers see it. Clones share all state, and may be used from any thread.
@@ -91,7 +92,7 @@ impl Feed {
         &self,
         request: impl Into<SubscribeRequest>,
     ) -> Result<Subscriber, Refusal> {
-        self.subscribe_as(Caller::new("host", None), request.into()).await
+        self.subscribe_as(Caller::host(), request.into()).await
     }
 
     pub(crate) async fn subscribe_as(

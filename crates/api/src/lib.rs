@@ -4,12 +4,14 @@
 //! [`Server`] over the two. A current-thread runtime is enough: the disk is read on the shared pool.
 
 mod admission;
+mod client;
 mod connection;
 mod feed;
 mod latency;
 mod memory;
 mod progress;
 mod quota;
+mod seats;
 mod server;
 mod service;
 mod subscriber;
@@ -26,7 +28,7 @@ pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
 
 /// The most file descriptors that the server takes.
-pub const MOST_FILES: usize = MOST_CONNECTIONS + server::MOST_REFUSED_CONNECTIONS + 3;
+pub const MOST_FILES: usize = MOST_CONNECTIONS + seats::MOST_REFUSED_CONNECTIONS + 4;
 
 /// A block that has been checked whole, and whose bytes are yet to be read.
 pub struct WaitingBlock {

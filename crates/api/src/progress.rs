@@ -6,38 +6,30 @@ use bytes::Bytes;
 use keelway_proto::{ConsumerStatus, Refusal};
 use parking_lot::Mutex;
 
+use crate::client::Caller;
 use crate::latency::{Latencies, age};
-use crate::quota::Permit;
+use crate::quota::{Permit, Quota};
 
-/// How many subscriptions may be open at once.
+/// How many subscriptions one client may have open at once.
 pub const MOST_SUBSCRIBERS: usize = 32;
-const LONGEST_NAME: usize = 32;
 
-/// Who a consumer says that it is.
-#[derive(Clone, Debug)]
-pub(crate) struct Caller {
-    pub name: String,
-    pub pid: Option<u32>,
-}
-
-impl Caller {
-    /// Names go into metrics' labels, so only the plain start of one is kept.
-    pub fn new(user_agent: &str, pid: Option<u32>) -> Self {
-        let is_plain = |c: &char| c.is_ascii_alphanumeric() || "-_.".contains(*c);
-        let name: String = user_agent.chars().take_while(is_plain).take(LONGEST_NAME).collect();
-        Self { name: if name.is_empty() { "unnamed".into() } else { name }, pid }
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct Consumers {
+    quota: Arc<Quota>,
     open: Mutex<Vec<Weak<Consumer>>>,
     pub latency: Arc<Latencies>,
+}
+
+impl Default for Consumers {
+    fn default() -> Self {
+        let quota = Quota::with_share("subscriptions", MOST_SUBSCRIBERS);
+        Self { quota, open: Mutex::default(), latency: Arc::default() }
+    }
 }
 
 /// Counts as a subscriber until it is dropped.
 pub(crate) struct Consumer {
     caller: Caller,
+    _permit: Permit,
     /// The next event that it lacks, and when the one before was logged. `None` before its first batch.
     written: Mutex<Option<(u64, u64)>>,
     latency: Arc<Latencies>,
@@ -82,15 +74,11 @@ impl AsRef<[u8]> for Unwritten {
 
 impl Consumers {
     pub fn admit(&self, caller: Caller) -> Result<Arc<Consumer>, Refusal> {
+        let _permit = self.quota.take(&caller.client, 1)?;
         let mut open = self.open.lock();
         open.retain(|consumer| consumer.strong_count() > 0);
-        if open.len() >= MOST_SUBSCRIBERS {
-            return Err(Refusal::Busy(format!(
-                "the node already has {MOST_SUBSCRIBERS} subscribers"
-            )));
-        }
         let latency = self.latency.clone();
-        let consumer = Arc::new(Consumer { caller, written: Mutex::default(), latency });
+        let consumer = Arc::new(Consumer { caller, _permit, written: Mutex::default(), latency });
         open.push(Arc::downgrade(&consumer));
         Ok(consumer)
     }
@@ -101,7 +89,7 @@ impl Consumers {
             let lag_events = next_seq.saturating_sub(seq);
             let is_behind = lag_events > 0 && unix_us > 0;
             let lag_ms = if is_behind { age(unix_us).as_millis() as u64 } else { 0 };
-            let Caller { name, pid } = consumer.caller.clone();
+            let (name, pid) = (consumer.caller.name.clone(), consumer.caller.pid());
             ConsumerStatus { name, pid, lag_events, lag_ms }
         };
         self.open.lock().iter().filter_map(Weak::upgrade).map(status).collect()

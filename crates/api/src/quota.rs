@@ -1,4 +1,4 @@
-//! Bounds on what clients hold. One process never gets all, so its leak shuts out only itself.
+//! Bounds on what clients hold. One client gets at most three quarters, so its leak shuts out only itself.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,14 +6,13 @@ use std::sync::Arc;
 use keelway_proto::Refusal;
 use parking_lot::Mutex;
 
-/// A client's process id, if the system tells it.
-pub(crate) type Process = Option<i32>;
+use crate::client::Client;
 
 pub(crate) struct Quota {
     /// What is counted, in the plural, for messages.
     what: &'static str,
     limit: usize,
-    held: Mutex<HashMap<Process, usize>>,
+    held: Mutex<HashMap<Client, usize>>,
     /// The quota of memory that these things are charged to as well.
     memory: Option<(Arc<Quota>, Weight)>,
 }
@@ -29,7 +28,7 @@ pub(crate) struct Weight {
 /// A part of a quota, which goes back when this is dropped.
 pub(crate) struct Permit {
     quota: Arc<Quota>,
-    process: Process,
+    client: Client,
     amount: usize,
     memory: Option<Box<Permit>>,
 }
@@ -37,6 +36,11 @@ pub(crate) struct Permit {
 impl Quota {
     pub fn new(what: &'static str, limit: usize) -> Arc<Self> {
         Arc::new(Self { what, limit, held: Mutex::default(), memory: None })
+    }
+
+    /// A quota of which one client may hold `share`.
+    pub fn with_share(what: &'static str, share: usize) -> Arc<Self> {
+        Self::new(what, share + share / 3)
     }
 
     /// A quota of things that each take `weight` of this one too.
@@ -49,10 +53,10 @@ impl Quota {
         Arc::new(Self { what, limit, held: Mutex::default(), memory: Some((self.clone(), weight)) })
     }
 
-    pub fn take(self: &Arc<Self>, process: Process, amount: usize) -> Result<Permit, Refusal> {
-        let memory = self.memory.as_ref().map(|(memory, _)| memory.take(process, 0)).transpose()?;
+    pub fn take(self: &Arc<Self>, client: &Client, amount: usize) -> Result<Permit, Refusal> {
+        let memory = self.memory.as_ref().map(|(memory, _)| memory.take(client, 0)).transpose()?;
         let memory = memory.map(Box::new);
-        let mut permit = Permit { quota: self.clone(), process, amount: 0, memory };
+        let mut permit = Permit { quota: self.clone(), client: client.clone(), amount: 0, memory };
         permit.grow_to(amount).map(|()| permit)
     }
 }
@@ -65,8 +69,8 @@ impl Permit {
     fn grow_leaving(&mut self, amount: usize, leaves: usize) -> Result<(), Refusal> {
         let Quota { what, limit, held, memory } = &*self.quota;
         let (more, mut held) = (amount.saturating_sub(self.amount), held.lock());
-        let (total, share) = (held.values().sum::<usize>(), limit / 4 * 3);
-        let own = held.entry(self.process).or_default();
+        let (total, share) = (held.values().sum::<usize>(), limit - limit / 4);
+        let own = held.entry(self.client.clone()).or_default();
         if more > 0 && *own + more + leaves > share {
             return Err(Refusal::Busy(format!("one process may hold at most {share} {what}")));
         }
@@ -86,8 +90,8 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.quota.held.lock().retain(|process, held| {
-            *held -= if *process == self.process { self.amount } else { 0 };
+        self.quota.held.lock().retain(|client, held| {
+            *held -= if *client == self.client { self.amount } else { 0 };
             *held > 0
         });
     }
@@ -100,8 +104,8 @@ mod tests {
     #[test]
     fn one_process_leaves_a_quarter_to_the_others() {
         let quota = Quota::new("things", 8);
-        let take_all = |process| std::iter::from_fn(|| quota.take(process, 1).ok()).collect();
-        let held: [Vec<Permit>; 3] = [1, 2, 3].map(Some).map(take_all);
+        let take_all = |client| std::iter::from_fn(|| quota.take(&client, 1).ok()).collect();
+        let held: [Vec<Permit>; 3] = [1, 2, 3].map(Client::Process).map(take_all);
         assert_eq!(held.each_ref().map(Vec::len), [6, 2, 0]);
         drop(held);
         assert!(quota.held.lock().is_empty());
@@ -114,7 +118,7 @@ mod tests {
             memory.of_things("things", 100, Weight { bytes, leaves_bytes })
         });
         let take_all =
-            |quota: &Arc<Quota>| std::iter::from_fn(|| quota.take(None, 1).ok()).collect();
+            |quota: &Arc<Quota>| std::iter::from_fn(|| quota.take(&Client::Host, 1).ok()).collect();
         let held: [Vec<Permit>; 2] = [&large, &small].map(take_all);
         assert_eq!(held.each_ref().map(Vec::len), [2, 25]);
         drop(held);

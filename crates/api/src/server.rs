@@ -19,20 +19,19 @@ use hyper_util::{
 };
 use keelway_proto::{Refusal, keelway_server};
 use socket2::{Domain, SockAddr, Socket, Type};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
+use crate::client::Client;
 use crate::memory::{self, MOST_MEMORY_BYTES, RECEIVE_WINDOW_BYTES, STREAM_BUFFER_BYTES};
+use crate::seats::Seats;
 use crate::{
     Backend, Feed, admission::Admission, connection::Connection, quota::Quota, service::Service,
 };
 
 /// How many connections are served at once.
 pub const MOST_CONNECTIONS: usize = 128;
-/// So many more stay open for a moment, to be told why they are refused. Others are closed at once.
-pub(crate) const MOST_REFUSED_CONNECTIONS: usize = 16;
-const REFUSAL_TIME: Duration = Duration::from_millis(500);
 /// How long a stop waits for consumers to read the last events. They can also get them after the restart.
 const GRACE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -100,37 +99,42 @@ async fn serve_connections(
 ) {
     let memory = Quota::new("bytes of memory, as `memory-limit` allows", memory_bytes);
     let most_calls = memory::most_calls(memory_bytes);
-    let connections =
-        memory.of_things("connections", MOST_CONNECTIONS, memory::connection(most_calls));
+    let seats = Seats::new(memory.of_things(
+        "connections",
+        MOST_CONNECTIONS,
+        memory::connection(most_calls),
+    ));
     let admission = Arc::new(Admission::new(routes, &memory, most_calls));
-    let refusals = Arc::new(Semaphore::new(MOST_REFUSED_CONNECTIONS));
     loop {
         let stream = accept(&listener).await;
-        let process = stream.peer_cred().ok().and_then(|client| client.pid());
+        let client = Client::of(&stream);
         let Ok(stream) = Connection::new(stream) else { continue };
-        let permit = connections.take(process, 1);
-        let (admission, verdict) =
-            (admission.clone(), permit.as_ref().map(drop).map_err(Clone::clone));
+        let seat = seats.ask(client);
+        let (admission, seats, own_seat) = (admission.clone(), seats.clone(), seat.clone());
         let answer = service_fn(move |request: Request<Incoming>| {
-            let admitted = verdict.clone().and_then(|()| admission.admit(process, request));
+            let client = seats.client_of_call(&own_seat, request.headers());
+            let admitted = client.and_then(|client| admission.admit(client, request));
             async {
                 let answer = async { admitted?.await }.await;
                 io::Result::Ok(answer.unwrap_or_else(|why| Status::from(why).into_http()))
             }
         });
         // More than one process may open, so that a client is refused and does not wait in its own queue.
-        let calls = if permit.is_ok() { most_calls } else { CALLS_PER_REFUSED_CONNECTION };
+        let calls = if seat.is_refused() { CALLS_PER_REFUSED_CONNECTION } else { most_calls };
         let connection = http2::Builder::new(TokioExecutor::new())
             .max_concurrent_streams(calls as u32)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_send_buf_size(STREAM_BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), answer);
         let connection = open.watch(connection);
-        if permit.is_ok() {
-            tokio::spawn(async { drop((connection.await, permit)) });
-        } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
-            tokio::spawn(async { drop((timeout(REFUSAL_TIME, connection).await, permit)) });
-        }
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = connection => {}
+                () = seat.closing_time() => {}
+            }
+        });
+        // Lets a refused connection that must make way close, before the next takes a descriptor.
+        tokio::task::yield_now().await;
     }
 }
 

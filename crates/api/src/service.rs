@@ -14,13 +14,14 @@ use keelway_proto::{
     SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
     SubscribeRequest, Window, history_part, keelway_server::Keelway,
 };
-use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
-use crate::progress::{Caller, Outbox};
+use crate::client::Caller;
+use crate::progress::Outbox;
+use crate::quota::Quota;
 use crate::{Backend, Feed, WaitingBlock};
 
-/// Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
+/// For one client. Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
 const MOST_FETCHES: usize = 4;
 const LARGEST_PART_BYTES: usize = 1 << 20;
 
@@ -29,23 +30,22 @@ type Reply<T> = Result<Response<T>, Status>;
 pub(crate) struct Service<B> {
     backend: Arc<B>,
     feed: Feed,
-    fetches: Arc<Semaphore>,
+    fetches: Arc<Quota>,
 }
 
 impl<B> Service<B> {
     pub fn new(backend: Arc<B>, feed: Feed) -> Self {
-        Self { backend, feed, fetches: Arc::new(Semaphore::new(MOST_FETCHES)) }
+        Self { backend, feed, fetches: Quota::with_share("fetches and histories", MOST_FETCHES) }
     }
 
     /// Takes one of the turns to fetch, for as long as the parts that `start` gives are being read.
     async fn fetching<T, S: Stream<Item = Result<T, Refusal>> + Send + 'static>(
         &self,
+        caller: Caller,
         start: impl Future<Output = Result<S, Refusal>>,
     ) -> Reply<BoxStream<'static, Result<T, Status>>> {
         self.feed.check_serving()?;
-        let turn = (self.fetches.clone().try_acquire_owned()).map_err(|_| {
-            Refusal::Busy(format!("the node is already fetching {MOST_FETCHES} blocks"))
-        })?;
+        let turn = self.fetches.take(&caller.client, 1)?;
         let parts = start.await?.map(move |part| {
             let _held_while_the_stream_is = &turn;
             Ok(part?)
@@ -61,8 +61,7 @@ impl<B: Backend> Keelway for Service<B> {
     type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        let caller = request.extensions().get::<Caller>().expect("admission adds it").clone();
-        let subscriber = self.feed.subscribe_as(caller, request.into_inner()).await?;
+        let subscriber = self.feed.subscribe_as(caller(&request), request.into_inner()).await?;
         let outbox = Outbox::default();
         let batches =
             stream::try_unfold((subscriber, outbox.clone()), |(mut subscriber, outbox)| async {
@@ -86,15 +85,16 @@ impl<B: Backend> Keelway for Service<B> {
         &self,
         request: Request<FetchBlockRequest>,
     ) -> Reply<Self::FetchBlockStream> {
-        let FetchBlockRequest { slot, id } = request.into_inner();
+        let (caller, FetchBlockRequest { slot, id }) = (caller(&request), request.into_inner());
         let id = id[..]
             .try_into()
             .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
-        self.fetching(async { Ok(into_parts(self.backend.fetch_block(slot, id).await?)) }).await
+        self.fetching(caller, async { Ok(into_parts(self.backend.fetch_block(slot, id).await?)) })
+            .await
     }
 
     async fn history(&self, request: Request<HistoryRequest>) -> Reply<Self::HistoryStream> {
-        let HistoryRequest { first_slot, last_slot } = request.into_inner();
+        let HistoryRequest { first_slot, last_slot } = *request.get_ref();
         let kinds = |item| match item {
             HistoryItem::Block(block) => into_parts(block).map_ok(history_part::Kind::Part).boxed(),
             HistoryItem::Gap(gap) => stream::iter([Ok(history_part::Kind::Gap(gap))]).boxed(),
@@ -103,7 +103,7 @@ impl<B: Backend> Keelway for Service<B> {
             let kinds = self.backend.history(first_slot, last_slot)?.map_ok(kinds).try_flatten();
             Ok(kinds.map_ok(|kind| HistoryPart { kind: Some(kind) }))
         };
-        self.fetching(parts).await
+        self.fetching(caller(&request), parts).await
     }
 
     async fn submit_fragments(
@@ -132,6 +132,10 @@ impl<B: Backend> Keelway for Service<B> {
         let seed = seed.map_err(|_| Refusal::Invalid("a seed is 32 bytes".into()))?;
         Ok(Response::new(self.backend.set_identity(seed, force)?))
     }
+}
+
+fn caller<T>(request: &Request<T>) -> Caller {
+    request.extensions().get::<Caller>().expect("admission adds it").clone()
 }
 
 /// A piece is read only when the connection has room for it.

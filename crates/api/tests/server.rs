@@ -241,7 +241,15 @@ async fn subscribers_are_bounded_and_a_seat_comes_back() {
         seated.last_mut().unwrap().next_batch().await.unwrap();
     }
     assert_eq!(client.status().await.unwrap().subscribers as usize, MOST_SUBSCRIBERS);
-    assert!(matches!(running.feed.subscribe(Start::Live).await, Err(Refusal::Busy(_))));
+    let mut stub = Stub::new(client.channel().await.unwrap());
+    let one_more = stub.subscribe(proto::SubscribeRequest::default()).await;
+    assert!(matches!(refusal(one_more.map_err(Into::into)), Refusal::Busy(_)));
+    // The host is another client, and gets what is left.
+    let mut hosts = Vec::new();
+    while let Ok(subscriber) = running.feed.subscribe(Start::Live).await {
+        hosts.push(subscriber);
+    }
+    assert_eq!(hosts.len(), 10);
     seated.pop();
     client.subscribe(Start::Live).next_batch().await.unwrap();
 }

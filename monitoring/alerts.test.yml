@@ -9,6 +9,11 @@ tests:
     input_series:
       - {series: 'up{job="keelway"}', values: 1x40 0 1x40}
       - {series: keelway_ready, values: 1x40 _ 0 0 1x38}
+      - {series: keelway_serving, values: 1x40 _ 0 0 1x38}
+      - {series: keelway_subscribers, values: 1x40 _ 0 0 0 1x37}
+      - {series: 'keelway_consumer_lag_events{consumer="validator"}', values: 0x40 stale _ _ _ 0x37}
+      - {series: 'keelway_consumer_lag_events{consumer="keelway"}', values: 0x10 stale}
+      - {series: keelway_last_packet_age_seconds, values: 0x80}
       - {series: keelway_uptime_seconds, values: 9000+15x40 _ 0+15x40}
       - {series: keelway_blocks_total, values: 9000+37x40 _ 0+37x40}
       - {series: keelway_lag_slots, values: 1x40 _ 70 20 1x38}
@@ -41,6 +46,10 @@ tests:
       - {series: 'up{job="keelway", instance="Down"}', values: 0x80}
       - {series: 'up{job="another", instance="none"}', values: 0x80}
       - {series: 'keelway_ready{instance="NotReady"}', values: 0x80}
+      - {series: 'keelway_serving{instance="NotReady"}', values: 1x80}
+      - {series: 'keelway_ready{instance="NotServing"}', values: 0x80}
+      - {series: 'keelway_serving{instance="NotServing"}', values: 0x80}
+      - {series: 'keelway_subscribers{instance="NotServing"}', values: 0x80}
       - {series: 'keelway_blocks_total{instance="NoBlocks"}', values: 5x80}
       - {series: 'keelway_lag_slots{instance="NoBlocks"}', values: 0+37x80}
       - {series: 'keelway_disk_stalled{instance="DiskFull"}', values: 0x78 1 0}
@@ -66,6 +75,7 @@ tests:
       - {series: 'keelway_peers_connected{instance="NoPeers"}', values: 0x80}
       - {series: 'keelway_recoveries_total{instance="MuchRepair"}', values: 0+100x80}
       - {series: 'keelway_repaired_sets_total{instance="MuchRepair"}', values: 0+6x80}
+      - {series: 'keelway_last_packet_age_seconds{instance="MuchRepair"}', values: 0x80}
       - {series: 'keelway_peers_listed{instance="OtherStakes"}', values: 9x80}
       - {series: 'keelway_peers_with_other_stakes{instance="OtherStakes"}', values: 8x80}
       - {series: 'keelway_reload_refused{instance="ReloadRefused"}', values: 1x80}
@@ -76,6 +86,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelwayDown", instance="Down"}', value: 1}
           - {labels: '{alertname="KeelwayNotReady", instance="NotReady"}', value: 1}
+          - {labels: '{alertname="KeelwayNotServing", instance="NotServing"}', value: 1}
           - {labels: '{alertname="KeelwayNoBlocks", instance="NoBlocks"}', value: 1}
           - {labels: '{alertname="KeelwayDiskFull", instance="DiskFull"}', value: 1}
           - {labels: '{alertname="KeelwayScheduleEnding", instance="ScheduleEnding"}', value: 1}
@@ -94,6 +105,48 @@ tests:
           - {labels: '{alertname="KeelwayReloadRefused", instance="ReloadRefused"}', value: 1}
           - {labels: '{alertname="KeelwayDutyUndone", instance="DutyUndone"}', value: 1}
           - {labels: '{alertname="KeelwayRestarting", instance="Restarting"}', value: 1}
+
+  - name: a fault that starts at 5 minutes raises only what is true, within 90 s
+    interval: 15s
+    input_series:
+      - {series: 'keelway_serving{instance="validator dead"}', values: 1x80}
+      - {series: 'keelway_subscribers{instance="validator dead"}', values: 1x19 0x60}
+      - {series: 'keelway_consumer_lag_events{instance="validator dead", consumer="validator"}', values: 0x19 stale}
+      - {series: 'keelway_subscribers{instance="one of two dead"}', values: 2x19 1x60}
+      - {series: 'keelway_consumer_lag_events{instance="one of two dead", consumer="validator"}', values: 0x19 stale}
+      - {series: 'keelway_consumer_lag_events{instance="one of two dead", consumer="indexer"}', values: 0x80}
+      - {series: 'keelway_serving{instance="spare"}', values: 1x80}
+      - {series: 'keelway_subscribers{instance="spare"}', values: 0x80}
+      - {series: 'keelway_spare{instance="spare"}', values: 1x80}
+      - {series: 'keelway_serving{instance="tcp cut"}', values: 1x80}
+      - {series: 'keelway_ready{instance="tcp cut"}', values: 1x19 0x60}
+      - {series: 'keelway_peers_listed{instance="tcp cut"}', values: 9x80}
+      - {series: 'keelway_peers_connected{instance="tcp cut"}', values: 4x19 0x60}
+      - {series: 'keelway_repaired_sets_total{instance="udp closed"}', values: 0x19 0+100x60}
+      - {series: 'keelway_last_packet_age_seconds{instance="udp closed"}', values: 0x19 0+15x60}
+      - {series: 'keelway_repaired_sets_total{instance="udp never open"}', values: 0x19 0+100x60}
+      - {series: 'keelway_repaired_sets_total{instance="idle chain"}', values: 7x80}
+      - {series: 'keelway_last_packet_age_seconds{instance="idle chain"}', values: 0+15x80}
+      - {series: 'keelway_serving{instance="disk full"}', values: 1x80}
+      - {series: 'keelway_ready{instance="disk full"}', values: 1x19 0x60}
+      - {series: 'keelway_disk_stalled{instance="disk full"}', values: 0x19 1x60}
+      - {series: 'keelway_recoveries_total{instance="filling"}', values: 0+400x80}
+      - {series: 'keelway_repaired_sets_total{instance="filling"}', values: 0+300x80}
+      - {series: 'keelway_slots_to_fill{instance="filling"}', values: 9000-100x80}
+      - {series: 'keelway_last_packet_age_seconds{instance="filling"}', values: 0x80}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m30s
+        exp_samples: &true_alerts
+          - {labels: '{alertname="KeelwayNoConsumer", instance="validator dead"}', value: 1}
+          - {labels: '{alertname="KeelwayConsumerGone", instance="one of two dead"}', value: 1}
+          - {labels: '{alertname="KeelwayNoPeers", instance="tcp cut"}', value: 1}
+          - {labels: '{alertname="KeelwayUdpClosed", instance="udp closed"}', value: 1}
+          - {labels: '{alertname="KeelwayUdpClosed", instance="udp never open"}', value: 1}
+          - {labels: '{alertname="KeelwayDiskFull", instance="disk full"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: *true_alerts
 
   - name: an identity with two members or none raises an alert, and a failover does not
     interval: 15s

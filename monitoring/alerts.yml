@@ -1,5 +1,5 @@
 # Prometheus alert rules for Keelway nodes. They expect the scrape job to be named `keelway`.
-# `page` means that the validator gets no blocks, or soon won't. `warn` can wait for the morning.
+# `page` means that the validator gets no blocks in time, or soon won't. `warn` can wait for the morning.
 groups:
   - name: keelway
     rules:
@@ -10,12 +10,27 @@ groups:
         annotations:
           summary: The node does not answer. See `journalctl -u keelway`.
 
-      - alert: KeelwayNotReady
-        expr: keelway_ready == 0
+      - alert: KeelwayNotServing
+        expr: keelway_serving == 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The node serves no consumer. `keelway status` says why.
+          summary: The node has not caught up since it started, and serves no consumer. `keelway status` says why.
+
+      # Silence this one for a node that has no validator, such as an archive.
+      - alert: KeelwayNoConsumer
+        expr: (keelway_subscribers == 0 and keelway_serving == 1) unless keelway_spare == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No program is reading the node's blocks. Check that the validator runs.
+
+      - alert: KeelwayUdpClosed
+        expr: rate(keelway_repaired_sets_total[1m]) > 0 unless keelway_last_packet_age_seconds < 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No packet reaches the UDP port, so blocks come late, by repair alone. Check the firewall and the listed address.
 
       - alert: KeelwayNoBlocks
         expr: increase(keelway_blocks_total[1m]) == 0
@@ -51,6 +66,26 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No node is this member, and no spare takes over by itself. Start the primary, or run `keelway set-identity`.
+
+      # A full disk and a lack of peers also make a node unready, and have alerts of their own.
+      - alert: KeelwayNotReady
+        expr: >-
+          (keelway_ready == 0 and keelway_serving == 1)
+          unless keelway_disk_stalled == 1 unless keelway_peers_connected == 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: The node is cut off or behind its peers, and serves consumers what it has. `keelway status` says why.
+
+      # For a validator that dies while another program reads on. `keelway` is the command line.
+      - alert: KeelwayConsumerGone
+        expr: >-
+          (max_over_time(keelway_consumer_lag_events{consumer!="keelway"}[1h]) unless keelway_consumer_lag_events)
+          and ignoring (consumer) keelway_subscribers > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: A program that read blocks within the last hour has no subscription now.
 
       - alert: KeelwayLagging
         expr: abs(keelway_lag_slots) > 10 and increase(keelway_blocks_total[1m]) > 0
@@ -117,13 +152,15 @@ groups:
 
       - alert: KeelwayNoPeers
         expr: keelway_peers_connected == 0 and keelway_peers_listed > 0
-        for: 5m
+        for: 1m
         labels: {severity: warn}
         annotations:
-          summary: No peer is connected, so lost sets can't be repaired.
+          summary: No peer answers over TCP, so lost sets can't be repaired. Check the firewall and the peer list.
 
       - alert: KeelwayMuchRepair
-        expr: rate(keelway_repaired_sets_total[2m]) / rate(keelway_recoveries_total[2m]) > 0.05
+        expr: >-
+          rate(keelway_repaired_sets_total[2m]) / rate(keelway_recoveries_total[2m]) > 0.05
+          unless min_over_time(keelway_slots_to_fill[2m]) > 0
         for: 10m
         labels: {severity: warn}
         annotations:
@@ -147,7 +184,7 @@ groups:
         expr: >-
           rate(keelway_relay_errors_total[1m]) > 0.02 * rate(keelway_relay_packets_total[1m])
           or rate(keelway_relay_dropped_total[1m]) > 0
-          or keelway_relay_duty_bits_per_second > keelway_relay_upload_bits_per_second
+          or keelway_relay_duty_bytes_per_second > keelway_relay_upload_bytes_per_second
         for: 5m
         labels: {severity: warn}
         annotations:

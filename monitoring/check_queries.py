@@ -2,7 +2,8 @@
 """Checks the dashboard and the alert rules against a real Prometheus that scrapes a testnet.
 
 Every query of the dashboard must return a number, every alert rule must evaluate, and every
-metric and label value that a rule names must exist. Needs `prometheus` on the PATH.
+metric and label value that a rule names must exist. A node's page of metrics must also pass
+`promtool check metrics`. Needs `prometheus` and `promtool` on the PATH.
 
 Usage: check_queries.py PATH/TO/keelway
 """
@@ -97,12 +98,28 @@ def gives_a_number(port: int, query: str, since: float) -> bool:
     return any(math.isfinite(float(value)) for one in series for _, value in one["values"])
 
 
+def last_page(port: int, testnet: subprocess.Popen[bytes]) -> bytes:
+    """A node's metrics as the testnet ends, when every gauge has a value."""
+    page = b""
+    while testnet.poll() is None:
+        url = f"http://127.0.0.1:{port}/metrics"
+        with contextlib.suppress(OSError), DIRECT.open(url, timeout=10) as answer:
+            page = answer.read()
+        time.sleep(1)
+    if testnet.returncode or not page:
+        sys.exit("the testnet failed, or served no metrics")
+    return page
+
+
 def main(keelway: str) -> int:
     ports = free_ports(1 + NODES)
     with prometheus(ports[0], ports[1:]):
         started = time.time()
         size = ["--nodes", str(NODES), "--seconds", str(TESTNET_SECONDS)]
-        subprocess.run([keelway, "testnet", *size, "--metrics-port", str(ports[1])], check=True)
+        command = [keelway, "testnet", *size, "--metrics-port", str(ports[1])]
+        with subprocess.Popen(command) as testnet:
+            page = last_page(ports[1], testnet)
+        subprocess.run(["promtool", "check", "metrics"], input=page, check=True)
         rules = [rule for group in ask(ports[0], "rules")["groups"] for rule in group["rules"]]
         queries = [*dashboard_queries(), *(s for rule in rules for s in selectors(rule["query"]))]
         problems = [f"no data: {q}" for q in queries if not gives_a_number(ports[0], q, started)]

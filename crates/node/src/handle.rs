@@ -135,10 +135,7 @@ impl NodeHandle {
 
     /// Whether the node can log, or else why not.
     pub fn health(&self) -> Result<(), String> {
-        match self.is_stopping() {
-            true => Err(Refusal::Stopping.to_string()),
-            false => self.core.reader.stall().map_or(Ok(()), |stall| Err(stall.to_string())),
-        }
+        status::health(&self.core)
     }
 
     /// Whether a stop has been asked for, or the node has failed.
@@ -148,7 +145,7 @@ impl NodeHandle {
 
     /// Whether the node is healthy and serves consumers and peers, or else why not.
     pub fn readiness(&self) -> Result<(), String> {
-        self.health().and_then(|()| self.core.readiness.lock().verdict())
+        status::readiness(&self.core)
     }
 
     /// Begins a clean stop and returns at once. [`Node::wait`](crate::Node::wait) says when it is done.

@@ -172,6 +172,7 @@ impl Member {
             silent_partners: count(Counter::SilentPartners),
             fruitless_partners: count(Counter::FruitlessPartners),
             proofs_relayed: count(Counter::ProofsRelayed),
+            slots_to_fill: count(Counter::SlotsToFetch),
             refused_connections: count(Counter::RefusedConnections),
         }
     }

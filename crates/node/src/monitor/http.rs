@@ -21,7 +21,7 @@ const MAX_CONNECTIONS: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_TIME: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 
 pub async fn serve(listener: TcpListener, node: NodeHandle) {
@@ -55,7 +55,7 @@ fn answer(path: &str, node: &NodeHandle) -> Response<String> {
         Some(why) => (StatusCode::SERVICE_UNAVAILABLE, PLAIN_TEXT, why + "\n"),
     };
     let (status, content_type, body) = match path {
-        "/metrics" => (StatusCode::OK, OPEN_METRICS, metrics::render(node)),
+        "/metrics" => (StatusCode::OK, PROMETHEUS_TEXT, metrics::render(node)),
         "/health" => verdict(node.health().err()),
         "/ready" => verdict(node.readiness().err()),
         _ => (StatusCode::NOT_FOUND, PLAIN_TEXT, "try /metrics, /health or /ready\n".into()),

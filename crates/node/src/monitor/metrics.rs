@@ -1,4 +1,8 @@
 //! The status, as Prometheus metrics. Label values are fixed names, or consumers' names of plain letters.
+//!
+//! The page is in Prometheus's text format, which every scraper and `promtool` read. The library
+//! writes OpenMetrics, which differs here only in leaving `_total` off a counter's `TYPE` line. So
+//! counters are given their full name, and their values are written as a gauge's are.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -9,7 +13,6 @@ use keelway_api::{Latencies, NodeStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
 
 use crate::NodeHandle;
@@ -17,9 +20,11 @@ use crate::NodeHandle;
 pub fn render(node: &NodeHandle) -> String {
     let history = node.core.history.lock().clone();
     let queued_bytes = node.core.shared.owner().report_bytes() as u64;
+    let is_serving = node.core.readiness.lock().may_serve().is_ok();
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Snapshot {
         status: node.status(),
+        is_serving,
         queued_bytes,
         log_latency: history.log_latency,
         range_latency: history.range_latency,
@@ -34,6 +39,7 @@ pub fn render(node: &NodeHandle) -> String {
 #[derive(Debug)]
 struct Snapshot {
     status: NodeStatus,
+    is_serving: bool,
     queued_bytes: u64,
     log_latency: Arc<Latencies>,
     range_latency: Arc<Latencies>,
@@ -72,7 +78,8 @@ impl Snapshot {
     fn chain(&self, page: &mut Page) -> fmt::Result {
         let status = &self.status;
         let tip = status.window.unwrap_or_default().tip;
-        page.gauge("ready", "1 if consumers and peers are served.", u64::from(status.ready))?;
+        page.gauge("ready", "1 while /ready answers 200.", u64::from(status.ready))?;
+        page.gauge("serving", "1 while consumers may subscribe.", u64::from(self.is_serving))?;
         page.gauge("tip_slot", "The window's tip.", tip)?;
         page.gauge("last_block_slot", "The highest slot completed.", status.last_block_slot)?;
         page.signed_gauge("lag_slots", "The tip minus the highest slot completed. Negative if blocks are ahead of the tip.", status.last_block_slot.map(|slot| tip.wrapping_sub(slot) as i64))?;
@@ -108,8 +115,8 @@ impl Snapshot {
         page.counter("relay_errors", "Datagrams that the kernel refused or a full uplink dropped.", relay.errors)?;
         page.counter("relay_unsegmented", "Datagrams whose route refuses batches.", relay.unsegmented)?;
         page.counter("relay_substituted", "Own fragments that went to a substitute relay.", relay.substituted)?;
-        page.gauge("relay_duty_bits_per_second", "What relay duty takes at full load.", relay.duty_bits_per_s)?;
-        page.gauge("relay_upload_bits_per_second", "The upload in the peer list.", relay.upload_bits_per_s)
+        page.gauge("relay_duty_bytes_per_second", "What relay duty takes at full load.", relay.duty_bits_per_s / 8)?;
+        page.gauge("relay_upload_bytes_per_second", "The upload in the peer list.", relay.upload_bits_per_s / 8)
     }
 
     fn peers(&self, page: &mut Page) -> fmt::Result {
@@ -121,6 +128,7 @@ impl Snapshot {
             page.gauge("peers_moved", "Members that are not at their listed address.", u64::from(member.moved_members))?;
             page.gauge("peers_with_other_stakes", "Peers whose list had other stakes when last met.", member.differing_peers.len() as u64)?;
         }
+        page.gauge("slots_to_fill", "Past slots that are still to come from peers.", peers.slots_to_fill)?;
         page.gauge("peers_listed", "Peers in the list.", u64::from(peers.listed))?;
         page.gauge("peers_connected", "Peers with an open connection.", u64::from(peers.connected))?;
         page.counter("proofs_relayed", "Proofs passed on.", peers.proofs_relayed)?;
@@ -156,13 +164,8 @@ impl Page<'_> {
     }
 
     fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
-        let name = full_name(name);
-        ConstCounter::new(count).encode(self.0.encode_descriptor(
-            &name,
-            help,
-            None,
-            MetricType::Counter,
-        )?)
+        let name = full_name(name) + "_total";
+        self.0.encode_descriptor(&name, help, None, MetricType::Counter)?.encode_gauge(&count)
     }
 
     fn counters<'a>(
@@ -172,10 +175,10 @@ impl Page<'_> {
         label: &str,
         counts: impl IntoIterator<Item = (&'a String, &'a u64)>,
     ) -> fmt::Result {
-        let name = full_name(name);
+        let name = full_name(name) + "_total";
         let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
         counts.into_iter().try_for_each(|(value, &count)| {
-            ConstCounter::new(count).encode(family.encode_family(&[(label, value.as_str())])?)
+            family.encode_family(&[(label, value.as_str())])?.encode_gauge(&count)
         })
     }
 

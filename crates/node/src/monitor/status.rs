@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keelway_api::{NodeStatus, proto};
+use keelway_api::{NodeStatus, Refusal, proto};
 use keelway_kernels::CpuPath;
 use keelway_log::Stall;
 
@@ -13,7 +13,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let (now, counters, history) = (core.now(), core.counters(), core.history.lock().clone());
     let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
-    let readiness = core.readiness.lock().verdict();
+    let readiness = readiness(core);
     let stall = core.reader.stall();
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
     NodeStatus {
@@ -54,6 +54,19 @@ pub fn of(core: &Core) -> NodeStatus {
         subscribers: core.feed.subscribers() as u32,
         ..NodeStatus::default()
     }
+}
+
+/// Whether the node can log, or else why not.
+pub fn health(core: &Core) -> Result<(), String> {
+    match core.is_stopping() {
+        true => Err(Refusal::Stopping.to_string()),
+        false => core.reader.stall().map_or(Ok(()), |stall| Err(stall.to_string())),
+    }
+}
+
+/// The one verdict behind `/ready`, the metric `ready` and the status.
+pub fn readiness(core: &Core) -> Result<(), String> {
+    health(core).and_then(|()| core.readiness.lock().verdict())
 }
 
 pub fn window(core: &Core) -> proto::Window {

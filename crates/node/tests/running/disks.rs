@@ -28,6 +28,7 @@ async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itsel
     rig.send(&node, &block.fragments());
     let stalled = wait_for(&node, |status| status.log.unwrap().disk_stalled);
     assert!(node.health().is_err() && node.readiness().is_err());
+    assert!(!node.status().ready, "the status and the metric `ready` must agree with /ready");
     assert!(stalled.recoveries as usize * 30_000 < queue_bytes + 200_000, "{stalled:?}");
     assert!(stalled.outcomes["turned_away"] > 0);
 

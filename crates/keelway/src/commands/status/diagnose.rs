@@ -39,6 +39,8 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
     }
     let troubles = [
         not_ready(status),
+        filling(status),
+        no_consumer(status),
         slow_consumer(status),
         losses(interval),
         repairs(interval),
@@ -50,7 +52,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
-    let fix = if status.member.as_ref().is_some_and(|member| member.role == "spare") {
+    let fix = if is_spare(status) {
         "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
     } else {
         "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
@@ -65,6 +67,28 @@ fn stall(status: &NodeStatus) -> Option<Finding> {
         false => ("disk_full", "free room, or descriptors; the node goes on by itself"),
     };
     Some(Finding::fail(name, format!("nothing is being logged: {}", status.stall_reason), fix))
+}
+
+fn filling(status: &NodeStatus) -> Option<Finding> {
+    let slots = slots_to_fill(status);
+    let detail = format!("{slots} past slots are still to come from peers");
+    let fix = "wait, and don't lead until they have come, since the newest block may be among them";
+    (slots > 0).then(|| Finding::warn("filling", detail, fix))
+}
+
+fn slots_to_fill(status: &NodeStatus) -> u64 {
+    status.peers.as_ref().map_or(0, |peers| peers.slots_to_fill)
+}
+
+/// A spare's validator may be stopped on purpose.
+fn no_consumer(status: &NodeStatus) -> Option<Finding> {
+    let fix = "check that the validator runs, and that it can open the node's socket";
+    (status.ready && status.subscribers == 0 && !is_spare(status))
+        .then(|| Finding::warn("no_consumer", "no program is reading this node's blocks", fix))
+}
+
+fn is_spare(status: &NodeStatus) -> bool {
+    status.member.as_ref().is_some_and(|member| member.role == "spare")
 }
 
 fn slow_consumer(status: &NodeStatus) -> Option<Finding> {
@@ -92,10 +116,14 @@ fn losses(interval: &Interval) -> Option<Finding> {
 
 /// Repair delivers, but hundreds of milliseconds late.
 fn repairs(interval: &Interval) -> Option<Finding> {
-    let (repaired, all) = (interval.rise(|it| it.repaired_sets), interval.rise(|it| it.recoveries));
+    // A set counts as recovered before it is logged and as repaired after, so some that count as
+    // repaired in this interval were recovered in the one before.
+    let repaired = interval.rise(|it| it.repaired_sets);
+    let all = interval.rise(|it| it.recoveries).max(repaired);
     let detail = format!("{repaired} of {all} sets needed repair");
-    let fix = "wait if the node is filling an outage; else check UDP loss, and that `stakes` is the same on other nodes";
-    (interval.after.ready && repaired >= 2 && repaired * 10 > all)
+    let fix = "check for UDP loss, and that `stakes` is the same on other nodes";
+    let is_filling = slots_to_fill(&interval.before) + slots_to_fill(&interval.after) > 0;
+    (interval.after.ready && !is_filling && repaired >= 2 && repaired * 10 > all)
         .then(|| Finding::warn("much_repair", detail, fix))
 }
 

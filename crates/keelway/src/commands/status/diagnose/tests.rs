@@ -9,6 +9,7 @@ const TIP: u64 = 5_000;
 fn quiet() -> NodeStatus {
     NodeStatus {
         ready: true,
+        subscribers: 1,
         unix_ms: NOW_MS,
         window: Some(Window { tip: TIP, ..Window::default() }),
         schedule: Some(ScheduleStatus { first_slot: 0, last_slot: 99_999, slots_left: 95_000 }),
@@ -163,6 +164,36 @@ fn a_peers_older_protocol_is_named_in_place_of_the_network() {
         status.peers.get_or_insert_default().connected = 0;
     };
     assert_eq!(names(&[], change), ["other_protocol"]);
+}
+
+#[test]
+fn no_more_sets_need_repair_than_there_are() {
+    let skewed = interval(&[HONEST], |status| (status.recoveries, status.repaired_sets) = (4, 8));
+    assert_eq!(repairs(&skewed).unwrap().detail, "8 of 8 sets needed repair");
+}
+
+#[test]
+fn a_ready_node_that_fills_says_what_is_left_and_does_not_blame_the_network() {
+    let filling_up = interval(&[HONEST], |status| {
+        block_of(TIP)(status);
+        (status.recoveries, status.repaired_sets) = (100, 90);
+        status.peers.get_or_insert_default().slots_to_fill = 427;
+    });
+    assert_eq!(names_in(&filling_up), ["receiving", "filling"]);
+    assert!(filling(&filling_up.after).unwrap().detail.starts_with("427 past slots"));
+}
+
+#[test]
+fn a_node_that_nobody_reads_says_so_unless_it_is_a_spare() {
+    for (role, expected) in
+        [("member", &["receiving", "no_consumer"][..]), ("spare", &["receiving"])]
+    {
+        let unread = |status: &mut NodeStatus| {
+            block_of(TIP)(status);
+            (status.subscribers, status.member.get_or_insert_default().role) = (0, role.into());
+        };
+        assert_eq!(names(&[HONEST], unread), expected);
+    }
 }
 
 #[test]

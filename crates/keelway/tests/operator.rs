@@ -5,11 +5,12 @@ mod support;
 use std::fs;
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
 use serde_json::Value;
-use support::leader;
 use support::set_up::{CONFIG, run, set_up, start, status, statuses_when_ready};
+use support::{Running, keelway, leader};
 use tempfile::TempDir;
 
 /// The exit code, and the finding of this name.
@@ -80,11 +81,30 @@ fn doctor_gives_the_fix_for_each_mistake() {
         ("--peers=peers", "peers", &identity),
         ("--log-limit=900TiB", "disk_room", "set log-limit"),
         ("--data-dir=peers/data", "sync_latency", "set data-dir"),
+        ("--identity=/home/sol/identity.json", "service", "/etc/keelway"),
         ("--owners=1", "identity", "chmod 600 'my node/identity.json'"),
     ] {
         let (_, finding) = doctor(&folder, &[flag], name);
         assert!(finding["fix"].as_str().is_some_and(|text| text.contains(fix)), "{finding}");
     }
+}
+
+fn consumer(folder: &TempDir) -> Running {
+    let mut tail = keelway(folder.path(), [&["tail"], &CONFIG[..]].concat());
+    Running(tail.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+fn status_shows_that_the_validator_has_died() {
+    let folder = set_up(50_000);
+    let (_node, validator) = (start(&folder, &[]), consumer(&folder));
+    let is_named_with = |subscribers: u64| {
+        let status = statuses_when_ready(&folder).find(|it| it["subscribers"] == subscribers);
+        status.unwrap()["findings"].to_string().contains("no_consumer")
+    };
+    assert!(!is_named_with(1));
+    drop(validator);
+    assert!(is_named_with(0));
 }
 
 /// Starts a node, sends it one block of this chain version this far from its tip, and gives the
@@ -93,7 +113,8 @@ fn findings_after(end_slot: u64, block: Option<(u16, u64)>) -> Vec<String> {
     let folder = set_up(end_slot);
     assert_eq!(status(&folder)["findings"][0]["name"], "node");
     let _node = start(&folder, &[]);
-    let mut answers = statuses_when_ready(&folder);
+    let _consumer = consumer(&folder);
+    let mut answers = statuses_when_ready(&folder).filter(|status| status["subscribers"] == 1);
 
     let mut answer = answers.next().unwrap();
     if let Some((chain_version, slots_ahead)) = block {

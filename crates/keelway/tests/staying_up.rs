@@ -3,7 +3,7 @@
 mod support;
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -11,12 +11,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_client::proto::keelway_client::KeelwayClient;
-use keelway_client::proto::{StatusRequest, SubmitFragmentsRequest, SubscribeRequest};
+use keelway_client::proto::{
+    FetchBlockRequest, StatusRequest, SubmitFragmentsRequest, SubscribeRequest,
+};
 use keelway_client::{Client, Events, Kind, Start};
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use keelway_node::{Footprint, Settings, settings::Size};
 use keelway_peers::{Peer, PeerList};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use support::member::{self, own_address, until};
+use support::old_kernel::lacking_socket_option;
 use support::{Running, leader};
 use tempfile::TempDir;
 
@@ -103,6 +107,65 @@ async fn leaked_connections_stop_no_block_health_check_or_other_program() {
     assert_eq!(status["blocks"], 4, "{status}");
 }
 
+/// The node is denied what tells processes apart: first their ids, as in a container, and then
+/// their pidfds too, as on a kernel before 6.9.
+#[tokio::test]
+async fn a_leak_shuts_out_no_other_program_even_where_the_node_sees_no_process_id() {
+    let (pid, pidfd) = (libc::SO_PEERCRED, libc::SO_PEERPIDFD);
+    for (number, unknown) in [(7, &[][..]), (8, &[pid]), (9, &[pid, pidfd])] {
+        let folder = folder();
+        let mut command = command(folder.path(), number, "", "");
+        unknown
+            .iter()
+            .for_each(|&name| lacking_socket_option(&mut command, libc::SOL_SOCKET, name));
+        let (_node, client) = start(command, folder.path(), number).await;
+        client.submit_fragments(&block(TIP, 2 << 20)).await.unwrap();
+        let block = next_block(&mut client.subscribe(Start::Oldest)).await;
+        let data_dir = number.to_string();
+        let other = |words: &str| {
+            let words = words.split(' ').chain(["--json", "--data-dir", &data_dir]);
+            let mut command = support::keelway(folder.path(), words);
+            let mut program = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+            let output = BufReader::new(program.0.stdout.take().unwrap());
+            let (first_line, heard) = std::sync::mpsc::channel();
+            std::thread::spawn(move || first_line.send(output.lines().next()));
+            heard.recv_timeout(PATIENCE).unwrap().unwrap().unwrap()
+        };
+        let others_are_served = || {
+            assert!(other("status").contains(r#""blocks":1"#));
+            assert!(other("tail").contains(r#""event":"#));
+            assert!(other(&format!("fetch {TIP} {}", hex::encode(&block.id))).contains("bytes"));
+        };
+
+        let socket = folder.path().join(&data_dir).join("api.sock");
+        let silent: Vec<_> = (0..200).map(|_| UnixStream::connect(&socket).unwrap()).collect();
+        others_are_served();
+        drop(silent);
+        until(async || client.status().await.is_ok()).await;
+
+        let connect = async || KeelwayClient::new(client.channel().await.unwrap());
+        let (mut stub, mut subscriptions, mut fetches) = (connect().await, Vec::new(), Vec::new());
+        while let Ok(stream) = stub.subscribe(SubscribeRequest::from(Start::Slot(TIP + 1))).await {
+            subscriptions.push(stream);
+        }
+        let request = FetchBlockRequest { slot: TIP, id: block.id.clone() };
+        // On one connection, so that they stall once its window is full.
+        while let Ok(stream) = stub.fetch_block(request.clone()).await {
+            fetches.push(stream);
+        }
+        others_are_served();
+        drop((subscriptions, fetches));
+
+        let mut connections = Vec::new();
+        while let mut stub = connect().await
+            && stub.status(StatusRequest {}).await.is_ok()
+        {
+            connections.push(stub);
+        }
+        others_are_served();
+    }
+}
+
 #[tokio::test]
 async fn clients_that_hold_all_they_may_stay_within_the_apis_share_of_memory() {
     let folder = folder();
@@ -127,7 +190,8 @@ async fn clients_that_hold_all_they_may_stay_within_the_apis_share_of_memory() {
         let request = request.clone();
         calls.spawn(async move { stub.submit_fragments(request).await.is_ok() });
     }
-    assert!(calls.join_all().await.contains(&true) && streams.len() == 32);
+    assert_eq!(streams.len(), 32);
+    assert!(calls.join_all().await.contains(&true));
     let grown = node.peak_bytes() - before;
     assert!(grown < 40 << 20, "{grown}");
 }
@@ -136,11 +200,115 @@ async fn clients_that_hold_all_they_may_stay_within_the_apis_share_of_memory() {
 fn too_low_a_limit_on_files_or_memory_refuses_the_start() {
     let folder = folder();
     for (prelude, cause) in [("ulimit -n 200;", "ulimit -n"), ("ulimit -d 100000;", "ulimit -d")] {
-        let output =
-            command(folder.path(), 2, prelude, "").stderr(Stdio::piped()).output().unwrap();
-        assert_eq!(output.status.code(), Some(2));
-        assert!(String::from_utf8_lossy(&output.stderr).contains(cause), "{output:?}");
+        assert!(refusal_of(command(folder.path(), 2, prelude, "")).contains(cause));
     }
+}
+
+#[tokio::test]
+async fn the_need_that_a_refusal_names_is_enough() {
+    let folder = folder();
+    let folder = folder.path();
+    let blocks = [TIP, TIP + 1].map(|slot| block(slot, 8 << 20));
+    for (number, flag) in [(10, "-v"), (11, "-d")] {
+        let with_mib =
+            |mib: u64| command(folder, number, &format!("ulimit {flag} {};", mib << 10), "");
+        // A little more than `memory-limit`.
+        let refusal = refusal_of(with_mib(520));
+        let need = refusal.split_once("needs ").unwrap().1.split_once(',').unwrap().0;
+        let need_mib = need.parse::<Size>().unwrap().0 >> 20;
+        assert!(refusal_of(with_mib(need_mib - 1)).contains(need));
+
+        let (_node, client) = start(with_mib(need_mib), folder, number).await;
+        let mut events = client.subscribe(Start::Oldest);
+        for block in &blocks {
+            client.submit_fragments(block).await.unwrap();
+            next_block(&mut events).await;
+        }
+    }
+}
+
+/// What a start says as it exits with code 2.
+fn refusal_of(mut command: Command) -> String {
+    let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(node.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(line.starts_with("keelway: "), "{line}");
+    assert_eq!(node.0.wait().unwrap().code(), Some(2));
+    line
+}
+
+#[tokio::test]
+async fn the_stated_footprint_is_what_a_node_takes() {
+    let folder = folder();
+    let folder = folder.path();
+    leader().write_new(folder.join("key.json")).unwrap();
+    let list = PeerList::new(vec![Peer::new(leader().public(), own_address(12), 1)]).unwrap();
+    list.write_file(&folder.join("peers.txt")).unwrap();
+    for (owners, is_listed) in [(None, false), (None, true), (Some(1), true), (Some(7), true)] {
+        let mut flags = owners.map(|count| format!("--owners {count}")).unwrap_or_default();
+        flags += if is_listed { " --peers peers.txt --identity key.json" } else { "" };
+        let (node, client) = start(command(folder, 12, "", &flags), folder, 12).await;
+        let settings =
+            Settings { owners, peers: is_listed.then(Default::default), ..Settings::default() };
+        let SocketAddr::V4(at) = own_address(12) else { unreachable!() };
+        let at = format!("{:08X}:{:04X}", u32::from_ne_bytes(at.ip().octets()), at.port());
+        let sockets = std::fs::read_to_string("/proc/net/udp").unwrap().matches(&at).count();
+        let taken = Footprint {
+            threads: threads(&node).len() - 1,
+            socket_buffer_bytes: sockets as u64
+                * client.status().await.unwrap().socket_buffer_bytes,
+        };
+        assert_eq!(Footprint::of(&settings).unwrap(), taken, "{flags}");
+    }
+}
+
+/// Runs `script` before the node, in namespaces of its own. `None` where those can't be made.
+fn in_namespaces(folder: &Path, number: u8, script: &str, flags: &str) -> Option<Command> {
+    let unshare = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--net", "--mount"]).current_dir(folder);
+        unshare
+    };
+    if !unshare().args(["ip", "link", "set", "lo", "up"]).status().is_ok_and(|it| it.success()) {
+        eprintln!("skipped: this machine can't make namespaces, or lacks `ip`");
+        return None;
+    }
+    let node = command(folder, number, &format!("ip link set lo up; {script}"), flags);
+    let mut command = unshare();
+    command.arg(node.get_program()).args(node.get_args()).stderr(Stdio::null());
+    Some(command)
+}
+
+#[test]
+fn a_container_must_leave_room_for_socket_buffers() {
+    let folder = folder();
+    // The files of both versions of cgroups, with a limit equal to `memory-limit`.
+    let script = "mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory; echo 536870912 | \
+                  tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes;";
+    let Some(command) = in_namespaces(folder.path(), 13, script, "") else { return };
+    let buffers = Footprint::of(&Settings::default()).unwrap().socket_buffer_bytes;
+    let need = Size::mib(512 + 64 + buffers.div_ceil(1 << 20));
+    let refusal = refusal_of(command);
+    assert!(refusal.contains(&format!("needs {need}, and its container")), "{refusal}");
+}
+
+#[tokio::test]
+async fn an_address_that_comes_late_is_waited_for() {
+    let folder = folder();
+    let script =
+        "ip route del table local 127.0.0.0/8; (sleep 2; ip route add local 127.0.0.0/8 dev lo) &";
+    let Some(mut command) = in_namespaces(folder.path(), 14, script, "") else { return };
+    command.stderr(Stdio::piped());
+    let (mut node, _) = start(command, folder.path(), 14).await;
+    let line = BufReader::new(node.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(line.contains("`listen`") && line.contains("waiting"), "{line}");
+}
+
+#[test]
+fn a_kernel_without_udp_segment_is_refused() {
+    let folder = folder();
+    let mut command = command(folder.path(), 15, "", "");
+    lacking_socket_option(&mut command, libc::SOL_UDP, libc::UDP_SEGMENT);
+    assert!(refusal_of(command).contains("Linux 4.18"));
 }
 
 #[tokio::test]

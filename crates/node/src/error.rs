@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use keelway_fragment::ScheduleError;
 use keelway_ledger::LedgerError;
 use keelway_peers::PeerListError;
+use keelway_peers::relay::OldKernel;
 use keelway_signature::KeypairError;
 
 use crate::SettingsError;
@@ -48,6 +49,9 @@ pub enum NodeError {
         /// What the system said.
         cause: io::Error,
     },
+    /// The kernel is older than the node can work on.
+    #[error(transparent)]
+    OldKernel(#[from] OldKernel),
     /// The node takes all its threads at the start, and the system refused one.
     #[error("can't start a thread: {0}; check `ulimit -u`, TasksMax and kernel.pid_max")]
     Thread(io::Error),

@@ -57,6 +57,7 @@ mod core;
 mod crew;
 mod error;
 mod fetch;
+mod footprint;
 mod handle;
 mod history;
 mod ledger_thread;
@@ -70,6 +71,7 @@ mod wake;
 mod worker_thread;
 
 pub use error::NodeError;
+pub use footprint::Footprint;
 pub use handle::NodeHandle;
 pub use history::History;
 pub use keelway_api::{

@@ -29,7 +29,7 @@ use crate::settings::MemoryPlan;
 use crate::udp::Port;
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
-use crate::{NodeError, NodeHandle, Settings, schedules};
+use crate::{NodeError, NodeHandle, Settings, footprint, schedules};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
@@ -66,9 +66,9 @@ impl Node {
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
         settings.validate()?;
         let plan = MemoryPlan::new(&settings)?;
-        let is_small = settings.owners == Some(1);
-        keelway_pool::reserve(if is_small { 1 } else { keelway_pool::USUAL_THREADS })
-            .map_err(NodeError::Thread)?;
+        keelway_peers::relay::check_kernel()?;
+        let is_small = footprint::is_small(&settings);
+        keelway_pool::reserve(footprint::pool_threads(&settings)).map_err(NodeError::Thread)?;
         let signer = match (&host.signer, &settings.identity) {
             (None, Some(path)) => Some(Arc::new(Keypair::read(path)?) as Arc<dyn Signer>),
             (signer, _) => signer.clone(),
@@ -190,7 +190,7 @@ impl Node {
     /// Without the window's tables, the first bogus keys stall the workers for tens of milliseconds.
     /// A node that is set to one worker is meant to be small, and keeps the 8 MiB until traffic calls for them.
     fn prepare_tables(&mut self, verifier: Verifier) {
-        if self.core.settings.owners == Some(1) {
+        if footprint::is_small(&self.core.settings) {
             return;
         }
         self.core.shared.reserve_buffers();
@@ -273,8 +273,7 @@ fn open(
     // The rest of a small disk is left for fetched blocks and other programs.
     let limit = settings.log_limit.0.min(disk.size().unwrap_or(u64::MAX) / 8 * 7);
     let workers = settings.owner_count();
-    // A node on one or two cores is the likeliest to stall, and needs the buffers most.
-    let socket_groups = settings.owners.unwrap_or(workers.max(4));
+    let socket_groups = footprint::socket_groups(&settings);
     let port = Port::bind(settings.listen, socket_groups).map_err(|cause| NodeError::Bind {
         setting: "listen",
         address: settings.listen,

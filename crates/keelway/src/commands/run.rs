@@ -1,5 +1,6 @@
 //! `keelway run`: a node, plus what belongs to a process: signals, logs and the service manager.
 
+mod addresses;
 mod limits;
 mod stderr;
 
@@ -8,7 +9,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelway_node::{Host, Node, NodeHandle, SettingsArgs};
 use sd_notify::NotifyState;
@@ -20,6 +21,9 @@ use self::stderr::Stderr;
 
 /// How soon a node's failure is noticed, and how long the last lines wait for a reader.
 const PATIENCE: Duration = Duration::from_millis(250);
+
+/// How long a start waits for an address. Then it exits with code 1, and a service manager tries again.
+const ADDRESS_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,6 +57,22 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
     let settings = source.load()?;
     limits::check(&settings)?;
+    let (since, mut named) = (Instant::now(), None);
+    while let Some(missing @ (setting, address)) = addresses::first_missing(&settings) {
+        let problem =
+            format!("can't bind `{setting}` to {address}: this machine lacks that address");
+        if since.elapsed() > ADDRESS_WAIT {
+            tracing::error!("{problem}; `ip address` lists those that it has");
+            return Ok(ExitCode::FAILURE);
+        }
+        if named.replace(missing) != Some(missing) {
+            tracing::warn!("{problem}; waiting up to {ADDRESS_WAIT:?} for it");
+        }
+        stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);
+        if signals.pending().any(|signal| signal != SIGHUP) {
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
     let host = Host { settings: Some(Arc::new(move || source.load())), ..Host::default() };
     let node = Node::start_with(settings, host)?;
     notify(NotifyState::Ready);

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
 pub mod member;
+pub mod old_kernel;
 pub mod set_up;
 
 use std::ffi::OsStr;

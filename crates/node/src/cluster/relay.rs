@@ -9,9 +9,7 @@ use keelway_peers::relay::{Relay, Routes, Slots};
 use keelway_peers::{Counter, Counters};
 
 use crate::core::Core;
-
-/// One fragment for 2,500 members takes a thread about 8 ms, and should leave within 5.
-const MOST_THREADS: usize = 8;
+use crate::footprint;
 
 /// Weak, so that the relay's threads do not keep the node's port taken.
 struct Chain(Weak<Core>);
@@ -26,12 +24,8 @@ impl Slots for Chain {
     }
 }
 
-/// A reload can make the list large, so the threads follow the machine and not the list.
 pub fn start(core: &Arc<Core>, counters: Arc<Counters>) -> io::Result<Relay> {
-    let threads = match core.settings.peers.is_some() && core.crew.workers() > 1 {
-        true => std::thread::available_parallelism()?.get().min(MOST_THREADS),
-        false => 1,
-    };
+    let threads = footprint::relay_threads(&core.settings);
     let (listen, chain) = (core.port.address.ip(), Chain(Arc::downgrade(core)));
     Relay::start(Routes::default(), threads, listen, chain, counters)
 }

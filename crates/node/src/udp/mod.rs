@@ -54,6 +54,13 @@ impl Port {
         Ok(Self { sockets, address, buffer_bytes, read_up_to, drops: Mutex::default() })
     }
 
+    /// What the kernel would let a port of so many groups hold unread.
+    pub fn most_buffered_bytes(groups: usize) -> io::Result<u64> {
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        Ok((socket.recv_buffer_size()? * groups * SOCKETS_PER_GROUP) as u64)
+    }
+
     /// How much of the buffers is in use, from 0 to 1. One socket stands for all.
     pub fn fullness(&self) -> io::Result<f32> {
         let state = sys::queue_state(&self.sockets[0])?;

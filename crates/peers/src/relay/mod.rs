@@ -29,6 +29,7 @@ use self::dispatch::Dispatcher;
 pub use self::echoes::{ECHO_WAIT, Echoes};
 pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe};
 use self::outlet::Outlet;
+pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
 pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
 use self::round::Round;
 use self::route::fragment_id;

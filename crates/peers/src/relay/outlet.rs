@@ -17,9 +17,9 @@ use super::round::Batch;
 use crate::counters::{Counter, Counters};
 use crate::list::Peer;
 
-/// Linux doubles it. It is below what a device queues, so a full uplink holds the sender back
-/// and loses nothing.
-const SEND_BUFFER_BYTES: usize = 512 << 10;
+/// The send buffer that the relay asks for, which Linux doubles. It is below what a device queues,
+/// so a full uplink holds the sender back and loses nothing.
+pub const SEND_BUFFER_BYTES: usize = 512 << 10;
 const MULTICAST_HOPS: u32 = 64;
 /// A busy uplink makes room within this time.
 const DRAIN_WAIT: Duration = Duration::from_micros(100);
@@ -29,6 +29,20 @@ const UPLINK_PATIENCE: Duration = Duration::from_millis(50);
 const TRIES: usize = 3;
 
 type Send<'a> = (&'a Batch, SocketAddr);
+
+/// The kernel would ignore a batch's datagram length, and send it as one datagram that no peer takes.
+#[derive(Debug, thiserror::Error)]
+#[error("this kernel lacks UDP_SEGMENT; a node needs Linux 4.18 or later")]
+pub struct OldKernel;
+
+/// Asks for the feature and not for the version, since distributions bring features to old kernels.
+pub fn check_kernel() -> Result<(), OldKernel> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None);
+    match socket.map(|socket| setsockopt(&socket, sockopt::UdpGsoSegment, &0)) {
+        Ok(Err(Errno::ENOPROTOOPT)) => Err(OldKernel),
+        _ => Ok(()),
+    }
+}
 
 pub(super) struct Outlet {
     listen: IpAddr,
@@ -94,7 +108,7 @@ impl Outlet {
                     continue;
                 }
                 Err(_) if failures < TRIES => continue,
-                // No checksum offload, a small MTU or an old kernel. Or no route at all.
+                // The route has no checksum offload or a small MTU, or there is no route at all.
                 Err(cause @ (Errno::EIO | Errno::EINVAL | Errno::EMSGSIZE))
                     if batch.datagrams() > 1 =>
                 {

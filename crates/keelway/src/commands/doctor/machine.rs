@@ -6,6 +6,7 @@ use std::{io, thread};
 
 use keelway_kernels::CpuPath;
 use keelway_node::SOCKET_BUFFER_BYTES;
+use keelway_peers::relay::{SEND_BUFFER_BYTES, check_kernel};
 use socket2::{Domain, Socket, Type};
 
 use crate::commands::findings::Finding;
@@ -14,6 +15,10 @@ use crate::commands::units;
 /// A quarter of the default window's reach into the future.
 const MAX_CLOCK_ERROR: Duration = Duration::from_millis(1_600);
 const FULL_LOAD_CORES: usize = 4;
+
+pub fn kernel() -> Option<Finding> {
+    check_kernel().err().map(|error| Finding::fail("kernel", error, "upgrade the kernel"))
+}
 
 pub fn clock() -> Finding {
     let fix = "sudo timedatectl set-ntp true, or sudo apt install chrony";
@@ -46,29 +51,37 @@ pub fn clock_error_bound() -> io::Result<Option<Duration>> {
 pub fn socket_buffers() -> Finding {
     let granted = Socket::new(Domain::IPV4, Type::DGRAM, None).and_then(|socket| {
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
         // Linux reports twice what it granted.
-        Ok(socket.recv_buffer_size()? / 2)
+        Ok((socket.recv_buffer_size()? / 2, socket.send_buffer_size()? / 2))
     });
     match granted {
-        Ok(bytes) => judge_socket_buffer(bytes),
+        Ok((receive_bytes, send_bytes)) => judge_socket_buffers(receive_bytes, send_bytes),
         Err(error) => Finding::fail("socket_buffers", error, "allow this user UDP sockets"),
     }
 }
 
-fn judge_socket_buffer(granted_bytes: usize) -> Finding {
-    let (granted, wanted) = (granted_bytes as u64, SOCKET_BUFFER_BYTES as u64);
-    if granted >= wanted {
-        return Finding::ok("socket_buffers", format!("{} each", units::bytes(granted)));
+fn judge_socket_buffers(receive_bytes: usize, send_bytes: usize) -> Finding {
+    let size = |bytes: usize| units::bytes(bytes as u64);
+    let buffers = [
+        ("rmem_max", receive_bytes, SOCKET_BUFFER_BYTES, "bursts will lose packets"),
+        ("wmem_max", send_bytes, SEND_BUFFER_BYTES, "the relay will keep changing its source port"),
+    ];
+    let short = buffers.into_iter().filter(|(_, granted, wanted, _)| granted < wanted);
+    let problems: Vec<_> = short
+        .map(|(limit, granted, wanted, harm)| {
+            format!("{limit} grants {} of the {} asked for, so {harm}", size(granted), size(wanted))
+        })
+        .collect();
+    if problems.is_empty() {
+        let detail = format!("{} to receive, {} to send", size(receive_bytes), size(send_bytes));
+        return Finding::ok("socket_buffers", detail);
     }
-    let (granted, size) = (units::bytes(granted), units::bytes(wanted));
-    Finding::warn(
-        "socket_buffers",
-        format!("the kernel grants {granted} of the {size} asked for, so bursts will lose packets"),
-        format!(
-            "echo net.core.rmem_max={wanted} | sudo tee /etc/sysctl.d/60-keelway.conf \
-             && sudo sysctl -p /etc/sysctl.d/60-keelway.conf"
-        ),
-    )
+    let fix = format!(
+        "printf '%s\\n' net.core.rmem_max={SOCKET_BUFFER_BYTES} net.core.wmem_max={SOCKET_BUFFER_BYTES} \
+         | sudo tee /etc/sysctl.d/60-keelway.conf && sudo sysctl -p /etc/sysctl.d/60-keelway.conf"
+    );
+    Finding::warn("socket_buffers", problems.join("; "), fix)
 }
 
 pub fn cpu() -> Finding {
@@ -94,14 +107,25 @@ mod tests {
 
     #[test]
     fn a_small_buffer_gets_the_sysctl_that_cures_it() {
-        let fix = judge_socket_buffer(212_992).fix.unwrap();
-        assert!(fix.contains(&format!("net.core.rmem_max={SOCKET_BUFFER_BYTES}")), "{fix}");
-        assert_eq!(judge_socket_buffer(SOCKET_BUFFER_BYTES).fix, None);
+        const USUAL: usize = 212_992;
+        for (receive, send, limit) in
+            [(USUAL, SEND_BUFFER_BYTES, "rmem_max"), (SOCKET_BUFFER_BYTES, USUAL, "wmem_max")]
+        {
+            let Finding { detail, fix, .. } = judge_socket_buffers(receive, send);
+            assert!(detail.starts_with(limit), "{detail}");
+            assert!(fix.unwrap().contains(&format!("net.core.{limit}={SOCKET_BUFFER_BYTES}")));
+        }
+        assert_eq!(judge_socket_buffers(SOCKET_BUFFER_BYTES, SEND_BUFFER_BYTES).fix, None);
     }
 
     #[test]
     fn the_package_allows_what_the_node_asks_for() {
         let sysctl = include_str!("../../../../../packaging/deb/sysctl.conf");
-        assert!(sysctl.contains(&format!("net.core.rmem_max = {SOCKET_BUFFER_BYTES}\n")));
+        let granted = |limit| {
+            let line = sysctl.lines().find_map(|line| line.strip_prefix(limit));
+            line.unwrap().parse().unwrap()
+        };
+        let (receive, send) = (granted("net.core.rmem_max = "), granted("net.core.wmem_max = "));
+        assert_eq!(judge_socket_buffers(receive, send).fix, None);
     }
 }

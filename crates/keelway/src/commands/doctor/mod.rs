@@ -6,6 +6,7 @@
 mod disk;
 mod duty;
 mod machine;
+mod service;
 mod setup;
 
 pub use machine::clock_error_bound;
@@ -43,10 +44,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         report(setup::schedule(&settings))?;
     }
     setup::identity_and_peers(&settings).into_iter().try_for_each(&mut report)?;
+    service::check(args.settings.config(), &settings).into_iter().try_for_each(&mut report)?;
     duty::check(&settings).into_iter().try_for_each(&mut report)?;
     if given("data-dir") {
         report(setup::ports(&settings))?;
     }
+    machine::kernel().into_iter().try_for_each(&mut report)?;
     report(machine::clock())?;
     report(machine::socket_buffers())?;
     report(machine::cpu())?;

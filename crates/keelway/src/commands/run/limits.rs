@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::ensure;
-use keelway_node::Settings;
 use keelway_node::settings::Size;
+use keelway_node::{Footprint, Settings};
 use keelway_peers::PeerList;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -14,6 +14,12 @@ const OWN_FILES: u64 = 160;
 /// Connections both ways, handshakes and greetings.
 const FILES_PER_MEMBER: u64 = 6;
 const MOST_FILES_FOR_PEERS: u64 = 1300;
+/// A thread's stack of 2 MiB, and the 64 MiB that glibc's allocator reserves for its heap.
+const ADDRESS_SPACE_PER_THREAD: u64 = 66 << 20;
+/// Its stack, and the part of its buffers and heap that is writable but not resident.
+const DATA_PER_THREAD: u64 = 6 << 20;
+/// The kernel's own records of the process, the buffers of its other sockets, and some page cache.
+const KERNEL_BYTES: u64 = 64 << 20;
 
 pub fn check(settings: &Settings) -> anyhow::Result<()> {
     let (needed, allowed) = (files_needed(settings), raise_file_limit());
@@ -22,17 +28,31 @@ pub fn check(settings: &Settings) -> anyhow::Result<()> {
         "this node may need {needed} open files, and its process is allowed {allowed}; \
          raise the limit with `ulimit -n` or LimitNOFILE"
     );
+    let Footprint { threads, socket_buffer_bytes } = Footprint::of(settings)?;
+    let (threads, for_threads) = (threads as u64 + 1, "threads' stacks and heaps");
     let limits = [
-        (getrlimit(Resource::As).current, "`ulimit -v`"),
-        (getrlimit(Resource::Data).current, "`ulimit -d`"),
-        (cgroup_memory_bytes(), "its container or service"),
+        (
+            "`ulimit -v`",
+            getrlimit(Resource::As).current,
+            threads * ADDRESS_SPACE_PER_THREAD,
+            for_threads,
+        ),
+        ("`ulimit -d`", getrlimit(Resource::Data).current, threads * DATA_PER_THREAD, for_threads),
+        (
+            "its container or service",
+            cgroup_memory_bytes(),
+            socket_buffer_bytes + KERNEL_BYTES,
+            "socket buffers and the kernel",
+        ),
     ];
-    for (allowed, source) in limits {
-        let (allowed, needed) = (Size(allowed.unwrap_or(u64::MAX)), settings.memory_limit);
+    for (source, allowed, extra, purpose) in limits {
+        let (allowed, limit) = (Size(allowed.unwrap_or(u64::MAX)), settings.memory_limit);
+        let needed = Size::mib(limit.0.saturating_add(extra).div_ceil(1 << 20));
         ensure!(
             allowed.0 >= needed.0,
-            "`memory-limit` is {needed}, and {source} allows the process {allowed}; \
-             lower the first or raise the second"
+            "this node needs {needed}, and {source} allows it {allowed}; the need is \
+             `memory-limit`, {limit}, and {} for {purpose}, which fewer `owners` would lower",
+            Size::mib(extra.div_ceil(1 << 20))
         );
     }
     Ok(())

@@ -196,7 +196,9 @@ Both cases fail without their mends.
 
 ### What the new checks found
 
-With the strict check on the product of 0.3.0, 17 of seeds 0 to 999 failed, before lone holders were made common. With the fetch of late blocks planted out, 7 of the first 50 fail.
+With the strict check on the product of 0.3.0, 17 of seeds 0 to 999 failed, before lone holders were made common. With the fetch of late blocks planted out, 7 of the first 50 fail, and with `late` withheld from a consumer, 12.
+Four planted faults that other tests catch got past seeds 0 to 199: a resumed fill that skips an old parent, History trusting the first block after a hole, a late block that names no parent,
+and slots that end while they are being fetched. The blocks here are too small, and the forks too short, for the quick batch to reach those.
 
 | Fault in the product | How often | Mend |
 | --- | --- | --- |
@@ -204,7 +206,11 @@ With the strict check on the product of 0.3.0, 17 of seeds 0 to 999 failed, befo
 | A member that was cut off from its start ended its owed slots at its first contact | 2 of 2,000 | No timer runs before that |
 | A peer that listed its blocks and then went silent cost History 20 s for each missing parent | 1 of 2,500 | It costs that once in a call |
 | A fill took a long hole for skipped, and a later block named a parent in it | 1 of 3,000 | It passes on every slot that gave no block |
-| A log with the blocks of one leader only never named their missed parent | 1 of 3,000 | One leader will do after a window's wait |
+| A node that had ended a lying slot in a partition never got its proof. The audit and the testnet found it first | 9 of 200, once it was checked | Repair brings the proofs of ended slots |
+
+**One easing is left, for about one seed in 3,000.** A node with no host, whose log has the slots of one leader only, names no missed parent. For a short time the product let one leader do after a window's wait,
+but then a liar and a fast clock could make a gap of slots that were still to come. The contract forbids that, and also wants an owed slot ended in time, and no node can do both here. The gap waits
+for a second leader, which on a real chain is the next. Only the check for silent holes is skipped, and only for such a node. Its blocks are still owed.
 
 | False assumption in the simulator | Mend |
 | --- | --- |
@@ -212,6 +218,8 @@ With the strict check on the product of 0.3.0, 17 of seeds 0 to 999 failed, befo
 | A log begins at the true tip of its first start. An empty one that meets a wrong clock can't know that | It then begins at its lowest set |
 | A fill of trimmed slots is done in 28 s. History's time has no bound | It is owed by the end of the run |
 | A block that a peer has just before a partition crosses it as ranges | Only if it had three slots to spread |
+| A holder's time can be told by the tip. A halted chain made a block that came 17 s late look timely | It goes by the true clock |
+| Every `late` can be fetched. A fill may pass on one from a log that has since been wiped | That one is excused if the present log never had the block |
 | A queue of reports of 128 KiB takes any honest block. A node's least is 8 MiB | 512 KiB |
 
 ## The node's own loops

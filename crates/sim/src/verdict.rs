@@ -91,10 +91,12 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
 
 /// Each consumer can tell every missed slot from a skipped one.
 pub(crate) fn check_no_silent_hole(node: &Node, at: &Moment<'_>) -> Result<()> {
-    // One leader and a clock can't show that a slot has passed, and this chain has no further leader.
+    // With no host, one leader's blocks and a clock can't show that a slot has passed: a liar and a fast
+    // clock look the same, and no gap may name a slot that is to come. Only a second leader could tell.
     let seen = at.scenario.chain.slots.clone().filter(|&slot| node.history.has_ended(slot));
     let leaders: BTreeSet<_> = seen.map(|slot| at.truth.schedule.leader(slot)).collect();
-    if leaders.len() == 1 && node.run.as_ref().is_some_and(|run| run.window.gap_below == 0) {
+    let is_undecided = node.run.as_ref().is_some_and(|run| run.window.gap_below == 0);
+    if leaders.len() == 1 && !at.scenario.host.sets_tip && is_undecided {
         return Ok(());
     }
     for (number, consumer) in node.consumers.iter().enumerate() {

@@ -27,6 +27,12 @@ pub(crate) fn check_calm(
 ) -> Result<()> {
     for slot in at.scenario.chain.slots.clone().filter(|slot| !not_due.contains(slot)) {
         let is_calm = at.scenario.calm_slots().contains(&slot);
+        // While its only holder was still catching up, the slot may have left the window of a new log.
+        let is_before_its_log = node.history.first_slot().is_some_and(|first| slot < first)
+            && slot + u64::from(at.scenario.window.behind) < at.scenario.tip(at.now);
+        if is_before_its_log && !is_calm && at.scenario.waits_for_hostile_peers() {
+            continue;
+        }
         match at.scenario.chain.lie(slot) {
             None if !at.scenario.chain.is_honest(slot) => {}
             None if is_calm => check_delivered(node, slot)?,

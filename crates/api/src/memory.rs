@@ -8,8 +8,10 @@ use prost::encoding::{DecodeContext, decode_key, skip_field};
 use crate::MOST_CALLS;
 use crate::quota::Weight;
 
-/// With this much, a client can reach each of the other limits.
-pub const MOST_MEMORY_BYTES: usize = 80 << 20;
+/// With this much, one process can have all its connections, subscriptions and requests at once.
+pub const MOST_MEMORY_BYTES: usize = 104 << 20;
+/// With this much, one process can have every subscription, each on a connection of its own.
+pub const USUAL_MEMORY_BYTES: usize = 44 << 20;
 
 /// What a connection can make the node read before any call has looked at it.
 pub(crate) const RECEIVE_WINDOW_BYTES: u32 = 128 << 10;
@@ -38,8 +40,15 @@ pub(crate) fn most_calls(memory_bytes: usize) -> usize {
     (memory_bytes >> 18).clamp(MOST_CALLS / 4, MOST_CALLS)
 }
 
+/// More than one process may open, so that a client is refused and does not wait in its own queue.
+pub(crate) fn calls_per_connection(most_calls: usize) -> usize {
+    most_calls / 4 * 3 + 8
+}
+
 pub(crate) fn connection(most_calls: usize) -> Weight {
-    let bytes = BUFFER_BYTES + RECEIVE_WINDOW_BYTES as usize + most_calls * REFUSAL_BYTES;
+    let bytes = BUFFER_BYTES
+        + RECEIVE_WINDOW_BYTES as usize
+        + calls_per_connection(most_calls) * REFUSAL_BYTES;
     Weight { bytes, leaves_bytes: 0 }
 }
 

@@ -119,8 +119,11 @@ async fn serve_connections(
                 io::Result::Ok(answer.unwrap_or_else(|why| Status::from(why).into_http()))
             }
         });
-        // More than one process may open, so that a client is refused and does not wait in its own queue.
-        let calls = if seat.is_refused() { CALLS_PER_REFUSED_CONNECTION } else { most_calls };
+        let calls = if seat.is_refused() {
+            CALLS_PER_REFUSED_CONNECTION
+        } else {
+            memory::calls_per_connection(most_calls)
+        };
         let connection = http2::Builder::new(TokioExecutor::new())
             .max_concurrent_streams(calls as u32)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)

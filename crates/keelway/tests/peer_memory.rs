@@ -20,8 +20,8 @@ const SLOT: u64 = 600;
 const SLOTS: Range<u64> = SLOT - 31..SLOT + 1;
 /// With three connections each, they take every seat twice over.
 const PEERS: u8 = 170;
-/// The memory plan has 40 MB for peers, of which answers to the node's own requests can take 12.
-const MOST_GROWTH: u64 = 28_000_000;
+/// The memory plan has 36 MB for peers, of which answers to the node's own requests can take 12.
+const MOST_GROWTH: u64 = 24_000_000;
 
 fn key(number: u8) -> Keypair {
     Keypair::from_seed([number; 32])

@@ -76,7 +76,9 @@ fn a_written_config_reads_back_the_same() {
 #[test]
 fn the_memory_plan_leaves_room_for_the_window() {
     let limit = Size::mib(256);
-    let plan = MemoryPlan::new(&Settings { memory_limit: limit, ..Settings::default() }).unwrap();
+    let plan =
+        MemoryPlan::new(&Settings { owners: Some(6), memory_limit: limit, ..Settings::default() })
+            .unwrap();
     let planned = plan.sets.incomplete_bytes
         + plan.sets.rows * keelway_reassembly::ROW_BYTES
         + 2 * plan.log_cache_bytes
@@ -85,10 +87,10 @@ fn the_memory_plan_leaves_room_for_the_window() {
         + plan.api_bytes;
     assert!(planned as u64 + Size::mib(48).0 < limit.0);
     let largest = keelway_reassembly::MOST_ROWS_PER_SLOT;
-    assert!(plan.sets.rows > 150 * largest && plan.api_bytes > 16 << 20);
-    let default = Settings { peers: Some("peers".into()), ..Settings::default() };
+    assert!(plan.sets.rows > 120 * largest && plan.api_bytes >= 44 << 20);
+    let default = Settings { owners: Some(6), peers: Some("peers".into()), ..Settings::default() };
     let default = MemoryPlan::new(&default).unwrap();
-    assert_eq!((default.sets.rows, default.api_bytes), (167 * largest, 80 << 20));
+    assert_eq!((default.sets.rows, default.api_bytes), (167 * largest, 104 << 20));
     let member =
         Settings { memory_limit: limit, peers: Some("peers".into()), ..Settings::default() };
     assert!(MemoryPlan::new(&member).unwrap().sets.rows > 56 * largest + 111 * largest / 6);

@@ -12,7 +12,7 @@ use keelway_peers::net::Host;
 use keelway_peers::repair::{Repairer, View};
 use keelway_pool::{Queue, run};
 use keelway_reassembly::{LatePart, Origin, SlotSet};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 use crate::core::Core;
 
@@ -25,6 +25,8 @@ const LATE_SETS_AT_ONCE: usize = 32;
 pub struct PeerHost {
     pub core: Arc<Core>,
     pub log: Arc<LocalLog>,
+    /// Late blocks take turns, so that only one commit's worth of their sets is in memory.
+    pub late_turn: Mutex<()>,
 }
 
 impl PeerHost {
@@ -32,6 +34,7 @@ impl PeerHost {
     async fn feed_late(&self, draft: Arc<Draft>) -> Result<bool, Unfound> {
         let mut rest = run(Queue::Host, move || draft.finish_late()).await?;
         loop {
+            let _turn = self.late_turn.lock().await;
             let read = move || {
                 (rest.by_ref().take(LATE_SETS_AT_ONCE).collect::<Result<Vec<_>, _>>(), rest)
             };

@@ -64,7 +64,11 @@ impl Member {
             }),
         }
         let parts = Parts {
-            host: PeerHost { core: core.clone(), log: LocalLog::new(core.archive.clone()).into() },
+            host: PeerHost {
+                core: core.clone(),
+                log: LocalLog::new(core.archive.clone()).into(),
+                late_turn: Default::default(),
+            },
             directory: directory.clone(),
             readiness,
             serve_bytes_per_s: settings.serve_rate.0,

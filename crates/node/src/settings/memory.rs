@@ -1,6 +1,7 @@
 //! Splits the memory limit among everything that can grow. Each part is a ceiling, not an
 //! allocation: a quiet node holds almost none of it.
 
+use keelway_api::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
 use keelway_reassembly::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES, UNVERIFIED_BYTES};
 use keelway_stream::archive::ARCHIVE_BYTES;
 
@@ -16,7 +17,9 @@ const RELAY_BYTES: usize = 20_000_000;
 /// A leader's fragments, until their relays are seen to pass them on.
 const ECHO_BYTES: usize = 20_000_000;
 /// Serving peers, and their answers.
-const REPAIR_BYTES: usize = 40_000_000;
+const REPAIR_BYTES: usize = 36_000_000;
+/// Four late blocks that are being fetched to the disk, and the sets of one commit.
+const LATE_BYTES: usize = 6_000_000;
 /// A table for the leader of each slot, and for the base point its share of 240 KiB.
 const SLOT_TABLE_BYTES: usize = 56 << 10;
 /// Rows that full load can add from one tick to the next.
@@ -27,7 +30,8 @@ const INCOMPLETE_BYTES: [usize; 2] = [14 * MIB, 48 * MIB];
 const LEDGER_QUEUE_BYTES: [usize; 2] = [8 * MIB, 32 * MIB];
 const LOG_CACHES_BYTES: [usize; 2] = [4 * MIB, 32 * MIB];
 /// All that clients of the API hold. The least has room for any one call.
-const API_BYTES: [usize; 2] = [10 * MIB, keelway_api::MOST_MEMORY_BYTES];
+const API_BYTES: [usize; 2] = [10 * MIB, USUAL_MEMORY_BYTES];
+const MORE_API_BYTES: [usize; 2] = [0, MOST_MEMORY_BYTES - USUAL_MEMORY_BYTES];
 /// Freed memory that the allocator can't reuse yet, of the parts that have grown.
 const SLACK_BYTES: [usize; 2] = [0, 24 * MIB];
 
@@ -50,18 +54,18 @@ fn window_slots(settings: &Settings) -> usize {
 
 /// The parts that grow with the limit, in the order in which they are filled. The least for rows is
 /// enough while a third of the leaders lie, and the most is enough when all do.
-fn parts(settings: &Settings) -> [[usize; 2]; 6] {
+fn parts(settings: &Settings) -> [[usize; 2]; 7] {
     let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES;
     let half = rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES);
     // A third of liars need less than half, and the API has more use for the difference.
     let lent = if half < rows { (rows / 20).min(API_BYTES[0]) } else { 0 };
     let (rows, api) = ([half - lent, rows], [API_BYTES[0] + lent, API_BYTES[1]]);
-    [rows, LOG_CACHES_BYTES, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, api, SLACK_BYTES]
+    [api, rows, LOG_CACHES_BYTES, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, MORE_API_BYTES, SLACK_BYTES]
 }
 
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
     let cluster = match (&settings.peers, &settings.forward_to[..]) {
-        (Some(_), _) => RELAY_BYTES + ECHO_BYTES + REPAIR_BYTES,
+        (Some(_), _) => RELAY_BYTES + ECHO_BYTES + REPAIR_BYTES + LATE_BYTES,
         (None, []) => 0,
         (None, _) => RELAY_BYTES,
     };
@@ -92,7 +96,7 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         };
-        let [row_bytes, caches, report_bytes, incomplete, api_bytes, _] =
+        let [api, row_bytes, caches, report_bytes, incomplete, more_api, _] =
             parts(settings).map(|[least, most]| {
                 let more = most.saturating_sub(least).min(free);
                 free -= more;
@@ -103,6 +107,11 @@ impl MemoryPlan {
         let rows = if rows < slots * MOST_ROWS_PER_SLOT { rows - ROWS_PER_TICK } else { rows };
         let sets = MemoryLimits { incomplete_bytes: incomplete + free, report_bytes, rows };
         let signature_table_bytes = slots * SLOT_TABLE_BYTES;
-        Ok(Self { sets, signature_table_bytes, log_cache_bytes: caches / 2, api_bytes })
+        Ok(Self {
+            sets,
+            signature_table_bytes,
+            log_cache_bytes: caches / 2,
+            api_bytes: api + more_api,
+        })
     }
 }

@@ -5,6 +5,7 @@ mod support;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -107,6 +108,12 @@ async fn leaked_connections_stop_no_block_health_check_or_other_program() {
     assert_eq!(status["blocks"], 4, "{status}");
 }
 
+/// Whether the kernel is Linux 6.9 or later.
+fn has_pidfs() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split('.').take(2).map(|part| part.parse::<u32>().unwrap()).ge([6, 9])
+}
+
 /// The node is denied what tells processes apart: first their ids, as in a container, and then
 /// their pidfds too, as on a kernel before 6.9.
 #[tokio::test]
@@ -125,6 +132,10 @@ async fn a_leak_shuts_out_no_other_program_even_where_the_node_sees_no_process_i
         let other = |words: &str| {
             let words = words.split(' ').chain(["--json", "--data-dir", &data_dir]);
             let mut command = support::keelway(folder.path(), words);
+            if !unknown.contains(&pidfd) && has_pidfs() {
+                // The node needs no name to tell it from the program that leaks.
+                command.arg0(std::env::current_exe().unwrap());
+            }
             let mut program = Running(command.stdout(Stdio::piped()).spawn().unwrap());
             let output = BufReader::new(program.0.stdout.take().unwrap());
             let (first_line, heard) = std::sync::mpsc::channel();

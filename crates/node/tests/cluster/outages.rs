@@ -209,6 +209,21 @@ async fn an_empty_disk_is_filled_back_to_the_hosts_root_and_no_further() {
 }
 
 #[tokio::test]
+async fn a_ready_node_says_how_many_slots_it_has_yet_to_fill() {
+    let blocks = chain(700..=TIP, 1);
+    let mut rig = Rig::new(2);
+    // The fill takes a few seconds.
+    (rig.settings.window_behind, rig.settings.serve_rate) = (20, Size(3 << 20));
+    live_through(&rig, 0, &blocks[..1], usize::MAX).await;
+    live_through(&rig, 1, &blocks, usize::MAX).await;
+    (0..2).for_each(|node| rig.start(node));
+    until("it is ready", || rig.nodes[&0].status().ready).await;
+    assert!(rig.counts(0).slots_to_fill > 0);
+    until("nothing is left", || rig.counts(0).slots_to_fill == 0).await;
+    assert_eq!(rig.blocks(0).await, 300);
+}
+
+#[tokio::test]
 async fn forks_that_no_link_leads_to_are_fetched_from_the_side_that_has_them() {
     let side = |own| chain((800..=TIP).filter(|slot| *slot == 800 || slot / 4 % 2 == own), 1);
     let (left, right) = (side(0), side(1));

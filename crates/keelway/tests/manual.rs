@@ -89,8 +89,7 @@ async fn the_tables_of_metrics_have_every_series() {
     stream.read_to_string(&mut page).unwrap();
     let types =
         page.lines().filter_map(|line| line.strip_prefix("# TYPE keelway_")?.split_once(' '));
-    let series = types
-        .map(|(name, kind)| format!("{name}{}", if kind == "counter" { "_total" } else { "" }));
+    let series = types.map(|(name, _kind)| name.to_string());
     let (served, listed) = (series.collect(), names("metrics.md", "Name"));
     let differing: Vec<_> = listed.symmetric_difference(&served).collect();
     assert!(differing.is_empty(), "{differing:?}");

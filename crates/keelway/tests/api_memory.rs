@@ -57,23 +57,25 @@ fn flood(to: SocketAddr) {
     }
 }
 
-/// Sends the costliest requests on as many connections as it gets, and then leaves streams unread.
-async fn hold_all(node: &Node, folder: &Path, id: Root) -> impl Sized {
+/// Sends a request on each of so many connections at once.
+async fn submit_at_once(node: &Node, connections: usize, fragments: Vec<Bytes>) {
     let (mut stubs, mut requests) = (Vec::new(), JoinSet::new());
-    for _ in 0..96 {
+    for _ in 0..connections {
         stubs.extend(node.client.channel().await.map(KeelwayClient::new));
     }
-    let fragments = [vec![Bytes::from(vec![0; 1228]); 3400], vec![Bytes::new(); 2_000_000]];
-    for (stub, fragments) in
-        stubs.iter().zip([&fragments[1]].into_iter().chain([&fragments[0]; 95]))
-    {
-        let (mut stub, fragments) = (stub.clone(), fragments.clone());
-        requests.spawn(
-            async move { stub.submit_fragments(SubmitFragmentsRequest { fragments }).await },
-        );
+    for mut stub in stubs {
+        let request = SubmitFragmentsRequest { fragments: fragments.clone() };
+        requests.spawn(async move { stub.submit_fragments(request).await });
     }
     assert!(requests.join_all().await.iter().all(Result::is_err));
-    drop(stubs);
+}
+
+/// Sends the costliest requests, and then leaves as many streams unread as it can.
+async fn hold_all(node: &Node, folder: &Path, id: Root) -> impl Sized {
+    submit_at_once(node, 1, vec![Bytes::new(); 2_000_000]).await;
+    for connections in [6, 96] {
+        submit_at_once(node, connections, vec![Bytes::from(vec![0; 1228]); 3400]).await;
+    }
 
     let (mut fetches, mut subscriptions) = (Vec::new(), Vec::new());
     until(async || node.client.status().await.is_ok()).await;

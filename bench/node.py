@@ -68,7 +68,7 @@ CASES = {
     " --fault-gap 4 --settle 15 --node-arg=--log-limit=8GiB",
 }
 HEADER = (
-    "case: kpackets/s blocks | delivery p50 p99 p99.9 max@second | block p99 | sync p99"
+    "case: kpackets/s blocks | delivery p50 p99 p99.9 max@second | block p99 | log p99, sync p99"
     " | cores MiB | lost at socket, turned away | sender lag"
 )
 
@@ -99,7 +99,7 @@ def describe(report: dict[str, Any], tables: Path) -> str:
         f" {report['blocks_complete']}/{report['blocks_expected']}",
         f"{delivery}@{worst_second(tables)}",
         figure(report["block_ms"]["p99"]),
-        figure(report["sync_ms"]["p99"]),
+        f"{figure(report['log_ms']['p99'])} {figure(report['sync_ms']['p99'])}",
         f"{report['node_cores']} {report['node_rss_mib']:.0f}",
         f"{report['socket_drops']} {report['outcomes'].get('turned_away', 0)}",
         f"{report['sender_lag_ms']:.0f}",

@@ -26,7 +26,7 @@ pub fn knob(name: &str, default: u64) -> u64 {
         .unwrap_or(default)
 }
 /// The work is late after this long, and one more helper is called each time that it passes again.
-static LATE_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("LATE", 1500));
+static LATE_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("LATE", 600));
 /// How long a helper stays on watch after it was last called.
 static WATCH_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("WATCH", 20_000));
 /// Checks that can wait are left this long, so that a helper makes many for each wake-up.
@@ -126,7 +126,10 @@ impl Crew {
     /// For a helper that has nothing to do: naps if it is on watch, and else sleeps until it is called.
     pub fn rest(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
-            true => std::thread::park_timeout(Duration::from_micros(*LATE_US)),
+            true => {
+                let late_at_us = self.caught_up_us.load(Relaxed) + *LATE_US;
+                std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
+            }
             false => std::thread::park(),
         }
     }
@@ -142,19 +145,34 @@ impl Crew {
 
     /// Calls as many helpers as the lateness of the work asks for.
     pub fn call_if_late(&self, now: Duration) {
-        for helper in self.helpers.iter().take(self.helpers_needed(now)) {
-            helper.on_watch_until_us.store(micros(now) + *WATCH_US, Relaxed);
-            helper.unparker.unpark();
-        }
+        self.call(self.helpers_needed(now), now);
     }
 
-    /// Now and then wakes helpers for the packets that wait for a check.
+    /// Has a helper on watch while packets wait for a check, and calls more at once if there are many.
     pub fn call_for_checks(&self, unverified: usize, now: Duration) {
-        let is_time = micros(now) >= self.next_checks_us.load(Relaxed);
-        if unverified > UNVERIFIED_PER_HELPER || unverified > 0 && is_time {
-            self.next_checks_us.store(micros(now) + *CHECK_INTERVAL_US, Relaxed);
-            let helpers = self.helpers.iter().take(unverified.div_ceil(UNVERIFIED_PER_HELPER));
-            helpers.for_each(|helper| helper.unparker.unpark());
+        if unverified > UNVERIFIED_PER_HELPER {
+            self.next_checks_us.store(0, Relaxed);
+        }
+        self.call(unverified.div_ceil(UNVERIFIED_PER_HELPER), now);
+    }
+
+    pub fn are_checks_due(&self, now: Duration) -> bool {
+        micros(now) >= self.next_checks_us.load(Relaxed)
+    }
+
+    /// Notes that no packet waits for a check.
+    pub fn note_checked(&self, now: Duration) {
+        self.next_checks_us.store(micros(now) + *CHECK_INTERVAL_US, Relaxed);
+    }
+
+    /// Puts so many helpers on watch. Those that already are wake by themselves.
+    fn call(&self, helpers: usize, now: Duration) {
+        for helper in self.helpers.iter().take(helpers) {
+            let until_us = helper.on_watch_until_us.swap(micros(now) + *WATCH_US, Relaxed);
+            // With a margin, since the helper goes by its own reading of the clock.
+            if until_us < micros(now) + *WATCH_US / 2 {
+                helper.unparker.unpark();
+            }
         }
     }
 

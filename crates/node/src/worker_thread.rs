@@ -45,6 +45,8 @@ pub struct WorkerThread {
     relay: Relay,
     batch: Batch,
     saturation: Saturation,
+    /// Whether its last step left submissions or the owner's work undone.
+    has_backlog: bool,
 }
 
 /// What a step found, which decides how long the next can wait.
@@ -58,13 +60,21 @@ enum Found {
 impl WorkerThread {
     pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
         let batch = Batch::new(core.crew.workers() > 1);
-        Self { core, index, worker, relay, batch, saturation: Saturation::default() }
+        Self {
+            core,
+            index,
+            worker,
+            relay,
+            batch,
+            saturation: Saturation::default(),
+            has_backlog: false,
+        }
     }
 
     /// Runs until the node stops.
     pub fn run(mut self) -> io::Result<()> {
         let index = self.index;
-        if knob("SLICE", 1) & (1 << index.min(1)) != 0 {
+        if knob("SLICE", 3) & (1 << index.min(1)) != 0 {
             keelway_pool::ask_for_short_slices();
         }
         match index.checked_sub(1) {
@@ -85,7 +95,7 @@ impl WorkerThread {
         let interval = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US);
         let _ = LONGEST_INTERVAL;
         let (interval, mut is_dense) =
-            (interval.min(Duration::from_micros(knob("NAP", 400))), false);
+            (interval.min(Duration::from_micros(knob("NAP", 300))), false);
         while !core.is_stopping() {
             let next_read = self.now() + interval;
             match self.step()? {
@@ -117,12 +127,16 @@ impl WorkerThread {
         let core = self.core.clone();
         core.crew.join(helper);
         while !core.is_stopping() {
-            if core.crew.is_late(self.now()) {
+            let now = self.now();
+            if core.crew.is_late(now) {
                 self.step()?;
+            } else if !core.crew.are_checks_due(now) {
+                core.crew.rest(helper, now);
+                continue;
             } else if !self.check_unverified() {
-                core.wake_for_deadline();
-                core.crew.rest(helper, self.now());
+                core.crew.note_checked(now);
             }
+            core.wake_for_deadline();
         }
         Ok(())
     }
@@ -135,6 +149,12 @@ impl WorkerThread {
     fn step(&mut self) -> io::Result<Found> {
         let (core, began) = (self.core.clone(), self.now());
         let sockets_hold_more = self.batch.receive(&core.port)?;
+        if !self.batch.is_empty() {
+            core.crew.call_if_late(began);
+        }
+        if !sockets_hold_more && !self.has_backlog {
+            core.crew.note_caught_up(began);
+        }
         (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
         let now = core.now();
         let mut packets = self.batch.packets(now.unix);
@@ -143,7 +163,6 @@ impl WorkerThread {
             core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
             let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
             load = self.saturation.load(fullness, now.unix.saturating_sub(first.received_unix));
-            core.crew.call_if_late(now.monotonic);
         }
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
         self.worker.step(&packets, now, load);
@@ -162,7 +181,8 @@ impl WorkerThread {
             self.worker.step(&packets, core.now(), load);
             is_due = self.publish();
         }
-        if sockets_hold_more || is_due || submissions == SUBMISSIONS_PER_STEP {
+        self.has_backlog = is_due || submissions == SUBMISSIONS_PER_STEP;
+        if sockets_hold_more || self.has_backlog {
             core.crew.call_if_late(self.now());
             return Ok(Found::MoreToDo);
         }

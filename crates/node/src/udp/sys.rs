@@ -74,6 +74,10 @@ impl Batch {
         Ok(!unemptied.is_empty())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.packets.is_empty()
+    }
+
     /// The packets in the order of arrival. One that the kernel did not stamp came `now`.
     pub fn packets(&self, now: Duration) -> Vec<Packet<'_>> {
         let mut rest = &self.bytes[..];

@@ -3,7 +3,7 @@
 //! One worker, the *reader*, is enough while it gets a core whenever it asks. The others are *helpers*.
 //! The work is *late* if no worker has found the sockets, the submissions and the owner's timers all
 //! done for a while, be it for a flood or because other programs have the reader's core. Helpers are
-//! then called, and stay on watch for a while, since what made it late once will likely do so again.
+//! then called, and stay *on watch* for a while: they wake by themselves whenever it would be late again.
 //!
 //! Each helper keeps to cores of its own. The kernel would otherwise wake them all on the caller's
 //! core when none is idle, where together they would get no more than that one core's share.
@@ -19,20 +19,13 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::core::Clock;
 use crate::wake::{EventFd, Unparker};
 
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(format!("KEELWAY_TRY_{name}"))
-        .ok()
-        .and_then(|it| it.parse().ok())
-        .unwrap_or(default)
-}
 /// The work is late after this long, and one more helper is called each time that it passes again.
-static LATE_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("LATE", 600));
+const LATE_US: u64 = 600;
 /// How long a helper stays on watch after it was last called.
-static WATCH_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("WATCH", 20_000));
-/// Checks that can wait are left this long, so that a helper makes many for each wake-up.
-static CHECK_INTERVAL_US: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| knob("CHECK", 3000));
-/// One more helper is woken for each so many unverified packets.
+const WATCH_US: u64 = 20_000;
+/// Checks that can wait are left this long, since they are cheaper when many are made together.
+const CHECK_INTERVAL_US: u64 = 3000;
+/// One more helper is called for each so many unverified packets.
 const UNVERIFIED_PER_HELPER: usize = 512;
 
 #[derive(Default)]
@@ -46,8 +39,9 @@ pub struct Crew {
     reader: EventFd,
     /// Until when the reader sleeps. 0 while it is awake or only naps.
     sleeps_until_us: AtomicU64,
-    /// When the last step began that left nothing to do.
+    /// When the last read began that emptied the sockets, with no other work left over.
     caught_up_us: AtomicU64,
+    /// When helpers next make the checks that can wait.
     next_checks_us: AtomicU64,
     helpers: Vec<Helper>,
 }
@@ -66,6 +60,10 @@ impl Crew {
     /// The reader and the helpers.
     pub fn workers(&self) -> usize {
         self.helpers.len() + 1
+    }
+
+    pub fn has_helpers(&self) -> bool {
+        !self.helpers.is_empty()
     }
 
     /// For the reader: waits out the time between two reads, unless it is woken.
@@ -110,16 +108,9 @@ impl Crew {
     /// Makes the calling thread that helper.
     pub fn join(&self, helper: usize) {
         self.helpers[helper].unparker.register();
-        if knob("PIN", 1) > 0 {
-            self.keep_to_own_cores(helper);
-        }
-    }
-
-    pub fn keep_to_own_cores(&self, helper: usize) {
         // A refusal only leaves the choice of core to the kernel.
         if let Ok(allowed) = sched_getaffinity(None) {
-            let n = self.helpers.len() + usize::from(knob("PIN", 1) == 2);
-            let _ = sched_setaffinity(None, &share_of(&allowed, helper, n));
+            let _ = sched_setaffinity(None, &share_of(&allowed, helper, self.helpers.len()));
         }
     }
 
@@ -127,14 +118,14 @@ impl Crew {
     pub fn rest(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
-                let late_at_us = self.caught_up_us.load(Relaxed) + *LATE_US;
+                let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US;
                 std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
             }
             false => std::thread::park(),
         }
     }
 
-    /// Notes that a step which `began` then has left nothing to do.
+    /// Notes that nothing which had come by the time a read `began` is still waiting for a worker.
     pub fn note_caught_up(&self, began: Duration) {
         self.caught_up_us.fetch_max(micros(began), Relaxed);
     }
@@ -162,22 +153,22 @@ impl Crew {
 
     /// Notes that no packet waits for a check.
     pub fn note_checked(&self, now: Duration) {
-        self.next_checks_us.store(micros(now) + *CHECK_INTERVAL_US, Relaxed);
+        self.next_checks_us.store(micros(now) + CHECK_INTERVAL_US, Relaxed);
     }
 
     /// Puts so many helpers on watch. Those that already are wake by themselves.
     fn call(&self, helpers: usize, now: Duration) {
         for helper in self.helpers.iter().take(helpers) {
-            let until_us = helper.on_watch_until_us.swap(micros(now) + *WATCH_US, Relaxed);
+            let until_us = helper.on_watch_until_us.swap(micros(now) + WATCH_US, Relaxed);
             // With a margin, since the helper goes by its own reading of the clock.
-            if until_us < micros(now) + *WATCH_US / 2 {
+            if until_us < micros(now) + WATCH_US / 2 {
                 helper.unparker.unpark();
             }
         }
     }
 
     fn helpers_needed(&self, now: Duration) -> usize {
-        (micros(now).saturating_sub(self.caught_up_us.load(Relaxed)) / *LATE_US) as usize
+        (micros(now).saturating_sub(self.caught_up_us.load(Relaxed)) / LATE_US) as usize
     }
 }
 
@@ -219,9 +210,6 @@ mod tests {
                 .filter(|it| it.on_watch_until_us.load(Relaxed) > micros(now))
                 .count()
         };
-        assert_eq!(
-            [*LATE_US - 1, *LATE_US, 2 * *LATE_US, 9 * *LATE_US].map(on_watch),
-            [0, 1, 2, 3]
-        );
+        assert_eq!([LATE_US - 1, LATE_US, 2 * LATE_US, 9 * LATE_US].map(on_watch), [0, 1, 2, 3]);
     }
 }

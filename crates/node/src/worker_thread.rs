@@ -16,10 +16,12 @@ use keelway_reassembly::{Load, Origin, Packet, Worker};
 use tokio::sync::mpsc;
 
 use crate::core::Core;
-use crate::crew::knob;
 use crate::udp::Batch;
 
-const LONGEST_INTERVAL: Duration = Duration::from_micros(500);
+/// The time from one read to the next under load.
+const INTERVAL: Duration = Duration::from_micros(300);
+/// The same without helpers. Such a node is short of CPU or meant to be small, so it wakes less.
+const INTERVAL_ALONE: Duration = Duration::from_micros(500);
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u64 = 1152;
 /// The kernel gives buffer space back a quarter at a time, so a socket that is fuller may overflow.
@@ -59,7 +61,7 @@ enum Found {
 
 impl WorkerThread {
     pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
-        let batch = Batch::new(core.crew.workers() > 1);
+        let batch = Batch::new(core.crew.has_helpers());
         Self {
             core,
             index,
@@ -73,18 +75,12 @@ impl WorkerThread {
 
     /// Runs until the node stops.
     pub fn run(mut self) -> io::Result<()> {
-        let index = self.index;
-        if knob("SLICE", 3) & (1 << index.min(1)) != 0 {
+        if self.core.crew.has_helpers() {
             keelway_pool::ask_for_short_slices();
         }
-        match index.checked_sub(1) {
+        match self.index.checked_sub(1) {
             Some(helper) => self.help(helper),
-            None => {
-                if knob("PIN", 1) == 2 {
-                    self.core.crew.keep_to_own_cores(self.core.crew.workers() - 1);
-                }
-                self.read()
-            }
+            None => self.read(),
         }
     }
 
@@ -92,16 +88,15 @@ impl WorkerThread {
         let core = self.core.clone();
         // A burst that starts between two reads may fill a quarter of the sockets' buffers.
         let buffer_bytes = u64::from(core.port.buffer_bytes) * core.port.sockets.len() as u64;
-        let interval = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US);
-        let _ = LONGEST_INTERVAL;
-        let (interval, mut is_dense) =
-            (interval.min(Duration::from_micros(knob("NAP", 300))), false);
+        let interval = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US)
+            .min(if core.crew.has_helpers() { INTERVAL } else { INTERVAL_ALONE });
+        let mut is_dense = false;
         while !core.is_stopping() {
             let next_read = self.now() + interval;
             match self.step()? {
                 Found::MoreToDo => {}
                 Found::CaughtUp if is_dense => {
-                    if core.crew.workers() > 1 || !self.check_unverified() {
+                    if core.crew.has_helpers() || !self.check_unverified() {
                         core.crew.nap(next_read.saturating_sub(self.now()));
                     }
                 }

@@ -9,7 +9,7 @@ mod bundle;
 mod unverified;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
 use keelway_fragment::{Schedule, Signature, Verifier, Workspace};
@@ -27,6 +27,7 @@ const SEARCH_LEAVES_PER_STEP: u32 = 768;
 const RESERVED_BYTES: usize = 2 << 20;
 /// About 50 µs.
 const SPINS: usize = 128;
+const LOCK_NAP: Duration = Duration::from_micros(200);
 
 /// Where a packet came from. It never affects a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,17 +87,21 @@ impl Shared {
 
     /// Locks the owner. Packets wait meanwhile, so do no I/O with it.
     ///
-    /// It spins first, since sleeping and waking cost more than the lock is held for. `parking_lot`
-    /// would yield the CPU instead, which costs a whole time slice on a busy machine.
+    /// It spins first, since sleeping and waking cost more than the lock is held for. If the holder has
+    /// lost its core, it then naps and tries again. Waiting in the kernel would form a queue in which
+    /// each thread is woken only once the one before it has had a core.
     pub fn owner(&self) -> MutexGuard<'_, Owner> {
-        for _ in 0..SPINS {
-            if let Ok(guard) = self.0.try_lock() {
-                return guard;
+        loop {
+            for _ in 0..SPINS {
+                match self.0.try_lock() {
+                    Ok(guard) => return guard,
+                    // A panic stops the node, so poisoning tells nothing new.
+                    Err(TryLockError::Poisoned(poisoned)) => return poisoned.into_inner(),
+                    Err(TryLockError::WouldBlock) => (0..16).for_each(|_| std::hint::spin_loop()),
+                }
             }
-            (0..16).for_each(|_| std::hint::spin_loop());
+            std::thread::sleep(LOCK_NAP);
         }
-        // A panic stops the node, so poisoning tells nothing new.
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Takes the buffers that full load needs. Page faults would hold up its first packets for long

@@ -13,6 +13,11 @@ const FILING_BYTES: usize = 2048;
 /// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
 const LONGEST_MADE_UP: Duration = Duration::from_millis(25);
 
+/// It takes time and no room, so a slot rides out a slow commit as far as the memory allows.
+fn filing_cost(batch: &[Report]) -> usize {
+    FILING_BYTES * batch.iter().filter(|it| !matches!(it, Report::Stalled { .. })).count()
+}
+
 #[derive(Default)]
 pub(super) struct Reports {
     /// One slot's part of one batch at a time.
@@ -28,9 +33,8 @@ pub(super) struct Reports {
 
 impl Reports {
     pub fn push(&mut self, slot: u64, batch: Vec<Report>) {
-        let filed = batch.iter().filter(|it| !matches!(it, Report::Stalled { .. })).count();
-        let cost = batch.iter().map(Report::bytes).sum::<usize>() + filed * FILING_BYTES;
-        self.queue.push(slot, cost, batch);
+        self.queue.charge(slot, filing_cost(&batch));
+        self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 
     pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
@@ -68,7 +72,7 @@ impl Reports {
                 self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
             let is_paced = self.is_paced(slot);
             let (cost, batch) = self.queue.pop_of(slot)?;
-            self.spend(if is_paced { cost } else { 0 });
+            self.spend(if is_paced { cost + filing_cost(&batch) } else { 0 });
             Some(batch)
         };
         let batches = std::iter::from_fn(next).collect();

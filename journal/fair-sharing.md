@@ -1,5 +1,7 @@
 # One fair queue for everything that slots share
 
+The order, the bound and the tip's weight here are superseded by [cost for each recent packet](cost-per-packet.md).
+
 ## The problem
 
 Each attack on 0.2.0 that hurt an honest block found another queue that was first come, first served: the ledger's, the relay's, a poll's

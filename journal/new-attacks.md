@@ -53,20 +53,20 @@ By reading, unless a test is named.
 | a peer names another's address in a greeting | the key must be proved there |
 | forged answers to probes | they lack the keyed tag |
 
-## Open
+## Found by reading, and run later
 
-Found by reading, and not measured.
+The first six were run at a real node on four cores of a busy machine, unless a test is named. The figures are honest p99s in ms. [Cost for each recent packet](cost-per-packet.md) has the mechanism.
 
-| Input | Harm |
-| --- | --- |
-| A listed peer answers repair with first fragments of its own leader's sets | repair is exempt from the shares of memory, so honest incomplete sets can be dropped young until the peer is replaced, after 2 s. Turning such answers away would blame honest peers |
-| Several slots each fill their share, one after another | shares of memory are averages at the time, so their sum can pass the limit. A set that is 100 ms late is lost only if all of the memory is refilled in that time, which full load can do under about 40 MiB |
-| A liar next to the tip releases a backlog | it can use up the tip's burst, and an honest backlog then gets half of the rate: about 45 ms for 10 MB |
-| Two leaders sign ahead of a silent host | live slots lose the tip's weight, and are repaired as old ones are |
-| Saved-up sets without parity | their searches never fail, so they go before an honest slot's that has, until their slot is out of room |
-| Bad proofs under a real set's signature | up to 8 nodes are hashed under the owner's lock, and are never shed |
-| A liar names a skipped slot as its parent | the gap takes in every skipped slot down to a run of 32 seen ones |
-| A member moves again and again with a rising takeover | each move copies the peer list, and only the limit on handshakes paces it |
+| Input | Before | After |
+| --- | --- | --- |
+| A listed peer answers repair with first fragments of its own leader's sets | repair had no share of memory, and pushed out a young honest set (`slots_that_open_sets_in_turn_push_out_no_young_set_even_by_repair`) | while memory is short, a slot opens sets only if its packets pay for what it holds. An honest peer's whole sets do |
+| 38 slots fill their shares of memory in turn, near the least limit, while one honest set in 20 is 100 ms late | 5 blocks of 8 | 8 of 8 at 14, by the same rule |
+| A liar next to the tip releases 63 MB, beside honest backlogs of 10 MB | 81 | 25 and 31, against 19 with no liar |
+| Two leaders sign ahead of a silent host | live slots lost the tip's weight | the tip has no weight. The nearest input that was run, blocks 10 s behind the tip beside a flood, gave 8 of 8 at 46 |
+| 1,200 saved-up sets without parity are completed at once, beside honest blocks without parity | 28 | 16 and 18; it needed no fix |
+| 300,000 bad proofs a second under a real set's signature, beside 200,000 honest packets | 32 on the release, but 0 to 2 blocks of 8 on later builds without LTO: the proofs were hashed under the owner's lock | 8 of 8 at 14. After one bad proof, a set's packets are hashed up to the root without the lock |
+| A liar names a skipped slot as its parent | the gap takes in skipped slots, which the contract allows | **not run** on a node. `a_gap_that_a_leader_can_cause_holds_up_nothing` covers a fill |
+| A member moves again and again with a rising takeover | each move copies the peer list, and only the limit on handshakes paces it | **not run** |
 
 Also read, and passed to the parts concerned: a flood that keeps the reports' queue a quarter full stopped all repair; each probe was answered on a worker with no
 limit; a junk permit voided the real one for its run; a relay that withholds could make a substitute take the leader's second copy for a duplicate; and echoes were not authenticated.

@@ -193,7 +193,8 @@ async fn a_client_that_fills_gaps_gets_the_events_of_the_old_log_from_any_cursor
             let mut resumed = client.subscribe(Start::Cursor(event.cursor.clone())).fill_gaps();
             let mut got = contents(&events_through(&mut resumed, 12).await);
             // The four blocks above these skipped slots may be a fork.
-            got.retain(|kind| *kind != Kind::Gap(Gap { first_slot: 7, last_slot: 8 }));
+            let skipped = Kind::Gap(Gap { first_slot: 7, last_slot: 8 });
+            assert!(got.extract_if(.., |kind| *kind == skipped).count() <= 1);
             assert!(got == contents(&expected[seen..]), "{seen}");
         }
     }

@@ -30,7 +30,7 @@ pub async fn find_within(
     let draft =
         run(Queue::Host, move || Draft::new(archive, folder, chain_version, slot, id)).await;
     let draft = Arc::new(draft);
-    if draft.wants_more() && scope != Scope::Holders(Vec::new()) {
+    if draft.wanted().is_some() && scope != Scope::Holders(Vec::new()) {
         *stalled = node.cluster.fetch(draft.clone(), scope).await;
     }
     let folder = core.settings.data_dir.display().to_string();

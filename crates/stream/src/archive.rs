@@ -258,11 +258,6 @@ impl Archive {
         Ok(proofs)
     }
 
-    /// How a slot ended, if the log still says so.
-    pub fn ending(&self, slot: u64) -> Result<Option<Ending>, LedgerError> {
-        self.look_up(slot, Need::Sets, |index| Some(index.ending()))
-    }
-
     /// The logged set with `root` and those that it chains back to, last first, until they cover
     /// `indices` indices or the log lacks one. They need not have been delivered, and are not checked against each other.
     pub fn chain(

@@ -131,7 +131,10 @@ fn holdings_follow_a_slot_from_holes_to_its_block() {
     assert_eq!(*archive.read_sets(met).next().unwrap().unwrap().root(), sets[1].root);
 
     node.send_sets(&sets[2..4]);
-    assert_eq!(archive.ending(5).unwrap(), Some(Ending::Complete { id: sets[4].root }));
+    assert_eq!(
+        archive.held_in(5..6).unwrap().slots[&5].ending,
+        Some(Ending::Complete { id: sets[4].root })
+    );
     assert_eq!(fetch(&archive, 5, &sets[4].root), Some(payload(5, 0)));
     assert_eq!(fetch(&archive, 5, &sets[3].root), None, "only a last set's root is an id");
     let starts = |indices| -> Vec<_> {
@@ -150,7 +153,10 @@ fn two_versions_are_never_spliced_into_a_block() {
     node.send_sets(first[..2].iter().chain(&second[2..]));
     let archive = Archive::new(node.reader());
     assert_eq!(archive.sets(5).unwrap().len(), 5);
-    assert_eq!(archive.ending(5).unwrap(), Some(Ending::Abandoned(AbandonReason::Conflict)));
+    assert_eq!(
+        archive.held_in(5..6).unwrap().slots[&5].ending,
+        Some(Ending::Abandoned(AbandonReason::Conflict))
+    );
     assert_eq!(fetch(&archive, 5, &second[4].root), None);
     assert_eq!(archive.holdings(5).unwrap().proof_kinds, [ConflictKind::Chain]);
 }

@@ -107,11 +107,6 @@ impl Draft {
         draft
     }
 
-    /// Whether peers could be of any use.
-    pub fn wants_more(&self) -> bool {
-        self.wanted().is_some()
-    }
-
     /// The root of the next set. `None` once no further set is of any use.
     pub fn wanted(&self) -> Option<Root> {
         *self.wanted.lock()

@@ -15,12 +15,11 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep_until, timeout};
 
 use super::{Host, Service};
-use crate::counters::Counter;
 use crate::draft::Draft;
 use crate::fetch::{Ask, Fetch, Gain, Outcome};
 use crate::history::{Listing, Scope};
-use crate::message::{Answer, Call, Request};
-use crate::repair::{Leaders, PATIENCE};
+use crate::message::{Answer, Request};
+use crate::repair::Leaders;
 
 /// No fetch that a caller waits for takes longer, however slowly a sole holder trickles.
 const TOTAL_TIME: Duration = Duration::from_secs(300);
@@ -73,22 +72,14 @@ impl<H: Host> Service<H> {
 
     async fn ask(&self, ask: Ask, draft: &Arc<Draft>, excess: &Semaphore) -> io::Result<Gain> {
         let (Ask { peer, root, indices }, slot) = (ask, draft.slot());
-        let mut lease = self.lease(peer).await?;
-        let (sender, receiver) = &mut lease.link;
-        let exchange = async {
-            let call = Call { id: 0, request: Request::Chain { slot, root, indices } };
-            self.count(Counter::SentBytes, sender.send(&call).await?);
+        let room_for = |bytes: usize| {
             // Even a set of one index is shorter, as an image, than a parity fragment.
-            let needed = receiver.next_size().await?.div_ceil(PARITY_BYTES) as u32;
-            let room = excess.try_acquire_many(needed.saturating_sub(indices + OVERSHOOT));
-            let room = room.map_err(io::Error::other)?;
-            io::Result::Ok((receiver.receive().await?, room))
+            let needed = bytes.div_ceil(PARITY_BYTES) as u32;
+            excess.try_acquire_many(needed.saturating_sub(indices + OVERSHOOT)).ok()
         };
-        let ((reply, bytes), _room) = timeout(PATIENCE, exchange).await??;
-        lease.give_back();
-        self.count(Counter::ReceivedBytes, bytes);
-
-        let Answer::Chain(images) = reply.answer else {
+        let request = Request::Chain { slot, root, indices };
+        let (answer, _room) = self.call(peer, request, room_for).await?;
+        let Answer::Chain(images) = answer else {
             return Err(io::ErrorKind::NotFound.into());
         };
         let (draft, leader) = (draft.clone(), self.parts.host.chain().leader(slot));
@@ -101,18 +92,10 @@ impl<H: Host> Service<H> {
         peer: PublicKey,
         slots: Range<u64>,
     ) -> Option<Listing> {
-        let mut lease = self.lease(peer).await.ok()?;
-        let call = Call { id: 0, request: Request::Blocks { slots: vec![slots] } };
-        let exchange = async {
-            let (sender, receiver) = &mut lease.link;
-            self.count(Counter::SentBytes, sender.send(&call).await.ok()?);
-            receiver.next_size().await.ok().filter(|&bytes| bytes <= LARGEST_LISTING_BYTES)?;
-            receiver.receive().await.ok()
-        };
-        let (reply, bytes) = timeout(PATIENCE, exchange).await.ok()??;
-        lease.give_back();
-        self.count(Counter::ReceivedBytes, bytes);
-        let Answer::Blocks { held, listed_below, .. } = reply.answer else { return None };
+        let room_for = |bytes| (bytes <= LARGEST_LISTING_BYTES).then_some(());
+        let request = Request::Blocks { slots: vec![slots] };
+        let (answer, ()) = self.call(peer, request, room_for).await.ok()?;
+        let Answer::Blocks { held, listed_below, .. } = answer else { return None };
         let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
         Some(Listing { blocks: blocks.collect(), next: listed_below })
     }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::{CONCURRENT_FETCHES, Host, Receiver, Sender, Service};
-use crate::message::{Call, Reply};
+use crate::counters::Counter;
+use crate::message::{Answer, Call, Reply, Request};
 use crate::repair::PATIENCE;
 
 /// Connections that are in use or idle.
@@ -29,14 +30,6 @@ pub(super) struct Links {
     idle: Mutex<VecDeque<(PublicKey, Instant, Link)>>,
     all: Semaphore,
     by_peer: Mutex<HashMap<PublicKey, Weak<Semaphore>>>,
-}
-
-/// A connection for one request. Dropping it closes it, since a reply may be on its way.
-pub(super) struct Lease<'a> {
-    pub link: Link,
-    peer: PublicKey,
-    links: &'a Links,
-    _permits: (OwnedSemaphorePermit, SemaphorePermit<'a>),
 }
 
 impl Links {
@@ -65,22 +58,30 @@ impl Links {
     }
 }
 
-impl Lease<'_> {
-    /// Call this once the reply has been read.
-    pub fn give_back(self) {
-        self.links.idle.lock().push_back((self.peer, Instant::now(), self.link));
-    }
-}
-
 impl<H: Host> Service<H> {
-    pub(super) async fn lease(&self, peer: PublicKey) -> io::Result<Lease<'_>> {
+    /// Makes one request, and reads its answer if `room_for` gives room for that many bytes.
+    /// A call that fails or is dropped closes its connection, since a reply may be on its way.
+    pub(super) async fn call<Room>(
+        &self,
+        peer: PublicKey,
+        request: Request,
+        room_for: impl FnOnce(usize) -> Option<Room>,
+    ) -> io::Result<(Answer, Room)> {
         let links = &self.links;
         let own = links.permits_of(peer).acquire_owned().await.map_err(io::Error::other)?;
         let _permits = (own, links.all.acquire().await.map_err(io::Error::other)?);
-        let link = match links.take_idle(peer) {
+        let (mut sender, mut receiver) = match links.take_idle(peer) {
             Some(link) => link,
             None => timeout(PATIENCE, self.connect(peer)).await??,
         };
-        Ok(Lease { link, peer, links, _permits })
+        let exchange = async {
+            self.count(Counter::SentBytes, sender.send(&Call { id: 0, request }).await?);
+            let room = room_for(receiver.next_size().await?).ok_or(io::ErrorKind::InvalidData)?;
+            io::Result::Ok((receiver.receive().await?, room))
+        };
+        let ((reply, bytes), room) = timeout(PATIENCE, exchange).await??;
+        links.idle.lock().push_back((peer, Instant::now(), (sender, receiver)));
+        self.count(Counter::ReceivedBytes, bytes);
+        Ok((reply.answer, room))
     }
 }

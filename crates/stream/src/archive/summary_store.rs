@@ -93,19 +93,14 @@ fn find_last<T>(
     pick: impl Fn(Position, Key) -> Result<Option<T>, LogError>,
 ) -> Result<Option<T>, LedgerError> {
     for segment in store.segments().rev() {
-        let (mut next, mut found) = (Position::start_of(segment), None);
-        while next.segment() == segment {
-            let page = match store.entries(next, 1024) {
-                Err(LogError::Trimmed { .. }) => return Ok(found),
-                page => page?,
-            };
-            for entry in &page.entries {
-                let key =
-                    borsh::from_slice(&entry.meta).map_err(|_| store.damaged(entry.position))?;
-                found = pick(entry.position, key)?.or(found);
-            }
-            next =
-                if page.entries.is_empty() { Position::start_of(segment + 1) } else { page.next };
+        let entries = match store.entries_of(segment) {
+            Err(LogError::Trimmed { .. }) => break,
+            entries => entries?,
+        };
+        let mut found = None;
+        for entry in entries {
+            let key = borsh::from_slice(&entry.meta).map_err(|_| store.damaged(entry.position))?;
+            found = pick(entry.position, key)?.or(found);
         }
         if found.is_some() {
             return Ok(found);

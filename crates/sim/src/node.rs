@@ -219,6 +219,11 @@ impl Node {
         self.history.keeps(block, &self.segments())
     }
 
+    pub fn describe_readiness(&self) -> String {
+        let member = self.run.as_ref().and_then(|run| run.member.as_ref());
+        member.map_or("no running member".into(), |member| member.repairer.readiness().to_string())
+    }
+
     /// How a slot stands here, for a failure's message.
     pub fn describe(&self, slot: u64) -> String {
         let Some(run) = &self.run else { return "the node is down".into() };

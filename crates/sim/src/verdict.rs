@@ -30,7 +30,7 @@ pub(crate) fn check_calm(
         // While its only holder was still catching up, the slot may have left the window of a new log.
         let is_before_its_log = node.history.first_slot().is_some_and(|first| slot < first)
             && slot + u64::from(at.scenario.window.behind) < at.scenario.tip(at.now);
-        if is_before_its_log && !is_calm && at.scenario.waits_for_hostile_peers() {
+        if is_before_its_log && !is_calm && at.scenario.conduct.len() > all.len() {
             continue;
         }
         match at.scenario.chain.lie(slot) {

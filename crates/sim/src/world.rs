@@ -85,7 +85,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         node.consumers.push(Consumer::filling(Start::Oldest, node.history.lineage));
     }
     let slots = scenario.chain.slots.clone();
-    let mut probe = None;
+    let (mut probe, mut is_held_up) = (None, scenario.waits_for_hostile_peers());
     let judged = slots.end + if nodes.len() > 1 { REPAIR_SLOTS } else { 0 };
     let (mut known_halfway, mut kept_in_calm) = (BTreeSet::new(), BTreeSet::new());
     let honest = scenario.conduct.partition_point(|&it| it == Conduct::Honest);
@@ -111,6 +111,8 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         if slot == slots.end + REPAIR_SLOTS / 2 {
             known_halfway = known_to_the_honest(&nodes, at);
             probe = Probe::start(&mut nodes[..honest], at);
+            // Honest peers that were down when a node called them leave it with the hostile ones too.
+            is_held_up |= honest < nodes.len() && !nodes[..honest].iter().all(Node::is_ready);
         }
         if slot == slots.end + 1 {
             submit_dropped_blocks_again(&nodes, at);
@@ -131,14 +133,14 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
         }
     }
     let mut way_opens = scenario.start_of(scenario.calm_slots().start);
-    if scenario.waits_for_hostile_peers() {
+    if is_held_up {
         way_opens = outlast_catching_up(&mut nodes, &mut known_halfway, at)?;
     }
     outlast_dawdlers(&mut nodes, at)?;
     outlast_echoes(&mut nodes, &known_halfway, at)?;
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
     for node in &nodes {
-        ensure!(node.is_ready(), "node {} is not ready", node.index);
+        ensure!(node.is_ready(), "node {} is not ready: {}", node.index, node.describe_readiness());
         if scenario.keeps_whole_run() {
             (check_calm(node, &nodes, &BTreeSet::new(), at).and_then(|()| check_fetches(node, at)))
                 .with_context(|| format!("node {}", node.index))?;

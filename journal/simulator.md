@@ -206,6 +206,8 @@ and slots that end while they are being fetched. The blocks here are too small, 
 | A member that was cut off from its start ended its owed slots at its first contact | 2 of 2,000 | No timer runs before that |
 | A peer that listed its blocks and then went silent cost History 20 s for each missing parent | 1 of 2,500 | It costs that once in a call |
 | A fill took a long hole for skipped, and a later block named a parent in it | 1 of 3,000 | It passes on every slot that gave no block |
+| A partner offered an ended slot with only a `parent_root` proof. That is never asked for, but stayed owed, so the node was catching up for ever | 1 of 12,000 | What is not asked for is not owed |
+| A gap stopped at a floor whose own slot was seen, and the ancestors under it were never named once the floor fell | 1 of 12,000 | The slot under the floor is owed whenever the holes reach it |
 | A node that had ended a lying slot in a partition never got its proof. The audit and the testnet found it first | 9 of 200, once it was checked | Repair brings the proofs of ended slots |
 
 **One easing is left, for about one seed in 3,000.** A node with no host, whose log has the slots of one leader only, names no missed parent. For a short time the product let one leader do after a window's wait,
@@ -214,7 +216,7 @@ for a second leader, which on a real chain is the next. Only the check for silen
 
 | False assumption in the simulator | Mend |
 | --- | --- |
-| A peer holds a block from when it logs it. One that is catching up serves nobody, and with under three honest peers that takes 30 s | It holds the block from when it is ready, and repair's time starts then |
+| A peer holds a block from when it logs it. One that is catching up serves nobody, and with under three honest peers that answer, that takes 30 s | It holds the block from when it is ready, and repair's time starts then |
 | A log begins at the true tip of its first start. An empty one that meets a wrong clock can't know that | It then begins at its lowest set |
 | A fill of trimmed slots is done in 28 s. History's time has no bound | It is owed by the end of the run |
 | A block that a peer has just before a partition crosses it as ranges | Only if it had three slots to spread |

@@ -288,6 +288,18 @@ fn the_hosts_root_lowers_the_floor_and_what_lies_between_is_a_gap() {
 }
 
 #[test]
+fn a_missed_blocks_ancestors_may_lie_under_a_floor_whose_own_slot_was_seen() {
+    let mut rig = rig_at(1_000);
+    send_child(&mut rig, 1_000, 400);
+    send_child(&mut rig, 1_003, 1_002);
+    rig.move_window(Window::around(1_200));
+    assert_eq!(gaps(&rig), [(1_001, 1_003)]);
+    let host = Some(HostSlots { tip: None, root: Some(499) });
+    rig.move_window(Window { first: 499, expire_below: 499, host, ..Window::around(1_200) });
+    assert_eq!(gaps(&rig), [(1_001, 1_003), (500, 1_000)]);
+}
+
+#[test]
 fn the_hosts_root_keeps_an_open_slot_unless_a_block_descends_from_it() {
     let mut rig = rig_at(1_000);
     lead(&mut rig, 1_000..1_001);

@@ -243,7 +243,10 @@ impl Partner {
         let trim =
             |slot: &u64, offer: &mut Holding| view.slot(*slot).is_some_and(|mine| mine.trim(offer));
         self.offers.retain(trim);
-        self.debt.iter_mut().for_each(|owed| owed.retain(trim));
+        // What is never asked for can't be owed, or the node would be catching up for ever.
+        let is_asked_for = |slot: &u64, owed: &Holding| !has_ended(slot) || owed.is_conflicted();
+        let owed = self.debt.iter_mut();
+        owed.for_each(|owed| owed.retain(|slot, it| trim(slot, it) && is_asked_for(slot, it)));
         lowest
     }
 
@@ -292,5 +295,31 @@ impl Partner {
     /// When it runs out of time to answer.
     pub fn answer_deadline(&self) -> Option<Duration> {
         self.is_awaited().then_some(self.waiting_since + PATIENCE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_reassembly::{ConflictKind, Lacking, SlotSet};
+
+    use super::*;
+
+    /// Only a proof that abandons is asked for once its slot has ended.
+    #[test]
+    fn a_partner_owes_no_proof_that_will_never_be_asked_for() {
+        let ended = SlotSet::from_iter([7]);
+        let lacking = Lacking::new(0..10, ended.clone(), ended);
+        let view = View { polled: 0..10, lacking, ..View::default() };
+        for (kind, is_owed) in [(ConflictKind::ParentRoot, false), (ConflictKind::Chain, true)] {
+            let identity = keelway_signature::Keypair::from_seed([1; 32]).public();
+            let mut partner = Partner::new(identity, Kind::Standing, Duration::ZERO);
+            partner
+                .offers
+                .insert(7, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() });
+            partner.debt = Some(partner.offers.clone());
+            partner.settle(&view, Duration::ZERO);
+            assert_eq!(partner.offers.contains_key(&7), is_owed);
+            assert_eq!(partner.debt.unwrap().contains_key(&7), is_owed);
+        }
     }
 }

@@ -218,8 +218,11 @@ impl Sequencer {
     }
 
     fn holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
-        let known_below = |end| self.seen_below(end).max(self.missed.gaps.last_below(end));
-        holes_under(slot, self.missed.floor.unwrap_or(u64::MAX), known_below)
+        self.holes_down_to(slot, self.missed.floor.unwrap_or(u64::MAX))
+    }
+
+    fn holes_down_to(&self, slot: u64, floor: u64) -> impl Iterator<Item = Range<u64>> {
+        holes_under(slot, floor, |end| self.seen_below(end).max(self.missed.gaps.last_below(end)))
     }
 
     /// Logs a gap for each hole under these ancestors, which are in order. An ancestor stays owed
@@ -239,6 +242,13 @@ impl Sequencer {
             }
             settled.extend((!is_held).then_some(slot));
         }
+        // Their ancestors may lie under the floor too, and the host's root may lower that later.
+        let under_floor =
+            self.missed.floor.and_then(|floor| floor.checked_sub(1)).filter(|&under| {
+                let mut holes =
+                    slots.first().into_iter().flat_map(|&it| self.holes_down_to(it, under));
+                holes.any(|hole| hole.start == under)
+            });
         settled.iter().for_each(|slot| _ = self.missed.ancestors.remove(slot));
         // Slots that are left out because they were seen must still have been seen after a crash.
         let ends = slots.iter().copied().chain(holes.iter().map(|hole| hole.start));
@@ -247,10 +257,8 @@ impl Sequencer {
         for slot in unlogged.map(|(&slot, _)| slot).collect::<BTreeSet<_>>() {
             self.log_one_claim(slot, turn);
         }
-        if let Some(lowest) = holes.first().filter(|hole| Some(hole.start) == self.missed.floor) {
-            // The host's root may lower the floor later.
-            let under_floor = lowest.start.checked_sub(1);
-            under_floor.inspect(|&slot| _ = self.missed.ancestors.entry(slot).or_default());
+        if let Some(under_floor) = under_floor {
+            self.missed.ancestors.entry(under_floor).or_default();
         }
         for &Range { start, end } in holes.iter() {
             self.append(Record::GivenUp { start, end }, Bytes::new(), turn);

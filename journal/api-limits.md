@@ -1,5 +1,7 @@
 # Limits on the API's clients
 
+The bound on memory is superseded by [api-memory.md](api-memory.md).
+
 **Problem.** A consumer that leaked 1,000 connections took the node's last descriptor, and the log's next segment stopped it. With more
 files allowed, the connections passed the memory limit. tonic's server bounds streams for each connection, and nothing else.
 

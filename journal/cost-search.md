@@ -1,5 +1,7 @@
 # Searching for the costliest slot
 
+Attacks on delay came later: see [search-for-delays.md](search-for-delays.md).
+
 ## The problem
 
 Version 0.2.0 survived every attack that the testnet knew, and each new one that somebody thought of broke it. A list of attacks can only hold what has been thought of.

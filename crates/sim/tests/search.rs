@@ -56,3 +56,8 @@ fn slots_that_are_left_open_behind_the_window() {
 fn small_sets_that_are_released_in_the_order_of_the_log() {
     assert_within_bounds("1024", Cost::LogBytes, 20_000_000);
 }
+
+#[test]
+fn sets_that_are_not_dear_but_together_fill_the_relays_upload() {
+    assert_within_bounds("2009.2108.2130", Cost::Relayed, 83_136);
+}

@@ -18,8 +18,9 @@ const QUEUED_FRAGMENTS: usize = 16_384;
 /// A member sends no faster than its listed upload, except for a burst of this long.
 const BURST: Duration = Duration::from_millis(25);
 
-/// A slot is dear if the upload could not carry this many packets a second at its cost for each.
-const PAYING_PACKETS_PER_S: u64 = 150_000;
+/// A slot is dear if the upload could not carry full load's packets at its cost for each. So the
+/// others can't fill it.
+const PAYING_PACKETS_PER_S: u64 = 300_000;
 /// Dear slots may fill the uplink only this far ahead, since others' fragments then wait behind them.
 const SPARE_BURST: Duration = Duration::from_millis(10);
 

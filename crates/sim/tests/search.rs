@@ -29,7 +29,7 @@ fn wide_sets_without_their_parity() {
 
 #[test]
 fn a_conflict_in_every_set() {
-    assert_within_bounds("26", Cost::Events, 5_000);
+    assert_within_bounds("26", Cost::Events, 4_000);
 }
 
 #[test]

@@ -201,3 +201,26 @@ five runs each.
 | `replay --json` of a `full` capture | 189,342 packets: 0.60–0.77 s | 1,893,420 packets: 5.7–7.0 s |
 | `proof verify`, with loading the schedule | 432,000 slots: 0.10–0.21 s | 4,320,000 slots: 1.4–2.5 s |
 | `log verify` | a full 16 GiB log: 32–35 s | |
+
+## The network model, for 0.3.0
+
+These are the figures of 0.3.0, beside the targets that we had set. [Relay](../docs/relay.md#modelled) has the method and the current figures.
+
+| Case | p50, ms | p99, ms | Target | Verdict |
+| --- | --- | --- | --- | --- |
+| No fault | 19 | 140 | Every block everywhere, 99% without repair | met: 99.97% |
+| A Turbine-shaped tree, for comparison | 23 | 116 | Keelway takes at most half as long | **missed** |
+| The largest stake dies | 19 | 140 | p99 rises at most 10 ms, from the first slot | met: 0.1 ms |
+| A third of the stake crashes; from 2 s on | 25 | 154 | p99 within 50 ms of calm | met: 16 ms |
+| 40% crashes; from 2 s on | 31 | 158 | the same | met: 18 ms |
+| The largest hosting network, 23%, crashes; from 2 s on | 21 | 148 | the same | met: 8 ms |
+| The smallest fifth of the stake withholds | 111 | 159 | Every block within 400 ms of calm | met: 138 ms |
+| A random third withholds | 144 | 305 | the same | **missed**: 99% within 290 ms, the last after 1.0 s |
+| One set is lost to one node: time to repair it | 41 | 298 | Two round trips to a near peer, plus 50 ms | met at the median, **missed** from about p90 |
+
+In the first 2 s after a crash, p99 was 213 ms with a third dead. With 40% dead it was 2.3 s, and 2 of 7,405 blocks were missing.
+The real stakes and round trips of epoch 860 gave 23 and 149 ms with no fault, and 28 and 136 ms for Turbine. Links without limit gave about 12 and 114 ms for one hop.
+The fleet of small machines gave 231 and 293 ms at 100 Mbit/s, 154 and 213 at 200, and 121 and 182 at 400.
+
+Run again for 0.4.0, whose repair polls less, every verdict stayed the same. The slowest block with a random third withholding took 1.14 s longer than with no fault, where it had taken 1.0 s.
+With 40% dead, the first 2 s improved to a p99 of 0.8 s, and no block was missing. The real tables and the links without limit were not run again.

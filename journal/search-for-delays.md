@@ -53,7 +53,7 @@ The first draws almost never made a rule-abiding slot of small sets, since each 
 | 2009.2108 | The same sets at 237,000 a second, beside honest blocks without parity: 2 blocks lost, and 0.5 s at the relay | one run on a busy machine: no block lost, but a p99 of 161 ms at the consumer, against 33 with parity and 11 with no liar | open |
 
 The last is the rule's own premise failing. Slots that are cheaper than an honest one fit beside it only if 300,000 packets at the honest cost fit. A block without parity
-costs a relay two fragments a packet, and its last, delayed packets each complete a set, which we take to be why it is dear at the ledger. An untried remedy is to rank slots within the honest price by their whole recent cost.
+costs a relay two fragments a packet, and its last, delayed packets each complete a set, which we take to be why it is dear at the ledger. Ranking slots within the honest price by their whole recent cost was not tried: by arithmetic, twelve small lying slots would then go ahead of one 40 MB block, and seed 85 would be back.
 
 The first was reasoned out from the rule and shown on a real node before any draw had it. The shape 32:28 was added for it. A search finds only what its choices can express.
 

@@ -46,7 +46,7 @@ pub struct Settings {
     /// Unix socket of the consumer API; api.sock in the data folder if unset
     #[arg(long, value_name = "PATH")]
     pub api_socket: Option<PathBuf>,
-    /// Threads that receive and reassemble; one more than the cores, up to 6 and as memory allows, if unset
+    /// Threads that receive and reassemble; three for every two cores, up to 6 and as memory allows, if unset
     #[arg(long, value_name = "N")]
     pub owners: Option<usize>,
     /// Most memory that the whole process may hold
@@ -163,12 +163,11 @@ impl Settings {
         self.api_socket.clone().unwrap_or_else(|| self.data_dir.join("api.sock"))
     }
 
-    /// How many workers run: the setting, or a reader and a helper for each core, up to 6 and as memory allows.
+    /// How many workers run: the setting, or three for every two cores, up to 6 and as memory allows.
     pub fn owner_count(&self) -> usize {
-        let wanted = || match std::thread::available_parallelism().map_or(1, NonZero::get) {
-            1 => 1,
-            cores => (cores + 1).min(6),
-        };
+        // Beside busy programs, the node's share of the cores grows with its number of threads.
+        let wanted =
+            || (std::thread::available_parallelism().map_or(1, NonZero::get) * 3 / 2).min(6);
         // A config that starts on a small machine must not be refused on a larger one.
         let most_that_fit = || (1..=wanted()).rfind(|&count| MemoryPlan::has_room_for(self, count));
         self.owners.or_else(most_that_fit).unwrap_or(1)

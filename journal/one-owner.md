@@ -1,5 +1,7 @@
 # One owner, and workers that wake with the load
 
+The threads described here are those of 0.3.0. [packet-path.md](packet-path.md) says what replaced them.
+
 Figures are from `bench/node.py CASE:SECONDS`, one run each of 4 to 9 s unless a range is given, on a real disk. The *quiet* machine
 is a 32-core EPYC VM without AVX-512. It is slow: 0.2.0 took 2.5 cores at full load in one hour and 3.0 in the next. The *busy* one has
 AVX-512, and a load of 25 to 110 from builds, which left the node as little as a quarter of the CPU that it asked for.

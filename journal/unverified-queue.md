@@ -1,5 +1,7 @@
 # One queue for unverified packets
 
+This is the design of 0.3.0. [saved-checks.md](saved-checks.md) says what replaced it.
+
 Machines and method are those of [one-owner.md](one-owner.md).
 
 ## The problem

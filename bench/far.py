@@ -116,7 +116,9 @@ def make_cluster(keelway: str, folder: Path, peers: int, blocks: int) -> int:
         shutil.copytree(
             folder / "log",
             folder / str(n) / "data",
-            copy_function=lambda old, new: (os.link if Path(old) in sealed else shutil.copy)(old, new),
+            copy_function=lambda old, new: (os.link if Path(old) in sealed else shutil.copy)(
+                old, new
+            ),
             dirs_exist_ok=True,
         )
     parsed = map(json.loads, events.splitlines())

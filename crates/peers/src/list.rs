@@ -145,6 +145,8 @@ pub struct PeerList {
     peers: Vec<Peer>,
     /// Each tree with its first slot, in rising order from slot 0.
     trees: Arc<[(u64, Tree)]>,
+    /// The fingerprint of each tree's slots. Every greeting needs one, and it takes long to make.
+    fingerprints: Arc<[u64]>,
 }
 
 impl PeerList {
@@ -175,8 +177,10 @@ impl PeerList {
                 return Err(format!("address {} is listed twice", peer.address).into());
             }
         }
-        let trees = first_slots.into_iter().map(|slot| (slot, Tree::of(&peers, slot))).collect();
-        Ok(Self { peers, trees })
+        let trees: Arc<[_]> =
+            first_slots.into_iter().map(|slot| (slot, Tree::of(&peers, slot))).collect();
+        let fingerprints = trees.iter().map(|&(slot, _)| hash_stakes(&peers, slot, slot)).collect();
+        Ok(Self { peers, trees, fingerprints })
     }
 
     /// Reads the text of a list.
@@ -219,27 +223,20 @@ impl PeerList {
                 peers[usize::from(index)].address = address;
             }
         }
-        Self { peers, trees: self.trees.clone() }
+        Self { peers, trees: self.trees.clone(), fingerprints: self.fingerprints.clone() }
     }
 
     /// A hash of all that decides the trees of these slots. Addresses and other stakes don't.
     pub fn fingerprint(&self, slots: RangeInclusive<u64>) -> u64 {
         let (first, last) = slots.into_inner();
-        let mut bytes = Vec::new();
-        for peer in &self.peers {
-            let current = StakeChange { from_slot: 0, stake: peer.stake_at(first) };
-            let mut stakes = vec![current];
-            stakes.extend(
-                peer.stakes.iter().filter(|it| it.from_slot > first && it.from_slot <= last),
-            );
-            stakes.dedup_by_key(|change| change.stake);
-            if stakes.iter().any(|change| change.stake.is_some()) {
-                let stakes: Vec<_> = stakes.iter().map(|it| (it.from_slot, it.stake)).collect();
-                let member = (peer.identity.0, peer.upload.bits_per_s(), stakes);
-                borsh::to_writer(&mut bytes, &member).expect("a vector takes any write");
-            }
+        match self.tree_number(first) {
+            number if number == self.tree_number(last) => self.fingerprints[number],
+            _ => hash_stakes(&self.peers, first, last),
         }
-        twox_hash::XxHash3_64::oneshot(&bytes)
+    }
+
+    fn tree_number(&self, slot: u64) -> usize {
+        self.trees.partition_point(|(first, _)| *first <= slot) - 1
     }
 
     /// All peers; a [`PeerIndex`] indexes this slice.
@@ -265,7 +262,7 @@ impl PeerList {
 
     /// The relay tree of `slot`.
     pub fn tree(&self, slot: u64) -> &Tree {
-        &self.trees[self.trees.partition_point(|(first, _)| *first <= slot) - 1].1
+        &self.trees[self.tree_number(slot)].1
     }
 
     /// The one peer to which the leader sends a fragment. `None` if no peer has a stake yet.
@@ -277,6 +274,22 @@ impl PeerList {
     pub fn children(&self, node: PeerIndex, fragment: FragmentId, out: &mut Vec<PeerIndex>) {
         self.tree(fragment.slot).children(node, fragment, out);
     }
+}
+
+fn hash_stakes(peers: &[Peer], first: u64, last: u64) -> u64 {
+    let mut bytes = Vec::new();
+    for peer in peers {
+        let current = StakeChange { from_slot: 0, stake: peer.stake_at(first) };
+        let mut stakes = vec![current];
+        stakes.extend(peer.stakes.iter().filter(|it| it.from_slot > first && it.from_slot <= last));
+        stakes.dedup_by_key(|change| change.stake);
+        if stakes.iter().any(|change| change.stake.is_some()) {
+            let stakes: Vec<_> = stakes.iter().map(|it| (it.from_slot, it.stake)).collect();
+            let member = (peer.identity.0, peer.upload.bits_per_s(), stakes);
+            borsh::to_writer(&mut bytes, &member).expect("a vector takes any write");
+        }
+    }
+    twox_hash::XxHash3_64::oneshot(&bytes)
 }
 
 impl fmt::Display for PeerList {

@@ -69,6 +69,8 @@ struct Node {
     repairer: Repairer,
     view: View,
     now: Duration,
+    /// How long each answer seems to have taken.
+    round_trip: Duration,
     /// Every late fetch that it has started.
     fetches: Vec<LateBlock>,
     cancelled: Vec<u64>,
@@ -79,8 +81,8 @@ impl Node {
     fn new(me: usize, list: Arc<PeerList>, seed: u64, ended: &[u64]) -> Self {
         let repairer = Repairer::new(key(me), list, seed, Duration::ZERO);
         let view = View { tip: TIP, polled: WINDOW, fill_limit_bytes: 1 << 30, ..View::default() };
-        let (now, fetches, cancelled) = Default::default();
-        let mut node = Self { repairer, view, now, fetches, cancelled };
+        let (now, round_trip, fetches, cancelled) = Default::default();
+        let mut node = Self { repairer, view, now, round_trip, fetches, cancelled };
         node.set_ended(ended);
         node
     }
@@ -100,7 +102,8 @@ impl Node {
                 Action::Call { peer, call } => {
                     let Some(answer) = answer(node_of(peer), &call.request) else { continue };
                     let reply = Reply { id: call.id, answer };
-                    self.repairer.on_reply(peer, reply, &Schedule, self.now, &mut Vec::new());
+                    let at = self.now + self.round_trip;
+                    self.repairer.on_reply(peer, reply, &Schedule, at, &mut Vec::new());
                     due = if self.repairer.has_news() { self.now + STEP } else { due };
                 }
                 Action::FetchLate(block) => self.fetches.push(block),
@@ -212,6 +215,16 @@ fn late_blocks_come_one_at_a_time_with_leaders_in_turn() {
         node.set_ended(&ended);
     }
     assert_eq!(order, [1, 101, 201, 2, 102, 3]);
+}
+
+#[test]
+fn small_late_blocks_from_far_away_come_side_by_side() {
+    let ended = [1, 101, 201];
+    let mut node = Node::new(0, list(4), 0, &ended);
+    node.round_trip = Duration::from_millis(200);
+    assert!(node.run_until(secs(5), |_, request| holding(&ended, request), Node::has_fetch));
+    node.run(Duration::from_millis(100), |_, request| holding(&ended, request));
+    assert_eq!(Vec::from_iter(node.fetches.iter().map(|block| block.slot)), ended);
 }
 
 #[test]

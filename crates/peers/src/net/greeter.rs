@@ -79,12 +79,24 @@ impl Greeter {
             return true;
         }
         let Some(reply) = self.answers(member, address, Speech::Probe).await else { return false };
+        let claimed = Location { address, takeover: reply.role.takeover() };
         reply.address(address.ip()) == address
-            && self.check_claim(member, Location { address, takeover: reply.role.takeover() }).await
+            && self.follow_if_proved(member, claimed, async { Some(reply) }).await
     }
 
     /// Calls `peer` at an address that it has named, and returns whether it is now known there.
     async fn check_claim(&self, peer: PublicKey, claimed: Location) -> bool {
+        let proof = self.answers(peer, claimed.address, Speech::Call);
+        self.follow_if_proved(peer, claimed, proof).await
+    }
+
+    /// `proof` is what `peer` answers at the claimed address. The known one is tried meanwhile.
+    async fn follow_if_proved(
+        &self,
+        peer: PublicKey,
+        claimed: Location,
+        proof: impl Future<Output = Option<Greeting>>,
+    ) -> bool {
         let known = self.directory.state().location(&peer);
         let has_left = async {
             let Some(known) = known.filter(|it| claimed.takeover <= it.takeover) else {
@@ -92,8 +104,7 @@ impl Greeter {
             };
             self.answers(peer, known.address, Speech::Call).await.is_none()
         };
-        let (reply, has_left) =
-            tokio::join!(self.answers(peer, claimed.address, Speech::Call), has_left);
+        let (reply, has_left) = tokio::join!(proof, has_left);
         let Some(takeover) = reply.map(|reply| reply.role.takeover()) else { return false };
         self.directory.update(|state| {
             let Some(now) = state.location(&peer) else { return false };
@@ -155,14 +166,23 @@ impl Greeter {
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
         if is_admitted && call.instance != self.directory.instance {
-            self.take_claim(peer, address, &call);
+            self.take_claim(peer, address, &call, ends);
         }
         let answer = self.greeting(peer, ends, Speech::Answer, PublicKey(call.member), call.slot);
         sender.send(&answer).await.map(drop)
     }
 
-    fn take_claim(self: &Arc<Self>, peer: PublicKey, address: SocketAddr, call: &Greeting) {
+    fn take_claim(
+        self: &Arc<Self>,
+        peer: PublicKey,
+        address: SocketAddr,
+        call: &Greeting,
+        ends: Ends,
+    ) {
         let is_probe = call.postscript.as_ref().is_some_and(|it| it.is_probe);
+        // Only if the answer names another address than the one probed must this node greet back.
+        let own_ip = self.directory.state().membership.advertised_ip.unwrap_or(ends.local);
+        let greets_back = is_probe && call.sees_you_at != own_ip;
         let is_news = self.directory.update(|state| {
             if call.role == Role::Spare && call.member == state.member.0 && !is_probe {
                 state.renew_lease(peer, address);
@@ -177,7 +197,7 @@ impl Greeter {
         });
         let claims = checked.entry(peer).or_default();
         let is_due = claims.len() < CLAIMS_PER_PEER && claims.iter().all(|it| it.0 != claimed);
-        if (is_news || is_probe) && is_due {
+        if (is_news || greets_back) && is_due {
             claims.push((claimed, now));
             let (this, permit) = (self.clone(), self.checks.lock().take(peer, 1));
             tokio::spawn(async move {

@@ -2,7 +2,8 @@
 //! fetched whole, from the partners that offer it.
 //!
 //! Blocks come one at a time, and leaders take turns. A fetch that is slow holds up only its own
-//! holders: after a second, other partners get a fetch beside it.
+//! holders: after a second, other partners get a fetch beside it. Small blocks from far away take a
+//! round trip each and hardly any of the link, so they come side by side, from one holder each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,10 +12,13 @@ use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 
 use super::partner::Partner;
-use super::{Action, Fault, Leaders, Repairer, View};
+use super::{Action, Fault, Leaders, REQUEST_INDICES, Repairer, View};
 
 /// How long the newest fetch runs before another may start.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// The same for a small block whose holders are all farther than `NEAR`.
+const SHORT_HEAD_START: Duration = Duration::from_millis(10);
+const NEAR: Duration = Duration::from_millis(20);
 /// With this many fetches, the newest makes way after its turn. The others always run to their end.
 const MOST_FETCHES: usize = 4;
 const TURN: Duration = Duration::from_secs(3);
@@ -37,6 +41,8 @@ pub(super) struct LateFetches {
     /// Oldest first, each with when it began.
     running: Vec<(LateBlock, Duration)>,
     last_number: u64,
+    /// That of the newest fetch.
+    head_start: Duration,
     /// The number of each leader's latest fetch, while any block waits.
     turns: BTreeMap<PublicKey, u64>,
     /// The peers whose latest fetch failed or had to make way, with its number.
@@ -46,7 +52,7 @@ pub(super) struct LateFetches {
 impl LateFetches {
     /// When a step may start another fetch beside the running ones.
     pub fn next_start(&self) -> Option<Duration> {
-        let wait = if self.running.len() < MOST_FETCHES { HEAD_START } else { TURN };
+        let wait = if self.running.len() < MOST_FETCHES { self.head_start } else { TURN };
         self.running.last().map(|(_, began)| *began + wait)
     }
 
@@ -84,7 +90,7 @@ impl Repairer {
         if view.congested || self.late.next_start().is_some_and(|at| now < at) {
             return;
         }
-        let Some((block, indices)) = self.late.choose(&self.partners, leaders) else {
+        let Some((mut block, indices)) = self.late.choose(&self.partners, leaders) else {
             return self.late.turns.retain(|_, _| !self.late.running.is_empty());
         };
         if !self.budget.admits((block.slot, indices), 0, self.window_from(view), view, now) {
@@ -93,6 +99,15 @@ impl Repairer {
         if let Some(number) = self.late.running.get(MOST_FETCHES - 1).map(|(it, _)| it.number) {
             out.push(Action::CancelLate(number));
             self.on_late_done(number, false, now, out);
+        }
+        let nearest = self.position(&block.holders[0]).map(|at| self.partners[at].round_trip);
+        self.late.head_start = HEAD_START;
+        if indices <= REQUEST_INDICES as usize
+            && nearest > Some(NEAR)
+            && self.late.failures.is_empty()
+        {
+            block.holders.truncate(1);
+            self.late.head_start = SHORT_HEAD_START;
         }
         self.late.last_number = block.number;
         self.late.turns.extend(leaders.leader(block.slot).map(|leader| (leader, block.number)));

@@ -22,3 +22,36 @@ at p99, delivery took 31 ms at p99, which is 2.1 times as long. The target was 1
 
 The price is a wider doubt after a crash: damage to any of the last six commits passes for a torn tail, where it was the last one. Consumers' cursors cover it as before.
 
+## Figures
+
+`cargo bench -p keelway-node --bench slow_disk`, three runs on an idle 32-core EPYC VM with AVX2. It sends full load's rate of sets, without noise, to a
+node with a wrapped log and a subscriber in the same process. The disk is real, with a sleep added to each read and sync. Times are in milliseconds.
+
+| Added | Disk takes writes | Commits | Delivery p50 | Delivery p99 | Sync p99 | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | side by side | one | 6.2–6.3 | 10.1–10.2 | 4.0 | 2.52–2.55 |
+| 3 | side by side | **several** | 4.3–4.4 | 5.1–5.2 | 3.8–3.9 | 1.33–1.34 |
+| 6 | side by side | one | 11.3–11.5 | 19.8–20.1 | 7.2–7.3 | 2.72–2.76 |
+| 6 | side by side | **several** | 7.4–7.5 | 8.3–8.4 | 6.6–6.7 | 1.25–1.26 |
+| 3 | in turn | one | 6.2 | 11.2–11.5 | 6.6–6.7 | 1.67–1.73 |
+| 3 | in turn | several, which stops | 6.1–6.5 | 11.2–11.9 | 6.7 | 1.67–1.76 |
+
+So the target is met on a disk that takes writes side by side, and missed, with no loss, on one that takes them in turn. No real slow disk was at hand.
+The nearest was a virtio disk beside a program that wrote and synced, on a busy machine. A throwaway script gave these p99s from arrival to durable, in one run each:
+
+| The other program syncs | 1 in flight | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| 1 MiB at a time | 11.0 | 7.4 | 7.6 | 6.5 |
+| 4 MiB | 10.9 | 6.1 | 2.9 | 4.3 |
+| 16 MiB | 14.1 | 17.9 | 18.8 | 18.5 |
+
+## Wrong guesses
+
+The first version gained nothing at 3 ms on a busy machine, with a p50 of 7.0 ms against 7.1. It spread commits over the time of lone syncs, which are rare under load
+and mostly follow a stall, so it began half as many as it could. And some writes took 4 ms longer than their neighbours, probably while their thread waited for a core.
+With an average of all syncs, and short slices for the threads that write, the p50 there was 4.8 ms.
+
+## Next
+
+A young log on a slow disk keeps one commit in flight until it wraps, which takes under three minutes at full load. The simulator never overlaps commits, since its
+syncs take no time. Seeded tests of the log and the ledger do.

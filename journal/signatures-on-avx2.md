@@ -28,6 +28,9 @@ the code and does not depend on how the compiler unrolls. A separate squaring ga
 A fused multiply-add gives either half of a 102-bit product exactly, so 25 products of five operations replace 100 of two. Both
 backends now have five limbs of 51 bits, and share the carry.
 
+In `keelway bench core` on AVX2, with the rebuilt workers as well, a forged packet went from 6,589–8,459 ns to 4,652–4,967, and a packet of full load
+from 2,323–2,656 to 1,824–1,881. Those are three alternating pairs against version 0.3.0, on the same busy machine.
+
 ## Wrong guesses
 
 The first float version was no faster with tables, though it has a third fewer operations. The profile showed two causes.

@@ -223,6 +223,8 @@ for a second leader, which on a real chain is the next. Only the check for silen
 | A holder's time can be told by the tip. A halted chain made a block that came 17 s late look timely | It goes by the true clock |
 | Every `late` can be fetched. A fill may pass on one from a log that has since been wiped | That one is excused if the present log never had the block |
 | A window of 150 slots keeps the whole run. After 30 s of catching up, twice over, it does not | A slot that has left the window and is older than the node's log is not owed in such a cluster |
+| No consumer has a slot open once two windows have passed. A fill that has just hung up within a block does | A fill gets 28 s more |
+| The record knows whether the current slot has ended, which a live start's gap may then name. Rot resets that record | After rot, a consumer's own gap may name the current slot |
 | A queue of reports of 128 KiB takes any honest block. A node's least is 8 MiB | 512 KiB |
 
 ## The node's own loops

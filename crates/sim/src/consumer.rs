@@ -218,7 +218,9 @@ impl Consumer {
         }
         let block = kind.slot().and_then(|slot| at.truth.blocks.get(&slot));
         // A small log can end current and early slots, and trim them before the consumer reads.
-        self.rules.note_tip((at.tip..).find(|&slot| !at.history.has_ended(slot)).unwrap_or(at.tip));
+        // After rot, the record no longer says whether the current one has ended.
+        let tip = at.tip + u64::from(at.history.has_rotted && event.seq == 0);
+        self.rules.note_tip((tip..).find(|&slot| !at.history.has_ended(slot)).unwrap_or(tip));
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;
         if event.seq > 0 {

@@ -89,7 +89,13 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
     ensure!(kept == (0, 0), "bytes and sets still in memory: {kept:?}");
     let unended = node.history.unended_slots();
     ensure!(unended.is_empty(), "slots that never ended: {unended:?}");
-    for open in node.consumers.iter().map(|consumer| consumer.rules.open_slots()) {
+    check_none_open(node, false)
+}
+
+/// No consumer has a slot open, of those that fill or of the others. A fill may be at work at any time.
+pub(crate) fn check_none_open(node: &Node, fills: bool) -> Result<()> {
+    let consumers = node.consumers.iter().filter(|consumer| consumer.fills == fills);
+    for open in consumers.map(|consumer| consumer.rules.open_slots()) {
         ensure!(open.is_empty(), "a consumer still waits for {open:?}");
     }
     Ok(())

@@ -24,6 +24,7 @@ use crate::scenario::CHAIN_VERSION;
 use crate::truth::Truth;
 use crate::verdict::{
     check_all_ended, check_calm, check_delivered, check_fetches, check_no_silent_hole,
+    check_none_open,
 };
 use crate::{Scenario, Tally, senders};
 
@@ -178,8 +179,11 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     }
     // This covers the blocks that first reached an honest node in the calm, as from a slow peer.
     let (deadline, all) = (at.now + LONGEST_SEARCH, slots.collect());
-    step_until(&mut nodes, deadline, at, |nodes, at| check_none_lost(nodes, &all, at))
-        .context("at the end")?;
+    step_until(&mut nodes, deadline, at, |nodes, at| {
+        nodes.iter().try_for_each(|node| check_none_open(node, true))?;
+        check_none_lost(nodes, &all, at)
+    })
+    .context("at the end")?;
     for node in &nodes {
         check_ranges(node, &nodes, at).with_context(|| format!("node {}", node.index))?;
     }

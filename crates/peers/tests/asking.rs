@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_peers::repair::{Action, Leaders, Repairer, SlotView, View};
+use keelway_peers::repair::{Action, Leaders, Readiness, Repairer, SlotView, View};
 use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Proof, Reply, Request};
+use keelway_reassembly::{Lacking, SlotSet};
 use keelway_signature::PublicKey;
 
 struct Unlisted;
@@ -83,4 +84,50 @@ fn a_slot_that_a_partner_has_failed_to_give_is_asked_of_it_last_and_for_ever() {
     let later =
         (40..60).map(|tenths| step(&mut repairer, &view, Duration::from_millis(100 * tenths)));
     assert_eq!(later.flatten().collect::<Vec<_>>(), [1, 0]);
+}
+
+/// Steps for a second. The peer offers one set of each of `held` in polls, and gives nothing.
+fn withhold(repairer: &mut Repairer, view: &View, second: u64, held: &[u64]) {
+    for now in (0..10).map(|tenths| Duration::from_millis(1000 * second + 100 * tenths)) {
+        let mut actions = Vec::new();
+        repairer.step(view, &Unlisted, now, &mut actions);
+        for action in actions {
+            let Action::Call { peer, call: Call { id, request } } = action else { continue };
+            let set = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
+            let answer = match request {
+                Request::Sets { .. } => Answer::Fragments(Vec::new()),
+                Request::Blocks { .. } => {
+                    Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 }
+                }
+                _ => Answer::Holdings(held.iter().map(|&slot| (slot, set.clone())).collect()),
+            };
+            repairer.on_reply(peer, Reply { id, answer }, &Unlisted, now, &mut Vec::new());
+        }
+    }
+}
+
+/// A node that is catching up was offered `held`, and its window left slot 0 before it could ask.
+fn offered_before_a_jump(held: &[u64]) -> (Repairer, View) {
+    let (mut repairer, view) = start(1, 1);
+    let view = View { congested: true, fill_limit_bytes: u64::MAX, ..view };
+    withhold(&mut repairer, &view, 0, held);
+    let lacking = Lacking::new(0..55, SlotSet::default(), SlotSet::default());
+    (repairer, View { polled: 45..55, lacking, ..view })
+}
+
+#[test]
+fn a_peer_that_does_not_give_what_it_offered_does_not_count_for_catching_up() {
+    let (mut repairer, view) = offered_before_a_jump(&[0]);
+    withhold(&mut repairer, &View { congested: false, ..view }, 1, &[]);
+    assert_eq!(repairer.counters().fruitless_partners, 1, "slot 0 passed for trimmed");
+}
+
+#[test]
+fn a_peer_that_is_asked_afresh_still_owes_what_it_first_offered() {
+    let (mut repairer, mut view) = offered_before_a_jump(&[0, 50]);
+    (1..4).for_each(|second| withhold(&mut repairer, &view, second, &[]));
+    assert_ne!(repairer.readiness(), &Readiness::Ready);
+    view.slots.get_mut(&0).unwrap().ended = true;
+    withhold(&mut repairer, &view, 4, &[]);
+    assert_eq!(repairer.readiness(), &Readiness::Ready);
 }

@@ -110,9 +110,11 @@ fn a_flood_at_sockets_that_are_about_to_overflow_leaves_honest_sets_enough_posit
         let mixed =
             rest.chunks(30).zip(honest).flat_map(|(forged, one)| forged.iter().chain([one]));
         let packets: Vec<_> = lead_in.iter().chain(mixed).cloned().collect();
-        let mut rig = flooded_rig();
-        rig.feed(&packets, Load::Saturated);
-        rig.assert_delivered(&sets);
+        for mut rig in [Rig::new(), flooded_rig()] {
+            rig.feed(&packets, Load::Saturated);
+            rig.assert_delivered(&sets);
+            assert!(rig.pipeline.shared.unverified() <= 8192);
+        }
     }
 }
 

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use tokio::time::sleep;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use crate::consumer::{Link, trailer};
+use crate::findings::hold;
 use crate::leader::Leaders;
 use crate::proto::subscribe_request::{Live, Start};
 use crate::proto::{FetchBlockRequest, ReloadRequest, SetTipRequest, SubmitFragmentsRequest};
@@ -184,6 +187,14 @@ impl Audit {
             self.note(Question::Subscription(others), (), name(&answer));
             open.extend(answer);
         }
+        // This process has used up its share, which must cost another program nothing.
+        let mut command = Command::new(&self.setup.keelway);
+        command.args(["tail", "--json", "--data-dir"]).arg(&self.nodes[0].data);
+        let mut other = command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+        let mut lines = BufReader::new(other.stdout.take().context("no pipe")?).lines();
+        let line = timeout(Duration::from_micros(PATIENCE_US), lines.next_line()).await;
+        let is_served = matches!(line, Ok(Ok(Some(_))));
+        hold!(self.findings, "own-share", is_served, "another program got {line:?}");
         Ok(())
     }
 

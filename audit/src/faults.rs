@@ -13,10 +13,11 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 use crate::consumer::trailer;
+use crate::cut_off;
 use crate::findings::hold;
 use crate::node::PRIMARY;
-use crate::proto::SetRootRequest;
 use crate::proto::subscribe_request::{Oldest, Start};
+use crate::proto::{SetIdentityRequest, SetRootRequest};
 use crate::record::{Disk, MS, Partition, Role, SECOND, now_us};
 use crate::run::{Audit, SMALL_BLOCK_SETS};
 use crate::scenario::{DOWNTIME_US, FILLING_US, Fault};
@@ -126,6 +127,11 @@ impl Audit {
                 self.cut_off(&side).await?;
                 match fault {
                     Fault::Partition => self.idle(3000..12_000).await,
+                    _ if side.len() == 1 && outage >= cut_off::PROBE_TIME => {
+                        let (link, early) = (&self.nodes[side[0]].link, self.first_slot - 10);
+                        let probe = cut_off::probe(link, early, &mut self.findings);
+                        tokio::join!(probe, sleep(outage));
+                    }
                     _ => sleep(outage).await,
                 }
                 heal().await?;
@@ -230,6 +236,12 @@ impl Audit {
             hold!(self.findings, "unready", kept, "lone node {node} gave {name:?}, {status:?}");
             self.idle(500..501).await;
         }
+        let seed = self.setup.chain.key("node", node as u64).to_bytes().into();
+        let request = SetIdentityRequest { seed, force: false };
+        let refusal = self.nodes[node].link.client().set_identity(request).await.err();
+        let name = refusal.and_then(|status| trailer(&status, "keelway-error"));
+        let kept = name.as_deref() == Some("invalid");
+        hold!(self.findings, "early-takeover", kept, "lone node {node} gave {name:?}");
         heal().await
     }
 

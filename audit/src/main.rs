@@ -3,10 +3,12 @@
 
 mod check;
 mod consumer;
+mod cut_off;
 mod disk;
 mod edges;
 mod faults;
 mod fetcher;
+mod fill;
 mod findings;
 mod gateway;
 mod host;

@@ -2,10 +2,12 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 use rand::Rng;
+use tokio::time::sleep;
 
 use crate::consumer::Link;
 use crate::findings::hold;
@@ -87,12 +89,29 @@ impl Audit {
         }
         self.give_primarys_key(PRIMARY).await?;
         self.expect_roles("takeover", Some(spare), None).await;
-        // A restart gives the spare its own key again.
         let from_us = now_us();
+        self.outlive_primary(spare).await?;
+        // A restart gives the spare its own key again.
         self.nodes[spare].stop(SIGTERM, &mut self.findings).await?;
         self.start(spare, Disk::Own)?;
         self.nodes[spare].wait(true).await?;
         self.nodes[spare].record.disturbed.push(from_us..now_us());
+        Ok(())
+    }
+
+    /// The spare still has the member's key, and stays a spare while the member is dead.
+    async fn outlive_primary(&mut self, spare: usize) -> Result<()> {
+        self.nodes[PRIMARY].stop(SIGKILL, &mut self.findings).await?;
+        for _ in 0..24 {
+            sleep(Duration::from_millis(250)).await;
+            let status = self.nodes[spare].link.status().await;
+            let role = status.and_then(|status| Some(status.member?.role));
+            let kept = role.as_deref() == Some("spare");
+            hold!(self.findings, "no-promotion", kept, "the spare is {role:?}");
+        }
+        self.start(PRIMARY, Disk::Own)?;
+        self.nodes[PRIMARY].wait(true).await?;
+        self.expect_roles("takeover", Some(spare), None).await;
         Ok(())
     }
 

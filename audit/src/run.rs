@@ -17,6 +17,7 @@ use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
 use crate::consumer::{self, Link};
+use crate::fill::{self, Filler};
 use crate::findings::{Findings, hold};
 use crate::leader::{Chain, base58};
 use crate::node::{Node, Setup};
@@ -45,6 +46,8 @@ pub struct Audit {
     pub first_slot: u64,
     /// Each with its node, unless it is a nomad.
     consumers: Vec<(Option<usize>, JoinHandle<Vec<Life>>)>,
+    /// One for each node, where the logs hold the whole run.
+    fillers: Vec<Filler>,
 }
 
 /// Prints the findings, and says whether every promise was kept. If not, the folder stays.
@@ -62,8 +65,14 @@ pub async fn audit(
     let mut sent = Sent::default();
     let outcome = audit.drive(&mut sent).await;
     audit.findings.note("keeps-running", outcome.as_ref().err().map(|it| format!("{it:#}")));
+    let fillers = std::mem::take(&mut audit.fillers);
     let (record, mut findings) = audit.finish(sent);
     if outcome.is_ok() {
+        for ((number, node), filler) in record.nodes.iter().enumerate().zip(fillers) {
+            let (who, owed) = (format!("node {number}'s fill"), node.prompt().whole_blocks());
+            let events = filler.finish(&mut findings).await?;
+            fill::check(&who, &events, &record.sent, owed.into_keys(), &mut findings);
+        }
         check::all(&record, &setup.scenario, &mut findings);
         probes::verify_proofs(&setup, &record, &mut findings).await?;
     }
@@ -104,6 +113,7 @@ impl Audit {
             partitions: Vec::new(),
             first_slot: setup.chain.slot_at(now_us()),
             consumers: Vec::new(),
+            fillers: Vec::new(),
         })
     }
 
@@ -136,6 +146,10 @@ impl Audit {
             for role in roles.into_iter().filter(|&it| it == Role::Prompt || !scenario.one_consumer)
             {
                 self.add_consumer(node, role);
+            }
+            if scenario.long_log {
+                let (keelway, data) = (&self.setup.keelway, &self.nodes[node].data);
+                self.fillers.push(Filler::start(keelway, data, self.first_slot)?);
             }
         }
         if !scenario.one_consumer && scenario.sets_per_block <= SMALL_BLOCK_SETS {

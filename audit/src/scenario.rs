@@ -221,7 +221,7 @@ impl Name {
                     (WipeAndWrongClock, 1),
                 ],
                 mean_fault_gap_ms: 1500,
-                must_exercise: &["no-silent-hole", "no-false-gap", "history"],
+                must_exercise: &["no-silent-hole", "no-false-gap", "history", "fill-complete"],
                 ..quick
             },
             Self::SilentHosts => Scenario {
@@ -247,7 +247,7 @@ impl Name {
                 nodes: 5,
                 window_behind: 25,
                 faults: &[(Move, 3), (Takeover, 2), (Twin, 1), (Kill, 3), (Wipe, 1)],
-                must_exercise: &["moved", "takeover", "twin", "complete"],
+                must_exercise: &["moved", "takeover", "no-promotion", "twin", "complete"],
                 ..Self::Gaps.scenario()
             },
             Self::LongOutages => Scenario {

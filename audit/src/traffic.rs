@@ -38,6 +38,7 @@ struct Shared {
     only_honest: AtomicBool,
     no_more_slots: AtomicBool,
     silent: AtomicBool,
+    submissions: Mutex<Vec<tokio::task::JoinHandle<()>>>,
 }
 
 struct Shot {
@@ -108,6 +109,11 @@ impl Traffic {
         tokio::time::sleep(Duration::from_micros((SLOTS_ENCODED_AHEAD + 3) * SLOT_US)).await;
         self.shared.silent.store(true, Relaxed);
         self.threads.into_iter().for_each(|thread| thread.join().expect("panics abort"));
+        // On a busy machine the host can be seconds late, and its last block is not owed before it is in.
+        let submissions = std::mem::take(&mut *self.shared.submissions.lock());
+        for submission in submissions {
+            submission.await.expect("panics abort");
+        }
         std::mem::take(&mut self.shared.sent.lock())
     }
 }
@@ -369,7 +375,7 @@ impl Planner {
             (self.shared.clone(), self.host.clone(), self.chain.start_us(slot));
         let set_us = SLOT_US / sets.len() as u64;
         let timed_from_calls = self.scenario.all_hosted;
-        self.runtime.spawn(async move {
+        let submission = self.runtime.spawn(async move {
             let client = host.client();
             // A call for each set of a large block would take several slots.
             let at_once = (5 * MS / set_us).max(1) as usize;
@@ -394,5 +400,6 @@ impl Planner {
                 }
             }
         });
+        self.shared.submissions.lock().push(submission);
     }
 }

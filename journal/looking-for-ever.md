@@ -64,7 +64,7 @@ The first version ranked partners by their failures on the present connection. A
 A test with ten tricklers showed that. Failures are now kept by identity.
 
 At first only blocks came late. After a partition of 14 s with a window of 10 slots, six nodes then missed 26 of 150 lies, where 0.3.0 missed 12: the slots had ended, and took no proof.
-Now an ended slot still wants a proof, which goes to the ledger as a late block's conflict does. The same run misses 12 again, all of them `split` or `parent_root`: lies that no node held a proof of.
+Now an ended slot still wants a proof, which goes to the ledger as a late block's conflict does. The same run misses 12 again, all of them `split` or `parent_root`: lies that no node held a proof of. [Both are now accounted for](parent-root-of-closed-slots.md).
 
 ## Half of the log
 

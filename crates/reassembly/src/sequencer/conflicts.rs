@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
+use keelway_log::Position;
 
 use super::row::{CONFLICTED, Logged, TaggedClaim};
 use super::slot::Slot;
@@ -38,7 +39,7 @@ impl Sequencer {
                 self.report_conflict(kind, key, other, Vec::new(), turn);
             }
         }
-        children.into_iter().for_each(|child| self.check_parent_root(child, turn));
+        children.into_iter().for_each(|child| _ = self.check_parent_root(child, turn));
     }
 
     /// One root under two names is a bad set that no owner sees whole.
@@ -71,27 +72,41 @@ impl Sequencer {
 
     /// Runs when a block completes, for the children that came before it.
     pub(super) fn check_children(&mut self, parent: u64, turn: &mut Turn<'_>) {
-        let children: Vec<u64> = (self.slots.range(parent..).skip(1))
+        let closed = self.late.links.firsts.iter().filter(|(_, first)| first.parent == parent);
+        let children: Vec<u64> = (self.slots.range(parent..))
             .take_while(|(slot, _)| **slot - parent <= u16::MAX.into())
             .filter(|(_, state)| {
                 state.claim(0).is_some_and(|first| first.parent_slot() == Some(parent))
             })
             .map(|(&slot, _)| slot)
+            .chain(closed.map(|(&slot, _)| slot))
             .collect();
         for child in children {
             self.check_parent_root(child, turn);
         }
     }
 
-    fn check_parent_root(&mut self, child: u64, turn: &mut Turn<'_>) {
-        let key = SetKey { slot: child, index: 0 };
-        if let Some(first) = self.slots.get(&child).and_then(|slot| slot.claim(0))
-            && let Some(parent) = first.parent_slot().and_then(|slot| self.slots.get(&slot))
-            && let Some(end) = parent.undisputed_end()
-            && ConflictKind::ParentRoot.is_shown_by(&end, &first)
-        {
-            self.report_conflict(ConflictKind::ParentRoot, key, Some(end.key), Vec::new(), turn);
-        }
+    /// Each of the two slots is either tracked, or closed and known by its link.
+    pub(super) fn check_parent_root(&mut self, child: u64, turn: &mut Turn<'_>) -> Option<()> {
+        let (kind, links) = (ConflictKind::ParentRoot, &self.late.links);
+        let first = self.slots.get(&child).and_then(|slot| slot.claim(0));
+        let closed_first = links.firsts.get(&child);
+        let (parent, named) = (first.and_then(|it| Some((it.parent_slot()?, it.chained_root))))
+            .or(closed_first.map(|it| (it.parent, Tag::of(&it.id))))?;
+        let last = self.slots.get(&parent).and_then(Slot::undisputed_end);
+        let closed_last = links.lasts.get(&parent);
+        let id = last.map(|it| it.root).or(closed_last.map(|it| Tag::of(&it.id)))?;
+        (id != named && parent < child && !links.reported.contains(child)).then_some(())?;
+
+        let tracked = last.iter().chain(&first).flat_map(|it| self.witnesses(it.key, turn.store));
+        let closed = closed_last.into_iter().chain(closed_first);
+        let closed =
+            closed.flat_map(|it| self.read_witnesses(it.position, it.is_whole, turn.store));
+        let proof = pick_proof(kind, child, &tracked.chain(closed).collect::<Vec<_>>());
+        (!proof.is_empty()).then_some(())?;
+        self.counters.conflicts += 1;
+        self.emit(Event::Conflict { slot: child, set: 0, kind }, encode_fragments(&proof), turn);
+        Some(())
     }
 
     /// Reports a conflict that set `key` has with set `other`, or that `fragments` show.
@@ -143,17 +158,27 @@ impl Sequencer {
             return Vec::new();
         };
         if row.logged == Logged::Whole {
-            let whole = store.blob(row.position).and_then(|blob| WholeSet::from_image(blob).ok());
-            return whole.as_ref().map_or_else(Vec::new, Claim::witnesses_of);
+            return self.read_witnesses(row.position, true, store);
         }
         let later = slot.later_remnants.iter().filter(|(index, _)| *index == key.index);
         let held = slot.collecting.get(&key.index).map_or(&[][..], |set| &set.facts.witnesses);
         ((row.logged == Logged::Remnant).then_some(row.position).into_iter())
             .chain(later.map(|&(_, position)| position))
-            .filter_map(|position| decode_fragments(&store.blob(position)?).ok())
-            .flatten()
-            .filter_map(|bytes| Some(Fragment::parse(&bytes, self.chain_version).ok()?.to_buf()))
+            .flat_map(|position| self.read_witnesses(position, false, store))
             .chain(held.iter().cloned())
+            .collect()
+    }
+
+    /// The witnesses in the record of a whole set or of a remnant. None if it can't be read.
+    fn read_witnesses(&self, at: Position, is_whole: bool, store: &dyn Store) -> Vec<FragmentBuf> {
+        let Some(blob) = store.blob(at) else { return Vec::new() };
+        if is_whole {
+            return WholeSet::from_image(blob)
+                .map(|set| Claim::witnesses_of(&set))
+                .unwrap_or_default();
+        }
+        (decode_fragments(&blob).unwrap_or_default().iter())
+            .filter_map(|bytes| Some(Fragment::parse(bytes, self.chain_version).ok()?.to_buf()))
             .collect()
     }
 }

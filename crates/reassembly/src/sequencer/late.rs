@@ -11,6 +11,7 @@ use bytes::Bytes;
 use keelway_fragment::{FragmentBuf, Root, SetKey, WholeSet};
 use keelway_log::Position;
 
+use super::links::Links;
 use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
@@ -68,6 +69,8 @@ pub struct LateBlocks {
     pub far_parents: SlotSet,
     /// An earlier version wrote the segments below this one, and their records are yet to be noted.
     pub unread_below: u64,
+    /// Only the sequencer keeps these up.
+    pub(super) links: Links,
 }
 
 impl LateBlocks {
@@ -127,6 +130,7 @@ impl LateBlocks {
         self.wanted.remove_run(0..slot);
         self.by_segment = self.by_segment.split_off(&segment);
         self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
+        self.links.forget_before(segment);
     }
 }
 
@@ -204,6 +208,8 @@ impl Sequencer {
             self.end_late(slot, Some(first_segment), turn);
             let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
             self.emit(late, Bytes::new(), turn);
+            self.check_parent_root(slot, turn);
+            self.check_children(slot, turn);
         }
         Some(())
     }

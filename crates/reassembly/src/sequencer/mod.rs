@@ -12,6 +12,7 @@ mod close;
 mod conflicts;
 mod deliver;
 mod late;
+mod links;
 mod missed;
 mod needs;
 mod restore;

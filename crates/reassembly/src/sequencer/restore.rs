@@ -118,6 +118,9 @@ impl Sequencer {
         }
         self.note_links(record);
         self.late.note(record, position);
+        let closing =
+            if let Record::Closed { slot } = record { self.slots.get(slot) } else { None };
+        self.late.links.note(record, position, closing);
         if let Record::Closed { slot } = *record {
             let rows = self.slots.remove(&slot).unwrap_or_default().rows;
             for (index, row) in rows.from(0).filter(|(_, row)| row.logged != Logged::Whole) {

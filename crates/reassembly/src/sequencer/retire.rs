@@ -40,8 +40,8 @@ impl Sequencer {
         self.limit_open_slots(turn);
     }
 
-    /// Old slots come in any order, and a parent and its child are checked against each other only
-    /// while both are tracked. These have a neighbour that may yet come.
+    /// Old slots come in any order, and a `parent_root` gets into its slot's summary, and to peers, only
+    /// while the slot is tracked. These have a neighbour that may yet come.
     fn awaiting_neighbours(&self, window: Window) -> Vec<u64> {
         if window.first >= window.held_below {
             return Vec::new();

@@ -71,7 +71,7 @@ pub(super) struct Slot {
     /// The parity indices that its sets claim.
     parity: FixedBitSet,
     /// The first set's chained root.
-    parent_id: Root,
+    pub parent_id: Root,
     last_delivered: Option<(u32, Root)>,
     delivered_bytes: u64,
     ready_unix_us: u64,
@@ -256,6 +256,9 @@ impl Slot {
                 let row = self.file(&claim.tagged());
                 (row.logged, row.position) = (Logged::Remnant, position);
                 self.remnants += 1;
+                if claim.key.index == 0 {
+                    self.parent_id = claim.chained_root;
+                }
             }
             Record::Remnant { claim, .. } if self.may_log_later_remnant() => {
                 self.file(&claim.tagged());

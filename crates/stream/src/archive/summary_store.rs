@@ -41,6 +41,8 @@ const MOST_PROOF_BYTES: usize = 48 << 10;
 
 /// Proofs are read early, in case a trim closes their slot. Past this, they wait for its closing.
 const MOST_EARLY_PROOF_BYTES: usize = 256 << 10;
+/// As many as a checkpoint holds.
+const MOST_CLOSED_RUNS: usize = 65_536;
 
 /// At half of this, summaries are saved at once. On a full disk, further ones are lost.
 const MOST_UNSAVED_BYTES: usize = 512 << 10;
@@ -175,8 +177,8 @@ struct Follower {
     next: Option<Position>,
     drafts: BTreeMap<u64, Draft>,
     late: LateRecords<Draft>,
-    /// Slots that were closed before the point where reading began.
-    closed_earlier: SlotSet,
+    /// Slots that were closed before the next record.
+    closed: SlotSet,
     /// What was closed before this is in the store.
     summed_up_to: Position,
     /// When to save at the latest, and the oldest segment that the unsaved summaries come from.
@@ -203,18 +205,8 @@ impl Follower {
         })?;
         // A position past the end is from a log that has been wiped or rolled back.
         let summed_up_to = saved.filter(|saved| *saved <= log.end()).unwrap_or_default();
-        let (next, drafts, late, closed_earlier, unsaved) = Default::default();
-        Ok(Self {
-            log,
-            store,
-            leader_of,
-            next,
-            drafts,
-            late,
-            closed_earlier,
-            summed_up_to,
-            unsaved,
-        })
+        let (next, drafts, late, closed, unsaved) = Default::default();
+        Ok(Self { log, store, leader_of, next, drafts, late, closed, summed_up_to, unsaved })
     }
 
     fn step(&mut self, is_last: bool) -> Result<Option<Duration>, LedgerError> {
@@ -259,7 +251,7 @@ impl Follower {
         let headless = begun.filter(|&slot| !snapshot.closed.contains(slot));
         self.drafts =
             headless.map(|slot| (slot, Draft::new(slot, start.segment(), true))).collect();
-        (self.closed_earlier, self.late) = (snapshot.closed, LateRecords::default());
+        (self.closed, self.late) = (snapshot.closed, LateRecords::default());
         Ok(start)
     }
 
@@ -273,7 +265,7 @@ impl Follower {
             return;
         }
         match (record.slot(), record) {
-            (Some(slot), _) if self.closed_earlier.contains(slot) => {}
+            (Some(slot), _) if self.closed.contains(slot) => {}
             (Some(slot), _) => {
                 let has_room_for_proof =
                     matches!(record, Record::Event { event: Event::Conflict { .. }, .. })
@@ -286,6 +278,12 @@ impl Follower {
                 let is_last = draft.note(position, record);
                 if has_room_for_proof {
                     draft.read_proofs(&self.log, MOST_PROOF_BYTES);
+                }
+                if is_last {
+                    // A `parent_root` can follow, and must not start a draft that never ends.
+                    self.closed.insert(slot);
+                    let oldest = self.closed.start_of_newest_runs(MOST_CLOSED_RUNS);
+                    self.closed.fill_holes_below(oldest);
                 }
                 if is_last && let Some(draft) = self.drafts.remove(&slot).filter(|_| is_new) {
                     self.add_summary(slot, draft);

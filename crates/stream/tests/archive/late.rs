@@ -223,6 +223,69 @@ fn a_late_block_that_contradicts_the_log_is_a_conflict_with_a_proof() {
 }
 
 #[test]
+fn a_wrong_parent_root_is_reported_once_however_the_two_blocks_come() {
+    #[derive(Clone, Copy, Debug)]
+    enum Step {
+        Ranges(usize),
+        FirstSet(usize),
+        Late(usize),
+        Close,
+    }
+    use Step::*;
+    let (parent, liar) = (1, 2);
+    let mut blocks = chain(0..2);
+    blocks.push(child(2, 1, [7; 32], 0));
+    blocks.push(child(3, 2, blocks[liar][4].root, 0));
+    // The report is due at the last step but `after`.
+    let orders: [(&[Step], usize); 10] = [
+        (&[Ranges(parent), Close, Ranges(liar)], 0),
+        (&[Ranges(liar), Close, Late(parent)], 0),
+        (&[Ranges(parent), Ranges(3), Close, Late(liar)], 0),
+        (&[FirstSet(parent), Close, Late(parent), Ranges(liar)], 0),
+        (&[FirstSet(parent), Close, Ranges(liar), Late(parent)], 0),
+        (&[FirstSet(liar), Close, Late(liar), Ranges(parent)], 0),
+        (&[FirstSet(parent), Ranges(3), Close, Late(parent), Late(liar)], 0),
+        (&[Ranges(3), Close, Late(liar), Late(parent)], 0),
+        (&[FirstSet(liar), Close, Ranges(parent), Late(liar)], 1),
+        (&[Ranges(parent), FirstSet(liar), Close, Late(liar)], 2),
+    ];
+    for ((steps, after), crashes) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut node = Node::new(ROOMY);
+        node.send_sets(&blocks[0]);
+        for (number, &step) in steps.iter().enumerate() {
+            match step {
+                Ranges(slot) => node.send_sets(&blocks[slot]),
+                FirstSet(slot) => node.send_sets(&blocks[slot][..1]),
+                Late(slot) => assert!(node.log_late(slot as u64, &blocks[slot]), "{steps:?}"),
+                Close => {
+                    node.end_below(4);
+                    // Forks fill some segments, so that a restart has only a checkpoint to go by.
+                    (10..20).for_each(|it| node.send_sets(&child(it, 0, blocks[0][4].root, 0)));
+                    node.end_below(20);
+                    assert!(node.reader().segments().end > 2);
+                }
+            }
+            node = if crashes { node.restart(ROOMY) } else { node };
+            let (reader, mut reports) = (node.reader(), 0);
+            let visited = reader.visit_entries(0, |entry| {
+                if let Record::Event { event: Event::Conflict { slot, kind, .. }, .. } =
+                    decode_record(entry)?
+                {
+                    assert_eq!((slot, kind), (2, ConflictKind::ParentRoot));
+                    let proof = keelway_reassembly::decode_fragments(&reader.blob(entry.position)?);
+                    verify_proof(kind, 2, &proof.unwrap(), &schedule_of(&leader()), CHAIN).unwrap();
+                    reports += 1;
+                }
+                Ok::<_, keelway_ledger::LedgerError>(())
+            });
+            visited.unwrap();
+            let is_due = number + 1 + after >= steps.len();
+            assert_eq!(reports, usize::from(is_due), "step {number} of {steps:?}, {crashes}");
+        }
+    }
+}
+
+#[test]
 fn no_late_block_follows_a_conflict() {
     let mut node = Node::new(ROOMY);
     node.send_sets([&block(1, 0)[0], &block(1, 1)[0]]);

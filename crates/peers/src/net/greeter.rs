@@ -4,7 +4,6 @@
 //! and has proved its key there when called. A node leaves an address that still answers as the
 //! member only for a later takeover. What other peers report only tells it where to ask.
 
-use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -16,6 +15,7 @@ use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::claims::Claims;
 use super::directory::{Directory, Location, Role};
 use super::greeting::{Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, Move, Postscript};
 use super::permits::Permits;
@@ -28,9 +28,6 @@ const CONNECT_TIME: Duration = Duration::from_millis(600);
 const SECOND_TRY_AFTER: Duration = Duration::from_millis(200);
 const GREETING_TIME: Duration = Duration::from_secs(3);
 const CHECKS_AT_ONCE: usize = 128;
-/// In this time a claim is checked once, and a peer gets [`CLAIMS_PER_PEER`] checks.
-const CLAIM_GAP: Duration = Duration::from_secs(2);
-const CLAIMS_PER_PEER: usize = 4;
 
 /// Which end of a greeting this node is, and why.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,15 +43,15 @@ pub(super) struct Greeter {
     pub directory: Arc<Directory>,
     pub tip: Box<dyn Fn() -> u64 + Send + Sync>,
     pub announced: Mutex<Option<Announcement>>,
-    checked: Mutex<HashMap<PublicKey, Vec<(Location, Instant)>>>,
+    claims: Mutex<Claims>,
     checks: Mutex<Permits<PublicKey>>,
 }
 
 impl Greeter {
     pub fn new(directory: Arc<Directory>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        let (checked, announced) = Default::default();
+        let (claims, announced) = Default::default();
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
-        Self { directory, tip: Box::new(tip), announced, checked, checks }
+        Self { directory, tip: Box::new(tip), announced, claims, checks }
     }
 
     /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
@@ -190,20 +187,12 @@ impl Greeter {
             matches!(call.role, Role::Member { .. }) && state.is_news(peer, address)
         });
         let claimed = Location { address, takeover: call.role.takeover() };
-        let (mut checked, now) = (self.checked.lock(), Instant::now());
-        checked.retain(|_, claims| {
-            claims.retain(|(_, at)| now < *at + CLAIM_GAP);
-            !claims.is_empty()
-        });
-        let claims = checked.entry(peer).or_default();
-        let is_due = claims.len() < CLAIMS_PER_PEER && claims.iter().all(|it| it.0 != claimed);
-        if (is_news || greets_back) && is_due {
-            claims.push((claimed, now));
+        if (is_news || greets_back) && self.claims.lock().admit(peer, claimed, Instant::now()) {
             let (this, permit) = (self.clone(), self.checks.lock().take(peer, 1));
             tokio::spawn(async move {
                 tokio::select! {
                     holds = this.check_claim(peer, claimed) => if holds && is_news {
-                        this.checked.lock().remove(&peer);
+                        this.claims.lock().note_move(&peer);
                     },
                     _ = permit => {}
                 }

@@ -1,6 +1,7 @@
 //! The peer protocol on real sockets, as tokio tasks around the core.
 
 mod admission;
+mod claims;
 mod directory;
 mod driver;
 mod fetcher;

@@ -61,3 +61,8 @@ fn small_sets_that_are_released_in_the_order_of_the_log() {
 fn sets_that_are_not_dear_but_together_fill_the_relays_upload() {
     assert_within_bounds("2009.2108.2130", Cost::Relayed, 83_136);
 }
+
+#[test]
+fn small_sets_that_cost_the_relay_less_than_blocks_without_parity() {
+    assert_within_bounds("2009.2108", Cost::UnsentParityDelayMs, 50);
+}

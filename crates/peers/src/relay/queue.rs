@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_reassembly::{FairQueue, Relayed};
+use keelway_reassembly::{FairQueue, RelaySource, Relayed};
 
 use super::route::{Routes, fragment_id, is_fresh};
 use crate::duty::WIRE_BYTES;
@@ -27,6 +27,14 @@ const SPARE_BURST: Duration = Duration::from_millis(10);
 /// How long a fragment waits for the rest of its run. The more a round costs, the more that saves.
 pub fn batching_wait(members: usize) -> Duration {
     Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
+}
+
+/// A slot's two lanes in the fair queue: for the fragments that arrived, and for those rebuilt.
+///
+/// The first is charged only for itself, which is one fragment for each packet at most. So what a
+/// leader sent never waits because of what the node added, such as parity that was left out.
+fn lanes(slot: u64) -> [u64; 2] {
+    [slot << 1, slot << 1 | 1]
 }
 
 /// The fragments that wait for a round. Slots share it fairly.
@@ -58,8 +66,16 @@ impl RelayQueue {
         for fragment in fragments.drain(..) {
             let slot = fragment.key.slot;
             let copies = if is_own(slot) { 1 } else { routes.copies(&fragment) };
-            waiting.credit(slot, fragment.packets);
-            waiting.push(slot, copies, (now, fragment));
+            let [arrived, rebuilt] = lanes(slot);
+            for lane in [arrived, rebuilt] {
+                waiting.credit(lane, fragment.packets);
+            }
+            if matches!(fragment.source, RelaySource::Arrived(_)) {
+                waiting.charge(rebuilt, copies);
+                waiting.push(arrived, copies, (now, fragment));
+            } else {
+                waiting.push(rebuilt, copies, (now, fragment));
+            }
             if waiting.items() > QUEUED_FRAGMENTS {
                 waiting.last().map(|dearest| waiting.pop_of(dearest));
                 dropped += 1;
@@ -81,16 +97,16 @@ impl RelayQueue {
         }
         self.busy_until = began;
         while fragments.len() < FRAGMENTS_PER_ROUND
-            && let Some(slot) = self.fragments.next(|_| true)
+            && let Some(lane) = self.fragments.next(|_| true)
         {
-            let is_dear = self.fragments.cost_per_packet(slot) > price;
+            let is_dear = self.fragments.cost_per_packet(lane) > price;
             if is_dear && self.busy_until >= now + SPARE_BURST {
                 self.due_at = Some(self.busy_until - SPARE_BURST / 2);
                 break;
             } else if !fragments.is_empty() && self.busy_until + copy_time > began + LONGEST_ROUND {
                 break;
             }
-            let Some((_, (queued_at, fragment))) = self.fragments.pop_of(slot) else { break };
+            let Some((_, (queued_at, fragment))) = self.fragments.pop_of(lane) else { break };
             if now > queued_at + MAX_WAIT {
                 dropped += 1;
                 continue;
@@ -108,8 +124,9 @@ impl RelayQueue {
 
     /// Whether one of these slots has so much waiting that its host should wait too.
     pub(super) fn is_backed_up(&self, is_own: impl Fn(u64) -> bool) -> bool {
-        let is_long = |slot| self.fragments.cost_of(slot) >= QUEUED_FRAGMENTS / 16;
-        self.fragments.next(|slot| is_own(slot) && is_long(slot)).is_some()
+        let held = |slot| lanes(slot).map(|lane| self.fragments.cost_of(lane));
+        let is_long = |slot| held(slot).iter().sum::<usize>() >= QUEUED_FRAGMENTS / 16;
+        self.fragments.next(|lane| is_own(lane >> 1) && is_long(lane >> 1)).is_some()
     }
 }
 

@@ -61,6 +61,9 @@ pub enum Cost {
     /// Virtual time until a node that was down is ready and has every honest block.
     #[strum(to_string = "catching up, ms")]
     CatchUpMs,
+    /// The relay's delay for parity that an honest leader left out, and the node rebuilt.
+    #[strum(to_string = "relay's delay for unsent parity, ms")]
+    UnsentParityDelayMs,
 }
 
 impl Cost {
@@ -69,6 +72,8 @@ impl Cost {
     pub fn bound(self) -> Option<u64> {
         Some(match self {
             Self::CpuMs | Self::CpuPercent | Self::CpuNsPerForgery => return None,
+            // Full load's packets without parity would make twice what an upload is planned for.
+            Self::UnsentParityDelayMs => return None,
             Self::BlocksLost => 0,
             Self::ConsumerDelayMs | Self::RelayDelayMs => 50,
             // A window's length, and 128.

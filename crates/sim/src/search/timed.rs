@@ -279,9 +279,15 @@ impl Trial {
         costs[Cost::BlocksLost] = lost.count() as u64;
         let delay = |(key, &ready_at)| got_at.get(key).unwrap_or(&end).saturating_sub(ready_at);
         costs[Cost::ConsumerDelayMs] = p99_ms(self.ready_at.iter().map(delay));
-        let relayed = self.relay.honest.values();
-        costs[Cost::RelayDelayMs] =
-            p99_ms(relayed.map(|&(since, left_at)| left_at.unwrap_or(end) - since));
+        let was_sent = |&(key, position): &(SetKey, u8)| {
+            let sets = &self.plans[&key.slot].sets;
+            sets[sets.partition_point(|set| set.index < key.index)].sent.contains(&position)
+        };
+        for (cost, is_sent) in [(Cost::RelayDelayMs, true), (Cost::UnsentParityDelayMs, false)] {
+            let relayed = self.relay.honest.iter().filter(|(id, _)| was_sent(id) == is_sent);
+            costs[cost] =
+                p99_ms(relayed.map(|(_, &(since, left_at))| left_at.unwrap_or(end) - since));
+        }
         costs[Cost::OpenSlots] = most_open as u64;
         let most = |by_slot: &BTreeMap<u64, u64>| by_slot.values().copied().max().unwrap_or(0);
         costs[Cost::LogBytes] = most(&self.logged_bytes);

@@ -5,6 +5,7 @@
 //! Work that a leader multiplies, or saves up and sets off at once, has few recent packets behind
 //! it, and gets only what is spare. How near a slot is to the tip counts for nothing.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -21,11 +22,20 @@ struct Lane<T> {
     held: usize,
     recent_cost: usize,
     recent_packets: usize,
+    recent_duplicates: Cell<usize>,
 }
 
 impl<T> Lane<T> {
     fn cost_per_packet(&self) -> f32 {
-        self.recent_cost.max(self.held) as f32 / (self.recent_packets + FREE_PACKETS) as f32
+        self.cost_over(self.recent_packets)
+    }
+
+    fn cost_per_arrival(&self) -> f32 {
+        self.cost_over(self.recent_packets + self.recent_duplicates.get())
+    }
+
+    fn cost_over(&self, packets: usize) -> f32 {
+        self.recent_cost.max(self.held) as f32 / (packets + FREE_PACKETS) as f32
     }
 }
 
@@ -53,6 +63,7 @@ impl<T> FairQueue<T> {
             self.lanes.retain(|_, lane| {
                 lane.recent_cost >>= more.min(63);
                 lane.recent_packets >>= more.min(63);
+                *lane.recent_duplicates.get_mut() >>= more.min(63);
                 lane.items.len() + lane.recent_cost + lane.recent_packets > 0
             });
             self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
@@ -64,6 +75,13 @@ impl<T> FairQueue<T> {
     pub fn credit(&mut self, slot: u64, packets: usize) {
         self.lane(slot).recent_packets += packets;
         self.recent_packets += packets;
+    }
+
+    /// Notes a packet that the slot did not need. It pays for room only.
+    pub fn note_duplicate(&self, slot: u64) {
+        if let Some(lane) = self.lanes.get(&slot) {
+            lane.recent_duplicates.update(|packets| packets + 1);
+        }
     }
 
     /// Notes a cost that is no item's.
@@ -117,12 +135,15 @@ impl<T> FairQueue<T> {
 
     /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.
     ///
-    /// A slot that costs `price` a packet has room until half of `limit` is taken, a cheaper one up
-    /// to three quarters, and a dearer one down to a quarter. None may hold more than is free.
+    /// A slot that costs `price` for each packet that arrives has room until half of `limit` is taken,
+    /// a cheaper one up to seven eighths, and a dearer one down to a quarter. So only slots that fill
+    /// the queue no faster than honest ones can take those ones' room. None may hold more than is free.
     pub fn has_room(&self, slot: u64, coming: usize, limit: usize, price: f32) -> bool {
         let (held, all) = (self.cost_of(slot) + coming, self.held + coming);
-        let recent = self.lanes.get(&slot).map_or(0, |lane| lane.recent_cost).max(held);
-        let open_part = (price / self.cost_per_packet(slot) / 2.0).clamp(0.25, 0.75);
+        let lane = self.lanes.get(&slot);
+        let recent = lane.map_or(0, |lane| lane.recent_cost).max(held);
+        let cost = lane.map_or(0.0, Lane::cost_per_arrival);
+        let open_part = (1.0 - cost / price / 2.0).clamp(0.25, 0.875);
         held < limit.saturating_sub(all)
             && (recent <= limit / GUARANTEED_ONE_IN || (all as f32) < open_part * limit as f32)
     }
@@ -148,7 +169,13 @@ impl<T> FairQueue<T> {
     }
 
     fn lane(&mut self, slot: u64) -> &mut Lane<T> {
-        let new = || Lane { items: VecDeque::new(), held: 0, recent_cost: 0, recent_packets: 0 };
+        let new = || Lane {
+            items: VecDeque::new(),
+            held: 0,
+            recent_cost: 0,
+            recent_packets: 0,
+            recent_duplicates: Cell::new(0),
+        };
         self.lanes.entry(slot).or_insert_with(new)
     }
 }

@@ -79,6 +79,25 @@ fn a_slot_that_fills_its_share_of_a_stalled_logs_queue_holds_up_only_itself() {
 }
 
 #[test]
+fn slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_stalled() {
+    for shape in [Shape { k: 5, m: 2 }, EVEN] {
+        let mut rig = rig_with(|limits| limits.report_bytes = 8 << 20);
+        let k = usize::from(shape.k);
+        for set in (20..25).flat_map(|slot| block(slot, &vec![shape; 2_500 / k])) {
+            step(&mut rig, &set.fragments[1..=k]);
+        }
+        let turned_away = rig.pipeline.counters()[Outcome::TurnedAway];
+        assert!(turned_away > 0);
+
+        let honest = block(9, &[EVEN; 12]);
+        honest.iter().for_each(|set| step(&mut rig, &set.fragments));
+        assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
+        rig.send(&[b"noise".to_vec()]);
+        rig.assert_delivered(&honest);
+    }
+}
+
+#[test]
 fn sets_that_are_cheap_to_send_and_dear_to_recover_take_turns_by_slot() {
     let (honest, dear, mut rig) = (block(9, &[WIDE; 2]), block(20, &[WIDE; 1_000]), Rig::new());
     rig.feed(&first_parity(&dear), Load::Normal);

@@ -61,8 +61,9 @@ impl Owner {
     }
 
     /// Half of an honest slot's packets come after their sets are recovered. If only the others paid
-    /// for relaying, a liar who sends just k of each set would be cheaper.
+    /// for relaying and for room, a liar who sends just k of each set would be cheaper.
     pub(crate) fn note_duplicate(&self, slot: u64) {
+        self.reports.queue.note_duplicate(slot);
         if let Some(slot) = self.relay_filter.as_ref().and_then(|_| self.sets.slots.get(&slot)) {
             slot.packets_since_relay.update(|packets| packets + 1);
         }

@@ -19,7 +19,7 @@ slot's share of the queues. So one lock was kept, and each cause of waiting for 
 | **A set recovered from its batch, without the lock** | They waited 7 to 25% of the time |
 | Waiters that yield | 12 blocks of 15 |
 | Waiters that sleep in the kernel, against **waiters that nap for 0.2 ms** | On the quiet machine p99 was 13–23 ms, against 9.5–14. The kernel wakes one waiter at a time, and each needs a core before the next is woken |
-| Four, five, **six** and nine workers | Four and five lost blocks in a third to a half of the runs. Six lost none in five, and nine none in three. Each more thread adds to the node's share |
+| Four, five, **six** and nine workers | Four lost blocks in three runs of four, and five in about a third of all runs. Six lost none in five, and nine none in three. Each more thread adds to the node's share |
 
 Recovery from the batch cost the prototype a tenth more under bit flips, since each spoiled try is wasted. Each set now gets one try, so a forger can at most double its rebuilding.
 While the try runs, no other worker may recover that set.
@@ -50,4 +50,4 @@ forgeries come, and wakes when the work would be late. In a third series, on a h
 
 The middle row's runs met the host's worst moments. The p99 ranks above cores, so the first row was chosen, on thin evidence.
 
-A node with one worker asks for no short slices. With them, light nodes that shared four cores among 41 took a third more CPU in that thread, probably because each packet woke it at once.
+A node with one worker asks for no short slices, and reads every 0.5 ms as before. It shares its cores with dozens of others, where waking for each packet would cost more than it gains.

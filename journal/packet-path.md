@@ -51,3 +51,25 @@ forgeries come, and wakes when the work would be late. In a third series, on a h
 The middle row's runs met the host's worst moments. The p99 ranks above cores, so the first row was chosen, on thin evidence.
 
 A node with one worker asks for no short slices, and reads every 0.5 ms as before. It shares its cores with dozens of others, where waking for each packet would cost more than it gains.
+
+## Half the p99 on 0.7 of the cores is missed
+
+Three alternating runs on the quiet machine, at 99198bb. No quiet machine with AVX-512 was at hand.
+
+| Case | 0.3.0: cores | p99, ms | Now: cores | p99, ms |
+| --- | --- | --- | --- | --- |
+| `full:20` | 1.92–2.11 | 4.2–6.0 | 1.89–1.99 | 4.0–4.5 |
+| `member:5` | 2.05–2.42 | 4.4–13.3 | 2.03–2.21 | 3.8–4.9 |
+| `bogus-at-tip:4` | 1.95–2.10 | 5.0–5.5 | 1.97–2.03 | 3.1–3.5 |
+| `large-member:3`, one run | 6.91 | 15.1 | 6.92 | 4.5 |
+
+The time until a set is durable did halve: its p99 in `full:20` fell from 2.0–3.8 ms to 1.5–1.7. The rest of the tail comes after the sync; see [delivery-tail.md](delivery-tail.md).
+
+The watch and the shorter interval spent most of the CPU that had been saved. A profile from before them is flat:
+
+| By thread | By work |
+| --- | --- |
+| reader 48%, the helper that checks 29%, ledger 13%, API 8% | Ed25519 16%, receiving about 15%, waking and switching threads 11%, SHA-256 10%, the erasure code 5%, copying 4% |
+
+Next would be to leave out the sender's address, which is about 2%, and to wake the helper on watch less often when the reader has been on time for a while. Reading every 0.6 ms with no watch took 1.43 cores against
+0.3.0's 1.8, so 0.7 of the cores needs cheaper checks as well, and costs latency.

@@ -46,6 +46,16 @@ same rule is asked about each root. With groups of 16, hashing is 17% of the pro
 | 32 packets for a check | A slow set would have to show 32 positions before it is safe, and lose most of them |
 | Sending forgeries to other sockets by their slot | It needs a right tip, and a forger can name that |
 
+## The margin on four cores is thin
+
+A later series, on a Zen 3 host that was about a tenth slower, lost 4 blocks of 7 to single forgeries. Four more runs had a p99 of 57 to 86 ms, and the last three of 14 to 25. The number of workers, the timing
+and the way of waiting for the lock had all changed since the table above, and were blamed first. On a busy Zen 4 machine with `KEELWAY_CPU=avx2`, five mixes of those lost blocks in 9 runs of 15, with no pattern. So the node was simply short of CPU.
+
+While the queue overflows, groups under 16 now pay eight times as much for a check, which keeps the ranking and spares most checks that fail. In eight alternating pairs of runs on that machine, with G of 1, 2, 8 and 16, the old
+price lost blocks once and the new one never. One run with groups of 16, which this can't help, had a p99 of 98 ms and lost packets at the socket. It was not measured on Zen 3.
+
 ## What is left
+
+Groups of 16 are now the dearest. Next would be to share the hashing of their proofs, which is 5% of the profile, and to copy each waiting packet once and not twice.
 
 A set with fewer positions than the forged groups gets only spare time. A forger who copies a slow set's signature can make it lose up to 30 positions, 15 before each of the two counts.

@@ -180,7 +180,7 @@ fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overf
     let forged = bogus(20_000, false);
     let packets = [&forged[1..5_000], sets[0].data(), &forged[5_000..]].concat();
     for (load, turned_away, story) in
-        [(Load::Busy, 0..1, "rB"), (Load::Saturated, 8_000..9_000, "")]
+        [(Load::Busy, 0..1, "rB"), (Load::Saturated, 9_000..10_000, "")]
     {
         let mut rig = Rig::new();
         feed_backlog(&mut rig, &packets, Duration::from_secs(1) / 50_000, load);
@@ -191,13 +191,13 @@ fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overf
 }
 
 #[test]
-fn a_flood_that_overflows_the_queue_gets_one_check_for_16_packets_however_long_it_takes() {
+fn a_flood_that_overflows_the_queue_gets_one_check_for_128_packets_however_long_it_takes() {
     let (forged, mut rig) = (bogus_groups(62_000, 2, 1), Rig::new());
     let [start, rest] = [&forged[..30_000], &forged[30_000..]].map(|packets| {
         feed_backlog(&mut rig, packets, Duration::from_micros(2), Load::Busy);
         rig.pipeline.counters()[Outcome::BadSignature] / 2
     });
-    assert_eq!(rest - start, 32_000 / 16);
+    assert_eq!(rest - start, 32_000 / 128);
 }
 
 #[test]

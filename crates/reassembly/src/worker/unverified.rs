@@ -8,7 +8,7 @@
 //!   Smaller ones, say of 8, use the savings down to 1/9, and leave the rest to sets that show more.
 //! - Every 16 µs earn one too, which covers the 50,000 forgeries a second of full load. Time is counted
 //!   at the socket, so the backlog after a pause is checked whole. It earns nothing while the queue
-//!   overflows, since those checks could not keep up anyway.
+//!   overflows, since those checks could not keep up anyway, and small groups then pay eight times over.
 //! - A lone position is nearly always a forgery, and no set should wait for its check. It draws on the
 //!   savings only on a quiet node, or once the queue is half full.
 //!
@@ -33,6 +33,8 @@ const MOST_SHOWN: usize = 14_336;
 pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (size_of::<Waiting>() + 32) + 2 * 16_384 * 17;
 /// The packets, or the microseconds, that earn one check.
 const CHECK_PRICE: usize = 16;
+/// The price for fewer than 16 positions while the queue overflows. Nearly all such checks then fail.
+const FLOOD_PRICE: usize = 8 * CHECK_PRICE;
 /// Enough for all that several workers have read from a backlog at once. It is also what the start of
 /// a flood can cost: 50 ms of one core without AVX-512.
 const FULL_SAVINGS: usize = 4096 * CHECK_PRICE;
@@ -255,8 +257,10 @@ impl Unverified {
 
     /// Pays for one check, if so many positions may.
     fn spend(&mut self, positions: u64) -> bool {
-        let may = FULL_SAVINGS - self.spent > FULL_SAVINGS / (positions.count_ones() as usize + 1);
-        self.spent += usize::from(may) * CHECK_PRICE;
+        let positions = positions.count_ones() as usize;
+        let may = FULL_SAVINGS - self.spent > FULL_SAVINGS / (positions + 1);
+        let is_dear = positions < CHECK_PRICE && self.last_arrival < self.earns_from;
+        self.spent += usize::from(may) * if is_dear { FLOOD_PRICE } else { CHECK_PRICE };
         may
     }
 

@@ -65,8 +65,13 @@ The first six were run at a real node on four cores of a busy machine, unless a 
 | Two leaders sign ahead of a silent host | live slots lost the tip's weight | the tip has no weight. The nearest input that was run, blocks 10 s behind the tip beside a flood, gave 8 of 8 at 46 |
 | 1,200 saved-up sets without parity are completed at once, beside honest blocks without parity | 28 | 16 and 18; it needed no fix |
 | 300,000 bad proofs a second under a real set's signature, beside 200,000 honest packets | 32 on the release, but 0 to 2 blocks of 8 on later builds without LTO: the proofs were hashed under the owner's lock | 8 of 8 at 14. After one bad proof, a set's packets are hashed up to the root without the lock |
-| A liar names a skipped slot as its parent | the gap takes in skipped slots, which the contract allows | **not run** on a node. `a_gap_that_a_leader_can_cause_holds_up_nothing` covers a fill |
-| A member moves again and again with a rising takeover | each move copies the peer list, and only the limit on handshakes paces it | **not run** |
+| A liar with a third of the slots names a skipped slot as its parent in each turn | the gap takes in skipped slots, which the contract allows | 52 blocks of 52 at 10, with or without a fill, against 32 and 35 with true parents. It needed no fix |
+| A member moves again and again with a rising takeover | 30 of 30 at 6 and 28, but blocks that came by repair took 280 and 276, against 79 and 77 | 30 of 30 at 6 and 6, and 86 and 53 by repair, against 84. See below |
+
+The last two ran on three real members that shared eight cores, while the machine's load was 19 to 46. The false parents had 6 MB blocks, a window of 10 s and a fourth member that never answered.
+The moves had 3 MB blocks, a list of 2,500, and a listed mock that named a new port as fast as it could. A move that held reset the limit on checks, so the node followed 3,200 moves in 12 s.
+At 3.5 ms each they took the whole thread that repairs. The guess that the list's fingerprint was the cost was wrong: making it only once changed little. A node now checks at most 16 of a member's claims in 2 s, and followed 93.
+The mock's handshakes still take half of that thread. A third run before the fix, at a load of 54, gave 60 and 375. Many members that move at once were not tried.
 
 Also read, and passed to the parts concerned: a flood that keeps the reports' queue a quarter full stopped all repair; each probe was answered on a worker with no
 limit; a junk permit voided the real one for its run; a relay that withholds could make a substitute take the leader's second copy for a duplicate; and echoes were not authenticated.

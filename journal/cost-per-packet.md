@@ -1,5 +1,7 @@
 # Sharing by cost for each recent packet
 
+The relay's order, the rule for room and the results are brought up to date by [blocks without parity](blocks-without-parity.md).
+
 ## The problem
 
 Version 0.3.0 gave the tip and its two neighbours 64 times the weight of any other slot. That fails twice: a liar can lead next to the tip, and an honest block can be a second late.

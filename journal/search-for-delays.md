@@ -50,7 +50,7 @@ The first draws almost never made a rule-abiding slot of small sets, since each 
 | 253 | A consumer saw 296 open slots | not run | 1505175 |
 | 1024 | Small sets in the log's order were released faster than `tail` reads: 192 ms, and 971 ms after variation | 60 ms before and 93 to 1,700 ms after, but a control had 47 ms, so these show nothing | 7311c1a |
 | 2009.2108.2130 | 3:2 sets were not dear, and yet filled the upload and its burst: 73 ms | not visible on loopback | A slot is now dear from the cost at which 300,000 packets a second fill the upload. It was 150,000 |
-| 2009.2108 | The same sets at 237,000 a second, beside honest blocks without parity: 2 blocks lost, and 0.5 s at the relay | one run on a busy machine: no block lost, but a p99 of 161 ms at the consumer, against 33 with parity and 11 with no liar | open |
+| 2009.2108 | The same sets at 237,000 a second, beside honest blocks without parity: 2 blocks lost, and 0.5 s at the relay | one run on a busy machine: no block lost, but a p99 of 161 ms at the consumer, against 33 with parity and 11 with no liar | [in part](blocks-without-parity.md) |
 
 The last is the rule's own premise failing. Slots that are cheaper than an honest one fit beside it only if 300,000 packets at the honest cost fit. A block without parity
 costs a relay two fragments a packet, and its last, delayed packets each complete a set, which we take to be why it is dear at the ledger. Ranking slots within the honest price by their whole recent cost was not tried: by arithmetic, twelve small lying slots would then go ahead of one 40 MB block, and seed 85 would be back.

@@ -188,6 +188,7 @@ impl Audit {
             sleep(Duration::from_micros((last.time.end + SEARCH_US).saturating_sub(now_us())))
                 .await;
         }
+        self.outlast_lost_slots().await;
         // A last start shows what the clean stop logged.
         self.inflict(Fault::Terminate).await?;
         self.settle(0).await;
@@ -230,6 +231,19 @@ impl Audit {
         traffic.only_honest();
         self.idle(calm_ms).await;
         Ok(())
+    }
+
+    /// A slow consumer can have slots open from an earlier log. A node ends those only once it has run
+    /// for a window's length, and the prompt consumer may have none to wait for.
+    async fn outlast_lost_slots(&self) {
+        for runs in self.nodes.iter().map(|node| &node.record.runs) {
+            let changed = runs[1..].iter().any(|run| run.disk != Disk::Own);
+            let Some(up_us) = runs.last().and_then(|run| run.up_us).filter(|_| changed) else {
+                continue;
+            };
+            let due_us = up_us + self.setup.scenario.window_us() + 2 * SECOND;
+            sleep(Duration::from_micros(due_us.saturating_sub(now_us()))).await;
+        }
     }
 
     async fn settle(&mut self, expiry_us: u64) {

@@ -34,4 +34,26 @@ Duplicates do not pay for order or pace, since anyone can send repeats of a liar
 - A block without parity looks like a liar's that sends just k, so it gains no room from this.
 - Attack `5008` delays such a block by 333 ms at the consumer, as it did before these changes. Every such finding has 295 open slots. Our reading, not tested: the backlog charges a slot only when it releases, so a liar with a long backlog never looks dearer than the pace over its packets, 2.5 kB.
   An honest set with such cursors costs 2.4 kB a packet, and more when it waited for a late packet. Charging a set when it is logged should mend that.
-- On four cores, 237,000 packets a second of 3:2 or 5:2 sets give an honest p99 of 41 to 113 ms with parity, and 65 to 197 without, before and after these changes. Workers spend a fifth of the node's time on the owner's lock. The cause is not proven.
+- On four cores, 237,000 packets a second of 3:2 or 5:2 sets give an honest p99 of 46 to 118 ms with parity, and 34 to 197 without. Three alternating runs showed no difference from before these changes that the noise would not explain. Workers spend a fifth of the node's time on the owner's lock. The cause is not proven.
+
+## The earlier inputs, with a release build
+
+These are honest p99s in ms, one for each run, at a node on four cores with LTO. The 32-core VM was **not quiet**: its load was 13 to 37, or up to 92 in the first run of some rows, and others used its disk.
+
+| Input | Runs |
+| --- | --- |
+| Blocks are 1 s late, beside 80,000 opened sets a second | 11, 6, 13, 15 |
+| Shuffled backlog in 4 slots | 17, 6, 11, 17 |
+| Backlog in order, in 12 slots | **75** with one sync over 50 ms, 31, 27, 23, 38 |
+| Shuffled backlog in 32 slots | **163**, 29, **219**, 39, **148**, 12 |
+| Three slots of 16,385 sets are closed | 24, 16, 27, **58** with two syncs over 50 ms |
+| 1:67 sets beside a relay duty of 76% | 9, **95** with the sender 132 ms late, 8, 2, 25 |
+| `shuffled-sets:7` | 41, **54**, **225**, **344** with the sender 484 ms late, 43, 27, 39 |
+| `closing-sets:7` | 17, **one block lost**, **233**, 44, **160**, 25, 38, 25, **303** with a sync of 140 ms, 22, 25, 14, 19 |
+| `wide-sets:6 --nodes 1 --lie-every 3` | 12, 6, 16, **65**, 22, 50, 17 |
+
+The run that lost a block was the only one in which the kernel dropped packets: 3,273, while the sender was up to 195 ms late. `rmem_max` was 4 MiB, half of what the manual asks for. The node had no peer to repair from.
+That points to a stall of the machine, but the node also turned packets away in that run, and we don't know whose.
+
+The 32 slots miss without any slow sync. The node's reading threads took about 55 µs of CPU for each scattered set, and the pace allows about 65, so a slightly slower disk puts the consumer behind. The search's model has 25 µs.
+Doubling the price of a read would make honest sets dear whenever a flood lies between them in the log. A pace that follows the consumers' real progress was not tried.

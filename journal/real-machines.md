@@ -1,6 +1,6 @@
 # What real machines showed
 
-docs/fleet.md has the latest runs, and its text at 27597a1 has the method and all figures of the older ones. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
+docs/fleet.md has the [latest runs](#version-040), and its text at 27597a1 has the method and all figures of the older ones. For version 0.1.0 the order was a rehearsal with 200 nodes on 20 machines, 2,500 nodes on 2-core
 machines, the peak test, and 2,500 nodes again on 3-core machines.
 
 | Version 0.1.0, 2,500 nodes on 230 machines, 60 kB blocks, stakes within a factor of four, no hostile members | 2 cores | 3 cores |
@@ -103,3 +103,65 @@ That is the likely cause; it was not tested.
 
 **The run on 1,000 machines was not made.** The rehearsal was not clean, and the core was still changing. A run on 200 machines was planned in its place, but that many could not be started.
 Open for such a run: one hop sends from every machine to every other, which 20 machines don't test, and a fetch by id tries 8 peers at a time for 20 s, which may not find a version that two of 2,500 hold.
+
+## Version 0.4.0
+
+docs/fleet.md has the final runs: the peak at 8defb9c, and 2,500 nodes at 824855f. Its text at 8374647 has the runs of 0.3.0. The aim was 1,000 machines and a few dozen for the peak.
+Of 150 small machines that were asked for, 117 came up, and then no more could be had. Of 26 large ones, 16 came up.
+
+### The rehearsal
+
+2,500 nodes ran on 61 four-core machines with 60 kB blocks, at 2d61720, through the same faults. It had no wrong byte or repeat, and failed in three ways.
+
+| What happened | Cause | Afterwards |
+| --- | --- | --- |
+| 4,397 lies were not reported, in slots from the first 30 s of the 90 s cut | A slot that had ended took a late block, but no late proof. A partition of six nodes on one machine had shown the same, and the fix was not yet in this build | All 88,722 were reported |
+| The 41 nodes of the replaced machine lacked 200 blocks each at the end. They held 200 sockets each and took all the CPU, for three minutes | Every peer that heard of a move from a third party probed the mover, checked it again, and was greeted back twice. With the mover's own greeting, that is up to six handshakes for each of 2,500 peers. Repair shares that thread, and made 385 requests in 113 s | Two handshakes, and the list's fingerprint is made once (8defb9c). The replaced nodes had every block, but on a machine with twice the cores and half the nodes, so the fix is not shown alone |
+| The nodes with the slow clock lacked 466 blocks each | The script that was to set the clock right after 25 s timed itself by that clock, and so waited 5 minutes more | A fault of the rig. It now uses the time since boot |
+
+Only real machines showed the second. It needs thousands of peers that each pay for a real handshake, and the simulator has no greeter, so it is not in the simulator, and no test counts the handshakes.
+The simulator does have the lone holder, the slow link and the late proof.
+
+Late blocks also came at only three a second to each node, because each took a round trip of 200 ms and they came one at a time. Small ones now come four at a time.
+
+### Catching up after a site was cut off: missed
+
+The target was 10 s. The rehearsal took 33 s for 9 MB a node, and the final run 24 s for 4 MB. 0.3.0 had taken 30 s for 11 MB on other machines, so no gain is shown.
+From the fifth second on, the machines had under 10% idle time, and a fifth of their time was stolen. The nodes' own CPU hardly rose (1.5 to 1.8 of four cores in the rehearsal); the rest was outside
+them, probably in the tunnels. Both sides fetch, so 15 GB crossed 61 machines. On these machines the target can't be judged. `bench/far.py` measures one far node alone.
+
+The last 4 s were late blocks, which started in earnest only once the ranges were done. Why they wait was not traced.
+
+### Large stakes and polls in the calm
+
+Both versions ran in turn on the same machines, with 60 kB blocks.
+
+| | 61 machines, 0.3.0 | 2d61720 | 117 machines, 0.3.0 | 824855f |
+| --- | --- | --- | --- | --- |
+| Median p99 of the 10 largest stakes, and of the smallest 1,475, ms | 64, 55 | 78, 63 | 186, 213 | 244, 188 |
+| Worst p99, ms | 213 | 164 | 1,245 | 3,277 |
+| Time stolen from the median machine | 0.7% | 0.7% | 16% | 8% |
+| Repair traffic into a node, kB/s | 7.6 | 4.8 | 11.4 | 7.1 |
+| The thread for peers and consumers, % of a core | 1.03 | 0.80 | 1.20 | 0.62 |
+| The worker, % of a core | 1.22 | 1.66 | 1.00 | 1.22 |
+
+The large stakes' 400 to 500 ms did not come back, on either version. The ten worst nodes were on a few machines with much stolen time, whatever their stake. The suspect was the
+[handshakes and polls of stalled slots](catching-up-from-afar.md#polls-on-light-nodes), half of which go to large stakes, but that is unproved. The thread that makes and answers
+polls takes a half to three quarters of its former CPU. The worker takes a fifth more, so a light node as a whole saves about 7%. The build of 2d61720 had no link-time optimisation, which slows its worker.
+
+### The peak, beside 0.3.0
+
+0.3.0 ran next on the same 16 machines, with the same draw of cuts. Both had every block and no violation.
+
+| | 8defb9c | 0.3.0 |
+| --- | --- | --- |
+| Delivery p99 of each node, ms | 7.0 to 13.6 | 3.8 to 11.5 |
+| The same for the median node | 11.3 | 6.1 |
+| Worst p99.9, ms | 35 | 152 |
+| Until all have a block, median, ms | 26 | 31 |
+| Catching up, median and worst, s | 2.6, 8.6 | 2.9, 4.0 |
+| Cores of the median node | 0.86 | 0.75 |
+| Stolen from the median machine | 0.4% | 0.16% |
+
+**The new version's p99 was worse on 15 of the 16 nodes,** with the same p50, and a p99 until durable of only 4.5 ms against 3.7. So the delay is after the sync. The guess is the new pace:
+when a relay dies, a slot stalls for longer than its packets count as recent, and what it then releases gets a burst of 3 MB where the tip's slots had 24. That was not tested, and it is one run of each.

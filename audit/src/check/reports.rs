@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::{Debt, Heard, debt, partition_over};
+use super::{Debt, Heard, SETTLING_US, debt, partition_over};
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
 use crate::record::{Conduct, Disk, MS, NodeRecord, Record, SECOND};
@@ -13,7 +13,8 @@ const QUEUEING_US: u64 = 200 * MS;
 
 /// Every node reports each lie that node 0 reported or was surely told. But beyond the window a node
 /// asks only for slots that it lacks. So after a partition that outlasted the window, it is not owed
-/// the proof of a block that it has, nor a `parent_root`, which leaves its block sound.
+/// the proof of a block that it has, nor a `parent_root`, which leaves its block sound. The same holds
+/// for a block that it delivered just before an outage that outlasted the window.
 pub(super) fn conflicts_owed(
     record: &Record,
     scenario: &Scenario,
@@ -40,8 +41,15 @@ pub(super) fn conflicts_owed(
                     partition_over(record, slot, scenario)
                         .is_some_and(|it| it.side.contains(&number) != it.side.contains(&0))
                 };
+                let owed = debt(record, node, *slot, scenario);
+                let had_block_at_once = || {
+                    let by_us = signed.sending().map_or(0, |it| it.end + SETTLING_US);
+                    let mut early = node.prompt().kinds().filter(|(got, _)| got.unix_us < by_us);
+                    early.any(|(_, kind)| matches!(kind, Kind::Block(it) if it.slot == *slot))
+                };
                 let kept = reported.contains(slot)
-                    || debt(record, node, *slot, scenario) == Debt::OnlyNamed
+                    || owed == Debt::OnlyNamed
+                    || owed == Debt::AfterOutage && had_block_at_once()
                     || is_apart(*slot) && blocks[number].contains_key(slot)
                     || kind == "parent_root"
                         && [*slot, signed.sets[0].parent_slot].into_iter().any(is_apart);

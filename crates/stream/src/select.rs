@@ -127,14 +127,14 @@ fn note_links(cursor: &mut Cursor, kind: &Kind) {
         }
         Kind::Gap(gap) => note_blockless(cursor, gap.first_slot..=gap.last_slot, true),
         // The chain may run through a version with another parent.
-        Kind::Conflict(conflict) => cursor.suspect_holes_under(conflict.slot),
+        Kind::Conflict(conflict) => cursor.suspect_holes_under(conflict.slot..=conflict.slot),
         _ => {}
     }
 }
 
 fn note_blockless(cursor: &mut Cursor, slots: RangeInclusive<u64>, may_come_late: bool) {
     cursor.owe_from(*slots.start());
-    cursor.suspect_holes_under(*slots.start());
+    cursor.suspect_holes_under(slots.clone());
     cursor.note_told(slots, may_come_late);
 }
 

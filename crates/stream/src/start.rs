@@ -89,7 +89,10 @@ fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
     seek(log, segment, before.next_seq, cursor)
 }
 
-/// Goes on from `least_seq` or the oldest lasting event, and gives up the slots that began earlier.
+/// Goes on from `least_seq` or the oldest event, and gives up the slots that began earlier.
+///
+/// A consumer that has lost whole slots also gives up those of the head start. It still reads their
+/// events, which costs little, so that the blocks among them come as `late`.
 pub(crate) fn past_trim(
     log: &LogReader,
     mut cursor: Cursor,
@@ -99,9 +102,12 @@ pub(crate) fn past_trim(
     if if_too_old == IfTooOld::Refuse {
         return Err(Fault::Trimmed { seq: 0 });
     }
-    let (_, before) = oldest_lasting(log)?;
-    cursor.skip_slots_before(&before);
-    seek_seq(log, least_seq.max(before.next_seq), cursor)
+    let (_, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
+    cursor.skip_slots_before(&trimmed);
+    if cursor.lacks_slots_before(&trimmed) {
+        cursor.skip_slots_before(&oldest_lasting(log)?.1);
+    }
+    seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
 }
 
 fn at_live(log: &LogReader, head: &Head) -> Result<Place, Fault> {

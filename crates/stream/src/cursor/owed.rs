@@ -82,8 +82,11 @@ impl Cursor {
         }
     }
 
-    /// Notes that the parent of `slot` is unknown, so that the holes under it may not have been skipped.
-    pub(crate) fn suspect_holes_under(&mut self, slot: u64) {
+    /// Notes that the parents of `slots` are unknown, so that the holes under them may not have been skipped.
+    pub(crate) fn suspect_holes_under(&mut self, slots: RangeInclusive<u64>) {
+        // A log that never saw a slot's child does not look for that slot's ancestors either.
+        let is_orphaned = self.owed.orphaned_parents.overlaps(&slots);
+        let slot = *slots.start();
         let floor = self.owed.from_slot.unwrap_or(slot).max(self.from_slot);
         let holes = self.holes_in(floor..=slot);
         let known_below = |end: u64| match holes.get(&end.checked_sub(1)?) {
@@ -91,7 +94,9 @@ impl Cursor {
             None => Some(end - 1),
         };
         for hole in holes_under(slot, floor, known_below) {
-            self.owed.missing_parents.insert(hole.start..=hole.end - 1);
+            let hole = hole.start..=hole.end - 1;
+            self.owed.orphaned_parents.extend(is_orphaned.then(|| hole.clone()));
+            self.owed.missing_parents.insert(hole);
         }
         self.forget_old_parents(slot);
     }

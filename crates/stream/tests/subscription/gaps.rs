@@ -173,6 +173,21 @@ fn a_parent_that_only_the_old_log_named_is_a_gap_once_it_leaves_the_window() {
 }
 
 #[test]
+fn a_parent_that_only_the_old_log_named_hides_no_hole_by_expiring_in_the_new_one() {
+    let chain = Chain::of(1..20);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 8..=8]);
+    chain.after_a_wipe(&mut node, 3..=4);
+    node.send(&chain.0[&7].sets[1..]);
+    node.tick(Window { expire_below: 8, ..Window::EVERYTHING });
+    let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+    drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    assert!(consumer.gaps.is_empty() && consumer.ended[&7].is_err());
+    subscription.expire_below(8);
+    drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    assert_eq!(consumer.gaps, [5..=6]);
+}
+
+#[test]
 fn a_block_of_another_fork_hides_no_hole_below_an_abandoned_slot() {
     let chain = Chain::of((1..=9).chain([13, 14, 16, 17]));
     let (mut node, mut consumer) = with_slots(&chain, &[1..=13]);

@@ -61,3 +61,17 @@ fn a_trimmed_start_slot_gets_a_gap_from_that_slot() {
     assert_eq!(*gap.start(), 5);
     consumer.assert_has_blocks(gap.end() + 1..=40);
 }
+
+#[test]
+fn blocks_in_the_head_start_of_a_full_log_come_late() {
+    let (mut node, mut consumer) = (TestNode::new(16 * SEGMENT_BYTES), Consumer::default());
+    node.send_blocks(1..=120);
+    drain(&mut open(&node, &Start::Slot(5))).unwrap().iter().for_each(|event| consumer.take(event));
+    let [gap] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
+    let oldest_whole = (5..).find(|&slot| node.read(&Start::Slot(slot)).is_ok()).unwrap();
+    assert!(gap.contains(&oldest_whole), "{gap:?} leaves no head start after {oldest_whole}");
+    for slot in oldest_whole..=*gap.end() {
+        assert!(consumer.late.contains(&slot), "{slot} is not among {:?}", consumer.late);
+    }
+    consumer.assert_has_blocks(gap.end() + 1..=120);
+}

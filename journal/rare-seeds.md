@@ -1,0 +1,23 @@
+# Rare seeds
+
+A batch of 50,000 seeds of the [simulator](simulator.md) found faults that the first few thousand don't reach. Each section gives a seed's cause and what was done.
+
+## 49703: a block in the log, and no `late`
+
+**The product was wrong.** Trimming overtook a consumer that had asked for a gap in that case. It went on after the *head start*, the oldest thirty-second of a full log, which is about to be trimmed.
+Its gap covered the blocks in those segments, and it never read their events. So it never heard of blocks that the log still held.
+
+| Option | Outcome |
+| --- | --- |
+| Excuse the head start in the check | The contract has no such exception |
+| No head start | A consumer would begin on the very segment that goes next, and be overtaken again |
+| **Give up the head start's slots, but read its events** | Chosen. Ranges of closed slots are skipped without their bytes, and each block comes as `late` |
+
+A consumer that is overtaken while it reads those events has lost no slot, and gets no second head start.
+
+## 18944: a silent hole
+
+**The product was wrong.** A consumer had block 1067, and then the log was rolled back to before it. The cursor kept 1066 as a parent that only the old log had named, to be given up with all holes under it once it left the window.
+But the new log had a part of 1066, and expired it first. That ended the cursor's wait. The holes under 1066 became ordinary missing parents, which are left to the log, and this log had no child of 1066 and so owed none of them.
+
+Now the holes under such a parent inherit its mark when it ends without a block, or has a conflict.

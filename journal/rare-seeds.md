@@ -21,3 +21,9 @@ A consumer that is overtaken while it reads those events has lost no slot, and g
 But the new log had a part of 1066, and expired it first. That ended the cursor's wait. The holes under 1066 became ordinary missing parents, which are left to the log, and this log had no child of 1066 and so owed none of them.
 
 Now the holes under such a parent inherit its mark when it ends without a block, or has a conflict.
+
+## 68360: a gap over the current slot
+
+**The product was wrong.** In slot 1010, the leader of 1011 sent a flood early, and a log of 768 KiB ended that slot and trimmed its start. A new consumer's gap for the trimmed slots
+ran from the first of them to the last, and so over 1010, which was still to come. The gap spans unseen slots so that skipped ones don't cut it into thousands of pieces.
+It now leaves out the newest 64 runs of unseen slots that the log has not declared final. The log gives those, or names them in a gap of its own.

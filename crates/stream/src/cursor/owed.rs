@@ -14,6 +14,8 @@ use super::Cursor;
 
 /// A third of a default window's leaders could name 56. The log answers each with a block or a gap.
 const MOST_MISSING_PARENTS: usize = 128;
+/// A gap for trimmed slots leaves out this many runs of the newest unseen ones, so it has few pieces.
+const MOST_SPARED_HOLES: usize = 64;
 /// A log that has given no block and no gap for a missing parent in two hours takes it for skipped.
 const LONGEST_WAIT_SLOTS: u64 = 18_000;
 
@@ -118,7 +120,13 @@ impl Cursor {
     pub(crate) fn skip_slots_before(&mut self, before: &SequencerSnapshot) {
         let begun = before.open.runs().chain(finished_runs(before));
         let open = self.open.keys().filter(|&&slot| before.has_begun(slot));
-        let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(self.lacked_of(begun)).collect();
+        let begun: Runs = begun.collect();
+        let mut lacked = self.lacked_of(begun.iter().cloned());
+        // A leader may have signed early, so unseen slots that are not final may be still to come.
+        let recent = before.missed.final_below..=u64::MAX;
+        let unseen: Vec<_> = begun.gaps(&recent).collect();
+        unseen.into_iter().rev().take(MOST_SPARED_HOLES).for_each(|hole| lacked.remove(hole));
+        let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(lacked).collect();
         self.owed.unavailable.extend(lost);
         // Those from before the consumer's time are no loss, but can't be given from index 0 either.
         for slot in before.open.runs().flatten() {

@@ -75,3 +75,13 @@ fn blocks_in_the_head_start_of_a_full_log_come_late() {
     }
     consumer.assert_has_blocks(gap.end() + 1..=120);
 }
+
+#[test]
+fn a_trimmed_slot_that_was_signed_early_puts_no_coming_slot_in_a_gap() {
+    let (mut node, mut consumer) = (TestNode::new(6 * SEGMENT_BYTES), Consumer::default());
+    node.send_blocks([1, 50].into_iter().chain(2..=40));
+    drain(&mut open(&node, &Start::Slot(5))).unwrap().iter().for_each(|event| consumer.take(event));
+    let [gap, early] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
+    assert_eq!((*gap.start(), early), (5, &(50..=50)));
+    consumer.assert_has_blocks(gap.end() + 1..=40);
+}

@@ -214,6 +214,11 @@ and slots that end while they are being fetched. The blocks here are too small, 
 but then a liar and a fast clock could make a gap of slots that were still to come. The contract forbids that, and also wants an owed slot ended in time, and no node can do both here. The gap waits
 for a second leader, which on a real chain is the next. Only the check for silent holes is skipped, and only for such a node. Its blocks are still owed.
 
+**A begun slot does not wait for that leader.** In seeds 2703, 18019, 26294 and 45779 such a node had a new log, and a consumer had begun a slot on the old one. The slot stayed open for good, because
+one bound, `lost_below`, ended both a consumer's missing parents and its begun slots. The product was wrong: a gap can be false, but `abandoned` can't, and the log's own slots expire there by their timers.
+Begun slots now also end below `abandon_below`, which needs a later slot from any leader, and a clock that has not jumped for a window's length. Raising `lost_below` itself would have been less code,
+but a liar and a fast clock could then make a gap of a parent that is still to come. The check is unchanged.
+
 | False assumption in the simulator | Mend |
 | --- | --- |
 | A peer holds a block from when it logs it. One that is catching up serves nobody, and with under three honest peers that answer, that takes 30 s | It holds the block from when it is ready, and repair's time starts then |

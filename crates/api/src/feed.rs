@@ -12,12 +12,19 @@ use crate::client::Caller;
 use crate::progress::Consumers;
 use crate::{Latencies, Subscriber};
 
+/// The arguments for [`Subscription::expire_below`] and [`Subscription::abandon_below`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EndedBelow {
+    pub expired: u64,
+    pub abandoned: u64,
+}
+
 /// A node's log, as consumers see it. Clones share all state, and may be used from any thread.
 #[derive(Clone)]
 pub struct Feed {
     log: LogReader,
     /// Also what wakes subscribers: any send means "look at the log again".
-    expired_below_slot: watch::Sender<u64>,
+    ended_below: watch::Sender<EndedBelow>,
     /// Kept apart, so that those who only wait for this are not woken by each commit.
     serving: watch::Sender<Result<(), Refusal>>,
     /// New subscriptions wait until it has no receiver.
@@ -30,7 +37,7 @@ impl Feed {
     pub fn new(log: LogReader) -> Self {
         Self {
             log,
-            expired_below_slot: watch::Sender::default(),
+            ended_below: watch::Sender::default(),
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
             ))),
@@ -41,13 +48,20 @@ impl Feed {
 
     /// Wakes subscribers. Call it after each commit that holds an event.
     pub fn committed(&self) {
-        self.expired_below_slot.send_modify(|_| {});
+        self.ended_below.send_modify(|_| {});
     }
 
     /// Says that the log will take no more sets of slots below `slot`. Call it as the window moves: it ends
     /// the slots that a consumer began on another log and that this one never saw.
     pub fn expire_below(&self, slot: u64) {
-        self.expired_below_slot.send_if_modified(|below| std::mem::replace(below, slot) != slot);
+        self.ended_below
+            .send_if_modified(|below| std::mem::replace(&mut below.expired, slot) != slot);
+    }
+
+    /// As [`expire_below`](Self::expire_below), but it ends only begun slots, and gives up on no parent.
+    pub fn abandon_below(&self, slot: u64) {
+        self.ended_below
+            .send_if_modified(|below| std::mem::replace(&mut below.abandoned, slot) != slot);
     }
 
     /// Makes new subscriptions wait until the result is dropped, for a record that they must see.
@@ -112,7 +126,7 @@ impl Feed {
         let subscription = opening.await?;
         Ok(Subscriber::new(
             subscription,
-            self.expired_below_slot.subscribe(),
+            self.ended_below.subscribe(),
             self.serving.subscribe(),
             consumer,
         ))

@@ -12,6 +12,7 @@ use keelway_proto::{Event, EventBatch, Kind, Refusal};
 use keelway_stream::{Polled, Subscription};
 use tokio::sync::watch;
 
+use crate::feed::EndedBelow;
 use crate::progress::{Consumer, Receipt};
 
 type Read = Result<Option<EventBatch>, Refusal>;
@@ -19,7 +20,7 @@ type Read = Result<Option<EventBatch>, Refusal>;
 /// One consumer's subscription.
 pub struct Subscriber {
     reader: Reader,
-    expired_below_slot: watch::Receiver<u64>,
+    ended_below: watch::Receiver<EndedBelow>,
     serving: watch::Receiver<Result<(), Refusal>>,
     consumer: Arc<Consumer>,
     /// Until then its ranges are a backlog, and their age is no latency.
@@ -39,12 +40,12 @@ enum Reader {
 impl Subscriber {
     pub(crate) fn new(
         subscription: Subscription,
-        expired_below_slot: watch::Receiver<u64>,
+        ended_below: watch::Receiver<EndedBelow>,
         serving: watch::Receiver<Result<(), Refusal>>,
         consumer: Arc<Consumer>,
     ) -> Self {
         let reader = Reader::Here(Box::new(subscription));
-        Self { reader, expired_below_slot, serving, consumer, has_caught_up: false }
+        Self { reader, ended_below, serving, consumer, has_caught_up: false }
     }
 
     /// Waits for the next events. The first batch comes at once. Dropping a pending call loses no event.
@@ -76,7 +77,9 @@ impl Subscriber {
                 return Err(Refusal::Stopping);
             };
             // Both are read before the log is, so that no commit can slip in unnoticed.
-            subscription.expire_below(*self.expired_below_slot.borrow_and_update());
+            let below = *self.ended_below.borrow_and_update();
+            subscription.expire_below(below.expired);
+            subscription.abandon_below(below.abandoned);
             let stopping = *self.serving.borrow() == Err(Refusal::Stopping);
             match subscription.poll_memory() {
                 Polled::Batch(batch) => return Ok((batch, subscription.progress())),
@@ -84,7 +87,7 @@ impl Subscriber {
                 Polled::CaughtUp if stopping => return Err(Refusal::Stopping),
                 Polled::CaughtUp => {
                     self.has_caught_up = true;
-                    self.expired_below_slot.changed().await.map_err(|_| Refusal::Stopping)?
+                    self.ended_below.changed().await.map_err(|_| Refusal::Stopping)?
                 }
             }
         }

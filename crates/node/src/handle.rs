@@ -95,7 +95,9 @@ impl NodeHandle {
         if slot.is_some_and(|root| root < before.unwrap_or(u64::MAX)) {
             let (core, delay) = (self.core.clone(), self.core.feed.delay_subscriptions());
             self.core.on_ledger(move |_, _| {
-                core.feed.expire_below(core.window().lost_below);
+                let window = core.window();
+                core.feed.expire_below(window.lost_below);
+                core.feed.abandon_below(window.abandon_below);
                 // A job that is queued from another runs after the next commit.
                 core.on_ledger(move |_, _| delay);
             });

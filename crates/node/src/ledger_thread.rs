@@ -118,7 +118,10 @@ impl LedgerThread {
         }
         if let Some(window) = stepped.ticked {
             let feed = core.feed.clone();
-            self.once_durable(Box::new(move || feed.expire_below(window.lost_below)));
+            self.once_durable(Box::new(move || {
+                feed.expire_below(window.lost_below);
+                feed.abandon_below(window.abandon_below);
+            }));
         }
         self.announce(stepped);
         self.give_answers();

@@ -66,6 +66,8 @@ pub struct Window {
     pub gap_below: u64,
     /// A consumer's slots below this one that the log lacks are lost to it. Never by the clock alone.
     pub lost_below: u64,
+    /// Those that it has begun are also lost below this one, even while only one leader has signed.
+    pub abandon_below: u64,
     /// The clock of the slots' timers: monotonic time, less that in which a member reached no peer.
     pub waited: Duration,
     /// How long a slot's timer runs: a window's length.
@@ -87,6 +89,7 @@ impl Window {
         expire_below: 0,
         gap_below: 0,
         lost_below: 0,
+        abandon_below: 0,
         waited: Duration::ZERO,
         patience: Duration::ZERO,
         host: None,
@@ -170,6 +173,10 @@ pub struct WindowTracker {
     most_leaders_reached: u64,
     /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
     chain_pace: Option<(u64, Duration)>,
+    /// The newest slot that any leader has signed.
+    newest_signed: u64,
+    /// The tip, the monotonic time and [`Window::waited`] when the tip last jumped.
+    steady_since: (u64, Duration, Duration),
     repair_from: Option<u64>,
     /// See [`Window::waited`], and the monotonic time up to which that is counted.
     waited: Duration,
@@ -194,6 +201,8 @@ impl WindowTracker {
             chain_tip: 0,
             most_leaders_reached: 0,
             chain_pace: None,
+            newest_signed: 0,
+            steady_since: (0, now.monotonic, Duration::ZERO),
             repair_from: None,
             waited: Duration::ZERO,
             counted_to: now.monotonic,
@@ -269,6 +278,7 @@ impl WindowTracker {
             slots.filter_map(|slot| Some((slot, schedule.leader(slot)?)))
         };
         let Some((newest, leader)) = signed().next() else { return };
+        self.newest_signed = newest;
         let around = newest.saturating_sub(SHARE_SLOTS)..newest.saturating_add(SHARE_SLOTS);
         let votes = around.filter_map(|slot| schedule.leader(slot));
         let leads_most = votes.map(|other| if other == leader { 1 } else { -1 }).sum::<i32>() > 0;
@@ -301,6 +311,8 @@ impl WindowTracker {
         };
         let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
         let first = self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX));
+        // Unlike a gap, the end of a begun slot can't be false. So it waits only for time, as the log's own do.
+        let is_steady = self.steady_for(tip, now) >= patience;
         Window {
             first,
             held_below: self.tail_of(tip),
@@ -310,12 +322,22 @@ impl WindowTracker {
             expire_below: passed.min(root),
             gap_below,
             lost_below: if has_waited { passed.min(gap_below).min(first) } else { 0 },
+            abandon_below: if is_steady { passed.min(self.newest_signed).min(first) } else { 0 },
             waited: self.waited,
             patience,
             host: self.host_has_set.then(|| self.host()),
             host_tip_age: (self.tip_set)
                 .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at)),
         }
+    }
+
+    /// For how long, by the slots' timers, the tip has kept pace with monotonic time.
+    fn steady_for(&mut self, tip: u64, now: Now) -> Duration {
+        let (slot, at, _) = self.steady_since;
+        if tip.abs_diff(slot.saturating_add(slots_in(now.monotonic.saturating_sub(at)))) > 1 {
+            self.steady_since = (tip, now.monotonic, self.waited);
+        }
+        self.waited - self.steady_since.2
     }
 
     /// Where the chain must be if it keeps time, by monotonic time alone.

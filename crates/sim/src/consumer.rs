@@ -40,6 +40,7 @@ pub(crate) struct Surroundings<'a> {
     /// The node has peers, and reaches none.
     pub is_cut_off: bool,
     pub expire_below: u64,
+    pub abandon_below: u64,
     /// The chain's true current slot.
     pub tip: u64,
     /// The first slot of which no leader has sent anything yet.
@@ -143,6 +144,7 @@ impl Consumer {
         }
         let subscription = self.subscription.as_mut().context("it has just subscribed")?;
         subscription.expire_below(at.expire_below);
+        subscription.abandon_below(at.abandon_below);
         let Some(filler) = &mut self.filler else { return Ok(subscription.poll()) };
         loop {
             let batch = filler.poll(at)?;

@@ -433,6 +433,7 @@ impl Node {
             fetcher,
             is_cut_off: at.network.is_cut_off(self.index, at.now),
             expire_below: run.expire_below,
+            abandon_below: run.abandon_below,
             tip,
             node: self.index,
             consumer: 0,

@@ -32,6 +32,7 @@ pub(crate) struct Run {
     pub window: Window,
     /// What consumers were told at the last tick.
     pub expire_below: u64,
+    pub abandon_below: u64,
     pub expiry: Expiry,
     pub drops: DropOrder,
     next_host_word: Duration,
@@ -76,6 +77,7 @@ impl Run {
             tracker,
             window,
             expire_below: 0,
+            abandon_below: 0,
             expiry: Expiry::new(scenario.window, scenario.host.sets_tip, at.now),
             drops: DropOrder::default(),
             next_host_word: at.now,
@@ -210,7 +212,7 @@ impl Run {
         }
         let stepped = books.step(shared, window_after, || now)?;
         if let Some(window) = stepped.ticked {
-            self.expire_below = window.lost_below;
+            (self.expire_below, self.abandon_below) = (window.lost_below, window.abandon_below);
         }
         self.has_committed |= !stepped.logged.is_empty();
         Ok(stepped.logged)

@@ -40,6 +40,7 @@ pub struct Subscription {
     /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
+    abandoned_below_slot: u64,
     /// The log will give no slot below this. Records before `floor_as_of` are out of date.
     floor: u64,
     floor_as_of: Position,
@@ -84,6 +85,7 @@ impl Subscription {
             lookahead: Lookahead::starting_at(position),
             greeting,
             expired_below_slot: 0,
+            abandoned_below_slot: 0,
             floor,
             floor_as_of,
             if_too_old,
@@ -96,11 +98,16 @@ impl Subscription {
         Self { gives_cursors: false, ..self }
     }
 
-    /// Says that the log will take no more sets of slots below `slot`: the window's `expire_below`.
+    /// Says that the log will take no more sets of slots below `slot`: the window's `lost_below`.
     ///
     /// Without it, a slot that the consumer began on another log, and this one never sees, stays open.
     pub fn expire_below(&mut self, slot: u64) {
         self.expired_below_slot = slot;
+    }
+
+    /// As [`expire_below`](Self::expire_below), but it ends only begun slots, and gives up on no parent.
+    pub fn abandon_below(&mut self, slot: u64) {
+        self.abandoned_below_slot = slot;
     }
 
     /// The next events, or `None` until the next commit. It may read the disk.
@@ -230,9 +237,9 @@ impl Subscription {
     }
 
     fn abandon_expired_orphans(&mut self, batch: &mut Filling) {
+        let below = self.expired_below_slot.max(self.abandoned_below_slot);
         while !batch.is_full()
-            && let Some((&slot, _)) =
-                self.cursor.open.range(..self.expired_below_slot).find(|(_, at)| at.orphaned)
+            && let Some((&slot, _)) = self.cursor.open.range(..below).find(|(_, at)| at.orphaned)
         {
             batch.push(tell_loss(&mut self.cursor, Loss::OpenSlot(slot)), self.cursor_text());
         }

@@ -354,6 +354,25 @@ fn on_a_new_log_a_gap_waits_for_a_second_leader() {
 }
 
 #[test]
+fn with_one_leader_a_consumers_begun_slots_end_once_the_clock_has_been_steady_for_a_window() {
+    let mut rig = rig_at(1_000);
+    let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+    let mut abandon_below = |rig: &Rig, elapsed, clock| {
+        tracker.follow(rig.pipeline.books.sequencer(), &rotation(), after(elapsed, clock));
+        let window = tracker.window(after(elapsed, clock));
+        assert_eq!(window.lost_below, 0, "a gap still waits for a second leader");
+        window.abandon_below
+    };
+    assert_eq!(abandon_below(&rig, 0, 800), 0);
+    assert_eq!(abandon_below(&rig, 200, 1_000), 0, "no block has borne the clock out");
+    send_child(&mut rig, 1_000, 999);
+    assert_eq!(abandon_below(&rig, 201, 1_001), 851);
+    assert_eq!(abandon_below(&rig, 202, 9_000), 0, "the clock has jumped");
+    assert_eq!(abandon_below(&rig, 351, 9_149), 0);
+    assert_eq!(abandon_below(&rig, 352, 9_150), 1_000);
+}
+
+#[test]
 fn a_clock_that_stays_fast_neither_expires_live_slots_nor_makes_a_gap_of_coming_ones() {
     let mut rig = rig_at(1_000);
     let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });

@@ -55,6 +55,19 @@ fn another_version_is_abandoned_once_and_never_spliced() {
 }
 
 #[test]
+fn a_begun_slot_is_lost_even_while_no_gap_may_be_named() {
+    let (mut node, mut consumer) = midway();
+    node.restart(SimDisk::wipe);
+    let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+    subscription.abandon_below(3);
+    assert_eq!(drain(&mut subscription).unwrap(), []);
+    subscription.abandon_below(100);
+    drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    assert_eq!(consumer.ended[&3], Err("lost".into()));
+    assert!(consumer.gaps.is_empty());
+}
+
+#[test]
 fn a_slot_that_the_new_log_never_sees_is_lost_when_it_leaves_the_window() {
     let (mut node, mut consumer) = midway();
     node.restart(SimDisk::wipe);

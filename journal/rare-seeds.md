@@ -27,3 +27,14 @@ Now the holes under such a parent inherit its mark when it ends without a block,
 **The product was wrong.** In slot 1010, the leader of 1011 sent a flood early, and a log of 768 KiB ended that slot and trimmed its start. A new consumer's gap for the trimmed slots
 ran from the first of them to the last, and so over 1010, which was still to come. The gap spans unseen slots so that skipped ones don't cut it into thousands of pieces.
 It now leaves out the newest 64 runs of unseen slots that the log has not declared final. The log gives those, or names them in a gap of its own.
+
+The consumer still gets a gap for 1011 alone. Its leader has sent it and the log has ended it, so no ranges of it will come. The check already excused such slots, but only in an unbroken run from the current one.
+It now excuses a consumer's own gap if the log has ended each of its slots from the current one on. The old gap, over 1010, still fails it.
+
+## 37452: ready without the window's oldest block
+
+**The product was wrong, though no block was lost.** Under a silent host the tip follows what leaders have signed, and one leader can move it by up to eight slots. A node logged an early fragment of 1087 in slot 1083, and restarted.
+Its polls began four slots after the true window did, so it turned ready without block 1060, which was left to a survey.
+
+Polls now reach back as far as the tip rests on one leader's word. The regular window is as before, since its size is fixed.
+Two leaders who both sign early can still move the start of polls. Polling back to the host's last tip would cover that, but would make readiness wait for a whole silence of any length. It was not built.

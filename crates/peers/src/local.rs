@@ -162,7 +162,9 @@ impl View {
     /// What the sequencer knows. Take it right after a commit, and pass it to [`LocalLog::complete`].
     pub fn of(sequencer: &Sequencer, window: Window, schedule: &Schedule, log_bytes: u64) -> Self {
         let end = window.held_above.min(schedule.last_slot().unwrap_or(0)) + 1;
-        let start = window.held_below.max(end.saturating_sub(MAX_POLL_SLOTS as u64));
+        // A leader who signs early must not push the oldest slots out of what catching up waits for.
+        let tail = window.held_below.saturating_sub(window.tip_doubt);
+        let start = tail.max(end.saturating_sub(MAX_POLL_SLOTS as u64));
         let polled = start..end.max(start);
         let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
         let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));

@@ -56,6 +56,8 @@ pub struct Window {
     pub held_below: u64,
     /// The current slot.
     pub tip: u64,
+    /// While the host is silent, this many of the slots up to the tip rest on one leader's word.
+    pub tip_doubt: u64,
     /// Slots above this one are admitted only because the host is silent.
     pub held_above: u64,
     /// The newest slot admitted.
@@ -84,6 +86,7 @@ impl Window {
         first: 0,
         held_below: 0,
         tip: 0,
+        tip_doubt: 0,
         held_above: u64::MAX,
         last: u64::MAX,
         expire_below: 0,
@@ -317,6 +320,7 @@ impl WindowTracker {
             first,
             held_below: self.tail_of(tip),
             tip,
+            tip_doubt: tip - self.chain_reached.clamp(least, tip),
             held_above: tip.saturating_add(ahead),
             last: most.saturating_add(ahead),
             expire_below: passed.min(root),

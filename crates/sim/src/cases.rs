@@ -1,6 +1,7 @@
 //! Runs that once failed, written out so that they don't depend on what a seed draws.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use keelway_reassembly::WindowSettings;
 use keelway_testnet::traffic::{Chain, Lie, Seed};
@@ -66,6 +67,20 @@ fn a_tip_that_a_slow_disk_logged_late_has_its_true_age_after_a_restart() {
             (silent + 17..silent + 17, Fault::Kill),
         ];
         scenario.host.sets_tip = true;
+        world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+/// A node is down under a silent host, and stops again before it has caught up. In some runs it has
+/// logged a fragment that a leader sent early, which puts its tip ahead of the chain.
+#[test]
+fn a_leader_who_signs_early_does_not_hide_the_windows_oldest_blocks() {
+    for seed in 0..40 {
+        let (killed, back) = (FIRST_SLOT + 4, FIRST_SLOT + 36);
+        let mut scenario = scenario(seed, 3, 44, FIRST_SLOT + 100);
+        scenario.outage = Some(silent_host(killed - 2..back + 6, true));
+        scenario.script = vec![(killed..back, Fault::Kill), (back + 1..back + 1, Fault::Stop)];
+        (scenario.host.sets_tip, scenario.one_way) = (true, Duration::from_millis(150));
         world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }

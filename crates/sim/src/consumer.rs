@@ -222,6 +222,10 @@ impl Consumer {
         // A small log can end current and early slots, and trim them before the consumer reads.
         // After rot, the record no longer says whether the current one has ended.
         let tip = at.tip + u64::from(at.history.has_rotted && event.seq == 0);
+        let tip = match kind {
+            Kind::Gap(gap) if event.seq == 0 => tip.max(gap.first_slot),
+            _ => tip,
+        };
         self.rules.note_tip((tip..).find(|&slot| !at.history.has_ended(slot)).unwrap_or(tip));
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;

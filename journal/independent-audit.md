@@ -203,6 +203,60 @@ A third pass reviewed 4a7c6e6, and made two checks stricter. Of the runs above, 
 One more fix followed, to fetches from silent peers. At ebe8961 all six scenarios of the table that need no second machine passed again, with the stricter checks, three
 at a time on the 32-core machine beside a node at full load. `load` had a p99 of 16 ms. The power losses were not repeated; a lone node does not run that code.
 
+## Results for 0.4.0
+
+The last runs were of a8a0077, built with LTO, on eight cores of the 32-core machine. Other work kept its load at 29 to 126 and shared the disk.
+Later commits, among them fixes to how a subscription starts, were not audited here. `catch-up` and the power losses were not run.
+
+| Run | At a8a0077 | Earlier in the same hour, on 16 shared cores unless stated |
+| --- | --- | --- |
+| The seven default scenarios, `sprawl` | passed | passed |
+| `long-outages` | seed 2 passed | seeds 1 to 3 passed |
+| `cluster` | passed | failed `fetch` by the audit's mistake, and then passed |
+| `load` | no wrong answer in 210 kills, but **failed** `latency` (p99 632 ms), `load-offered` and one `start-time`. The load was 69 to 126, and the senders up to 1 s late | a third of it passed on eight cores, with a p99 of 20 ms |
+| `load-wipes` | passed. It does not judge speed, and the median was 92 ms, with over 1% of the sets missing | failed by the audit's mistake |
+| `hostile` | **failed** `no-overload` once, beside two other audits | **failed** it twice at a load of 56. Half of it passed alone on eight cores |
+| `big-blocks` | **failed** | **failed** at a load of 55. Half of it passed alone on eight cores |
+| `sized-log` | not run | passed |
+
+No run gave a wrong byte or a repeat.
+
+**`hostile`.** The node turned 994 to 3,158 packets away within 0.2 s of a hoarder's slot. Every owed block completed, but a slot is not owed around an `overload`.
+In the first run the sender was late, and the hoarder lost 16 and 22 of its 1,000 sets, so the packets were likely its own. The second was not traced.
+
+**`big-blocks`.** Both times a node came back from the outage, and its prompt consumer got `too_old` at once or within 2 s. That consumer never resumes, and five more checks failed. They appear to follow from it, but `caught-up` was not shown to.
+The log has 1 GiB where the manual asks for 1.4, and the leader's submissions were up to 9 s late. In the last run catching up took 10 s, and the log wrapped before the node served anyone.
+Version 0.3.0 passed its one run on the same eight cores, at a load of 81 to 126. So this is **likely a regression** where CPU or disk is short, and its cause was not found.
+The next step is to alternate the two versions on an idle machine, timing `SubmitFragments` and catching up, and to do the same for `load` and `load-wipes`.
+
+### New checks, and two more mistakes
+
+Nothing had held real nodes to the client's fill, to what a cut-off member says, to the new rules for spares, or to a client's share of the API. Each now has a check.
+Version 0.3.0 fails `no-promotion`, and doctored output fails the fill's checks. `cut-off`, `cut-off-history`, `early-takeover` and `own-share` have not been seen to fail.
+
+| Mistake | Effect | Fix |
+| --- | --- | --- |
+| The audit fetched the last block while its own leader, 3 s late, was still submitting it | `fetch`, once | It waits for the submissions. |
+| It waited only for the prompt consumer's open slots, and stopped a node 34 s after a wipe | a slow consumer had 11 slots without an ending. A node gives `lost` only once it has run for a window's length, as 0.3.0 did | It waits for that length and 2 s. |
+
+[The audit's README](../audit/README.md#promises-that-are-not-checked-here) lists what it does not check. No test at all holds a node to keeping its blocks on busy cores, to 500,000 forgeries a second
+on four cores, or to a cluster of two versions. Those rest on benchmarks and on the testnet, run by hand.
+
+### A second reading of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| Five pinned seeds of catching up were dropped | Weaker. Both cases are now written out in `asking.rs`, and each fails with its planted fault. |
+| Tests of forgeries start from a node whose saved checks are used up | The flood at full sockets now runs on a fresh node again too. Its bound on the queue is the queue's size, and was 6,500. A fresh node exceeds one check in 16 by design. |
+| A withholder is asked 12 times in 100 s, not four; a long partition may end in `late`; no slot is given up on | The old tests were wrong once no timer may cost a block. The simulator no longer bounds requests in every run. |
+| Four tests of the tip's weight were replaced, and four let time pass | Right, since the tip has no weight. No test of starvation remains, because a dear slot now gets only what is spare. |
+| A lone node at 256 MiB has rows for over 120 of the largest slots, not 167 | Less than 0.3.0 had, but over the third that is promised. |
+| Lower floors in the search, a slower release of backlogs, 50 kB more in a stalled queue, a larger least queue in the simulator | Each follows a deliberate change. The search's upper bounds stand. |
+| The simulator excuses a hole on a node with no host that has seen one leader | Its scenarios used to avoid that case. It is a stated limit, and less than "no silent hole" says. |
+| The search bounds the relay's delay only for fragments that the leader sent | Weaker, and stated as a limit. Rebuilt parity of a block that had none can wait 1.3 s for a liar, so one leader can still hurt another there. |
+| The testnet's excuse for a split reads `window-behind` | The same at the default, right for other windows, and tested on both sides. |
+| `conflicts` excuses a node that gave the block and then was down for longer than the window | Right. The record shows the kill 20 ms before the evidence, and beyond the window a node asks only for slots that it lacks. The excuse needs both the block and the outage. |
+
 ## Limits
 
 - Those machines tear no 4 KiB block, and can't show a missing flush of a direct write. Only the simulator covers those.

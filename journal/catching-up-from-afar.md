@@ -39,7 +39,9 @@ The server's one request at a time was no cause: it hands an answer to the kerne
 | 1.5 MB for the answers of each partner, as before | 48 partners would take 72 MB, outside the memory plan | Requests are half as large. Each connection has room for one answer, and long ones share 7.5 MB |
 
 On a quiet 32-core machine the far node then runs at 160 MB/s from its fifth second on, where the near one runs at 320 to 370. With TCP's start, 757 MB take 10 to 11 s against 2.2 to 3.4.
-`serve-rate` rose from 100 to 256 MiB, since it was the one fixed cap under 200 MB/s for a node with few peers.
+
+`serve-rate` was raised from 100 to 256 MiB in 2d61720, since it caps a node with one or two peers under 200 MB/s. That was done without a run at full load, and was taken back. With four nodes on one disk
+and one of them catching up, the peers' p99 was 197 ms, where 0.3.0 had 11. The rate is the suspect, since it alone lets a peer's reads and the newcomer's writes grow. It is a setting, so an operator can still raise it for a spare.
 
 A cluster with few far members still gets only 4 MB/s from each of them. More connections to one peer would be the next step.
 

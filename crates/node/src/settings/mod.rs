@@ -149,7 +149,7 @@ impl Default for Settings {
             primary: None,
             spares: Vec::new(),
             peer_listen: None,
-            serve_rate: Size::mib(256),
+            serve_rate: Size::mib(100),
             advertise: None,
             forward_to: Vec::new(),
             metrics: None,

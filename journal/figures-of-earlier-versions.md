@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-This is the performance page of 0.2.0, with figures of 0.1.0 and of the first baseline. [Performance](../docs/performance.md) has the current ones.
+This is the performance page of 0.2.0, with figures of 0.1.0 and of the first baseline, and then [that of 0.3.0](#the-performance-page-of-030). [Performance](../docs/performance.md) has the current ones.
 The plot of latency against load is `docs/latency-and-load.svg` at 27597a1.
 
 At full load, 300,000 packets a second, a lone node delivers within 1.1 ms at p99 on 1.2 cores with AVX-512, and within 2.6 ms on 2.5 cores
@@ -224,3 +224,148 @@ The fleet of small machines gave 231 and 293 ms at 100 Mbit/s, 154 and 213 at 20
 
 Run again for 0.4.0, whose repair polls less, every verdict stayed the same. The slowest block with a random third withholding took 1.14 s longer than with no fault, where it had taken 1.0 s.
 With 40% dead, the first 2 s improved to a p99 of 0.8 s, and no block was missing. The real tables and the links without limit were not run again.
+
+## The performance page of 0.3.0
+
+At full load, 300,000 packets a second, a lone node on an AVX2 machine takes about 2 cores. It has each set on disk and at a consumer within
+7 ms at p99. A member with the mean stake takes about 2.3 cores, relay included. Against 0.2.0, a lone node needs a quarter less CPU and a member
+40% less, but a lone node's p99 is higher.
+
+Every honest block completed under each lying leader below. **A node that is short of CPU loses blocks:** under 500,000 forgeries a second on two
+AVX2 cores, or on four if they come in groups of 16.
+
+Times are in milliseconds unless a unit is given. Each **miss** of a target is in bold. A range covers three runs, the worst included.
+
+### Method
+
+The machines are idle Linux VMs with 32 AMD EPYC cores (family 25: AVX2 and SHA-NI, no AVX-512), ext4 on a virtual disk, and `net.core.rmem_max`
+at 4 MiB. Version 0.3.0 is commit 12f80a4, or 35b7dfc where a case has a †. It ran alternately with 0.2.0 (27597a1), under the same testnet. No run had a violation.
+
+Delivery is timed from the send that completes a set until another process holds its bytes, with the sync. [Testnet](../docs/testnet.md) defines the loads and measures.
+`bench/node.py` turns each case into a `keelway testnet` command, and the number after the colon is its length in seconds. The member cases need `nft`.
+
+```sh
+cargo build --release
+bench/node.py --flags '--start-in 1.5 --settle 2 --node-arg=--log-limit=2GiB' full:10 'large-member:4 --kernel-segments'
+```
+
+To time another build, add `--program FILE` to the flags.
+
+### A lone node
+
+`full:10` ran six times, three on each commit. Every block completed, and no packet was lost or turned away.
+
+| Full load | 0.3.0 | 0.2.0 | Target |
+| --- | --- | --- | --- |
+| Cores | **1.87–2.26** | 2.52–2.87 | half of 0.2.0's |
+| Delivery p50 | 1.2–1.7 | 1.2–1.4 | |
+| Delivery p99 | **3.6–6.9** | 2.4–3.6 | no worse than 0.2.0's |
+| Delivery p99.9 | **6.8–24** | 4.6–11 | half of 0.2.0's |
+| Last set to `block`, p99 | 4.7–10.0 | 2.6–5.6 | 10 |
+| Sync p99 | 0.6–1.5 | 0.6–0.9 | |
+| Peak MiB, before the window is full | 64–72 | 52–54 | 512 |
+
+Every block completed in these too, but for the last row.
+
+| Case | Load | Measure | 0.3.0 | 0.2.0 | Target |
+| --- | --- | --- | --- | --- | --- |
+| `late-set:5` | a late set releases 20 MB | p99 | **50–80** | 109–117 | half of 0.2.0's |
+| `data-only:4` | sets of 32:32, with no parity sent | p99 | **4.2–4.5** | 4.9–5.4 | 2.5 |
+| `backlog:10` | full, and a consumer reads a backlog | its GB/s | **0.93–0.95** | 0.93–1.09 | 2 |
+| | | live p99 | 4.9–6.1 | 4.9–7.6 | up by half at most |
+| `busy-disk:6` | full, and another program syncs | p99 | **38–51** | 40–46 | a bare write's, plus 2 |
+| | | a bare synced write's p99 | 18–28 | 20–26 | |
+| `light:6` † | about 1,000 packets a second | p99 | 1.8–2.0 | 3.1–3.5 | |
+| | | cores | **0.13–0.15** | 0.08–0.10 | half of 0.2.0's |
+| | | threads | **18**; 6 with `owners = 1` | 13 | 6 |
+| `1-core:5` | full, on one core | blocks of 12 | 2–3 | | all, but with AVX-512 |
+
+### Lying leaders †
+
+Each node has four cores, and `wide-sets` has four nodes. Honest blocks shrink to keep the total near full load. Every honest block completed.
+The target is an honest p99 of 50, and the aim is 10. [Worst cases](../docs/worst-cases.md) has the most that one leader can cost.
+
+| Case | Honest p99 | The same with `CASE:6 --lie-every 3` | Cores, both | Peak MiB, both |
+| --- | --- | --- | --- | --- |
+| `parity-overlaps:7` | 22–29 | 10.5–23 | 1.8–2.3 | 93–100 |
+| `unfinished-sets:13` | 6.3–40 | 7.2–9.0 | 1.7–2.0 | 149–196 |
+| `wide-sets:7` | 14.6–16.4 | 43, **55 and 56** | 2.3–2.8 | 142–168 |
+| `overlaps:10` | 2.5–5.2 | 4.9–5.6 | 1.7–2.1 | 63–71 |
+
+In `holes:58`, four nodes have small blocks, every second slot is hostile, and a node is down for 6 s. Every honest block completed, with a p99 of 9.7–12.3.
+The node caught up in 0.35–0.46 s.
+
+### Forgeries
+
+These come on top of full load. The target is every block, with a p99 of 50, or of 10 for `flood`.
+
+| Case | Hostile packets a second | Cores given | 0.3.0 | 0.2.0 |
+| --- | --- | --- | --- | --- |
+| `flood:4` | 700,000, forged or replayed | 6 | every block; p99 **25, 26 and 66** | every block; p99 24–25 |
+| `full:3 --attack siblings --node-cores 4 --siblings 1` † | 500,000 single forgeries | 4 | every block; p99 18–30 | |
+| `full:3 --attack siblings --node-cores 4 --siblings 16` † | 500,000, 16 under each bogus root | 4 | **0, 3 and 4 blocks of 7** | 0 of 7 |
+| `siblings:3 --siblings 1` † | 500,000 single forgeries | 2 | **0 blocks of 7** | 0 of 7 |
+| `siblings:4` † | 500,000, two under each bogus root | 2 | **0 blocks of 10** | |
+
+### Clusters
+
+#### One member of 2,500
+
+One real node relays full load to a peer list of 2,500 addresses. It completed every block and did all of its duty in each run.
+
+| Case | Stake over the mean | Datagrams a second | Cores | Target for cores | Delivery p99; target 0.2.0's | A fragment leaves, p99; target 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `member:6`, 0.2.0 | 1 | 208,000 | 3.76–3.83 | | 4.6, 5.0 and 20 | 4.5–5.1 |
+| `member:6` | 1 | 209,000 | **2.28–2.34** | 1.7 | **5.1–5.8** | **7.4–8.7** |
+| `large-member:5` | 32 | 6.6 million | **6.6–7.3** | 5.1 | **4.9–5.5** | **5.1–5.9** |
+| `large-member:4 --kernel-segments` | 32 | 6.6 million | 9.7–9.9 | | 6.1–6.8 | 18–25 |
+
+The targets for cores are 0.45 and 1.35 times what 0.2.0 takes at the mean stake. [Relay](../docs/relay.md#modelled) has modelled figures for a whole network,
+and [Fleet](../docs/fleet.md) has real machines.
+
+#### Faults at full load
+
+All nodes share one machine and its disk. Every block completed. The senders ran up to 0.7–1.9 s late, so the load was burstier than planned.
+
+| Case | Measure | 0.3.0 | Target |
+| --- | --- | --- | --- |
+| `largest-dies:12`: the largest of six stakes is down for 4 s | p99 from the leader's send, in the worst second | 41, **70 and 84** | 50 |
+| | the other nodes' delivery p99 | 13–21 | 50 |
+| | caught up after | 4.2–5.3 s | |
+| `takeover:10` †: a spare takes a live member's identity | until it relays and every peer has followed | 20–33 | |
+| | p99 from the leader's send, in the worst second | 33, 34 and 80 | |
+
+### On a second machine
+
+Commit 44ce33f, on an idle 32-core VM with AVX-512. Every block completed, except on one core.
+
+| Case | 0.3.0 | 0.2.0 | Target |
+| --- | --- | --- | --- |
+| `full:10`, three alternating runs: cores; p99; p99.9 | **1.65–1.87**; 2.1–3.3; **4.5–5.8** | 2.34–2.49; 2.2–3.7; 3.3–8.7 | half; no worse; half |
+| `1-core:5`, one run | **4 blocks of 12** | | every block |
+| The 30 s outage below, one run | caught up after **22.8 s**. The others' p99 was at most 13; live blocks reached the returning node's consumer within **6.8 s** | | 15 s; p99 of 50 |
+
+### Measured before the release
+
+These are from earlier commits of 0.3.0, on other machines. The links have the commands and conditions.
+
+| Case | Measured | Target |
+| --- | --- | --- |
+| [Full load with AVX-512](one-owner.md), 8-core VM, a1f9755 | **0.76–0.85 cores**, against 1.30–1.33 for 0.2.0. p99 1.1–1.2, against 1.3–1.7. **p99.9 1.8**, against 1.7–3.6 | half the cores and p99.9; p99 no worse |
+| [Full load on one core](one-owner.md) with AVX-512 | **1 to 4 blocks of 15 lost**; not repeated since the node got more sockets | every block |
+| [Four nodes on one disk, one down for 30 s](outages-and-gaps.md#fill-rate) at full load, with a window of 8 s | caught up after **17.4 s, 17.9 s, and not within 23 s**. The others' p99 was **68 to 2,818** | 15 s; p99 of 50 |
+| [Restart of an archive](history.md), until a consumer's first batch; five runs, warm caches | 0.23–0.37 s with a million slots; 0.72–0.90 s with a million files | 2 s |
+| [2,500 nodes on one 32-core machine](testnet-measures.md), with faults, 63cd5ce | **Fails.** CPU and disk saturate: 52,147 of 92,500 blocks in time, 950 gaps over blocks that peers held, and 93 lies unreported. 500 nodes pass | passes |
+| [`keelway bench core`](one-owner.md), ns a packet | honest: 554–575, against 556–572 for 0.2.0. Forged: 2,044–2,167, against 1,896–1,988 | |
+
+Firedancer was not run against this version. [The core of 0.1.0](figures-of-earlier-versions.md#the-core-against-firedancer) was 2.3 times as fast as its
+FEC resolver on honest traffic, 16 times on forgeries and 5.7 times at full load. The core is no faster than in 0.2.0, so the targets of 3, 16 and 6.5 count as **missed**.
+
+### What these figures leave out
+
+- Packets cross loopback, so the kernel's receive path runs on the senders' cores and is not in the node's CPU time. A real network card adds it.
+- A sync of a virtual disk may end in its host's cache. A slower sync adds to every latency.
+- The runs are short. Each starts a fresh node, and its worst delays are mostly in the first two seconds. Memory grows until the window is full, after about a minute.
+- A lone node neither relays nor repairs, and the member serves no repair.
+- The hosts have other tenants, and in some runs they held back the machine's cores.
+- The 30-minute run, latency against offered load, restart on a full log and the commands' speeds were last measured on [earlier versions](figures-of-earlier-versions.md).

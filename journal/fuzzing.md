@@ -25,3 +25,5 @@ could miss a conflict within one batch.
 
 For 0.3.0, `core` also lets slots expire and checks that gaps are final, and `repair` gives a member's repair and its server whatever peers can say. Each of the seven targets ran for
 150 s from an empty corpus, on a busy machine, and none failed: 262,000 runs of `core` and 244,000 of `repair`.
+
+For 0.4.0, each target ran for 7 minutes from an empty corpus, on a busy machine and before the fixes for [rare seeds](rare-seeds.md). None failed: 204,000 runs of `core` and 162,000 of `repair`.

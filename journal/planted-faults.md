@@ -87,3 +87,8 @@ Of 49 faults, the first run caught 44, in 44 core-minutes. Four of the five miss
 | sets are reopened without end | The sequencer bounds the same events a second time, so more packets did not help. The fault was taken off the list. |
 | a link outlives its unlogged slot | The restart replayed the child's block, which named the parent afresh. |
 | overlapping sets are relayed without bound | Its unit test failed, but one of the search's attacks that was also named for it stayed within the bound. |
+
+## Version 0.4.0
+
+At 4c2422b, 144 of 145 faults failed every test named for them. `parent-root-abandons-the-child` failed the seeds, but not its pipeline test. The sequencer now reports a `parent_root`
+on a path that can't abandon, so the planted line no longer reaches that test, and it was taken off the fault's list.

@@ -41,7 +41,15 @@ The server's one request at a time was no cause: it hands an answer to the kerne
 On a quiet 32-core machine the far node then runs at 160 MB/s from its fifth second on, where the near one runs at 320 to 370. With TCP's start, 757 MB take 10 to 11 s against 2.2 to 3.4.
 
 `serve-rate` was raised from 100 to 256 MiB in 2d61720, since it caps a node with one or two peers under 200 MB/s. That was done without a run at full load, and was taken back. With four nodes on one disk
-and one of them catching up, the peers' p99 was 197 ms, where 0.3.0 had 11. The rate is the suspect, since it alone lets a peer's reads and the newcomer's writes grow. It is a setting, so an operator can still raise it for a spare.
+and one of them catching up, the peers' p99 was 197 ms, where 0.3.0 had 11. Both rates then ran in turn (5ced7d4 and f545888, `catch-up:62`):
+
+| `serve-rate` | Caught up after, s | The peers' p99, ms | CPU time that the host held back, s |
+| --- | --- | --- | --- |
+| 256 MiB | not within the run, 28, 28 | 9,961, 147, 65 | 3, 5, 10 |
+| **100 MiB** | 20, not within the run, 27 | 8.4, blocks missing, 125 | 1, 370, 32 |
+
+The higher rate failed on a quiet host, and the lower one only on a disturbed one. Catching up faster than the shared disk can write seems to cost more than it gains. The target of 15 s is missed either way:
+three peers need about 12 s to serve the outage, and the consumer is served only then, with 4 GB to read.
 
 A cluster with few far members still gets only 4 MB/s from each of them. More connections to one peer would be the next step.
 

@@ -38,3 +38,7 @@ Its polls began four slots after the true window did, so it turned ready without
 
 Polls now reach back as far as the tip rests on one leader's word. The regular window is as before, since its size is fixed.
 Two leaders who both sign early can still move the start of polls. Polling back to the host's last tip would cover that, but would make readiness wait for a whole silence of any length. It was not built.
+
+## The last batch
+
+These seeds and five others came from 85,000 that ran at 824855f. With their fixes, all 100,000 pass at f545888.

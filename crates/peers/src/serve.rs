@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
+use keelway_reassembly::LeakyBucket;
 
 use crate::message::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
 
@@ -119,9 +120,7 @@ fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
 
 /// One peer's rate limit, as time: each answer uses some up, and the peer waits once it is ahead.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct RateLimit {
-    paid_until: Duration,
-}
+pub struct RateLimit(LeakyBucket);
 
 impl RateLimit {
     /// How far ahead a peer may get.
@@ -129,12 +128,12 @@ impl RateLimit {
 
     /// When the peer's next request may be served.
     pub fn opens_at(&self) -> Duration {
-        self.paid_until.saturating_sub(Self::BURST)
+        self.0.due(Self::BURST)
     }
 
     /// Whether it is as good as new, and can be forgotten.
     pub fn is_paid(&self, now: Duration) -> bool {
-        self.paid_until <= now
+        self.0.debt(now).is_zero()
     }
 
     /// Charges for `request`, whose answer took `bytes`, and a worker for the time `work`.
@@ -158,6 +157,6 @@ impl RateLimit {
             _ => Duration::from_millis(1),
         };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
-        self.paid_until = self.paid_until.max(now) + least.max(by_size).max(work);
+        self.0.charge(least.max(by_size).max(work), now);
     }
 }

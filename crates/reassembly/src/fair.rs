@@ -9,6 +9,8 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::LeakyBucket;
+
 /// A slot's packets and costs count half after this long. Full load delays packets by as much.
 const HALF_LIFE: Duration = Duration::from_millis(100);
 /// Every slot counts as having this many packets more, so that a new one is cheap.
@@ -182,9 +184,7 @@ impl<T> FairQueue<T> {
 
 /// Limits work to what the slowest consumer absorbs beside the live slots. Costs are in bytes.
 #[derive(Default)]
-pub(crate) struct Pace {
-    paid_until: Duration,
-}
+pub(crate) struct Pace(LeakyBucket);
 
 impl Pace {
     const BYTES_PER_US: u64 = 600;
@@ -193,11 +193,11 @@ impl Pace {
 
     pub fn charge(&mut self, bytes: usize, now: Duration) {
         let time = Duration::from_nanos(bytes as u64 * 1000 / Self::BYTES_PER_US);
-        self.paid_until = self.paid_until.max(now) + time;
+        self.0.charge(time, now);
     }
 
     /// From when more may go, if it may be `burst` ahead.
     pub fn due(&self, burst: Duration) -> Duration {
-        self.paid_until.saturating_sub(burst)
+        self.0.due(burst)
     }
 }

@@ -7,6 +7,7 @@
 //! Nothing here reads a clock, starts a thread or does I/O, so a node, a replay, a benchmark and the
 //! simulator all run the same code.
 
+mod bucket;
 mod claim;
 mod conflict;
 mod fair;
@@ -25,6 +26,7 @@ mod tag;
 mod window;
 mod worker;
 
+pub use bucket::LeakyBucket;
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::FairQueue;

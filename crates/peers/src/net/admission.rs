@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use keelway_reassembly::LeakyBucket;
 use tokio::time::{Instant, sleep};
 
 use super::permits::{Permit, Permits};
@@ -32,8 +33,9 @@ pub(super) struct Admission {
 
 struct Lane {
     permits: Permits<IpAddr>,
-    /// When the whole burst will have been saved up again.
-    rested_at: Instant,
+    /// Its clock counts from `opened_at`.
+    handshakes: LeakyBucket,
+    opened_at: Instant,
     /// Each address's handshakes, halved in each [`HALF_LIFE`]. The pace bounds its size.
     begun: HashMap<IpAddr, u32>,
     halved_at: Instant,
@@ -50,7 +52,8 @@ impl Lane {
     fn new(now: Instant) -> Self {
         Self {
             permits: Permits::new(PERMITS),
-            rested_at: now,
+            handshakes: LeakyBucket::default(),
+            opened_at: now,
             begun: HashMap::new(),
             halved_at: now,
         }
@@ -61,11 +64,11 @@ impl Lane {
     fn take(&mut self, from: IpAddr, peers: u32, now: Instant) -> Verdict {
         self.forget(now);
         let must_leave = (self.begun.get(&from).unwrap_or(&0) / peers).isqrt();
-        let rested_at = self.rested_at.max(now) + PACE;
-        if rested_at + PACE * must_leave > now + PACE * BURST {
+        let age = now - self.opened_at;
+        if self.handshakes.debt(age) + PACE * (1 + must_leave) > PACE * BURST {
             return if must_leave == 0 { Verdict::Wait } else { Verdict::Refused };
         }
-        self.rested_at = rested_at;
+        self.handshakes.charge(PACE, age);
         *self.begun.entry(from).or_default() += 1;
         Verdict::Admitted(
             self.permits.take_or_blame(from, 1, |of| *self.begun.get(&of).unwrap_or(&0)),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_reassembly::{FairQueue, RelaySource, Relayed};
+use keelway_reassembly::{FairQueue, LeakyBucket, RelaySource, Relayed};
 
 use super::route::{Routes, fragment_id, is_fresh};
 use crate::duty::WIRE_BYTES;
@@ -44,8 +44,8 @@ pub struct RelayQueue {
     fragments: FairQueue<(Duration, Relayed)>,
     /// When the next round starts, if anything waits.
     pub due_at: Option<Duration>,
-    /// When the upload will have carried the duty of all rounds so far.
-    busy_until: Duration,
+    /// The time that the upload needs for the duty of all rounds so far.
+    duty: LeakyBucket,
 }
 
 impl RelayQueue {
@@ -89,21 +89,21 @@ impl RelayQueue {
         let datagrams_per_s = routes.upload().bits_per_s() / (WIRE_BYTES * 8);
         let price = datagrams_per_s as f32 / PAYING_PACKETS_PER_S as f32;
         let copy_time = Duration::from_secs(routes.members(tip) as u64) / datagrams_per_s as u32;
-        let began = self.busy_until.clamp(now, now + BURST);
         let (mut fragments, mut dropped) = (Vec::new(), 0);
         self.fragments.advance(now);
         if self.due_at.is_none_or(|due_at| now < due_at) {
             return (fragments, dropped);
         }
-        self.busy_until = began;
+        self.duty.cap(BURST, now);
+        let round_ends = self.duty.debt(now) + LONGEST_ROUND;
         while fragments.len() < FRAGMENTS_PER_ROUND
             && let Some(lane) = self.fragments.next(|_| true)
         {
             let is_dear = self.fragments.cost_per_packet(lane) > price;
-            if is_dear && self.busy_until >= now + SPARE_BURST {
-                self.due_at = Some(self.busy_until - SPARE_BURST / 2);
+            if is_dear && self.duty.debt(now) >= SPARE_BURST {
+                self.due_at = Some(self.duty.due(SPARE_BURST / 2));
                 break;
-            } else if !fragments.is_empty() && self.busy_until + copy_time > began + LONGEST_ROUND {
+            } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
                 break;
             }
             let Some((_, (queued_at, fragment))) = self.fragments.pop_of(lane) else { break };
@@ -113,7 +113,7 @@ impl RelayQueue {
             }
             let id = fragment_id(fragment.key, fragment.position);
             let is_duty = fragment.permit.is_some() || routes.relays(id);
-            self.busy_until += copy_time * u32::from(is_duty && is_fresh(&fragment, tip));
+            self.duty.charge(copy_time * u32::from(is_duty && is_fresh(&fragment, tip)), now);
             fragments.push(fragment);
         }
         if self.fragments.items() == 0 {
@@ -132,17 +132,19 @@ impl RelayQueue {
 
 /// Keeps a member's sends within its listed upload.
 #[derive(Default)]
-pub struct Uplink {
-    /// When it will have carried all that was sent.
-    pub free_at: Duration,
-}
+pub struct Uplink(LeakyBucket);
 
 impl Uplink {
     /// Takes on `datagrams`, and returns how long their sender must wait first.
     pub fn reserve(&mut self, datagrams: u64, upload: Upload, now: Duration) -> Duration {
         let takes = datagrams * WIRE_BYTES * 8_000_000_000 / upload.bits_per_s();
-        let wait = self.free_at.saturating_sub(now + BURST);
-        self.free_at = now.max(self.free_at) + Duration::from_nanos(takes);
+        let wait = self.0.due(BURST).saturating_sub(now);
+        self.0.charge(Duration::from_nanos(takes), now);
         wait
+    }
+
+    /// When it will have carried all that was sent.
+    pub fn free_at(&self) -> Duration {
+        self.0.due(Duration::ZERO)
     }
 }

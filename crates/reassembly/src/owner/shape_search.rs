@@ -11,6 +11,7 @@ use std::time::Duration;
 use keelway_fragment::{Coding, PartialSet, SetKey, Shape, WholeSet, Workspace, candidate_shapes};
 
 use super::Owner;
+use crate::LeakyBucket;
 
 /// Hashing a leaf takes about 0.3 µs, so one slot gets about a third of a core, and all three quarters.
 const SLOT_TIME_PER_LEAF: Duration = Duration::from_micros(1);
@@ -32,8 +33,7 @@ enum Depth {
 #[derive(Default)]
 struct SlotSearches {
     waiting: BTreeSet<(Depth, u32)>,
-    /// When the slot's failed tries will have been paid off.
-    paid_at: Duration,
+    failed_tries: LeakyBucket,
     /// Leaders mostly repeat themselves.
     last_found: Option<Shape>,
 }
@@ -42,21 +42,20 @@ struct SlotSearches {
 pub(super) struct SearchQueue {
     slots: BTreeMap<u64, SlotSearches>,
     /// The slots with a set waiting, least debt first.
-    busy: BTreeSet<(Duration, u64)>,
-    paid_at: Duration,
+    busy: BTreeSet<(LeakyBucket, u64)>,
+    failed_tries: LeakyBucket,
 }
 
 impl SearchQueue {
     /// When the next turn is, and whose, among the slots that `may_go`.
     pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<(Duration, u64)> {
-        let &(paid_at, slot) = self.busy.iter().find(|&&(_, slot)| may_go(slot))?;
-        let slots_turn = paid_at.saturating_sub(SLOT_BURST);
-        Some((slots_turn.max(self.paid_at.saturating_sub(NODE_BURST)), slot))
+        let &(failed_tries, slot) = self.busy.iter().find(|&&(_, slot)| may_go(slot))?;
+        Some((failed_tries.due(SLOT_BURST).max(self.failed_tries.due(NODE_BURST)), slot))
     }
 
     pub fn forget_slot(&mut self, slot: u64) {
         if let Some(searches) = self.slots.remove(&slot) {
-            self.busy.remove(&(searches.paid_at, slot));
+            self.busy.remove(&(searches.failed_tries, slot));
         }
     }
 
@@ -65,16 +64,16 @@ impl SearchQueue {
     }
 
     fn charge(&mut self, slot: u64, leaves: u32, now: Duration) {
-        self.paid_at = self.paid_at.max(now) + NODE_TIME_PER_LEAF * leaves;
-        self.update(slot, |it| it.paid_at = it.paid_at.max(now) + SLOT_TIME_PER_LEAF * leaves);
+        self.failed_tries.charge(NODE_TIME_PER_LEAF * leaves, now);
+        self.update(slot, |it| it.failed_tries.charge(SLOT_TIME_PER_LEAF * leaves, now));
     }
 
     fn update<T>(&mut self, slot: u64, change: impl FnOnce(&mut SlotSearches) -> T) -> T {
         let searches = self.slots.entry(slot).or_default();
-        self.busy.remove(&(searches.paid_at, slot));
+        self.busy.remove(&(searches.failed_tries, slot));
         let result = change(searches);
         if !searches.waiting.is_empty() {
-            self.busy.insert((searches.paid_at, slot));
+            self.busy.insert((searches.failed_tries, slot));
         }
         result
     }

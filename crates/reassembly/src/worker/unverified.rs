@@ -23,6 +23,7 @@ use foldhash::fast::RandomState;
 use keelway_fragment::{Fragment, PARITY_BYTES, PublicKey, Root, Signature};
 
 use super::{Origin, Packet};
+use crate::LeakyBucket;
 
 /// At 700,000 forgeries a second a packet stays for 11 ms.
 const MOST_PACKETS: usize = 8192;
@@ -131,7 +132,9 @@ pub(crate) struct Unverified {
     /// The positions of each id: the current table, and the one before it.
     shown: [HashMap<Id, u64>; 2],
     /// What is missing from the full savings.
-    spent: usize,
+    spent: LeakyBucket,
+    /// The clock that drains `spent`: the time that has earned checks, and 1 µs for each packet.
+    earned: Duration,
     /// The monotonic times of the latest arrival, and from which time earns checks.
     last_arrival: Duration,
     earns_from: Duration,
@@ -150,8 +153,9 @@ impl Unverified {
     pub(super) fn pass_time(&mut self, arrived: Duration, earns: bool) {
         let since = self.last_arrival.max(self.earns_from);
         self.last_arrival = self.last_arrival.max(arrived);
-        let micros = if earns { arrived.saturating_sub(since).as_micros() as usize } else { 0 };
-        self.spent = self.spent.saturating_sub(micros);
+        if earns {
+            self.earned += arrived.saturating_sub(since);
+        }
     }
 
     /// Pays for the check of one of a batch's `unverified` signatures, if they are few and none waits.
@@ -161,7 +165,7 @@ impl Unverified {
 
     /// Applies the rule to packets that have just come with the signature of `id`.
     pub(super) fn decide(&mut self, id: Id, shown: Shown) -> Decision {
-        self.spent = self.spent.saturating_sub(shown.packets);
+        self.earned += Duration::from_micros(shown.packets as u64);
         match self.note_positions(id, shown) {
             CHECKED => Decision::AskByRoot,
             positions if positions.is_power_of_two() || !self.spend(positions) => Decision::Wait,
@@ -258,9 +262,13 @@ impl Unverified {
     /// Pays for one check, if so many positions may.
     fn spend(&mut self, positions: u64) -> bool {
         let positions = positions.count_ones() as usize;
-        let may = FULL_SAVINGS - self.spent > FULL_SAVINGS / (positions + 1);
+        let spent = self.spent.debt(self.earned).as_micros() as usize;
+        let may = FULL_SAVINGS - spent > FULL_SAVINGS / (positions + 1);
         let is_dear = positions < CHECK_PRICE && self.last_arrival < self.earns_from;
-        self.spent += usize::from(may) * if is_dear { FLOOD_PRICE } else { CHECK_PRICE };
+        if may {
+            let price = if is_dear { FLOOD_PRICE } else { CHECK_PRICE };
+            self.spent.charge(Duration::from_micros(price as u64), self.earned);
+        }
         may
     }
 

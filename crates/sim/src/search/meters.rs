@@ -168,7 +168,7 @@ impl Relay {
         self.free_at = now + self.uplink.reserve(0, upload, now);
         for fragment in round {
             if let Some((_, left_at)) = self.honest.get_mut(&(fragment.key, fragment.position)) {
-                *left_at = Some(self.uplink.free_at);
+                *left_at = Some(self.uplink.free_at());
             }
         }
     }

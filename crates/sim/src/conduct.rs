@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::peek_key;
 use keelway_peers::{Answer, Holding};
-
-/// Just short of the 2 s after which a partner is replaced.
-const SLOW_ANSWER: Duration = Duration::from_millis(1800);
+use keelway_testnet::traffic::SLOW_ANSWER;
 
 /// A hostile node passes nothing down the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
@@ -27,6 +25,8 @@ pub enum Conduct {
     Dawdles,
     /// Answers nothing.
     Silent,
+    /// Tells the scenario's lies in its answers.
+    Lies,
 }
 
 impl Conduct {

@@ -5,12 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use keelway_reassembly::SLOT_DURATION;
 use keelway_stream::{IfTooOld, Start};
+use keelway_testnet::traffic::{Forgery, PeerLie};
 use rand::Rng;
 
 use crate::consumer::Consumer;
 use crate::history::History;
 use crate::node::Node;
-use crate::scenario::{FIRST_SLOT, pick};
+use crate::scenario::{CHAIN_VERSION, FIRST_SLOT, pick};
 use crate::world::Moment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
@@ -156,6 +157,11 @@ impl Node {
         let is_ready = self.is_ready();
         let Some((fetcher, requests)) = self.api.as_mut().filter(|_| is_ready) else { return };
         let first = at.rng.random_range(FIRST_SLOT - 2..=at.scenario.tip(at.now));
+        if at.scenario.peer_lies.contains(&PeerLie::Resigns) {
+            at.tally.note("forged id asked for");
+            let forgery = Forgery::new(at.scenario.seed, CHAIN_VERSION, first, 0);
+            requests.ask_by_id(fetcher, (first, forgery.id));
+        }
         match at.truth.blocks.get(&first).filter(|_| at.rng.random()) {
             Some(block) => {
                 let set = block.sets.len() - 1 - at.rng.random_range(0..block.sets.len().min(2));

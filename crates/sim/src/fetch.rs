@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::{Either, pending, select};
 use futures_util::stream::FuturesUnordered;
-use keelway_fragment::{PublicKey, Root, Schedule};
+use keelway_fragment::{PublicKey, Root};
 use keelway_peers::draft::{Draft, Found};
 use keelway_peers::fetch::{Ask, Fetch, Outcome};
 use keelway_peers::history::{BlockName, Listing, Scope, Sources};
@@ -18,6 +17,7 @@ use keelway_stream::archive::Archive;
 use keelway_stream::proto::{Block, FetchedBlock};
 
 use crate::caller::Caller;
+use crate::epochs::Loaded;
 use crate::scenario::CHAIN_VERSION;
 
 /// One running node's log and peers.
@@ -25,7 +25,7 @@ use crate::scenario::CHAIN_VERSION;
 pub(crate) struct Fetcher {
     pub caller: Caller,
     pub archive: Archive,
-    pub schedule: Arc<Schedule>,
+    pub schedule: Loaded,
     /// The other members, in the order in which they are asked.
     pub peers: Vec<PublicKey>,
 }
@@ -52,11 +52,13 @@ impl Fetcher {
             Scope::Everyone => Fetch::new(self.peers.clone(), false, self.now()),
             Scope::Holders(holders) => Fetch::new(holders, true, self.now()),
         };
-        let leader = self.schedule.leader(slot).copied();
+        let leader = || self.schedule.get().leader(slot).copied();
         let outcome_of = |Ask { peer, root, indices }| async move {
             let outcome = match self.caller.call(peer, Request::Chain { slot, root, indices }).await
             {
-                Ok(Answer::Chain(images)) => Outcome::Gain(draft.add_images(images, root, leader)),
+                Ok(Answer::Chain(images)) => {
+                    Outcome::Gain(draft.add_images(images, root, leader()))
+                }
                 Ok(_) => Outcome::Refused,
                 Err(outcome) => outcome,
             };
@@ -117,6 +119,8 @@ impl Sources for Fetcher {
         let answer = self.caller.call(peer, Request::Blocks { slots: vec![slots] }).await;
         let Ok(Answer::Blocks { held, listed_below, .. }) = answer else { return None };
         let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
+        let schedule = self.schedule.get();
+        let blocks = blocks.filter(|(slot, _)| schedule.leader(*slot).is_some());
         Some(Listing { blocks: blocks.collect(), next: listed_below })
     }
 
@@ -136,7 +140,9 @@ impl Sources for Fetcher {
         stalled: &mut Vec<PublicKey>,
     ) -> Result<Option<(FetchedBlock, BlockName)>, Refusal> {
         let draft = self.draft(block);
-        *stalled = self.ask_peers(block.0, &draft, scope).await;
+        if self.schedule.get().leader(block.0).is_some() {
+            *stalled = self.ask_peers(block.0, &draft, scope).await;
+        }
         Ok(load(block, &draft).map(|fetched| {
             let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
             let parent = (fetched.block.parent_slot, parent_id);

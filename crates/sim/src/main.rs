@@ -15,18 +15,23 @@ struct Args {
     /// How many seeds
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// Skip the seeds in which no peer lies and no node lacks an epoch
+    #[arg(long)]
+    trust: bool,
     /// Print what happens, with times in slots. Use it with one seed
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first, seeds, trace } = Args::parse();
+    let Args { first, seeds, trust, trace } = Args::parse();
     keelway_sim::TRACES.store(trace, std::sync::atomic::Ordering::Relaxed);
     if seeds == 1 {
         println!("{:#?}", Scenario::new(first));
     }
-    let outcomes = (first..first + seeds).into_par_iter().map(|seed| {
+    let is_wanted = |seed: &u64| !trust || Scenario::new(*seed).tests_trust();
+    let seeds: Vec<_> = (first..first + seeds).filter(is_wanted).collect();
+    let outcomes = seeds.par_iter().copied().map(|seed| {
         keelway_sim::run(seed).map_or_else(
             |error| {
                 eprintln!("seed {seed} failed: {error:#}");
@@ -36,6 +41,6 @@ fn main() -> ExitCode {
         )
     });
     let (tally, failed) = outcomes.reduce(Default::default, |a, b| (a.0 + b.0, a.1 + b.1));
-    println!("{tally}{} passed, {failed} failed", seeds - failed);
+    println!("{tally}{} passed, {failed} failed", seeds.len() - failed);
     ExitCode::from(u8::from(failed > 0))
 }

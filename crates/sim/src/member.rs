@@ -15,9 +15,11 @@ use keelway_peers::repair::{Action, Readiness, Repairer, View};
 use keelway_peers::serve::{Store, answer};
 use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
 use keelway_reassembly::{Now, Origin, RelayFilter, Window};
+use keelway_testnet::traffic::Liar;
 use rand::Rng;
 
 use crate::conduct::Conduct;
+use crate::epochs::Loaded;
 use crate::fetch::Fetcher;
 use crate::late::LateFetches;
 use crate::network::{Delivery, Link};
@@ -41,18 +43,22 @@ pub(crate) struct Member {
     ledger_idle_at: Duration,
     relayed: BTreeSet<(SetKey, u8)>,
     last_served: Vec<Bytes>,
+    liar: Liar,
+    schedule: Loaded,
     wiretap: Wiretap,
 }
 
 impl Member {
     pub fn new(index: usize, list: Arc<PeerList>, fetcher: Fetcher, at: &mut Moment<'_>) -> Self {
         let me = at.scenario.seed.identity(index).public();
+        let lies = at.scenario.peer_lies.clone();
         Self {
             index,
             routes: Routes::new(Some((list.clone(), me)), Vec::new()),
             repairer: Repairer::new(me, list.clone(), at.rng.random(), at.now),
             list,
             log: LocalLog::new(fetcher.archive.clone()),
+            schedule: fetcher.schedule.clone(),
             late: LateFetches::new(fetcher),
             links: BTreeMap::new(),
             actions: Vec::new(),
@@ -60,6 +66,7 @@ impl Member {
             ledger_idle_at: at.now,
             relayed: BTreeSet::new(),
             last_served: Vec::new(),
+            liar: Liar::new(at.scenario.seed, CHAIN_VERSION, index as u64, lies),
             wiretap: Wiretap::default(),
         }
     }
@@ -118,7 +125,13 @@ impl Member {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
                 self.wiretap.note_reply(peer, &reply, at.network.held_at_first_poll.get(&link));
-                self.repairer.on_reply(peer, reply, &chain(at), at.now, &mut self.actions);
+                self.repairer.on_reply(
+                    peer,
+                    reply,
+                    &chain(&self.schedule),
+                    at.now,
+                    &mut self.actions,
+                );
                 self.act(at)?;
             }
             Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
@@ -149,7 +162,7 @@ impl Member {
         at: &mut Moment<'_>,
     ) -> Result<()> {
         let was_ready = self.is_ready();
-        self.wiretap.keep_to(window);
+        self.wiretap.keep_to(window, &self.schedule.get());
         let (tip, slots) = (at.scenario.tip(at.now), &at.scenario.chain.slots);
         let past =
             (tip + 1 - u64::from(at.scenario.window.behind)).max(slots.start)..tip.min(slots.end);
@@ -157,11 +170,11 @@ impl Member {
         let waited = at.now - std::mem::replace(&mut self.ledger_idle_at, at.now);
         if has_news || at.now >= self.due {
             let sequencer = pipeline.books.sequencer();
-            let mut view = View::of(sequencer, window, &at.truth.schedule, at.scenario.log_bytes);
+            let mut view = View::of(sequencer, window, &self.schedule.get(), at.scenario.log_bytes);
             view.congested = waited > CONGESTED_WAIT;
             self.log.refresh();
             self.log.complete(&mut view);
-            self.due = self.repairer.step(&view, &chain(at), at.now, &mut self.actions);
+            self.due = self.repairer.step(&view, &chain(&self.schedule), at.now, &mut self.actions);
             pipeline.books.hold_open(self.repairer.coming(&view, at.now));
         }
         self.act(at)?;
@@ -259,16 +272,25 @@ impl Member {
                 blocks.map(|(slot, _)| slot).collect()
             });
         }
-        let Some(answer) = conduct.answer(honest, &mut self.last_served, slots) else {
-            return Ok(());
+        let said = if conduct == Conduct::Lies {
+            at.tally.note("answer of a lying peer");
+            self.liar.answer(&call.request, honest, slots)
+        } else {
+            conduct.answer(honest, &mut self.last_served, slots).map(|it| (conduct.delay(), it))
         };
+        let Some((delay, answer)) = said else { return Ok(()) };
         let reply = Reply { id: call.id, answer };
-        ensure!(reply.is_valid(), "a reply breaks the protocol's limits");
-        at.network.carry(link, Delivery::Reply(link, reply), at.now + conduct.delay());
+        if reply.is_valid() {
+            at.network.carry(link, Delivery::Reply(link, reply), at.now + delay);
+        } else {
+            ensure!(conduct == Conduct::Lies, "a reply breaks the protocol's limits");
+            // The asker can't decode it, and drops the connection.
+            at.network.carry(link, Delivery::Refused(link), at.now + delay);
+        }
         Ok(())
     }
 }
 
-fn chain(at: &Moment<'_>) -> Chain {
-    Chain { schedule: at.truth.schedule.clone(), version: CHAIN_VERSION }
+fn chain(schedule: &Loaded) -> Chain {
+    Chain { schedule: schedule.get(), version: CHAIN_VERSION }
 }

@@ -22,6 +22,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::consumer::{Consumer, Surroundings};
+use crate::epochs::Loaded;
 use crate::faults::Ailments;
 use crate::fetch::Fetcher;
 use crate::history::History;
@@ -29,6 +30,7 @@ use crate::member::Member;
 use crate::network::Delivery;
 use crate::requests::Requests;
 use crate::run::Run;
+use crate::trust::{check_not_behind, check_record};
 use crate::world::Moment;
 
 /// A restart takes about this many writes and syncs, its first commit included.
@@ -158,6 +160,9 @@ impl Node {
         }
         if let (Some((fetcher, _)), Some(list)) = (&self.api, &self.peers) {
             fetcher.caller.send(self.index, list, at);
+        }
+        if is_logged && at.scenario.tip(at.now) > at.scenario.chain.slots.end {
+            check_not_behind(self, at)?;
         }
         Ok(())
     }
@@ -304,12 +309,14 @@ impl Node {
         let me = scenario.seed.identity(self.index).public();
         let mut peers: Vec<_> = members.filter(|peer| *peer != me).collect();
         peers.shuffle(at.rng);
-        let (archive, schedule) = (Archive::new(ledger.log().reader()), at.truth.schedule.clone());
-        let fetcher = Fetcher { caller: Default::default(), archive, schedule, peers };
+        let (archive, schedule) =
+            (Archive::new(ledger.log().reader()), Loaded::at_start(self.index, at));
+        let fetcher =
+            Fetcher { caller: Default::default(), archive, schedule: schedule.clone(), peers };
         self.api = Some((fetcher.clone(), Requests::default()));
         let join = |list| Member::new(self.index, list, fetcher, at);
         let member = self.peers.clone().map(join);
-        self.run = Some(Run::new(ledger, tracker, member, now, at));
+        self.run = Some(Run::new(ledger, tracker, member, schedule, now, at));
         Ok(())
     }
 
@@ -318,7 +325,7 @@ impl Node {
         let (now, mut has_stepped) = (self.clock(at), false);
         while let Some(run) = self.run.as_mut().filter(|run| run.ledger_is_due(now)) {
             let before = run.pipeline.books.log().reader().end();
-            let stepped = run.step_ledger(now, &at.truth.schedule);
+            let stepped = run.step_ledger(now);
             let after = run.pipeline.books.log().reader().end();
             let from = if after.segment() == before.segment() { before.offset() } else { 0 };
             self.largest_commit_bytes =
@@ -359,6 +366,9 @@ impl Node {
             if !matches!(record, Record::Set(_) | Record::Event { event: Event::Range { .. }, .. })
             {
                 crate::trace(self.index, at.now, format_args!("logged {record:?}"));
+            }
+            if !at.scenario.is_measured {
+                check_record(&record, &run.schedule, at.truth)?;
             }
             self.history.note(position, record, at.tally)?;
             match record {

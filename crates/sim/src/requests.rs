@@ -62,7 +62,7 @@ impl HistoryCall {
         match step {
             Step::Block(fetched) => {
                 at.tally.note("block from History");
-                at.truth.check_block(&fetched)?;
+                check_given(&fetched, at)?;
                 self.check_place(&fetched, at)?;
                 Ok(HistoryItem::Block(fetched))
             }
@@ -139,7 +139,7 @@ impl Requests {
             match task.poll() {
                 Some(Some(fetched)) => {
                     at.tally.note("block fetched by id");
-                    at.truth.check_block(&fetched)?;
+                    check_given(&fetched, at)?;
                     ensure!(fetched.block.id == block.1[..], "a fetch gave another block");
                     self.by_id.insert(block);
                 }
@@ -149,6 +149,20 @@ impl Requests {
         }
         Ok(())
     }
+}
+
+/// A block that goes to a caller is its leader's, and comes from the log unless the node knew that leader.
+fn check_given(fetched: &FetchedBlock, at: &Surroundings<'_>) -> Result<()> {
+    at.truth.check_block(fetched)?;
+    let slot = fetched.block.slot;
+    let is_logged = |root: &[u8]| root.try_into().is_ok_and(|root| at.history.has_logged(root));
+    ensure!(
+        at.fetcher.schedule.has_known(slot)
+            || at.history.has_rotted
+            || fetched.sets.iter().all(|set| is_logged(&set.root)),
+        "block {slot} was given though its leader is unknown"
+    );
+    Ok(())
 }
 
 pub(crate) fn by_id(fetcher: &Fetcher, block: BlockName) -> FetchCall {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use keelway_fragment::{Schedule, Verifier, peek_key};
+use keelway_fragment::{Verifier, peek_key};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_reassembly::{
     Load, Now, Origin, Packet, SLOT_DURATION, TipSource, Window, WindowTracker, Worker,
@@ -14,6 +14,7 @@ use keelway_reassembly::{
 use rand::Rng;
 
 use crate::drops::DropOrder;
+use crate::epochs::Loaded;
 use crate::expiry::Expiry;
 use crate::faults::Fault;
 use crate::member::Member;
@@ -28,6 +29,7 @@ pub(crate) struct Run {
     pub pipeline: Pipeline,
     workers: Vec<Worker>,
     pub member: Option<Member>,
+    pub schedule: Loaded,
     tracker: WindowTracker,
     pub window: Window,
     /// What consumers were told at the last tick.
@@ -52,15 +54,16 @@ impl Run {
         ledger: Ledger,
         mut tracker: WindowTracker,
         member: Option<Member>,
+        schedule: Loaded,
         now: Now,
         at: &Moment<'_>,
     ) -> Self {
         let scenario = at.scenario;
-        tracker.follow(ledger.sequencer(), &at.truth.schedule, now);
+        tracker.follow(ledger.sequencer(), &schedule.get(), now);
         let window = tracker.window(now);
         let settings = PipelineSettings {
             chain_version: CHAIN_VERSION,
-            schedule: at.truth.schedule.clone(),
+            schedule: schedule.get(),
             window,
             memory: scenario.memory,
             verifier: Verifier::new(if scenario.is_measured { KEY_TABLE_BYTES } else { 0 }),
@@ -74,6 +77,7 @@ impl Run {
             workers: vec![pipeline.worker.clone(); scenario.workers],
             pipeline,
             member,
+            schedule,
             tracker,
             window,
             expire_below: 0,
@@ -124,7 +128,10 @@ impl Run {
         let contact_at = self.member.as_ref().and_then(|it| it.repairer.contact_at());
         contact_at.inspect(|&at| self.tracker.note_contact(at));
         self.window = self.tracker.window(now);
-        self.workers.iter_mut().for_each(|worker| worker.window = self.window);
+        self.schedule.reload(node, self.window.first.min(self.window.expire_below), at);
+        for worker in &mut self.workers {
+            (worker.window, worker.schedule) = (self.window, self.schedule.get());
+        }
         self.run_timers(Now { monotonic: at.now.saturating_sub(STEP), ..now }, at.now);
     }
 
@@ -197,14 +204,10 @@ impl Run {
     }
 
     /// One step of the ledger, after the jobs that wait for it.
-    pub fn step_ledger(
-        &mut self,
-        now: Now,
-        schedule: &Schedule,
-    ) -> Result<Vec<Logged>, LedgerError> {
-        let Self { pipeline: Pipeline { books, shared, .. }, tracker, .. } = self;
+    pub fn step_ledger(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+        let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, .. } = self;
         let mut window_after = |ledger: &Ledger| {
-            tracker.follow(ledger.sequencer(), schedule, now);
+            tracker.follow(ledger.sequencer(), &schedule.get(), now);
             tracker.window(now)
         };
         if books.is_idle() && std::mem::take(&mut self.owes_tick) {

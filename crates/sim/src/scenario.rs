@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use keelway_log::Options;
 use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray, WindowSettings};
-use keelway_testnet::traffic::{Chain, Lie, Seed, Shapes, Weather};
+use keelway_testnet::traffic::{Chain, Lie, PeerLie, Seed, Shapes, Weather};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::conduct::Conduct;
+use crate::epochs::Epochs;
 use crate::faults::Fault;
 use crate::host::Host;
 use crate::outage::{Outage, OutageKind};
@@ -41,6 +42,10 @@ pub struct Scenario {
     pub(crate) chain: Chain,
     /// One entry for each node. A single node has no peers.
     pub(crate) conduct: Vec<Conduct>,
+    /// What the nodes with [`Conduct::Lies`] do.
+    pub(crate) peer_lies: Vec<PeerLie>,
+    /// Without this, every node always has the whole schedule.
+    pub(crate) epochs: Option<Epochs>,
     pub(crate) one_way: Duration,
     /// Slots from this one on have no faults and no loss.
     pub(crate) storm_ends: u64,
@@ -88,6 +93,8 @@ impl Scenario {
             seed,
             chain,
             conduct: vec![Conduct::Honest],
+            peer_lies: Vec::new(),
+            epochs: None,
             one_way: Duration::ZERO,
             storm_ends,
             long_partition: None,
@@ -129,7 +136,36 @@ impl Scenario {
         scenario.choose_leaders(rng);
         scenario.choose_parents(rng);
         scenario.give_split_blocks_two_parents(rng);
+        scenario.add_liars(&mut seed.rng("liars", 0));
         scenario
+    }
+
+    /// Whether some peer lies in its answers, or some node may lack an epoch.
+    pub fn tests_trust(&self) -> bool {
+        !self.peer_lies.is_empty() || self.epochs.is_some()
+    }
+
+    /// In half of the clusters, as many members lie as stay under a third.
+    fn add_liars(&mut self, rng: &mut impl Rng) {
+        let honest = self.conduct.partition_point(|&it| it == Conduct::Honest);
+        if honest > 2 && rng.random() {
+            let count = pick(rng, &[1, 1, 2, PeerLie::ALL.len()]);
+            self.peer_lies = PeerLie::ALL.choose_multiple(rng, count).copied().collect();
+            // Only a forgery can show that a set went unchecked.
+            self.peer_lies.extend(rng.random_ratio(1, 4).then_some(PeerLie::Resigns));
+            self.peer_lies.retain(|lie| is_on(&format!("{lie:?}")));
+            if !self.peer_lies.is_empty() {
+                self.conduct.truncate(honest);
+                self.conduct.resize(honest + (honest - 1) / 2, Conduct::Lies);
+            }
+        }
+        // A block is not owed while it is unscheduled, and a gentle outage owes every block.
+        let is_gentle = self.outage.as_ref().is_some_and(|outage| outage.is_gentle);
+        if honest > 1 && !is_gentle && rng.random() && is_on("Epochs") {
+            let epochs = Epochs::new(self, rng);
+            self.script.push((epochs.stop.clone(), Fault::Stop));
+            self.epochs = Some(epochs);
+        }
     }
 
     /// Honest nodes with default settings, and no fault.
@@ -139,6 +175,8 @@ impl Scenario {
             storm_ends: chain.slots.start,
             chain,
             conduct: vec![Conduct::Honest; nodes],
+            peer_lies: Vec::new(),
+            epochs: None,
             one_way: Duration::from_millis(20),
             long_partition: None,
             is_cramped: false,
@@ -267,7 +305,7 @@ impl Scenario {
         // Or few clusters would see a split block.
         let lies = self.chain.lies.len();
         self.chain.lies.insert(rng.random_range(0..lies / 2), Lie::Split);
-        let vices = &Conduct::VARIANTS[1..];
+        let vices = &Conduct::VARIANTS[1..Conduct::Lies as usize];
         self.conduct = vec![Conduct::Honest; honest];
         self.conduct.extend((0..rng.random_range(0..=honest / 2)).map(|_| pick(rng, vices)));
         self.one_way = Duration::from_millis(pick(rng, &[1, 20, 75]));
@@ -288,6 +326,11 @@ impl Scenario {
     pub(crate) fn calm_slots(&self) -> Range<u64> {
         self.storm_ends + SETTLING_SLOTS..self.chain.slots.end
     }
+}
+
+/// The kinds that the product does not withstand yet are drawn only if `KEELWAY_SIM_WITH` names them.
+pub(crate) fn is_on(kind: &str) -> bool {
+    std::env::var("KEELWAY_SIM_WITH").is_ok_and(|kinds| kinds == "all" || kinds.contains(kind))
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use keelway_fragment::PublicKey;
+use keelway_fragment::{PublicKey, Schedule};
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_reassembly::{Sequencer, SlotStatus, Window};
 
@@ -87,11 +87,13 @@ impl Wiretap {
         self.unmet.remove(&peer);
     }
 
-    /// Nothing is promised of a slot that has been out of the window.
-    pub fn keep_to(&mut self, window: Window) {
+    /// Nothing is promised of a slot that has been out of the window, or unscheduled.
+    pub fn keep_to(&mut self, window: Window, schedule: &Schedule) {
         self.held_below = window.held_below;
         let slots = window.first..=window.last;
         self.first_offers.values_mut().for_each(|first| first.retain(|slot| slots.contains(slot)));
+        let owed = self.first_offers.values_mut().chain(self.unasked.values_mut());
+        owed.for_each(|owed| owed.retain(|&slot| schedule.leader(slot).is_some()));
     }
 
     /// A node that turns ready has the blocks of three peers, or of all that it has not given up on.

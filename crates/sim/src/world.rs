@@ -310,7 +310,7 @@ fn outlast_catching_up(
     Ok(ready_at)
 }
 
-/// An echo is the right answer now and then, so it may give away a block that no honest node had, at
+/// An echo or a lie is the right answer now and then, so it may give away a block that no honest node had, at
 /// any time. If that came late, the echoing stops and the block gets time to spread. No other does.
 fn outlast_echoes(
     nodes: &mut [Node],
@@ -319,15 +319,16 @@ fn outlast_echoes(
 ) -> Result<()> {
     let conduct = &at.scenario.conduct;
     let late = &known_to_the_honest(nodes, at) - known_halfway;
-    if !conduct.contains(&Conduct::Echoes) || late.is_empty() {
+    let is_erratic = |it: &Conduct| matches!(it, Conduct::Echoes | Conduct::Lies);
+    if !conduct.iter().any(is_erratic) || late.is_empty() {
         return Ok(());
     }
     let honest = &nodes[..conduct.partition_point(|&it| it == Conduct::Honest)];
     for node in honest.iter().filter(|_| at.scenario.keeps_whole_run()) {
         check_calm(node, honest, &late, at).with_context(|| format!("node {}", node.index))?;
     }
-    at.tally.note("late block in a cluster that echoes");
-    for node in nodes.iter_mut().filter(|node| conduct[node.index] == Conduct::Echoes) {
+    at.tally.note("late block in a cluster that echoes or lies");
+    for node in nodes.iter_mut().filter(|node| is_erratic(&conduct[node.index])) {
         node.kill(Duration::MAX);
     }
     (0..REPAIR_SLOTS / 2 * u64::from(STEPS_PER_SLOT)).try_for_each(|_| step(nodes, at, STEP))

@@ -3,13 +3,14 @@
 //!
 //! A [`Chain`] says what each slot's leader does. Its [`BlockPlan`] lists the sets without signing
 //! them, and signing gives a [`SignedBlock`]. [`Weather`] turns a block into a timeline of packets.
-//! A [`Forger`] makes everything that no leader signed.
+//! A [`Forger`] makes everything that no leader signed, and a [`Liar`] twists what a peer answers.
 
 mod block;
 mod chain;
 mod content;
 mod floods;
 mod forger;
+mod liar;
 mod lies;
 mod seed;
 mod stakes;
@@ -21,6 +22,7 @@ pub use content::Content;
 pub use floods::Floods;
 pub use forger::{Forger, SetIndices};
 pub use keelway_reassembly::SLOT_DURATION as SLOT;
+pub use liar::{Forgery, Liar, PeerLie, SLOW_ANSWER};
 pub use lies::Lie;
 pub use seed::Seed;
 pub use stakes::{MEAN_STAKE, stakes};

@@ -41,7 +41,7 @@ fn data_alone(shape: Shape, _: &mut ChaCha8Rng) -> Vec<u8> {
     (0..shape.k).collect()
 }
 
-fn finish(set: &PartialSet, first_parity: u32, workspace: &mut Workspace) -> Option<WholeSet> {
+fn finish(set: &PartialSet, first_parity: u32, workspace: &mut Workspace) -> Option<SignedSet> {
     let Some(k) = set.data_prefix() else { return set.recover(workspace).ok() };
     let mut shapes = candidate_shapes(k, set.first().height());
     shapes.find_map(|shape| set.try_coding(Coding { shape, first_parity }, workspace).ok())

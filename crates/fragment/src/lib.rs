@@ -2,7 +2,7 @@
 //!
 //! A packet gains trust one type at a time, so unchecked bytes can't reach the decoder:
 //! [`Fragment`] (well formed), [`Hashed`], [`Rooted`], [`Authentic`]. Authentic fragments gather in a
-//! [`PartialSet`], which recovers to a [`WholeSet`] or to a proof that the leader lied.
+//! [`PartialSet`], which recovers to a [`SignedSet`] or to a proof that the leader lied.
 //! [`encode_set`] and [`BlockEncoder`] go the other way. Nothing here does I/O but the [`Schedule`] file.
 
 mod encoder;
@@ -15,6 +15,7 @@ mod recovery;
 mod rules;
 mod schedule;
 mod shape;
+mod signed;
 mod verify;
 mod whole;
 
@@ -34,5 +35,6 @@ pub use recovery::Workspace;
 pub use rules::shows_bad_set;
 pub use schedule::{Schedule, ScheduleError};
 pub use shape::{Coding, MAX_POSITIONS, MAX_SHARDS, Shape, candidate_shapes};
+pub use signed::{SignedChecksum, SignedSet};
 pub use verify::{Authentic, Hashed, Rooted, authenticate, climb, hash_leaves};
 pub use whole::{BadImage, WholeSet};

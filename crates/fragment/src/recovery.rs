@@ -12,7 +12,7 @@ use crate::merkle::{self, Node, Tree};
 use crate::rules::contradict;
 use crate::{
     Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES, PartialSet,
-    Positions, Root, SetPlan, Signature, WholeSet,
+    Positions, Root, SetPlan, Signature, SignedSet, WholeSet,
 };
 
 /// Scratch memory for recovery, to be reused. It allocates on first use, 165 KB at most.
@@ -152,7 +152,7 @@ impl Workspace {
     }
 
     /// Rebuilds every position but those of the `k` sources, and checks every rule.
-    fn rebuild(&mut self, sources: &Sources, coding: Coding) -> Option<WholeSet> {
+    fn rebuild(&mut self, sources: &Sources, coding: Coding) -> Option<SignedSet> {
         let (plan, all) = (sources.set.plan(coding), 0..coding.shape.total() as u8);
         let rebuilt = all.filter(|position| !sources.positions.contains(*position)).collect();
         self.prepare(&plan);
@@ -164,7 +164,12 @@ impl Workspace {
 
     /// Checks the tree of the sources' and the `rebuilt` leaves, the proofs that the set has not
     /// checked, and then the rebuilt data's headers.
-    fn finish(&mut self, sources: &Sources, plan: SetPlan, rebuilt: Positions) -> Option<WholeSet> {
+    fn finish(
+        &mut self,
+        sources: &Sources,
+        plan: SetPlan,
+        rebuilt: Positions,
+    ) -> Option<SignedSet> {
         let (set, shape) = (sources.set, plan.coding.shape);
         for position in sources.positions.iter() {
             self.tree.leaves_mut()[usize::from(position)] = *sources.at(position).1;
@@ -194,7 +199,7 @@ impl Workspace {
             data.push(fragment);
         }
         self.recovered = Some(Recovered { plan, signature: *set.signature(), rebuilt });
-        Some(WholeSet::assemble(set.root(), set.signature(), plan.coding, &data))
+        Some(SignedSet(WholeSet::assemble(set.root(), set.signature(), plan.coding, &data)))
     }
 }
 
@@ -203,7 +208,7 @@ impl PartialSet {
     ///
     /// # Panics
     /// Unless [`Self::is_recoverable`].
-    pub fn recover(&self, workspace: &mut Workspace) -> Result<WholeSet, Vec<FragmentBuf>> {
+    pub fn recover(&self, workspace: &mut Workspace) -> Result<SignedSet, Vec<FragmentBuf>> {
         assert!(self.is_recoverable(), "recovery needs the shape and k fragments");
         let coding = self.coding().expect("a recoverable set has parity");
         let k = usize::from(coding.shape.k);
@@ -225,7 +230,7 @@ impl PartialSet {
     /// This is cheaper than offering them first: none is copied, and their proofs are only compared with
     /// the whole tree. Success shows that all of `new` are authentic. A failure says nothing against
     /// the set or any of them, and they must then be offered one by one.
-    pub fn recover_with(&self, new: &[Hashed], workspace: &mut Workspace) -> Option<WholeSet> {
+    pub fn recover_with(&self, new: &[Hashed], workspace: &mut Workspace) -> Option<SignedSet> {
         workspace.recovered = None;
         let sources = Sources::with(self, new)?;
         let coding = sources.any_parity?.coding()?;
@@ -237,7 +242,7 @@ impl PartialSet {
     ///
     /// A wrong guess says nothing against the set. The error is its cost, in leaves hashed, which may be 0.
     /// Tries that follow each other on one set and one workspace share their parity shards.
-    pub fn try_coding(&self, coding: Coding, workspace: &mut Workspace) -> Result<WholeSet, u32> {
+    pub fn try_coding(&self, coding: Coding, workspace: &mut Workspace) -> Result<SignedSet, u32> {
         workspace.recovered = None;
         let (k, total) = (coding.shape.k, coding.shape.total());
         if !coding.is_valid()

@@ -36,7 +36,7 @@ struct Header {
 #[error("not the image of a set: {0}")]
 pub struct BadImage(&'static str);
 
-/// A set that passed every check. Clones share the bytes.
+/// A well-formed set. Only a [`SignedSet`](crate::SignedSet) is known to be its leader's. Clones share the bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct WholeSet {
     header: Header,
@@ -97,7 +97,7 @@ impl WholeSet {
     }
 
     /// Reads back what [`Self::image`] gave. It checks the structure and no hash, so the bytes must
-    /// come from a store that detects damage; [`Self::is_signed_by`] checks the rest.
+    /// come from a store that detects damage; [`crate::SignedSet::check`] checks the rest.
     pub fn from_image(image: Bytes) -> Result<Self, BadImage> {
         let require =
             |holds: bool, otherwise| if holds { Ok(()) } else { Err(BadImage(otherwise)) };

@@ -110,10 +110,6 @@ impl Leaders for Run<'_> {
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         self.leaders.get(slot as usize).copied().map(identity)
     }
-
-    fn shows_conflict(&self, _: u64, _: &Proof) -> bool {
-        false
-    }
 }
 
 /// A node's log at one moment. The model moves no real sets.

@@ -4,11 +4,18 @@ use std::sync::Arc;
 
 use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
-use keelway_peers::draft::{Draft, Found, Unfound};
+use keelway_peers::draft::{Drafts, Found, Unfound};
 use keelway_peers::history::Scope;
 use keelway_pool::{Queue, run};
 
 use crate::NodeHandle;
+use crate::core::Core;
+
+/// What the node's fetches start from.
+pub fn drafts(core: &Core) -> Drafts {
+    let (folder, chain_version) = (core.settings.data_dir.clone(), core.settings.chain_version);
+    Drafts { archive: core.archive.clone(), folder, chain_version }
+}
 
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.
 pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
@@ -25,18 +32,27 @@ pub async fn find_within(
     stalled: &mut Vec<PublicKey>,
 ) -> Result<WaitingBlock, Refusal> {
     let core = &node.core;
-    let (archive, folder) = (core.archive.clone(), core.settings.data_dir.clone());
-    let chain_version = core.settings.chain_version;
-    let draft =
-        run(Queue::Host, move || Draft::new(archive, folder, chain_version, slot, id)).await;
-    let draft = Arc::new(draft);
-    if draft.wanted().is_some() && scope != Scope::Holders(Vec::new()) {
-        *stalled = node.cluster.fetch(draft.clone(), scope).await;
-    }
+    let drafts = drafts(core);
+    let leader = core.schedule().leader(slot).copied();
+    let found = match leader.filter(|_| scope != Scope::Holders(Vec::new())) {
+        Some(leader) => {
+            let draft =
+                run(Queue::Host, move || Arc::new(drafts.for_caller((slot, id), leader))).await;
+            if draft.wanted().is_some() {
+                *stalled = node.cluster.fetch(draft.clone(), scope).await;
+            }
+            run(Queue::Host, move || draft.finish()).await
+        }
+        None => run(Queue::Host, move || drafts.read_log((slot, id))).await,
+    };
     let folder = core.settings.data_dir.display().to_string();
     let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } =
-        run(Queue::Host, move || draft.finish()).await.map_err(|unfound| match unfound {
+        found.map_err(|unfound| match unfound {
             _ if core.is_stopping() => Refusal::Stopping,
+            Unfound::Missing if leader.is_none() => Refusal::NotFound(format!(
+                "slot {slot} is unscheduled: the log lacks that block, and a peer's copy can't be \
+                 checked without the leader's key. Add that epoch's schedule, and run `keelway reload`"
+            )),
             Unfound::Missing => {
                 Refusal::NotFound(format!("no block of slot {slot} with that id was found"))
             }

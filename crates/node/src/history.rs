@@ -114,8 +114,6 @@ impl Sources for LogAndPeers {
         scope: Scope,
         stalled: &mut Vec<PublicKey>,
     ) -> Result<Option<(WaitingBlock, BlockName)>, Refusal> {
-        let can_check = self.0.core.schedule().leader(slot).is_some();
-        let scope = if can_check { scope } else { Scope::Holders(Vec::new()) };
         match fetch::find_within(&self.0, slot, id, scope, stalled).await {
             Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();

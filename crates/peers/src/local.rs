@@ -4,12 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_fragment::{Fragment, Root, Schedule, WholeSet, peek_key};
+use keelway_fragment::{Root, Schedule, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_reassembly::{
-    ConflictKind, Lacking, LatePart, Sequencer, SlotStatus, Window, verify_proof,
-};
+use keelway_reassembly::{CheckedProof, ConflictKind, Lacking, Sequencer, SlotStatus, Window};
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings};
 use parking_lot::Mutex;
@@ -198,17 +196,6 @@ impl View {
     }
 }
 
-impl Proof {
-    /// What logs this proof, which must be checked, in a slot that takes no more packets.
-    pub fn as_late_part(&self, slot: u64, chain_version: u16) -> Option<LatePart> {
-        let kind = *ConflictKind::ALL.get(usize::from(self.kind)).filter(|kind| kind.abandons())?;
-        let parse = |bytes: &Bytes| Some(Fragment::parse(bytes, chain_version).ok()?.to_buf());
-        let proof: Vec<_> = self.fragments.iter().map(parse).collect::<Option<_>>()?;
-        let keys = self.fragments.iter().filter_map(|bytes| peek_key(bytes));
-        Some(LatePart::Conflict { key: keys.filter(|key| key.slot == slot).max()?, kind, proof })
-    }
-}
-
 /// A chain's [`Leaders`].
 pub struct Chain {
     /// Its schedule.
@@ -222,9 +209,8 @@ impl Leaders for Chain {
         self.schedule.leader(slot).copied()
     }
 
-    fn shows_conflict(&self, slot: u64, proof: &Proof) -> bool {
-        ConflictKind::ALL.get(usize::from(proof.kind)).is_some_and(|&kind| {
-            verify_proof(kind, slot, &proof.fragments, &self.schedule, self.version).is_ok()
-        })
+    fn check_proof(&self, slot: u64, proof: &Proof) -> Option<CheckedProof> {
+        let kind = *ConflictKind::ALL.get(usize::from(proof.kind))?;
+        CheckedProof::check(kind, slot, &proof.fragments, &self.schedule, self.version).ok()
     }
 }

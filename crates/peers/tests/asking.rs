@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_peers::repair::{Action, Leaders, Readiness, Repairer, SlotView, View};
-use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Proof, Reply, Request};
+use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Reply, Request};
 use keelway_reassembly::{Lacking, SlotSet};
 use keelway_signature::PublicKey;
 
@@ -13,10 +13,6 @@ struct Unlisted;
 impl Leaders for Unlisted {
     fn leader(&self, _: u64) -> Option<PublicKey> {
         Some(PublicKey([9; 32]))
-    }
-
-    fn shows_conflict(&self, _: u64, _: &Proof) -> bool {
-        false
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::Positions;
 use keelway_peers::repair::{Action, Leaders, Repairer, SlotView, View};
-use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Proof, Reply, Request};
+use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Reply, Request};
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
@@ -18,10 +18,6 @@ struct Unlisted;
 impl Leaders for Unlisted {
     fn leader(&self, _: u64) -> Option<PublicKey> {
         Some(PublicKey([255; 32]))
-    }
-
-    fn shows_conflict(&self, _: u64, _: &Proof) -> bool {
-        false
     }
 }
 

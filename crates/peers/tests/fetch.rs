@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use keelway_fragment::{
-    BlockEncoder, BlockPlan, END_OF_BLOCK, Keypair, PartialSet, SetPlan, Shape, WholeSet, Workspace,
+    BlockEncoder, BlockPlan, END_OF_BLOCK, Keypair, PartialSet, SetPlan, Shape, SignedSet,
+    Workspace,
 };
 use keelway_peers::fetch::{BlockCheck, proven_sets};
 use keelway_reassembly::MAX_SETS_PER_SLOT;
@@ -14,7 +15,7 @@ fn leader() -> Keypair {
 }
 
 /// A block of slot 9, last set first. `lie` may change each set, by number, before it is signed.
-fn block(sets: usize, lie: impl Fn(usize, &mut SetPlan)) -> Vec<WholeSet> {
+fn block(sets: usize, lie: impl Fn(usize, &mut SetPlan)) -> Vec<SignedSet> {
     let plan = BlockPlan { chain_version: 7, slot: 9, parent_offset: 2, parent_id: [3; 32] };
     let (mut encoder, leader, mut workspace) =
         (BlockEncoder::new(plan), leader(), Workspace::default());
@@ -32,7 +33,7 @@ fn block(sets: usize, lie: impl Fn(usize, &mut SetPlan)) -> Vec<WholeSet> {
     block
 }
 
-fn passes(sets: &[WholeSet]) -> bool {
+fn passes(sets: &[SignedSet]) -> bool {
     let mut check = BlockCheck::new(7, 9, *sets[0].root());
     let is_whole = sets.iter().all(|set| check.add(set));
     assert_eq!(check.wanted_root(), None, "nobody need be asked any more");
@@ -73,18 +74,18 @@ fn a_block_has_no_more_sets_than_a_slot_may() {
 #[test]
 fn no_changed_byte_of_an_answer_changes_a_proven_set() {
     let sets = block(2, |_, _| {});
-    let (images, id): (Vec<_>, _) = (sets.iter().map(WholeSet::image).collect(), *sets[0].root());
-    let signature_bytes = sets[0].signature().len();
-    for (leader, unchecked) in [(Some(leader().public()), 0), (None, signature_bytes)] {
-        assert_eq!(proven_sets(images.clone(), id, leader).collect::<Vec<_>>(), sets);
-        assert_eq!(proven_sets(images[1..].to_vec(), id, leader).count(), 0);
-        for at in unchecked..images[0].len() {
-            for change in 1..=u8::MAX {
-                let mut image = images[0].to_vec();
-                image[at] ^= change;
-                let answer = vec![Bytes::from(image), images[1].clone()];
-                assert_eq!(proven_sets(answer, id, leader).count(), 0, "byte {at}");
-            }
+    let (images, id) = (Vec::from_iter(sets.iter().map(|set| set.image())), *sets[0].root());
+    let (leader, other) = (leader().public(), Keypair::from_seed([2; 32]).public());
+    assert_eq!(proven_sets(images.clone(), id, leader).collect::<Vec<_>>(), sets);
+    assert_eq!(proven_sets(images.clone(), id, other).count(), 0);
+    assert_eq!(proven_sets(images[1..].to_vec(), id, leader).count(), 0);
+    for at in 0..images[0].len() {
+        for change in 1..=u8::MAX {
+            let mut image = images[0].to_vec();
+            image[at] ^= change;
+            assert_eq!(sets[0].checksum().restore(image.clone().into()), None);
+            let answer = vec![Bytes::from(image), images[1].clone()];
+            assert_eq!(proven_sets(answer, id, leader).count(), 0, "byte {at}");
         }
     }
 }

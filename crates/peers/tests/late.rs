@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_peers::repair::{Action, Lag, LateBlock, Leaders, Readiness, Repairer, SlotView, View};
-use keelway_peers::{Answer, Holding, Peer, PeerList, Proof, Reply, Request};
+use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
 use keelway_reassembly::{Lacking, SlotSet};
 use keelway_signature::PublicKey;
 
@@ -39,10 +39,6 @@ struct Schedule;
 impl Leaders for Schedule {
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         Some(key(slot as usize / 100))
-    }
-
-    fn shows_conflict(&self, _: u64, _: &Proof) -> bool {
-        false
     }
 }
 

@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream};
-use keelway_fragment::Root;
 use keelway_fragment::Schedule;
 use keelway_log::{Log, Options, SimDisk};
-use keelway_peers::draft::Draft;
+use keelway_peers::draft::{Draft, Drafts};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::net::{Directory, Endpoint, Host, Membership, Parts, Service};
 use keelway_peers::repair::{Readiness, View};
@@ -41,8 +40,8 @@ impl Host for BusyHost {
         std::future::pending().await
     }
 
-    async fn late_draft(&self, _: u64, _: Root) -> Draft {
-        std::future::pending().await
+    fn drafts(&self) -> Drafts {
+        unreachable!("it fetches nothing")
     }
 
     async fn log_late(&self, _: Arc<Draft>) -> bool {

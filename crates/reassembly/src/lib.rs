@@ -36,7 +36,9 @@ pub use memory::MemoryLimits;
 pub use message::{Command, KnownSet, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
 pub use owner::{Owner, RelayFilter, RelaySource, Relayed};
-pub use proof::{ProofError, authenticate_all, decode_fragments, encode_fragments, verify_proof};
+pub use proof::{
+    CheckedProof, ProofError, authenticate_all, decode_fragments, encode_fragments, verify_proof,
+};
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use sequencer::{
     IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, ROW_BYTES, Sequencer,

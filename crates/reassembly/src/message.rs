@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
+use keelway_fragment::{FragmentBuf, Positions, SetKey, SignedSet};
 
 use crate::{Claim, DropReason, SetTable, SlotSet, Tag};
 
@@ -22,7 +22,7 @@ pub enum Report {
     /// A set has gone quiet with these positions.
     Stalled { key: SetKey, held: Positions },
     /// A set was recovered and matches its root.
-    Recovered { set: WholeSet, repaired: u8, received_unix: Duration },
+    Recovered { set: SignedSet, repaired: u8, received_unix: Duration },
     /// A set is bad, as `proof` shows.
     Failed { facts: Witnessed, proof: Vec<FragmentBuf> },
     /// An incomplete set was let go.

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Malformed, PublicKey, Schedule, Verifier, authenticate,
-    climb, hash_leaves, shows_bad_set,
+    Authentic, Fragment, FragmentBuf, Malformed, PublicKey, Schedule, SetKey, Verifier,
+    authenticate, climb, hash_leaves, shows_bad_set,
 };
 
 use crate::{Claim, ConflictKind};
@@ -31,6 +31,75 @@ pub enum ProofError {
     NotShown(ConflictKind, u64),
 }
 
+/// Signed fragments that show a conflict, without the others that may have come with them.
+#[derive(Clone, Debug)]
+pub struct CheckedProof {
+    key: SetKey,
+    kind: ConflictKind,
+    fragments: Vec<FragmentBuf>,
+}
+
+impl CheckedProof {
+    /// The part of `proof` that shows a conflict of this kind in this slot.
+    pub fn check(
+        kind: ConflictKind,
+        slot: u64,
+        proof: &[impl AsRef<[u8]>],
+        schedule: &Schedule,
+        chain_version: u16,
+    ) -> Result<Self, ProofError> {
+        let authentic = authenticate_proof(proof, schedule, chain_version)?;
+        let claims = Vec::from_iter(
+            authentic.iter().map(|one| Claim::of_fragment(one.fragment(), *one.root())),
+        );
+        let pair = find_pair(kind, slot, &claims).map(|pair| pair.map(|at| authentic[at]).to_vec());
+        let needed = match kind {
+            ConflictKind::BadSet => fewest_of_bad_set(slot, pair, authentic),
+            _ => pair,
+        };
+        let fragments = needed.into_iter().flatten().map(|one| one.fragment().to_buf());
+        Self::new(kind, slot, fragments.collect()).ok_or(ProofError::NotShown(kind, slot))
+    }
+
+    /// `fragments` must be authentic, and show the conflict unless there are none.
+    pub(crate) fn new(kind: ConflictKind, slot: u64, fragments: Vec<FragmentBuf>) -> Option<Self> {
+        let keys = fragments.iter().map(|one| one.view().key());
+        Some(Self { key: keys.filter(|key| key.slot == slot).max()?, kind, fragments })
+    }
+
+    /// The set that broke the rule. Of two sets it is the later one.
+    pub fn key(&self) -> SetKey {
+        self.key
+    }
+
+    /// The rule that is broken.
+    pub fn kind(&self) -> ConflictKind {
+        self.kind
+    }
+
+    /// The evidence.
+    pub fn fragments(&self) -> &[FragmentBuf] {
+        &self.fragments
+    }
+}
+
+/// A pair that contradicts itself, or else as many fragments as it takes for a recovery to fail.
+fn fewest_of_bad_set<'a>(
+    slot: u64,
+    pair: Option<Vec<Authentic<'a>>>,
+    mut all: Vec<Authentic<'a>>,
+) -> Option<Vec<Authentic<'a>>> {
+    let is_in_slot = |one: &Authentic| one.fragment().slot() == slot;
+    shows_bad_set(&all).then_some(())?;
+    pair.filter(|pair| pair.iter().any(is_in_slot) && shows_bad_set(pair)).or_else(|| {
+        all.sort_by_key(|one| (!is_in_slot(one), one.fragment().bytes()));
+        all.dedup_by_key(|one| one.fragment().bytes());
+        let counts = Vec::from_iter(0..all.len());
+        all.truncate(counts.partition_point(|&count| !shows_bad_set(&all[..count])));
+        Some(all)
+    })
+}
+
 /// Checks that `proof` shows a conflict of this kind in this slot.
 pub fn verify_proof(
     kind: ConflictKind,
@@ -39,6 +108,14 @@ pub fn verify_proof(
     schedule: &Schedule,
     chain_version: u16,
 ) -> Result<(), ProofError> {
+    CheckedProof::check(kind, slot, proof, schedule, chain_version).map(drop)
+}
+
+fn authenticate_proof<'a>(
+    proof: &'a [impl AsRef<[u8]>],
+    schedule: &Schedule,
+    chain_version: u16,
+) -> Result<Vec<Authentic<'a>>, ProofError> {
     if proof.len() > MAX_PROOF_FRAGMENTS {
         return Err(ProofError::TooLong(proof.len()));
     }
@@ -49,17 +126,7 @@ pub fn verify_proof(
         let slot = fragment.slot();
         candidates.push((fragment, *schedule.leader(slot).ok_or(ProofError::Unscheduled(slot))?));
     }
-    let authentic =
-        authenticate_all(&candidates, &mut Verifier::new(0)).map_err(ProofError::NotAuthentic)?;
-
-    let shown = if kind == ConflictKind::BadSet {
-        candidates.iter().any(|(it, _)| it.slot() == slot) && shows_bad_set(&authentic)
-    } else {
-        let claims: Vec<_> =
-            authentic.iter().map(|one| Claim::of_fragment(one.fragment(), *one.root())).collect();
-        find_pair(kind, slot, &claims).is_some()
-    };
-    shown.then_some(()).ok_or(ProofError::NotShown(kind, slot))
+    authenticate_all(&candidates, &mut Verifier::new(0)).map_err(ProofError::NotAuthentic)
 }
 
 /// Checks each fragment under the key beside it. Fails with the place of the first forgery.

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, pending, select};
 use futures_util::stream::FuturesUnordered;
 use keelway_fragment::{PublicKey, Root};
-use keelway_peers::draft::{Draft, Found};
+use keelway_peers::draft::{Draft, Drafts, Found, Unfound};
 use keelway_peers::fetch::{Ask, Fetch, Outcome};
 use keelway_peers::history::{BlockName, Listing, Scope, Sources};
 use keelway_peers::{Answer, Request};
@@ -33,17 +33,33 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     /// The block, if the log alone has all of it.
     pub fn read_log(&self, block: BlockName) -> Option<FetchedBlock> {
-        load(block, &self.draft(block))
+        load(block, self.drafts().read_log(block))
     }
 
     pub async fn find(&self, block: BlockName, scope: Scope) -> Option<FetchedBlock> {
-        let draft = self.draft(block);
-        self.ask_peers(block.0, &draft, scope).await;
-        load(block, &draft)
+        self.find_within(block, scope, &mut Vec::new()).await
     }
 
-    fn draft(&self, (slot, id): BlockName) -> Draft {
-        Draft::new(self.archive.clone(), std::env::temp_dir(), CHAIN_VERSION, slot, id)
+    async fn find_within(
+        &self,
+        block: BlockName,
+        scope: Scope,
+        stalled: &mut Vec<PublicKey>,
+    ) -> Option<FetchedBlock> {
+        let Some(leader) = self.schedule.get().leader(block.0).copied() else {
+            return self.read_log(block);
+        };
+        let draft = self.drafts().for_caller(block, leader);
+        *stalled = self.ask_peers(block.0, &draft, scope).await;
+        load(block, draft.finish())
+    }
+
+    pub fn drafts(&self) -> Drafts {
+        Drafts {
+            archive: self.archive.clone(),
+            folder: std::env::temp_dir(),
+            chain_version: CHAIN_VERSION,
+        }
     }
 
     /// Adds what peers have to the draft, until its fetch is over.
@@ -52,13 +68,10 @@ impl Fetcher {
             Scope::Everyone => Fetch::new(self.peers.clone(), false, self.now()),
             Scope::Holders(holders) => Fetch::new(holders, true, self.now()),
         };
-        let leader = || self.schedule.get().leader(slot).copied();
         let outcome_of = |Ask { peer, root, indices }| async move {
             let outcome = match self.caller.call(peer, Request::Chain { slot, root, indices }).await
             {
-                Ok(Answer::Chain(images)) => {
-                    Outcome::Gain(draft.add_images(images, root, leader()))
-                }
+                Ok(Answer::Chain(images)) => Outcome::Gain(draft.add_images(images, root)),
                 Ok(_) => Outcome::Refused,
                 Err(outcome) => outcome,
             };
@@ -83,8 +96,8 @@ impl Fetcher {
     }
 }
 
-fn load((slot, id): BlockName, draft: &Draft) -> Option<FetchedBlock> {
-    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = draft.finish().ok()?;
+fn load((slot, id): BlockName, found: Result<Found, Unfound>) -> Option<FetchedBlock> {
+    let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = found.ok()?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
     let pieces = parts.collect::<Result<_, _>>().expect("a temporary file reads back");
@@ -139,11 +152,7 @@ impl Sources for Fetcher {
         scope: Scope,
         stalled: &mut Vec<PublicKey>,
     ) -> Result<Option<(FetchedBlock, BlockName)>, Refusal> {
-        let draft = self.draft(block);
-        if self.schedule.get().leader(block.0).is_some() {
-            *stalled = self.ask_peers(block.0, &draft, scope).await;
-        }
-        Ok(load(block, &draft).map(|fetched| {
+        Ok(self.find_within(block, scope, stalled).await.map(|fetched| {
             let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
             let parent = (fetched.block.parent_slot, parent_id);
             (fetched, parent)

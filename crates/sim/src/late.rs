@@ -11,7 +11,6 @@ use rand::Rng;
 
 use crate::caller::Task;
 use crate::fetch::Fetcher;
-use crate::scenario::CHAIN_VERSION;
 
 /// A block takes several steps, so that faults can strike in the middle of it.
 const MOST_PARTS_A_STEP: usize = 4;
@@ -33,11 +32,10 @@ impl LateFetches {
         Self { proofs: Vec::new(), fetcher, running: BTreeMap::new(), fetched: VecDeque::new() }
     }
 
-    pub fn start(&mut self, LateBlock { number, slot, id, holders }: LateBlock) {
+    pub fn start(&mut self, LateBlock { number, slot, id, leader, holders }: LateBlock) {
         let fetcher = self.fetcher.clone();
         let task = Task::new(async move {
-            let (archive, folder) = (fetcher.archive.clone(), std::env::temp_dir());
-            let draft = Draft::late(archive, folder, CHAIN_VERSION, slot, id);
+            let draft = fetcher.drafts().for_log((slot, id), leader);
             fetcher.ask_peers(slot, &draft, Scope::Holders(holders)).await;
             draft
         });

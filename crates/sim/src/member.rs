@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use keelway_fragment::{PublicKey, Root, SetKey, WholeSet};
+use keelway_fragment::{PublicKey, Root, SetKey, SignedSet};
 use keelway_ledger::Pipeline;
 use keelway_peers::fetch::{BlockCheck, proven_sets};
 use keelway_peers::local::{Chain, LocalLog};
@@ -14,7 +14,7 @@ use keelway_peers::relay::Routes;
 use keelway_peers::repair::{Action, Readiness, Repairer, View};
 use keelway_peers::serve::{Store, answer};
 use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
-use keelway_reassembly::{Now, Origin, RelayFilter, Window};
+use keelway_reassembly::{LatePart, Now, Origin, RelayFilter, Window};
 use keelway_testnet::traffic::Liar;
 use rand::Rng;
 
@@ -194,8 +194,8 @@ impl Member {
     }
 
     /// Fetches a block by its id from this node, as a peer would.
-    pub fn fetch(&self, slot: u64, id: Root, at: &Moment<'_>) -> Option<Vec<WholeSet>> {
-        let leader = at.truth.schedule.leader(slot).copied();
+    pub fn fetch(&self, slot: u64, id: Root, at: &Moment<'_>) -> Option<Vec<SignedSet>> {
+        let leader = *at.truth.schedule.leader(slot)?;
         let (mut check, mut sets) = (BlockCheck::new(CHAIN_VERSION, slot, id), Vec::new());
         while let Some(root) = check.wanted_root() {
             let request = Request::Chain { slot, root, indices: 1 };
@@ -214,9 +214,7 @@ impl Member {
                     at.tally.note_many("fragment repaired", fragments.len());
                     self.ingest(fragments, at);
                 }
-                Action::LateProof(slot, proof) => {
-                    self.late.proofs.extend(proof.as_late_part(slot, CHAIN_VERSION))
-                }
+                Action::LateProof(proof) => self.late.proofs.push(LatePart::Conflict(proof)),
                 Action::FetchLate(block) => self.late.start(block),
                 Action::CancelLate(number) => self.late.cancel(number),
                 Action::RelayProofs { slot, kinds, peers } => {

@@ -150,7 +150,7 @@ fn an_image_rebuilds_every_fragment() {
     for set in [ragged_set(), honest(&plan(5, 4)), encode_set(&leader(), &plan(5, 4), b"")] {
         let whole = gather(&set, 4..9).unwrap().recover(&mut Workspace::default()).unwrap();
         let read = WholeSet::from_image(whole.image()).unwrap();
-        assert_eq!(read, whole);
+        assert_eq!(read, *whole);
         assert_eq!(packets(&read), set.fragments);
         assert!(read.is_signed_by(&leader().public()));
     }

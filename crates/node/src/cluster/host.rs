@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelway_fragment::Root;
 use keelway_ledger::Ledger;
-use keelway_peers::draft::{Draft, Unfound};
+use keelway_peers::draft::{Draft, Drafts, Unfound};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::net::Host;
 use keelway_peers::repair::{Repairer, View};
 use keelway_pool::{Queue, run};
-use keelway_reassembly::{LatePart, Origin, SlotSet};
+use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
 use tokio::sync::{Mutex, watch};
 
 use crate::core::Core;
@@ -108,10 +107,8 @@ impl Host for PeerHost {
         }
     }
 
-    async fn late_draft(&self, slot: u64, id: Root) -> Draft {
-        let (archive, settings) = (self.core.archive.clone(), &self.core.settings);
-        let (folder, chain_version) = (settings.data_dir.clone(), settings.chain_version);
-        run(Queue::Host, move || Draft::late(archive, folder, chain_version, slot, id)).await
+    fn drafts(&self) -> Drafts {
+        crate::fetch::drafts(&self.core)
     }
 
     async fn log_late(&self, draft: Arc<Draft>) -> bool {
@@ -122,8 +119,9 @@ impl Host for PeerHost {
         logged.unwrap_or(false)
     }
 
-    fn log_late_proof(&self, proof: LatePart) {
-        self.core.on_ledger(|core, ledger| _ = ledger.log_late(proof, core.now()));
+    fn log_late_proof(&self, proof: CheckedProof) {
+        self.core
+            .on_ledger(|core, ledger| _ = ledger.log_late(LatePart::Conflict(proof), core.now()));
     }
 
     fn commits(&self) -> watch::Receiver<()> {

@@ -7,7 +7,7 @@ use std::io;
 use std::path::PathBuf;
 
 use bytes::{Bytes, BytesMut};
-use keelway_fragment::{PublicKey, Root, WholeSet};
+use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_reassembly::LatePart;
 use keelway_stream::archive::Archive;
@@ -16,10 +16,13 @@ use parking_lot::Mutex;
 
 pub use self::spool::Spool;
 use crate::fetch::{BlockCheck, Gain, proven_sets};
+use crate::history::BlockName;
 
 /// The end of a block, as far back as it has been found.
 pub struct Draft {
     slot: u64,
+    /// Kept from the start, since the schedule may let go of the slot meanwhile.
+    leader: PublicKey,
     archive: Archive,
     /// Locked while the disk is waited for. `None` once it is finished.
     work: Mutex<Option<Work>>,
@@ -28,8 +31,8 @@ pub struct Draft {
 
 struct Work {
     check: BlockCheck,
-    /// Whether the spool takes whole sets, or only the block's bytes.
-    keeps_images: bool,
+    /// If the block is to be logged, the spool takes whole sets and not only the block's bytes.
+    to_log: Option<ToLog>,
     /// An error here ends the fetch.
     spool: io::Result<Spool>,
     bytes: u32,
@@ -39,6 +42,23 @@ struct Work {
     sets: Vec<SetEnd>,
     indices: u32,
     log_error: Option<LedgerError>,
+}
+
+struct ToLog {
+    leader: PublicKey,
+    /// One for each set, last first.
+    checksums: Vec<SignedChecksum>,
+}
+
+/// What all drafts of a node start from.
+#[derive(Clone)]
+pub struct Drafts {
+    /// Its log.
+    pub archive: Archive,
+    /// Where the bytes wait.
+    pub folder: PathBuf,
+    /// Its chain.
+    pub chain_version: u16,
 }
 
 /// A whole block that keeps every rule.
@@ -68,45 +88,46 @@ pub enum Unfound {
     Unwritable(io::Error),
 }
 
-impl Draft {
-    /// Starts with what the log has, and keeps the bytes in `folder`. It waits for the disk.
-    pub fn new(archive: Archive, folder: PathBuf, chain_version: u16, slot: u64, id: Root) -> Self {
-        Self::start(archive, folder, BlockCheck::new(chain_version, slot, id), slot, false)
+/// Each of these reads what the log has of the block, and so waits for the disk.
+impl Drafts {
+    /// The block, if the log alone has it. Its sets were checked when they were logged.
+    pub fn read_log(&self, block: BlockName) -> Result<Found, Unfound> {
+        self.work(block, None).finish()
     }
 
-    /// The same for a block that is to be logged. It ends with [`Self::finish_late`].
-    pub fn late(
-        archive: Archive,
-        folder: PathBuf,
-        chain_version: u16,
-        slot: u64,
-        id: Root,
-    ) -> Self {
-        Self::start(archive, folder, BlockCheck::new(chain_version, slot, id), slot, true)
+    /// A draft for a caller. Peers can add only sets that the slot's scheduled `leader` signed.
+    pub fn for_caller(&self, block: BlockName, leader: PublicKey) -> Draft {
+        self.draft(block.0, leader, self.work(block, None))
     }
 
-    fn start(
-        archive: Archive,
-        folder: PathBuf,
-        check: BlockCheck,
-        slot: u64,
-        keeps_images: bool,
-    ) -> Self {
-        let work = Work {
-            check,
-            keeps_images,
-            spool: Ok(Spool::new(folder)),
+    /// The same for a block that is to be logged. It ends with [`Draft::finish_late`].
+    pub fn for_log(&self, block: BlockName, leader: PublicKey) -> Draft {
+        let to_log = ToLog { leader, checksums: Vec::new() };
+        self.draft(block.0, leader, self.work(block, Some(to_log)))
+    }
+
+    fn draft(&self, slot: u64, leader: PublicKey, work: Work) -> Draft {
+        let (archive, wanted) = (self.archive.clone(), Mutex::new(work.wanted()));
+        Draft { slot, leader, archive, work: Mutex::new(Some(work)), wanted }
+    }
+
+    fn work(&self, (slot, id): BlockName, to_log: Option<ToLog>) -> Work {
+        let mut work = Work {
+            check: BlockCheck::new(self.chain_version, slot, id),
+            to_log,
+            spool: Ok(Spool::new(self.folder.clone())),
             bytes: 0,
             batch_ends: Vec::new(),
             sets: Vec::new(),
             indices: 0,
             log_error: None,
         };
-        let draft = Self { slot, archive, work: Mutex::new(Some(work)), wanted: Mutex::new(None) };
-        draft.add(&[]);
-        draft
+        work.log_error = work.add_from_log(&self.archive, slot).err();
+        work
     }
+}
 
+impl Draft {
     /// The root of the next set. `None` once no further set is of any use.
     pub fn wanted(&self) -> Option<Root> {
         *self.wanted.lock()
@@ -114,49 +135,45 @@ impl Draft {
 
     /// The block, if it is whole. Nothing is added afterwards. It may wait for the disk.
     pub fn finish(&self) -> Result<Found, Unfound> {
-        let work = self.work.lock().take().ok_or(Unfound::Missing)?;
-        let log_error = work.wanted().and(work.log_error);
-        let parts = work.spool.map_err(Unfound::Unwritable)?;
-        let (parent_slot, parent_id) =
-            work.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
-        let batch_ends = work.batch_ends.iter().rev().map(|after| work.bytes - after).collect();
-        let sets = work.sets.into_iter().rev().collect();
-        Ok(Found { parent_slot, parent_id, bytes: work.bytes, batch_ends, sets, parts })
+        self.work.lock().take().ok_or(Unfound::Missing)?.finish()
     }
 
-    /// What the ledger must log of a draft from [`Self::late`], in order. Both this and each item
-    /// may wait for the disk.
+    /// What the ledger must log of a draft from [`Drafts::for_log`], in order. Both this and each
+    /// item may wait for the disk.
     pub fn finish_late(
         &self,
     ) -> Result<impl Iterator<Item = Result<LatePart, Unfound>> + use<>, Unfound> {
-        let Found { sets, mut parts, .. } = self.finish()?;
+        let mut work = self.work.lock().take().ok_or(Unfound::Missing)?;
+        let checksums = work.to_log.take().ok_or(Unfound::Missing)?.checksums.into_iter().rev();
+        let Found { sets, mut parts, .. } = work.finish()?;
         let mut check = self.archive.check_late(self.slot).map_err(Unfound::DamagedLog)?;
         let mut read = BytesMut::new();
-        let mut read_set = move |bytes: usize| {
+        let mut read_set = move |bytes: usize, checksum: SignedChecksum| {
             while read.len() < bytes {
                 read.extend_from_slice(&parts.next().ok_or(io::ErrorKind::UnexpectedEof)??);
             }
-            WholeSet::from_image(read.split_to(bytes).freeze()).map_err(io::Error::other)
+            let set = checksum.restore(read.split_to(bytes).freeze());
+            set.ok_or_else(|| io::Error::other("a set has changed on the disk"))
         };
-        Ok(sets.into_iter().map(move |set| {
-            let set = read_set(set.bytes as usize).map_err(Unfound::Unwritable)?;
+        Ok(sets.into_iter().zip(checksums).map(move |(set, checksum)| {
+            let set = read_set(set.bytes as usize, checksum).map_err(Unfound::Unwritable)?;
             check.next(set).map_err(Unfound::DamagedLog)
         }))
     }
 
     /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.
-    pub fn add_images(&self, images: Vec<Bytes>, root: Root, leader: Option<PublicKey>) -> Gain {
-        let sets: Vec<_> = proven_sets(images, root, leader).collect();
+    pub fn add_images(&self, images: Vec<Bytes>, root: Root) -> Gain {
+        let sets: Vec<_> = proven_sets(images, root, self.leader).collect();
         let proven = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
         Gain { proven, added: if sets.is_empty() { 0 } else { self.add(&sets) } }
     }
 
     /// Adds the sets that nobody gave first, and returns how many indices they cover. Then it goes
     /// on from the log, since two versions of a block often share their first sets.
-    fn add(&self, sets: &[WholeSet]) -> u32 {
+    fn add(&self, sets: &[SignedSet]) -> u32 {
         let Some(work) = &mut *self.work.lock() else { return 0 };
         let before = work.indices;
-        sets.iter().for_each(|set| work.add(set));
+        sets.iter().for_each(|set| work.add_signed(set));
         let added = work.indices - before;
         work.log_error = work.add_from_log(&self.archive, self.slot).err();
         *self.wanted.lock() = work.wanted();
@@ -173,11 +190,30 @@ impl Work {
         self.check.wanted_root().filter(|_| self.spool.is_ok())
     }
 
-    fn add(&mut self, set: &WholeSet) {
+    fn finish(self) -> Result<Found, Unfound> {
+        let log_error = self.wanted().and(self.log_error);
+        let parts = self.spool.map_err(Unfound::Unwritable)?;
+        let (parent_slot, parent_id) =
+            self.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
+        let batch_ends = self.batch_ends.iter().rev().map(|after| self.bytes - after).collect();
+        let sets = self.sets.into_iter().rev().collect();
+        Ok(Found { parent_slot, parent_id, bytes: self.bytes, batch_ends, sets, parts })
+    }
+
+    fn add_signed(&mut self, set: &SignedSet) {
+        if self.add(set)
+            && let Some(to_log) = &mut self.to_log
+        {
+            to_log.checksums.push(set.checksum());
+        }
+    }
+
+    /// Returns whether the set was the next one needed.
+    fn add(&mut self, set: &WholeSet) -> bool {
         if let Ok(spool) = &mut self.spool
             && self.check.add(set)
         {
-            let kept = if self.keeps_images { set.image() } else { set.payload() };
+            let kept = if self.to_log.is_some() { set.image() } else { set.payload() };
             if let Err(error) = spool.prepend(&kept) {
                 self.spool = Err(error);
             }
@@ -187,7 +223,9 @@ impl Work {
             let (root, batches) = (set.root().to_vec().into(), batch_ends.len() as u32);
             self.sets.push(SetEnd { end: set.end(), root, bytes, batches });
             self.indices += u32::from(set.coding().shape.k);
+            return true;
         }
+        false
     }
 
     fn add_from_log(&mut self, archive: &Archive, slot: u64) -> Result<(), LedgerError> {
@@ -196,7 +234,13 @@ impl Work {
         while self.wanted().is_some()
             && let Some(set) = sets.next()
         {
-            self.add(&set?);
+            match &self.to_log {
+                None => _ = self.add(&set?),
+                Some(ToLog { leader, .. }) => match SignedSet::check(set?, leader) {
+                    Some(set) => self.add_signed(&set),
+                    None => break,
+                },
+            }
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! against a root that is already trusted, whoever sent it, and sets can come from several sources.
 
 use bytes::Bytes;
-use keelway_fragment::{Root, WholeSet};
+use keelway_fragment::{Root, SignedSet, WholeSet};
 use keelway_reassembly::MAX_SETS_PER_SLOT;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
@@ -83,22 +83,17 @@ impl BlockCheck {
     }
 }
 
-/// The sets in a peer's answer, for as long as they chain back from `root` and their bytes give
-/// their roots. Signatures are checked if the slot's leader is still known.
+/// The sets in a peer's answer, for as long as they chain back from `root` and `leader` signed them.
 ///
 /// A set is rebuilt only once its claimed root is the right one, so a liar wastes one at most.
 pub fn proven_sets(
     images: Vec<Bytes>,
     mut root: Root,
-    leader: Option<PublicKey>,
-) -> impl Iterator<Item = WholeSet> {
+    leader: PublicKey,
+) -> impl Iterator<Item = SignedSet> {
     images.into_iter().map_while(move |image| {
         let set = WholeSet::from_image(image).ok().filter(|set| *set.root() == root)?;
-        let is_sound = match &leader {
-            Some(leader) => set.is_signed_by(leader),
-            None => set.fragments().first()?.view().root() == root,
-        };
         root = *set.chained_root();
-        is_sound.then_some(set)
+        SignedSet::check(set, &leader)
     })
 }

@@ -72,9 +72,12 @@ struct LateTasks {
 
 impl LateTasks {
     fn start<H: Host>(&mut self, service: Arc<Service<H>>, block: LateBlock) {
-        let (LateBlock { number, slot, id, holders }, ledger) = (block, self.ledger.clone());
+        let (LateBlock { number, slot, id, leader, holders }, ledger) =
+            (block, self.ledger.clone());
         let task = self.tasks.spawn(async move {
-            let draft = Arc::new(service.parts.host.late_draft(slot, id).await);
+            let drafts = service.parts.host.drafts();
+            let draft = move || Arc::new(drafts.for_log((slot, id), leader));
+            let draft = keelway_pool::run(keelway_pool::Queue::Host, draft).await;
             service.run_fetch(Fetch::new(holders, true, service.now()), &draft).await;
             let _turn = ledger.lock().await;
             (number, service.parts.host.log_late(draft).await)
@@ -188,13 +191,7 @@ impl<H: Host> Driver<H> {
                         drop(room);
                     });
                 }
-                Action::LateProof(slot, proof) => {
-                    let host = &service.parts.host;
-                    proof
-                        .as_late_part(slot, host.chain().version)
-                        .into_iter()
-                        .for_each(|it| host.log_late_proof(it));
-                }
+                Action::LateProof(proof) => service.parts.host.log_late_proof(proof),
                 Action::FetchLate(block) => self.late.start(service, block),
                 Action::CancelLate(number) => {
                     self.late.by_number.remove(&number).iter().for_each(AbortHandle::abort)

@@ -82,8 +82,8 @@ impl<H: Host> Service<H> {
         let Answer::Chain(images) = answer else {
             return Err(io::ErrorKind::NotFound.into());
         };
-        let (draft, leader) = (draft.clone(), self.parts.host.chain().leader(slot));
-        Ok(keelway_pool::run(Queue::Host, move || draft.add_images(images, root, leader)).await)
+        let draft = draft.clone();
+        Ok(keelway_pool::run(Queue::Host, move || draft.add_images(images, root)).await)
     }
 
     /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.

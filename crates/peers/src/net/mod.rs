@@ -18,8 +18,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::Root;
-use keelway_reassembly::{LatePart, SlotSet};
+use keelway_reassembly::{CheckedProof, SlotSet};
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -31,7 +30,7 @@ use self::greeter::Greeter;
 pub use self::greeting::{Greeting, Postscript};
 pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};
 use crate::counters::{Counter, Counters};
-use crate::draft::Draft;
+use crate::draft::{Draft, Drafts};
 use crate::list::PeerList;
 use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
@@ -51,12 +50,12 @@ pub trait Host: Send + Sync + 'static {
     /// Takes [`Repairer::fetching_from`], [`Repairer::contact_at`] and [`Repairer::lag`] after each
     /// step. `now` is by the repairer's clock.
     fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
-    /// Makes a [`Draft::late`].
-    fn late_draft(&self, slot: u64, id: Root) -> impl Future<Output = Draft> + Send;
-    /// Gives such a draft to the ledger if it is whole, and returns whether that took it.
+    /// What its drafts start from.
+    fn drafts(&self) -> Drafts;
+    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, and returns whether that took it.
     fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
     /// Gives the ledger the proof of a conflict in a slot that may have ended.
-    fn log_late_proof(&self, _proof: LatePart) {}
+    fn log_late_proof(&self, _proof: CheckedProof) {}
     /// Changes after each commit.
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.

@@ -32,6 +32,8 @@ pub struct LateBlock {
     pub slot: u64,
     /// Its id, as the holders give it.
     pub id: Root,
+    /// The slot's scheduled leader.
+    pub leader: PublicKey,
     /// The partners that offer it, nearest first.
     pub holders: Vec<PublicKey>,
 }
@@ -63,6 +65,7 @@ impl LateFetches {
         free.sort_by_key(|partner| partner.round_trip);
         let turn = |slot| leaders.leader(slot).and_then(|leader| self.turns.get(&leader));
         let offers = free.iter().flat_map(|it| it.late_offers.iter().map(move |offer| (it, offer)));
+        let offers = offers.filter(|(_, (slot, _))| leaders.leader(**slot).is_some());
         let (_, (&slot, offer)) = offers.min_by_key(|(it, (slot, _))| {
             (self.failures.get(&it.identity), turn(**slot), **slot)
         })?;
@@ -70,7 +73,13 @@ impl LateFetches {
             free.iter().filter(|it| it.late_offers.get(&slot).is_some_and(|it| it.id == offer.id));
         let holders = holders.map(|partner| partner.identity).collect();
         Some((
-            LateBlock { number: self.last_number + 1, slot, id: offer.id?, holders },
+            LateBlock {
+                number: self.last_number + 1,
+                slot,
+                id: offer.id?,
+                leader: leaders.leader(slot)?,
+                holders,
+            },
             offer.indices(),
         ))
     }
@@ -110,7 +119,7 @@ impl Repairer {
             self.late.head_start = SHORT_HEAD_START;
         }
         self.late.last_number = block.number;
-        self.late.turns.extend(leaders.leader(block.slot).map(|leader| (leader, block.number)));
+        self.late.turns.insert(block.leader, block.number);
         self.late.running.push((block.clone(), now));
         out.push(Action::FetchLate(block));
     }

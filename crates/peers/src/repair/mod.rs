@@ -34,6 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
 use rand::Rng;
 
@@ -73,8 +74,8 @@ pub enum Action {
     HangUp(PublicKey),
     /// Feed these to the owners, as repaired packets.
     Ingest(Vec<Bytes>),
-    /// Pass [`Proof::as_late_part`] to the ledger, which takes it only if the slot has ended.
-    LateProof(u64, Proof),
+    /// Pass this to the ledger, which takes it only if the slot has ended.
+    LateProof(CheckedProof),
     /// Run a [`Fetch`](crate::fetch::Fetch) for this block, give it to the ledger, and then call
     /// [`Repairer::on_late_done`].
     FetchLate(LateBlock),
@@ -96,8 +97,10 @@ pub enum Action {
 pub trait Leaders {
     /// The slot's scheduled leader.
     fn leader(&self, slot: u64) -> Option<PublicKey>;
-    /// Whether `proof` shows its kind of conflict in `slot`.
-    fn shows_conflict(&self, slot: u64, proof: &Proof) -> bool;
+    /// The part of the proof that shows its kind of conflict in the slot, if any does.
+    fn check_proof(&self, _slot: u64, _proof: &Proof) -> Option<CheckedProof> {
+        None
+    }
 }
 
 /// Counts since the start.
@@ -287,10 +290,12 @@ impl Repairer {
             (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments,
             (&Want::Proofs(kinds), Answer::Proofs(proofs))
                 if proofs.iter().fold(0, |all, proof| all | 1 << proof.kind) == kinds
-                    && proofs.iter().all(|proof| leaders.shows_conflict(open.slot, proof)) =>
+                    && let Some(checked) = Option::<Vec<_>>::from_iter(
+                        proofs.iter().map(|proof| leaders.check_proof(open.slot, proof)),
+                    ) =>
             {
                 self.plans.entry(open.slot).and_modify(|plan| plan.note_proofs_fed(kinds));
-                out.extend(proofs.iter().map(|proof| Action::LateProof(open.slot, proof.clone())));
+                out.extend(checked.into_iter().map(Action::LateProof));
                 proofs.into_iter().flat_map(|proof| proof.fragments).collect()
             }
             _ => Vec::new(),

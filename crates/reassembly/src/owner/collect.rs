@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, WholeSet,
+    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, SignedSet,
     Workspace,
 };
 
@@ -278,7 +278,7 @@ impl Owner {
     pub(crate) fn finish_recovery(
         &mut self,
         set: &Incomplete,
-        verdict: Result<WholeSet, Vec<FragmentBuf>>,
+        verdict: Result<SignedSet, Vec<FragmentBuf>>,
         workspace: &mut Workspace,
     ) {
         let key = set.partial.key();
@@ -298,7 +298,7 @@ impl Owner {
         self.verdicts.extend([report].into_iter().chain(rivals.map(|(_, rival)| rival)));
     }
 
-    fn relay_rebuilt(&mut self, whole: &WholeSet, repaired: bool, workspace: &mut Workspace) {
+    fn relay_rebuilt(&mut self, whole: &SignedSet, repaired: bool, workspace: &mut Workspace) {
         let (key, coding) = (whole.key(), whole.coding());
         if let Some(wanted) = &self.relay_filter
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)

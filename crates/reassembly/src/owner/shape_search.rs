@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Coding, PartialSet, SetKey, Shape, WholeSet, Workspace, candidate_shapes};
+use keelway_fragment::{Coding, PartialSet, SetKey, Shape, SignedSet, Workspace, candidate_shapes};
 
 use super::Owner;
 use crate::LeakyBucket;
@@ -159,7 +159,7 @@ pub(crate) struct Search {
     tries: usize,
     failed: u64,
     leaves: u32,
-    found: Option<WholeSet>,
+    found: Option<SignedSet>,
 }
 
 impl Search {

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use keelway_fragment::{Fragment, PartialSet, SetKey, Shape, WholeSet, Workspace};
+use keelway_fragment::{Fragment, PartialSet, SetKey, Shape, SignedSet, Workspace};
 
 use super::Owner;
 use crate::Outcome;
@@ -53,7 +53,7 @@ impl Owner {
     pub(crate) fn finish_shortcut<'a>(
         &mut self,
         key: SetKey,
-        whole: Option<WholeSet>,
+        whole: Option<SignedSet>,
         new: impl Iterator<Item = (Fragment<'a>, Receipt)>,
         workspace: &mut Workspace,
         mut count: impl FnMut(Outcome),

@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keelway_fragment::{FragmentBuf, Root, SetKey, WholeSet};
+use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
 use keelway_log::Position;
 
 use super::links::Links;
 use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
-    ANCHOR_SLOTS, AbandonReason, Claim, ConflictKind, Event, LoggedSet, Now, Record, SlotSet,
-    encode_fragments,
+    ANCHOR_SLOTS, AbandonReason, CheckedProof, Claim, ConflictKind, Event, LoggedSet, Now, Record,
+    SlotSet, encode_fragments,
 };
 
 /// A log with more holes than this counts as beginning at the newest ones. They span at least
@@ -29,29 +29,22 @@ const MOST_FAR_PARENTS: usize = 4096;
 pub enum LatePart {
     /// The block's next set.
     Set {
-        /// The set, checked against its leader's signature and the rest of the block.
-        set: WholeSet,
+        /// The set, checked against the rest of the block.
+        set: SignedSet,
         /// An earlier record that holds its bytes, if they are not to be logged again.
         logged_at: Option<Position>,
     },
     /// The block contradicts what the log has of its slot.
-    Conflict {
-        /// The late set that shows it.
-        key: SetKey,
-        /// The rule that is broken.
-        kind: ConflictKind,
-        /// Two fragments that show it.
-        proof: Vec<FragmentBuf>,
-    },
+    Conflict(CheckedProof),
 }
 
 impl LatePart {
     /// The conflict, if any, between a late set and the authentic fragments of a logged one.
-    pub fn conflict(set: &WholeSet, logged: Vec<FragmentBuf>) -> Option<Self> {
+    pub fn conflict(set: &SignedSet, logged: Vec<FragmentBuf>) -> Option<Self> {
         let (key, fragments) = (set.key(), [logged, Claim::witnesses_of(set)].concat());
         ConflictKind::ALL.iter().find_map(|&kind| {
             let proof = pick_proof(kind, key.slot, &fragments);
-            (!proof.is_empty()).then_some(Self::Conflict { key, kind, proof })
+            CheckedProof::new(kind, key.slot, proof).map(Self::Conflict)
         })
     }
 }
@@ -149,12 +142,13 @@ impl Sequencer {
         let turn = &mut Turn { now, store };
         match part {
             LatePart::Set { set, logged_at } => self.log_late_set(&set, logged_at, turn).is_some(),
-            LatePart::Conflict { key: SetKey { slot, index }, kind, proof } => {
-                if self.wants_late(slot) {
+            LatePart::Conflict(proof) => {
+                let (SetKey { slot, index }, kind) = (proof.key(), proof.kind());
+                if kind.abandons() && self.wants_late(slot) {
                     self.counters.conflicts += 1;
                     self.end_late(slot, None, turn);
                     let conflict = Event::Conflict { slot, set: index, kind };
-                    self.emit(conflict, encode_fragments(&proof), turn);
+                    self.emit(conflict, encode_fragments(proof.fragments()), turn);
                 }
                 false
             }
@@ -182,7 +176,7 @@ impl Sequencer {
 
     fn log_late_set(
         &mut self,
-        whole: &WholeSet,
+        whole: &SignedSet,
         logged_at: Option<Position>,
         turn: &mut Turn<'_>,
     ) -> Option<()> {

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::{FragmentBuf, Positions, SetKey, WholeSet};
+use keelway_fragment::{FragmentBuf, Positions, SetKey, SignedSet};
 use keelway_log::Position;
 
 use self::late::Arriving;
@@ -204,7 +204,7 @@ impl Sequencer {
 
     fn take_whole(
         &mut self,
-        set: &WholeSet,
+        set: &SignedSet,
         repaired: u8,
         received: Duration,
         turn: &mut Turn<'_>,

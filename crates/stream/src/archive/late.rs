@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use keelway_fragment::{Fragment, FragmentBuf, WholeSet};
+use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
 use keelway_reassembly::{Claim, Event, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
@@ -77,7 +77,7 @@ impl LateCheck {
     /// What the ledger must log for the block's next set. It may wait for the disk.
     ///
     /// The block's sets tile the slot, so a logged set that is none of them breaks a rule.
-    pub fn next(&mut self, set: WholeSet) -> Result<LatePart, LedgerError> {
+    pub fn next(&mut self, set: SignedSet) -> Result<LatePart, LedgerError> {
         let (own, mut logged_at) = ((set.key().index, Tag::of(set.root())), None);
         while let Some(other) = self.logged.pop_if(|it| it.index < set.end() || set.ends_block()) {
             if (other.index, other.root) == own {

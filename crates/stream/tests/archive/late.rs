@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use keelway_fragment::{Root, WholeSet};
+use keelway_fragment::{Root, SignedSet};
 use keelway_ledger::{Ledger, decode_record};
 use keelway_log::{Position, RealDisk};
 use keelway_reassembly::{Event, HostSlots, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record};
@@ -27,11 +27,12 @@ fn chain(slots: Range<u64>) -> Vec<Vec<EncodedSet>> {
 }
 
 /// The sets as a peer's log has them.
-fn whole(slot: u64, sets: &[EncodedSet]) -> Vec<WholeSet> {
+fn whole(slot: u64, sets: &[EncodedSet]) -> Vec<SignedSet> {
     let mut peer = Node::new(ROOMY);
     sets.chunks(256).for_each(|sets| peer.send(&fragments(sets)));
     let archive = Archive::new(peer.reader());
-    archive.read_sets(archive.sets(slot).unwrap()).map(Result::unwrap).collect()
+    let sets = archive.read_sets(archive.sets(slot).unwrap());
+    sets.map(|set| SignedSet::check(set.unwrap(), &leader().public()).unwrap()).collect()
 }
 
 fn fragments(sets: &[EncodedSet]) -> Vec<Vec<u8>> {
@@ -39,7 +40,7 @@ fn fragments(sets: &[EncodedSet]) -> Vec<Vec<u8>> {
 }
 
 /// Commits each set by itself, and returns whether all were taken.
-fn log_late(ledger: &mut Ledger, sets: &[WholeSet]) -> bool {
+fn log_late(ledger: &mut Ledger, sets: &[SignedSet]) -> bool {
     let mut check = Archive::new(ledger.log().reader()).check_late(sets[0].key().slot).unwrap();
     sets.iter().all(|set| {
         let is_taken = ledger.log_late(check.next(set.clone()).unwrap(), Now::default());

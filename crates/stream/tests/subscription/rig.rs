@@ -144,6 +144,7 @@ impl TestNode {
         let theirs = Archive::new(peer.log());
         let mut check = Archive::new(self.log()).check_late(slot).unwrap();
         for set in theirs.read_sets(theirs.sets(slot).unwrap()) {
+            let set = keelway_fragment::SignedSet::check(set.unwrap(), &leader().public());
             let part = check.next(set.unwrap()).unwrap();
             assert!(self.pipeline.as_mut().unwrap().books.log_late(part, self.now));
         }

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use keelway_fragment::{Coding, END_OF_BLOCK, Keypair, SetKey, Shape};
+use keelway_reassembly::MAX_SETS_PER_SLOT;
 use keelway_testnet::traffic::{
     BlockPlan, Content, Damage, Forger, Link, Seed, SetIndices, SetSpec,
 };
@@ -21,6 +22,7 @@ const MOST_PACKETS: usize = 350_000;
 const MOST_SECONDS: usize = 4;
 /// They last past the start of the next slot.
 const FORGED_PACKETS: usize = 60_000;
+const SETS_IN_TURN: usize = 128;
 const DATA_INDICES: u32 = 65_536;
 const PARITY_INDICES: u32 = 131_072;
 
@@ -120,6 +122,8 @@ pub(super) struct Signed {
     sent: Sent,
     withholds_first_set: bool,
     order: Order,
+    /// So many fragments of each of [`SETS_IN_TURN`] sets go in turn. 0 leaves each set in one piece.
+    piece: u8,
     passes: usize,
     pub packets_per_s: usize,
     /// Where the slot is when the attack begins, against the tip.
@@ -156,7 +160,12 @@ impl Attack {
             return Self::Forged(Forged::draw(&mut Seed(recipe.0.iter().sum()).rng("forged", 0)));
         }
         let changes = changes.iter().map(|&change| Seed(change).rng("change", *first));
-        if matches!(first % 8, 0 | 1 | 5) {
+        if matches!(first % 16, 1 | 2 | 8 | 12 | 14) {
+            let mut rivals = Rivals::draw_any_honest(rng);
+            changes.for_each(|mut rng| rivals.change_any_honest(&mut rng));
+            return Self::Rivals(rivals);
+        }
+        if matches!(first % 16, 0 | 5 | 9 | 13) {
             let mut rivals = Rivals::draw(rng);
             changes.for_each(|mut rng| rivals.change(&mut rng));
             return Self::Rivals(rivals);
@@ -192,6 +201,7 @@ impl Signed {
             sent: pick(rng, Sent::VARIANTS),
             withholds_first_set: rng.random_ratio(1, 4),
             order: often_first(rng),
+            piece: 0,
             passes: pick(rng, &[1, 1, 3]),
             packets_per_s: pick(rng, &[5_000, 50_000, 250_000, 250_000]),
             slots_ahead: pick(rng, &[-100, 0, 0, 16]),
@@ -229,6 +239,26 @@ impl Signed {
             },
             passes: 1,
             ..any
+        }
+    }
+
+    /// Sets that break no rule, and cost a little less for each packet than honest ones of this shape.
+    pub fn draw_like(honest: Shape, rng: &mut impl Rng) -> Self {
+        let k = (honest.k + pick(rng, &[0, 1])).min(67);
+        Self {
+            sets: (DATA_INDICES as usize / usize::from(k)).min(MAX_SETS_PER_SLOT),
+            k,
+            m: pick(rng, &[1, 1, honest.m]),
+            data: Spacing::Tiled,
+            parity: Spacing::Tiled,
+            flaw: Flaw::None,
+            sent: pick(rng, &[Sent::EnoughWithParity, Sent::EnoughWithParity, Sent::All]),
+            withholds_first_set: false,
+            order: Order::Rising,
+            piece: pick(rng, &[0, 1, 2, 2]),
+            passes: 1,
+            packets_per_s: pick(rng, &[80_000, 300_000, 300_000]),
+            ..Self::draw(rng)
         }
     }
 
@@ -325,6 +355,9 @@ impl Signed {
             Order::EvenSetsFirst => packets.sort_by_key(|(set, ..)| set % 2),
             Order::ByPosition => packets.sort_by_key(|(_, position, _)| *position),
             Order::Shuffled => packets.shuffle(&mut Seed(plan.slot).rng("order", 0)),
+        }
+        if self.piece > 0 {
+            packets.sort_by_key(|(set, position, _)| (set / SETS_IN_TURN, position / self.piece));
         }
         let pass = packets.iter().map(|(set, _, bytes)| (*set, bytes.clone()));
         std::iter::repeat_n(pass, self.passes).flatten().collect()

@@ -16,6 +16,9 @@ pub enum Cost {
     /// From an honest set's being deliverable until a consumer has it, at p99.
     #[strum(to_string = "honest consumer's delay, ms")]
     ConsumerDelayMs,
+    /// The same in a run with slow syncs, less the time of one such sync.
+    #[strum(to_string = "delay beyond a slow sync's own, ms")]
+    DelayAfterSlowSyncMs,
     /// From an honest fragment's arrival until its last copy is on the wire, at p99.
     #[strum(to_string = "honest relay's delay, ms")]
     RelayDelayMs,
@@ -76,6 +79,8 @@ impl Cost {
             Self::UnsentParityDelayMs => return None,
             Self::BlocksLost => 0,
             Self::ConsumerDelayMs | Self::RelayDelayMs => 50,
+            // The backlog of the longest sync must clear in less time than it took to build up.
+            Self::DelayAfterSlowSyncMs => 1_000,
             // A window's length, and 128.
             Self::OpenSlots => 295,
             // No more is read than may be logged.

@@ -5,6 +5,7 @@
 
 mod attack;
 mod cost;
+mod honest;
 mod meters;
 mod rivals;
 mod timed;

@@ -10,14 +10,13 @@ use rand::Rng;
 use strum::VariantArray;
 
 use super::attack::{Signed, mix};
+use super::honest::{Honest, Sending};
 use crate::scenario::{CHAIN_VERSION, pick};
 
 /// The first slot with an honest block.
 pub(super) const FIRST_SLOT: u64 = 3_000;
 const RUN_SLOTS: u64 = 7;
 const FULL_LOAD_PACKETS_PER_S: usize = 300_000;
-/// An honest block takes one packet a second for each so many of its bytes.
-const BYTES_PER_PACKET_PER_S: usize = 160;
 /// For all lying slots together, so that an attack takes seconds and fits in memory.
 const MOST_PACKETS: usize = 12 * (MAX_SETS_PER_SLOT + 1);
 const MOST_FRAGMENTS: usize = 3 * 68 * MAX_SETS_PER_SLOT;
@@ -67,12 +66,13 @@ pub(super) struct Rivals {
     trigger: Trigger,
     /// A third of so many slots before the run are left open, with one packet each.
     open_among: u64,
-    /// The honest blocks.
-    blocks: (usize, Shapes),
+    pub blocks: Honest,
     pub honest_late_ms: u64,
     pub duty: Duty,
     /// Whether the node has the smallest memory limit, or the default.
     pub is_small: bool,
+    /// How long each of the log's slow syncs takes. They come three slots apart.
+    pub slow_syncs_ms: &'static [u64],
 }
 
 /// All that the liars send.
@@ -97,17 +97,15 @@ fn lying_slots_before(slot: u64) -> impl Iterator<Item = u64> {
 impl Rivals {
     /// Full load, and no liar.
     pub fn none() -> Self {
-        let (blocks, duty) =
-            ((40_000_000, Shapes::Even), Duty { members: 100, stake_percent: 3.5 });
+        let (blocks, duty) = (Honest::FULL, Duty { members: 100, stake_percent: 3.5 });
         let any = Self::draw(&mut Seed(0).rng("attack", 0));
         Self { slots: 0, place: Place::Old, open_among: 0, blocks, duty, is_small: false, ..any }
     }
 
+    /// Any attack, beside the usual honest blocks.
     pub fn draw(rng: &mut impl Rng) -> Self {
         let (members, stake_percent) = pick(rng, &[(100, 3.5), (100, 3.5), (2_500, 0.1)]);
-        let even = [4, 10, 40, 40].map(|megabytes| (megabytes, Shapes::Even));
-        let (megabytes, shapes) =
-            pick(rng, &[&even[..], &[(4, Shapes::Mixed), (10, Shapes::DataOnly)]].concat());
+        let blocks = Honest::draw_usual(rng);
         let likelier = [Trigger::None, Trigger::None, Trigger::None, Trigger::FirstSet];
         Self {
             each: Signed::draw_costly(rng),
@@ -116,11 +114,42 @@ impl Rivals {
             is_together: rng.random(),
             trigger: pick(rng, &[Trigger::VARIANTS, &likelier].concat()),
             open_among: pick(rng, &[0, 0, 140, 140, 1_800]),
-            blocks: (megabytes * 1_000_000, shapes),
+            blocks,
             honest_late_ms: pick(rng, &[0, 0, 1_000, 2_000]),
             duty: Duty { members, stake_percent },
             is_small: rng.random_ratio(1, 4),
+            slow_syncs_ms: &[],
         }
+    }
+
+    /// Any honest blocks, on a disk that may be slow: alone, beside liars who mimic them, or beside any attack.
+    pub fn draw_any_honest(rng: &mut impl Rng) -> Self {
+        let (any, blocks) = (Self::draw(rng), Honest::draw(rng));
+        let slow_syncs_ms = pick(rng, &[&[][..], &[], &[], &[], &[190, 190, 190], &[1_000]]);
+        let any = Self { blocks, slow_syncs_ms, ..any };
+        let plain = Self { trigger: Trigger::None, open_among: 0, ..any.clone() };
+        let rivals = match rng.random_range(0..5) {
+            0 | 1 => Self { slots: 0, ..plain },
+            2 | 3 => Self { each: Signed::draw_like(blocks.shape(), rng), ..plain },
+            _ => any,
+        };
+        rivals.with_promised_memory()
+    }
+
+    /// Draws about four of the choices of [`Self::draw_any_honest`] again.
+    pub fn change_any_honest(&mut self, rng: &mut impl Rng) {
+        let other = Self::draw_any_honest(rng);
+        self.blocks.take_some_of(&other.blocks, rng);
+        mix!(self, other, rng, each slots place is_together trigger open_among honest_late_ms);
+        mix!(self, other, rng, duty is_small slow_syncs_ms);
+        *self = self.clone().with_promised_memory();
+    }
+
+    /// Only the default limit is promised to hold a whole block, or all that comes during a slow sync.
+    fn with_promised_memory(self) -> Self {
+        let needs_more =
+            self.blocks.sending == Sending::ParityLast || !self.slow_syncs_ms.is_empty();
+        Self { is_small: self.is_small && !needs_more, ..self }
     }
 
     /// Draws about three of the choices again.
@@ -135,11 +164,10 @@ impl Rivals {
         (self.open_among > 150).then(|| FIRST_SLOT - self.open_among)
     }
 
-    /// The honest blocks, each on the one before.
+    /// The honest slots, each on the one before. [`Honest::plan`] gives their blocks.
     pub fn chain(&self) -> Chain {
         let slots = FIRST_SLOT..FIRST_SLOT + RUN_SLOTS;
-        let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, slots.clone(), self.blocks.0);
-        chain.shapes = self.blocks.1;
+        let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, slots.clone(), 0);
         let (lying, mut parent) = (self.lying_slots(), FIRST_SLOT - 2);
         for slot in slots {
             let is_honest = !lying.contains(&slot);
@@ -201,7 +229,7 @@ impl Rivals {
         }
         self.leave_open(chain, &slots.iter().copied().collect(), &mut lies);
 
-        let spare = FULL_LOAD_PACKETS_PER_S - self.blocks.0 / BYTES_PER_PACKET_PER_S;
+        let spare = FULL_LOAD_PACKETS_PER_S - self.blocks.packets_per_s();
         let gap = Duration::from_secs(1) / self.each.packets_per_s.min(spare) as u32;
         let late = Duration::from_millis(self.honest_late_ms);
         at = start_of(FIRST_SLOT) + late + SLOT_DURATION / 2;

@@ -4,7 +4,7 @@
 //! for as long as real ones would be. docs/worst-cases.md says how each cost was measured.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -18,7 +18,7 @@ use keelway_reassembly::{
     Load, MemoryLimits, Now, Origin, Packet, Record, SLOT_DURATION, TipSource, WindowSettings,
     WindowTracker,
 };
-use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Weather};
+use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Timeline};
 
 use super::meters::{Consumer, Relay, nanos, p99_ms};
 use super::rivals::{FIRST_SLOT, Rivals, start_of};
@@ -65,6 +65,8 @@ struct Trial {
     pipeline: Pipeline,
     workers_free_at: Duration,
     ledger_free_at: Duration,
+    /// Those still to come: from when, and how long each takes.
+    slow_syncs: VecDeque<(Duration, Duration)>,
     consumer: Consumer,
     relay: Relay,
     /// By slot: the fragments that a node which passes on all of them would send.
@@ -84,17 +86,26 @@ fn bytes_between(start: Position, end: Position) -> u64 {
 pub(super) fn run(rivals: &Rivals) -> Result<Costs> {
     let (chain, late) = (rivals.chain(), Duration::from_millis(rivals.honest_late_ms));
     let (mut trial, mut now) = Trial::new(rivals, chain.clone())?;
-    let (mut signer, mut unsent) = (chain.signer(), chain.slots.clone().peekable());
+    let (mut parent_id, mut unsent) = ([1; 32], chain.slots.clone().peekable());
     let end = start_of(chain.slots.end) + late + AFTERMATH;
     while now < end {
         let due = unsent.next_if(|&slot| start_of(slot) + late <= now);
-        if let Some(block) = due.and_then(|slot| signer.sign(slot)) {
-            trial.send(block, now);
+        if let Some(plan) = due.and_then(|slot| rivals.blocks.plan(&chain, slot)) {
+            let timeline = rivals.blocks.timeline(&plan, &mut Seed(0).rng("weather", plan.slot));
+            let leader = chain.leader(plan.slot);
+            let block = plan.sign(&leader, CHAIN_VERSION, parent_id);
+            parent_id = block.id().context("an honest block has no end")?;
+            trial.send(block, timeline, now);
         }
         trial.step(now).with_context(|| format!("at {now:?}"))?;
         now += TICK;
     }
-    Ok(trial.costs(end))
+    let mut costs = trial.costs(end);
+    if let Some(&sync_ms) = rivals.slow_syncs_ms.iter().max() {
+        let delay_ms = std::mem::take(&mut costs[Cost::ConsumerDelayMs]);
+        costs[Cost::DelayAfterSlowSyncMs] = delay_ms.saturating_sub(sync_ms);
+    }
+    Ok(costs)
 }
 
 impl Trial {
@@ -142,6 +153,10 @@ impl Trial {
             verifier: Verifier::new(32 << 20),
             relay: Some(Arc::new(wants)),
         };
+        let slow_syncs = (FIRST_SLOT..).step_by(3).zip(rivals.slow_syncs_ms).map(|(slot, &ms)| {
+            let from = start_of(slot) + Duration::from_millis(rivals.honest_late_ms + 150);
+            (from, Duration::from_millis(ms))
+        });
         let trial = Self {
             chain,
             schedule,
@@ -154,6 +169,7 @@ impl Trial {
             pipeline: Pipeline::new(settings, ledger),
             workers_free_at: Duration::ZERO,
             ledger_free_at: Duration::ZERO,
+            slow_syncs: slow_syncs.collect(),
             consumer,
             relay,
             relayed,
@@ -162,10 +178,13 @@ impl Trial {
         Ok((trial, now.monotonic))
     }
 
-    /// Sends an honest block, with full load's loss, duplicates and delays.
-    fn send(&mut self, SignedBlock { plan, sets, .. }: SignedBlock, now: Duration) {
-        let timeline =
-            Weather::FULL.timeline(&plan, SLOT_DURATION, &mut Seed(0).rng("weather", plan.slot));
+    /// Sends an honest block.
+    fn send(
+        &mut self,
+        SignedBlock { plan, sets, .. }: SignedBlock,
+        timeline: Timeline,
+        now: Duration,
+    ) {
         let fragments: Vec<Vec<Bytes>> = sets
             .into_iter()
             .map(|set| set.fragments.into_iter().map(Bytes::from).collect())
@@ -239,8 +258,10 @@ impl Trial {
         let (log, reads) = (books.log().reader(), disk.reads());
         let (end, waiting) = (log.end(), shared.owner().report_bytes());
         let logged_bytes = || bytes_between(end, log.end());
+        let slow = self.slow_syncs.front().filter(|&&(from, _)| from <= now).map(|&(_, time)| time);
+        let sync = slow.unwrap_or(nanos(SYNC_NS));
         let after = |bytes| {
-            if bytes == 0 { now } else { now + nanos(SYNC_NS + bytes as f64 * LOGGED_BYTE_NS) }
+            if bytes == 0 { now } else { now + sync + nanos(bytes as f64 * LOGGED_BYTE_NS) }
         };
         let window_after = |ledger: &Ledger| {
             tracker.follow(ledger.sequencer(), schedule, clock(now));
@@ -250,6 +271,7 @@ impl Trial {
         if let Some(window) = stepped.ticked {
             self.consumer.subscription.expire_below(window.lost_below);
         }
+        self.slow_syncs.pop_front_if(|_| slow.is_some() && logged_bytes() > 0);
         // Reports that leave no record take time too.
         let taken = waiting.saturating_sub(shared.owner().report_bytes()) as u64;
         self.ledger_free_at = after(logged_bytes())

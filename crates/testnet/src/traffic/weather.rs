@@ -63,23 +63,45 @@ impl Timeline {
     /// Sends each run of sets a position at a time, as its relays do. The packets of one position then
     /// leave together, unless they are delayed. `span` is the one that the timeline was made with.
     pub fn gather_runs(&mut self, plan: &BlockPlan, span: Duration) {
-        let fragments: usize = plan.sets.iter().map(|spec| spec.sent.len()).sum();
-        let time_us =
-            |sent: usize| (sent as f64 * (span.as_micros() as f64 / fragments as f64)) as u32;
-        // For each set: the fragments before it, those before its run, and the sets of that run.
+        // For each set: the fragments before its run, and the sets of that run.
         let (mut places, mut before) = (Vec::new(), 0);
         for run in plan.sets.chunk_by(|one, other| run_of(one) == run_of(other)) {
-            let before_run = before;
-            for spec in run {
-                places.push((before, before_run, run.len()));
-                before += spec.sent.len();
-            }
+            places.extend(run.iter().map(|_| (before, run.len())));
+            before += run.iter().map(|spec| spec.sent.len()).sum::<usize>();
         }
+        self.reorder(plan, span, |set, position| places[set].0 + position * places[set].1);
+    }
+
+    /// Sends all the data of an honest block, and then all its parity. `span` is as in [`Self::gather_runs`].
+    pub fn put_parity_last(&mut self, plan: &BlockPlan, span: Duration) {
+        let all_data = plan.sets.last().map_or(0, SetSpec::end) as usize;
+        self.reorder(plan, span, |set, position| {
+            let SetSpec { index, coding, .. } = plan.sets[set];
+            match position.checked_sub(coding.shape.k.into()) {
+                None => index as usize + position,
+                Some(parity) => all_data + coding.first_parity as usize + parity,
+            }
+        });
+    }
+
+    /// Moves each packet to the turn that `turn_of` gives its set and position. It keeps its delay.
+    fn reorder(
+        &mut self,
+        plan: &BlockPlan,
+        span: Duration,
+        turn_of: impl Fn(usize, usize) -> usize,
+    ) {
+        let (mut fragments, mut first_turns) = (0, Vec::new());
+        for spec in &plan.sets {
+            first_turns.push(fragments);
+            fragments += spec.sent.len();
+        }
+        let time_us =
+            |turn: usize| (turn as f64 * (span.as_micros() as f64 / fragments as f64)) as u32;
         for packet in &mut self.packets {
-            let (before, before_run, sets) = places[usize::from(packet.set)];
-            let position = usize::from(packet.position);
-            let delay_us = packet.at_us - time_us(before + position);
-            packet.at_us = time_us(before_run + position * sets) + delay_us;
+            let (set, position) = (usize::from(packet.set), usize::from(packet.position));
+            let delay_us = packet.at_us - time_us(first_turns[set] + position);
+            packet.at_us = time_us(turn_of(set, position)) + delay_us;
             packet.completes = false;
         }
         self.packets.sort_by_key(|packet| packet.at_us);

@@ -1,0 +1,137 @@
+//! False, short and slow lists cost History no block and little time.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use keelway_node::Schedule;
+use keelway_peers::{Answer, Request};
+
+use crate::rig::{Rig, key};
+
+use crate::mock::{NOW, SMALL, Served, Subject, honest_peer, mock, ms, page, schedule, serve};
+
+/// Peer 1 holds all twelve blocks. Peer 2 lists the second one so many times, and never gives it.
+async fn history_beside_repeats(repeats: usize) -> (usize, Vec<Range<u64>>) {
+    let (rig, blocks) = (Rig::new(3), Served::chain(500..512));
+    honest_peer(&rig, 1, &blocks).await;
+    let offer = blocks[1].offer();
+    mock(&rig, 2, move |request| match request {
+        Request::Blocks { slots } if slots.iter().any(|run| run.contains(&501)) => {
+            (NOW, page(vec![offer.clone(); repeats], u64::MAX))
+        }
+        Request::Chain { .. } => (ms(60_000), Answer::CatchingUp),
+        _ => (NOW, serve(&[], request, 8)),
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    let mut worst = (12, Vec::new());
+    for _ in 0..4 {
+        let began = Instant::now();
+        let (blocks, gaps) = subject.history(500..512).await;
+        println!(
+            "{repeats} repeats: {} blocks, gaps {gaps:?}, {:?}",
+            blocks.len(),
+            began.elapsed()
+        );
+        if blocks.len() < worst.0 {
+            worst = (blocks.len(), gaps);
+        }
+    }
+    worst
+}
+
+#[tokio::test]
+async fn a_list_with_repeats_causes_no_gap() {
+    assert_eq!(history_beside_repeats(256).await, (12, Vec::new()));
+}
+
+/// Seven peers hold all 30 blocks. The eighth lists each 256 times, a slot to a page, and gives none.
+#[tokio::test]
+async fn a_list_with_repeats_causes_no_gap_beside_seven_holders() {
+    let (rig, blocks) = (Rig::new(9), Served::chain(500..530));
+    for number in 1..8 {
+        honest_peer(&rig, number, &blocks).await;
+    }
+    let offers: HashMap<_, _> = blocks.iter().map(Served::offer).collect();
+    mock(&rig, 8, move |request| match request {
+        Request::Blocks { slots } if offers.contains_key(&slots[0].start) => {
+            let slot = slots[0].start;
+            (NOW, page(vec![(slot, offers[&slot].clone()); 256], slot + 1))
+        }
+        Request::Chain { .. } => (ms(60_000), Answer::CatchingUp),
+        _ => (NOW, serve(&[], request, 8)),
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    let began = Instant::now();
+    let (blocks, gaps) = subject.history(500..530).await;
+    assert_eq!((blocks.len(), gaps), (30, Vec::new()), "after {:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_list_without_repeats_causes_no_gap() {
+    assert_eq!(history_beside_repeats(1).await, (12, Vec::new()));
+}
+
+/// The node's own log has all 20 blocks. A peer lists one slot a page, and takes 1.8 s for each.
+async fn time_beside_short_pages(repeats: usize) -> Duration {
+    let (rig, blocks) = (Rig::new(2), Served::chain(980..1000));
+    let offers: HashMap<_, _> = blocks.iter().map(Served::offer).collect();
+    let is_slow = Arc::new(AtomicBool::new(false));
+    let slow = is_slow.clone();
+    mock(&rig, 1, move |request| match request {
+        Request::Blocks { slots } if slow.load(Relaxed) && offers.contains_key(&slots[0].start) => {
+            let slot = slots[0].start;
+            (ms(1800), page(vec![(slot, offers[&slot].clone()); repeats], slot + 1))
+        }
+        _ => (NOW, serve(&[], request, 8)),
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    for block in blocks {
+        subject.node.submit_fragments(block.fragments).await.unwrap();
+    }
+    subject.node.flush().await.unwrap();
+    is_slow.store(true, Relaxed);
+    let began = Instant::now();
+    assert_eq!(subject.history(980..1000).await.0.len(), 20);
+    println!("{repeats} repeats: 20 blocks of its own log took {:?}", began.elapsed());
+    began.elapsed()
+}
+
+#[tokio::test]
+async fn short_pages_with_repeats_count_as_waste() {
+    assert!(time_beside_short_pages(16).await < ms(8000));
+}
+
+#[tokio::test]
+async fn short_pages_count_as_waste() {
+    assert!(time_beside_short_pages(1).await < ms(8000));
+}
+
+/// A leader's peer lists four versions of its slot, 20 indices each, and gives a set every 1.8 s.
+#[tokio::test]
+async fn a_leaders_trickled_versions_do_not_hold_up_history() {
+    let (rig, blocks) = (Rig::new(3), Served::chain(501..512));
+    honest_peer(&rig, 1, &blocks).await;
+    let version = |it: u8| Served::build(&key(2), (500, 1, [0; 32]), (5, SMALL, &[it]), |_, _| {});
+    let versions: Vec<_> = (0..4).map(version).collect();
+    mock(&rig, 2, move |request| {
+        let is_fetch = matches!(request, Request::Chain { .. });
+        (if is_fetch { ms(1800) } else { NOW }, serve(&versions, request, 1))
+    })
+    .await;
+    let leaders = Schedule::from_leaders([(500, key(2).public())]).merged(&schedule(501..3000));
+    let subject = Subject::start(&rig, leaders.unwrap(), 150, 1000);
+    subject.ready().await;
+    let began = Instant::now();
+    let (blocks, _) = subject.history(500..512).await;
+    assert_eq!(blocks.iter().filter(|(slot, _)| *slot > 500).count(), 11);
+    assert!(began.elapsed() < ms(8000), "{} blocks took {:?}", blocks.len(), began.elapsed());
+}

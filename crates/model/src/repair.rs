@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use keelway_fragment::{Root, WholeSet};
+use keelway_peers::checked::CheckedReply;
 use keelway_peers::repair::{Action, Leaders, Repairer, SlotView, View};
 use keelway_peers::serve::{self, Store};
 use keelway_peers::{Answer, Call, Holding, Proof, Reply, Request};
@@ -48,7 +49,7 @@ impl Block {
 enum Event {
     Step,
     Call(usize, u64, Call),
-    Reply(usize, u64, Reply),
+    Reply(usize, u64, CheckedReply),
 }
 
 #[derive(Clone, Copy)]
@@ -218,7 +219,8 @@ impl World<'_> {
             }
             Event::Call(asker, link, Call { id, request }) => {
                 let answer = self.answer(node, &request, now);
-                self.send((asker, node), link, now, Event::Reply(node, link, Reply { id, answer }));
+                let reply = Reply { id, answer }.check(&request, self.run);
+                self.send((asker, node), link, now, Event::Reply(node, link, reply));
             }
             Event::Reply(peer, link, reply)
                 if self.links.get(&(node, peer)).is_some_and(|it| it.id == link) =>

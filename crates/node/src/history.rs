@@ -100,11 +100,11 @@ impl Sources for LogAndPeers {
         let schedule = self.0.core.schedule();
         let first = slots.start.max(schedule.first_slot().unwrap_or(u64::MAX));
         let end = slots.end.min(schedule.last_slot().unwrap_or(0).saturating_add(1));
-        let mut listing = Listing { blocks: Vec::new(), next: end };
+        let mut listing = Listing { next: end, ..Listing::default() };
         if first < end {
             listing = self.0.cluster.list_blocks(peer, first..end).await?;
         }
-        listing.blocks.retain(|(slot, _)| schedule.leader(*slot).is_some());
+        listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
         Some(Listing { next: if listing.next < end { listing.next } else { slots.end }, ..listing })
     }
 

@@ -3,6 +3,7 @@
 //! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`fetch`] do no I/O and read no clock, so a
 //! simulator can drive them. [`net`] runs them over TLS, and [`relay`] sends fragments over UDP.
 
+pub mod checked;
 mod counters;
 pub mod draft;
 pub mod duty;

@@ -29,7 +29,13 @@ fn step(repairer: &mut Repairer, view: &View, now: Duration) -> Vec<u64> {
             let held = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
             Answer::Holdings(view.polled.clone().map(|slot| (slot, held.clone())).collect())
         };
-        repairer.on_reply(peer, Reply { id, answer }, &Unlisted, now, &mut Vec::new());
+        repairer.on_reply(
+            peer,
+            Reply { id, answer }.check(&request, &Unlisted),
+            &Unlisted,
+            now,
+            &mut Vec::new(),
+        );
     }
     asked
 }
@@ -97,7 +103,13 @@ fn withhold(repairer: &mut Repairer, view: &View, second: u64, held: &[u64]) {
                 }
                 _ => Answer::Holdings(held.iter().map(|&slot| (slot, set.clone())).collect()),
             };
-            repairer.on_reply(peer, Reply { id, answer }, &Unlisted, now, &mut Vec::new());
+            repairer.on_reply(
+                peer,
+                Reply { id, answer }.check(&request, &Unlisted),
+                &Unlisted,
+                now,
+                &mut Vec::new(),
+            );
         }
     }
 }

@@ -64,7 +64,8 @@ impl Far {
             self.now += STEP;
             self.calls.make_contiguous().sort_by_key(|(due, ..)| *due);
             while let Some((_, peer, call)) = self.calls.pop_front_if(|it| it.0 <= self.now) {
-                let reply = Reply { id: call.id, answer: self.answer(call.request) };
+                let reply = Reply { id: call.id, answer: self.answer(call.request.clone()) }
+                    .check(&call.request, &Unlisted);
                 self.repairer.on_reply(peer, reply, &Unlisted, self.now, &mut Vec::new());
             }
         }

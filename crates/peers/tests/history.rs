@@ -82,7 +82,7 @@ impl Sources for &Cluster {
                 return Some(Listing { blocks: blocks.collect(), next });
             }
             Some(Peer::Unlisted(_) | Peer::Stalls) => {
-                return Some(Listing { blocks: Vec::new(), next: u64::MAX });
+                return Some(Listing { next: u64::MAX, ..Listing::default() });
             }
             Some(Peer::Dead) => return None,
             Some(Peer::Mute) => {

@@ -97,7 +97,7 @@ impl Node {
             match action {
                 Action::Call { peer, call } => {
                     let Some(answer) = answer(node_of(peer), &call.request) else { continue };
-                    let reply = Reply { id: call.id, answer };
+                    let reply = Reply { id: call.id, answer }.check(&call.request, &Schedule);
                     let at = self.now + self.round_trip;
                     self.repairer.on_reply(peer, reply, &Schedule, at, &mut Vec::new());
                     due = if self.repairer.has_news() { self.now + STEP } else { due };

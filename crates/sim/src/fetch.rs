@@ -8,6 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::{Either, pending, select};
 use futures_util::stream::FuturesUnordered;
 use keelway_fragment::{PublicKey, Root};
+use keelway_peers::checked::Page;
 use keelway_peers::draft::{Draft, Drafts, Found, Unfound};
 use keelway_peers::fetch::{Ask, Fetch, Outcome};
 use keelway_peers::history::{BlockName, Listing, Scope, Sources};
@@ -129,12 +130,8 @@ impl Sources for Fetcher {
             });
             return Some(Listing { blocks: whole.collect(), next: held.next });
         };
-        let answer = self.caller.call(peer, Request::Blocks { slots: vec![slots] }).await;
-        let Ok(Answer::Blocks { held, listed_below, .. }) = answer else { return None };
-        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
-        let schedule = self.schedule.get();
-        let blocks = blocks.filter(|(slot, _)| schedule.leader(*slot).is_some());
-        Some(Listing { blocks: blocks.collect(), next: listed_below })
+        let answer = self.caller.call(peer, Request::Blocks { slots: vec![slots.clone()] }).await;
+        Page::check(&[slots], answer.ok()?).map(Listing::from)
     }
 
     fn far_parents(&self) -> keelway_reassembly::SlotSet {

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_fragment::{PublicKey, Root, SetKey, SignedSet};
 use keelway_ledger::Pipeline;
+use keelway_peers::checked::OpenCalls;
 use keelway_peers::fetch::{BlockCheck, proven_sets};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::relay::Routes;
@@ -38,6 +39,7 @@ pub(crate) struct Member {
     log: LocalLog,
     late: LateFetches,
     links: BTreeMap<PublicKey, Link>,
+    open_calls: BTreeMap<PublicKey, OpenCalls>,
     actions: Vec<Action>,
     due: Duration,
     ledger_idle_at: Duration,
@@ -61,6 +63,7 @@ impl Member {
             schedule: fetcher.schedule.clone(),
             late: LateFetches::new(fetcher),
             links: BTreeMap::new(),
+            open_calls: BTreeMap::new(),
             actions: Vec::new(),
             due: at.now,
             ledger_idle_at: at.now,
@@ -125,13 +128,13 @@ impl Member {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
                 self.wiretap.note_reply(peer, &reply, at.network.held_at_first_poll.get(&link));
-                self.repairer.on_reply(
-                    peer,
-                    reply,
-                    &chain(&self.schedule),
-                    at.now,
-                    &mut self.actions,
-                );
+                let chain = chain(&self.schedule);
+                match self.open_calls.entry(peer).or_default().check(reply, &chain) {
+                    Some(reply) => {
+                        self.repairer.on_reply(peer, reply, &chain, at.now, &mut self.actions)
+                    }
+                    None => return self.take(Delivery::Refused(link), at),
+                }
                 self.act(at)?;
             }
             Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
@@ -232,6 +235,7 @@ impl Member {
 
     fn hang_up(&mut self, peer: PublicKey) {
         self.links.remove(&peer);
+        self.open_calls.remove(&peer);
         self.wiretap.note_hang_up(peer);
     }
 
@@ -244,6 +248,7 @@ impl Member {
         };
         let link =
             *self.links.entry(peer).or_insert_with(|| at.network.connect(self.index, server));
+        self.open_calls.entry(peer).or_default().push(call.clone());
         at.network.carry(link, Delivery::Call(link, call), at.now);
         Ok(())
     }

@@ -82,7 +82,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let (mut now, mut window) = (Now::default(), Window::around(4));
     let mut repairer = Repairer::new(LIST.peers()[0].identity, LIST.clone(), 1, now.monotonic);
     let mut passed = 0;
-    let (mut open, mut actions) = (VecDeque::<(PublicKey, u64)>::new(), Vec::new());
+    let (mut open, mut actions) = (VecDeque::<(PublicKey, Call)>::new(), Vec::new());
     for step in [Step::Wait(0)].into_iter().chain(steps).take(96) {
         let answer = match step {
             Step::Wait(time) => {
@@ -126,10 +126,10 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             }
         };
         if let Some(answer) = answer
-            && let Some((peer, id)) = open.pop_front()
+            && let Some((peer, Call { id, request })) = open.pop_front()
             && let Some(reply) = Some(Reply { id, answer }).filter(Reply::is_valid)
         {
-            repairer.on_reply(peer, reply, &chain, now.monotonic, &mut actions);
+            repairer.on_reply(peer, reply.check(&request, &chain), &chain, now.monotonic, &mut actions);
         }
 
         for logged in pipeline.books.commit(now).unwrap() {
@@ -145,7 +145,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             match action {
                 Action::Call { peer, call } => {
                     assert!(call.is_valid());
-                    open.push_back((peer, call.id));
+                    open.push_back((peer, call));
                 }
                 Action::HangUp(peer) => open.retain(|(other, _)| *other != peer),
                 Action::Ingest(fragments) => {

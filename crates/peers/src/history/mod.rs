@@ -11,6 +11,7 @@
 mod holes;
 mod search;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
 
 pub use self::holes::History;
+use crate::checked::Page;
 
 /// A block's slot and id.
 pub type BlockName = (u64, Root);
@@ -26,10 +28,17 @@ pub type BlockName = (u64, Root);
 /// The first blocks that a source holds of some slots.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
-    /// One for each slot at most.
-    pub blocks: Vec<BlockName>,
+    /// Each block's id, by slot.
+    pub blocks: BTreeMap<u64, Root>,
     /// Where to ask on from.
     pub next: u64,
+}
+
+impl From<Page> for Listing {
+    fn from(Page { held, listed_below }: Page) -> Self {
+        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
+        Self { blocks: blocks.collect(), next: listed_below }
+    }
 }
 
 /// Which peers to ask for a block.

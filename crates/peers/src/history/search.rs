@@ -234,11 +234,11 @@ impl Source {
             return None;
         };
         self.next = next.min(slots.end);
-        blocks.retain(|(slot, _)| (slots.start..self.next).contains(slot));
+        blocks.retain(|slot, _| (slots.start..self.next).contains(slot));
         if next < slots.end && blocks.len() < LEAST_USEFUL_PAGE {
             self.charge(time);
         }
-        Some(blocks)
+        Some(blocks.into_iter().collect())
     }
 
     /// Counts time that a peer cost for nothing.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_reassembly::SlotSet;
@@ -14,9 +14,10 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep_until;
 
 use super::{Host, Parts, Service};
+use crate::checked::{CheckedReply, OpenCalls};
 use crate::counters::Counter;
 use crate::fetch::Fetch;
-use crate::message::{Call, MAX_REPLY_BYTES, Reply, Request};
+use crate::message::{Call, MAX_REPLY_BYTES, Request};
 use crate::repair::{
     Action, Lag, LateBlock, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer,
 };
@@ -40,7 +41,7 @@ struct Event {
     peer: PublicKey,
     link: tokio::task::Id,
     /// A reply comes with its memory, which is held until the owners have had it.
-    what: io::Result<(Reply, OwnedSemaphorePermit)>,
+    what: io::Result<(CheckedReply, OwnedSemaphorePermit)>,
 }
 
 struct Link {
@@ -265,12 +266,11 @@ async fn carry<H: Host>(
     let (mut sender, mut receiver) = service.connect(peer).await?;
     let hung_up = || io::Error::other("this node hung up");
     // A reply that nobody asked for ends the connection, so a partner can't flood this node.
-    let unanswered = AtomicI64::new(0);
-    let adjust = |by| unanswered.fetch_add(by, Relaxed);
+    let open = parking_lot::Mutex::new(OpenCalls::default());
     let send = async {
         loop {
             let call = calls.recv().await.ok_or_else(hung_up)?;
-            adjust(1);
+            open.lock().push(call.clone());
             service.count(Counter::SentBytes, sender.send(&call).await?);
         }
     };
@@ -286,9 +286,8 @@ async fn carry<H: Host>(
             let room = room.map_err(io::Error::other)?;
             let (reply, bytes) = receiver.receive().await?;
             service.count(Counter::ReceivedBytes, bytes);
-            if adjust(-1) <= 0 {
-                return Err(io::Error::other("it answered what was not asked"));
-            }
+            let reply = open.lock().check(reply, &service.parts.host.chain());
+            let reply = reply.ok_or_else(|| io::Error::other("it answered what was not asked"))?;
             let event = Event { peer, link: tokio::task::id(), what: Ok((reply, room)) };
             events.send(event).await.map_err(|_| hung_up())?;
         }

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep_until, timeout};
 
 use super::{Host, Service};
+use crate::checked::Page;
 use crate::draft::Draft;
 use crate::fetch::{Ask, Fetch, Gain, Outcome};
 use crate::history::{Listing, Scope};
@@ -93,11 +94,9 @@ impl<H: Host> Service<H> {
         slots: Range<u64>,
     ) -> Option<Listing> {
         let room_for = |bytes| (bytes <= LARGEST_LISTING_BYTES).then_some(());
-        let request = Request::Blocks { slots: vec![slots] };
+        let request = Request::Blocks { slots: vec![slots.clone()] };
         let (answer, ()) = self.call(peer, request, room_for).await.ok()?;
-        let Answer::Blocks { held, listed_below, .. } = answer else { return None };
-        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
-        Some(Listing { blocks: blocks.collect(), next: listed_below })
+        Page::check(&[slots], answer).map(Listing::from)
     }
 
     /// Every other peer: partners, then the `preferred` one, then the rest in random order.

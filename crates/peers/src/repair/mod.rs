@@ -54,8 +54,9 @@ pub use self::slot_plan::POLLS_PER_SLOT;
 use self::slot_plan::SlotPlan;
 use self::sweep::Sweep;
 pub use self::view::{SlotView, View};
+use crate::checked::{CheckedAnswer as Answer, CheckedReply, Offers};
 use crate::list::PeerList;
-use crate::message::{Answer, Call, Proof, Reply};
+use crate::message::{Call, Proof};
 
 /// Past this many plans, failures in slots that nobody offers any more are forgotten.
 const MOST_PLANS: usize = 4096;
@@ -238,11 +239,11 @@ impl Repairer {
         }
     }
 
-    /// Takes a reply, which must have passed [`crate::Message::is_valid`].
+    /// Takes a reply.
     pub fn on_reply(
         &mut self,
         peer: PublicKey,
-        reply: Reply,
+        reply: CheckedReply,
         leaders: &impl Leaders,
         now: Duration,
         out: &mut Vec<Action>,
@@ -251,13 +252,13 @@ impl Repairer {
         let partner = &mut self.partners[at];
         let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
         if poll.is_some() {
-            partner.is_serving = reply.answer != Answer::CatchingUp;
+            partner.is_serving = !matches!(reply.answer, Answer::CatchingUp);
         }
         self.contact.note_answer(partner, &mut self.roster, now);
         if let Some(poll) = poll {
             let offers = match reply.answer {
                 Answer::Holdings(offers) => offers,
-                Answer::CatchingUp => Vec::new(),
+                Answer::CatchingUp => Offers::default(),
                 _ => return self.replace(at, Fault::Fruitless, "it sent a wrong answer", now, out),
             };
             partner.note_answer(reply.id, now);
@@ -269,10 +270,8 @@ impl Repairer {
         if partner.survey.open_id.take_if(|id| *id == reply.id).is_some() {
             partner.note_answer(reply.id, now);
             let leads_on = match reply.answer {
-                Answer::Blocks { held, listed_below, .. } => {
-                    partner.take_page(held, listed_below, leaders)
-                }
-                Answer::CatchingUp => partner.take_page(Vec::new(), u64::MAX, leaders),
+                Answer::Blocks(page) => partner.take_page(page.held, page.listed_below, leaders),
+                Answer::CatchingUp => partner.take_page(Offers::default(), u64::MAX, leaders),
                 _ => false,
             };
             if !leads_on {
@@ -287,16 +286,12 @@ impl Repairer {
             return;
         }
         let fragments = match (&open.want, reply.answer) {
-            (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments,
-            (&Want::Proofs(kinds), Answer::Proofs(proofs))
-                if proofs.iter().fold(0, |all, proof| all | 1 << proof.kind) == kinds
-                    && let Some(checked) = Option::<Vec<_>>::from_iter(
-                        proofs.iter().map(|proof| leaders.check_proof(open.slot, proof)),
-                    ) =>
-            {
+            (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments.into(),
+            (&Want::Proofs(kinds), Answer::Proofs(proofs)) => {
                 self.plans.entry(open.slot).and_modify(|plan| plan.note_proofs_fed(kinds));
-                out.extend(checked.into_iter().map(Action::LateProof));
-                proofs.into_iter().flat_map(|proof| proof.fragments).collect()
+                out.extend(proofs.iter().cloned().map(Action::LateProof));
+                let fragments = proofs.iter().flat_map(CheckedProof::fragments);
+                fragments.cloned().map(Bytes::from_owner).collect()
             }
             _ => Vec::new(),
         };

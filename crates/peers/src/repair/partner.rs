@@ -11,6 +11,7 @@ use super::Action;
 use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS};
 use super::survey::Survey;
 use super::view::View;
+use crate::checked::Offers;
 use crate::message::{Call, Holding, Request};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
@@ -251,11 +252,11 @@ impl Partner {
     }
 
     /// Takes the answer to a poll.
-    pub fn set_offers(&mut self, poll: &OpenPoll, answer: Vec<(u64, Holding)>) {
+    pub fn set_offers(&mut self, poll: &OpenPoll, answer: Offers) {
         let polled = &poll.slots;
         let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
         self.newest_block = blocks.fold(self.newest_block, u64::max);
-        let beyond = answer.iter().map(|(slot, _)| *slot).filter(|&slot| slot >= polled.end).min();
+        let beyond = answer.range(polled.end..).next().map(|(slot, _)| *slot);
         let offers: BTreeMap<_, _> =
             answer.into_iter().filter(|(slot, _)| polled.contains(slot)).collect();
         let is_of_whole_window = self.polled_at == Some(poll.sent_at);

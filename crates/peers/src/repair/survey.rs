@@ -11,7 +11,8 @@ use keelway_reassembly::SlotSet;
 
 use super::partner::Partner;
 use super::{Action, Leaders, Repairer, View};
-use crate::message::{Holding, MAX_SURVEY_RANGES, Request};
+use crate::checked::Offers;
+use crate::message::{MAX_SURVEY_RANGES, Request};
 
 /// While old slots are being delivered, partners are surveyed this often. They may be filling too.
 const FILLING_PERIOD: Duration = Duration::from_secs(1);
@@ -56,12 +57,7 @@ impl Survey {
 
 impl Partner {
     /// Takes one page. Returns false if it does not lead on.
-    pub fn take_page(
-        &mut self,
-        held: Vec<(u64, Holding)>,
-        listed_below: u64,
-        leaders: &impl Leaders,
-    ) -> bool {
+    pub fn take_page(&mut self, held: Offers, listed_below: u64, leaders: &impl Leaders) -> bool {
         let listed = self.survey.listed_below..listed_below.min(self.survey.page_end);
         self.survey.listed_below = listed.end;
         let is_wanted = |slot: &u64| listed.contains(slot) && leaders.leader(*slot).is_some();

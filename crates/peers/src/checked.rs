@@ -1,0 +1,157 @@
+//! Peers' answers, checked against the requests that they answer.
+//!
+//! Any listed peer may lie. A connection passes each reply through [`Reply::check`], which alone
+//! can build the types here, so the code behind it never sees what it did not ask for. That a peer
+//! holds a block is still only its word.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, Range};
+
+use bytes::Bytes;
+use keelway_fragment::{MAX_SHARDS, peek_key};
+use keelway_reassembly::CheckedProof;
+
+use crate::message::{Answer, Call, Holding, Reply, Request};
+use crate::repair::Leaders;
+
+/// Beside the polled slots, a peer names its newest block and its newest proof.
+const MOST_UNPOLLED: usize = 2;
+
+/// A [`Reply`] that was held against its call.
+#[derive(Clone, Debug)]
+pub struct CheckedReply {
+    /// The call's number.
+    pub id: u64,
+    /// What the peer says.
+    pub answer: CheckedAnswer,
+}
+
+/// An [`Answer`] of the kind that its request calls for, less whatever was not asked for.
+#[derive(Clone, Debug)]
+pub enum CheckedAnswer {
+    /// The peer is not ready.
+    CatchingUp,
+    /// For a poll: the polled slots, and at most two others.
+    Holdings(Offers),
+    /// For a survey.
+    Blocks(Page),
+    /// For a request for sets.
+    Fragments(Fragments),
+    /// One for each kind that was asked for.
+    Proofs(Vec<CheckedProof>),
+    /// The peer took a proof.
+    Taken,
+    /// It is of another kind, has a false proof or lacks one, or is a page that does not lead on.
+    Wrong,
+}
+
+/// What a peer says that it holds, by slot. Of a slot that it named twice, one entry is kept.
+#[derive(Clone, Debug, Default)]
+pub struct Offers(BTreeMap<u64, Holding>);
+
+impl Deref for Offers {
+    type Target = BTreeMap<u64, Holding>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl IntoIterator for Offers {
+    type Item = (u64, Holding);
+    type IntoIter = std::collections::btree_map::IntoIter<u64, Holding>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
+/// The first part of a peer's list of blocks.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Page {
+    /// Only slots that were asked about, and that lie below `listed_below`.
+    pub held: Offers,
+    /// Where to ask on from, or `u64::MAX` if all is told. It lies past the first slot asked about.
+    pub listed_below: u64,
+}
+
+/// Packets of which none names a set that was not asked for. The workers check their signatures.
+#[derive(Clone, Debug, Default)]
+pub struct Fragments(Vec<Bytes>);
+
+impl From<Fragments> for Vec<Bytes> {
+    fn from(fragments: Fragments) -> Self {
+        fragments.0
+    }
+}
+
+impl Reply {
+    /// Holds the reply against its call's `request`. Sets for a [`Request::Chain`] need their
+    /// leader's key, so they go to their [`Draft`](crate::draft::Draft) and are wrong here.
+    pub fn check(self, request: &Request, leaders: &impl Leaders) -> CheckedReply {
+        let answer = check(request, self.answer, leaders).unwrap_or(CheckedAnswer::Wrong);
+        CheckedReply { id: self.id, answer }
+    }
+}
+
+fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<CheckedAnswer> {
+    Some(match (request, answer) {
+        (_, Answer::CatchingUp) => CheckedAnswer::CatchingUp,
+        (Request::TakeProof(_), Answer::Taken) => CheckedAnswer::Taken,
+        (Request::Holdings { first_slot, fingerprints, .. }, Answer::Holdings(held)) => {
+            let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
+            let (mut offers, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
+                held.into_iter().partition(|(slot, _)| polled.contains(slot));
+            offers.extend(others.into_iter().rev().take(MOST_UNPOLLED));
+            CheckedAnswer::Holdings(Offers(offers))
+        }
+        (Request::Blocks { slots }, answer) => CheckedAnswer::Blocks(Page::check(slots, answer)?),
+        (Request::Sets { slot, indices, .. }, Answer::Fragments(mut fragments)) => {
+            let starts = indices.start.saturating_sub(MAX_SHARDS as u32 - 1)..indices.end;
+            // One that is too short to name a set is left for the workers to count as malformed.
+            fragments.retain(|bytes| {
+                peek_key(bytes).is_none_or(|set| set.slot == *slot && starts.contains(&set.index))
+            });
+            CheckedAnswer::Fragments(Fragments(fragments))
+        }
+        (&Request::Proofs { slot, kinds }, Answer::Proofs(proofs)) => {
+            let by_kind = BTreeMap::from_iter(proofs.iter().map(|proof| (proof.kind, proof)));
+            let asked = (0..u8::BITS as u8).filter(|kind| kinds >> kind & 1 == 1);
+            let checked = asked.map(|kind| leaders.check_proof(slot, by_kind.get(&kind)?));
+            CheckedAnswer::Proofs(checked.collect::<Option<_>>()?)
+        }
+        _ => return None,
+    })
+}
+
+impl Page {
+    /// The page in the answer to a [`Request::Blocks`] for the `asked` slots, if it leads on.
+    pub fn check(asked: &[Range<u64>], answer: Answer) -> Option<Self> {
+        let Answer::Blocks { held, listed_below, .. } = answer else { return None };
+        let is_asked = |slot: &u64| {
+            let run = asked.get(asked.partition_point(|run| run.end <= *slot));
+            *slot < listed_below && run.is_some_and(|run| run.contains(slot))
+        };
+        let held = Offers(held.into_iter().filter(|(slot, _)| is_asked(slot)).collect());
+        (listed_below > asked.first()?.start).then_some(Self { held, listed_below })
+    }
+}
+
+/// The calls on one connection that have no reply yet, oldest first.
+#[derive(Debug, Default)]
+pub struct OpenCalls(VecDeque<Call>);
+
+impl OpenCalls {
+    /// Notes a call that is being sent.
+    pub fn push(&mut self, call: Call) {
+        self.0.push_back(call);
+    }
+
+    /// `None` if the reply is to no open call. Replies come in order, so it closes older ones too.
+    pub fn check(&mut self, reply: Reply, leaders: &impl Leaders) -> Option<CheckedReply> {
+        let at = self.0.iter().position(|call| call.id == reply.id)?;
+        let call = self.0.drain(..=at).next_back()?;
+        Some(reply.check(&call.request, leaders))
+    }
+}

@@ -1,0 +1,70 @@
+//! What is left of a peer's answer once it is held against its request.
+
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, PublicKey, Shape};
+use keelway_peers::checked::{CheckedAnswer, OpenCalls};
+use keelway_peers::repair::Leaders;
+use keelway_peers::{Answer, Call, Holding, Reply, Request};
+
+struct Unscheduled;
+
+impl Leaders for Unscheduled {
+    fn leader(&self, _: u64) -> Option<PublicKey> {
+        None
+    }
+}
+
+fn check(request: &Request, answer: Answer) -> CheckedAnswer {
+    Reply { id: 1, answer }.check(request, &Unscheduled).answer
+}
+
+fn held(slots: &[u64]) -> Vec<(u64, Holding)> {
+    slots.iter().map(|&slot| (slot, Holding::default())).collect()
+}
+
+#[test]
+fn a_page_names_each_asked_slot_once_and_leads_on() {
+    let request = Request::Blocks { slots: vec![10..20, 30..40] };
+    let page = |listed_below| {
+        let held = held(&[35, 5, 12, 12, 20, 30, 12, 36]);
+        check(&request, Answer::Blocks { held, listed_below, reaches_from: 0 })
+    };
+    let CheckedAnswer::Blocks(kept) = page(36) else { panic!() };
+    assert_eq!(Vec::from_iter(kept.held.keys().copied()), [12, 30, 35]);
+    assert!(matches!(page(10), CheckedAnswer::Wrong));
+}
+
+#[test]
+fn a_poll_gets_at_most_two_slots_that_it_did_not_cover() {
+    let request = Request::Holdings { first_slot: 10, salt: 0, fingerprints: vec![0; 5] };
+    let answer = check(&request, Answer::Holdings(held(&[1, 11, 11, 14, 15, 16, 17])));
+    let CheckedAnswer::Holdings(kept) = answer else { panic!() };
+    assert_eq!(Vec::from_iter(kept.keys().copied()), [11, 14, 16, 17]);
+}
+
+#[test]
+fn fragments_of_other_sets_are_left_out() {
+    let first_fragments = |slot| {
+        let plan = BlockPlan { chain_version: 7, slot, parent_offset: 1, parent_id: [0; 32] };
+        let (shape, leader) = (Shape { k: 67, m: 1 }, Keypair::from_seed([1; 32]));
+        let bytes = vec![0; 3 * shape.capacity(false)];
+        let sets = BlockEncoder::new(plan).finish(&leader, shape, &bytes);
+        Vec::from_iter(sets.map(|set| bytes::Bytes::from(set.fragments[0].clone())))
+    };
+    let request = Request::Sets { slot: 5, indices: 133..134, held: Vec::new() };
+    let answer = Answer::Fragments([first_fragments(5), first_fragments(6)].concat());
+    let CheckedAnswer::Fragments(kept) = check(&request, answer) else { panic!() };
+    assert_eq!(Vec::from(kept), first_fragments(5)[1..2]);
+}
+
+#[test]
+fn an_answer_of_another_kind_or_to_no_open_call_is_refused() {
+    let request = Request::Proofs { slot: 5, kinds: 1 };
+    for answer in [Answer::Taken, Answer::Holdings(Vec::new()), Answer::Proofs(Vec::new())] {
+        assert!(matches!(check(&request, answer), CheckedAnswer::Wrong));
+    }
+    let mut open = OpenCalls::default();
+    (1..4).for_each(|id| open.push(Call { id, request: request.clone() }));
+    let is_taken =
+        |id| open.check(Reply { id, answer: Answer::CatchingUp }, &Unscheduled).is_some();
+    assert_eq!([9, 2, 2, 1, 3].map(is_taken), [false, true, false, false, true]);
+}

@@ -12,11 +12,12 @@ use keelway_log::LogReader;
 use keelway_reassembly::{Counters, Now, Origin, Outcome, Shared, Window, WindowTracker};
 use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 
 use crate::crew::Crew;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
+use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
 use crate::wake::{Channel, Unparker};
 use crate::worker_thread::Submission;
@@ -33,7 +34,9 @@ pub struct Core {
     pub tip: Mutex<WindowTracker>,
     pub schedule: Mutex<Arc<Schedule>>,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
-    pub schedule_change: Mutex<()>,
+    pub schedule_files: Mutex<ScheduleFiles>,
+    /// Set once the files that the start left are read, or the node stops.
+    pub has_read_schedules: SetOnce<()>,
 
     pub port: Port,
     pub last_datagram_unix_ms: AtomicU64,

@@ -33,6 +33,7 @@ pub async fn find_within(
 ) -> Result<WaitingBlock, Refusal> {
     let core = &node.core;
     let drafts = drafts(core);
+    core.wait_for_schedule(Some(slot)).await;
     let leader = core.schedule().leader(slot).copied();
     let found = match leader.filter(|_| scope != Scope::Holders(Vec::new())) {
         Some(leader) => {

@@ -108,7 +108,7 @@ impl NodeHandle {
     /// Adds leaders that the host has worked out. It fails, and changes nothing, if a slot that the
     /// node may still take would get another leader.
     pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
-        let _changing = self.core.schedule_change.lock();
+        let _changing = self.core.schedule_files.lock();
         let schedule = self.schedule_still_needed().merged(more)?;
         *self.core.schedule.lock() = Arc::new(schedule);
         Ok(())
@@ -194,8 +194,7 @@ impl NodeHandle {
         const SLOTS_KEPT: u64 = 65_536;
         let (schedule, window) = (self.core.schedule(), self.core.window());
         let first = window.first.min(window.expire_below).saturating_sub(SLOTS_KEPT);
-        let needed = schedule.iter().filter(|&(slot, _)| slot >= first);
-        Schedule::from_leaders(needed.map(|(slot, leader)| (slot, *leader)))
+        schedule.since(first)
     }
 }
 

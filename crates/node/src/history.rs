@@ -41,6 +41,7 @@ impl History {
     pub(crate) async fn next_waiting(
         &mut self,
     ) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
+        self.node.core.wait_for_schedule(None).await;
         let step = self.steps.next().await?;
         // A node that stops has no peers, and would call their blocks missing.
         if self.node.core.is_stopping() {

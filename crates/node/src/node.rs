@@ -95,6 +95,7 @@ impl Node {
         let workers = Arc::new(Workers(node.core.clone()));
         node.start_ledger(ledger)?;
         node.start_workers(plan, workers)?;
+        node.start_schedule_reader()?;
         let services = serve(node.handle(), server, metrics);
         match serve_peers {
             Some((runtime, peers)) if is_small => node.spawn("kw-api".into(), move || {
@@ -187,6 +188,18 @@ impl Node {
         Ok(())
     }
 
+    fn start_schedule_reader(&mut self) -> Result<(), NodeError> {
+        if self.core.schedule_files.lock().are_all_read() {
+            _ = self.core.has_read_schedules.set(());
+            return Ok(());
+        }
+        let node = self.handle();
+        self.spawn("kw-schedules".into(), move || {
+            node.read_other_schedules();
+            Ok(())
+        })
+    }
+
     /// Without the window's tables, the first bogus keys stall the workers for tens of milliseconds.
     /// A node that is set to one worker is meant to be small, and keeps the 8 MiB until traffic calls for them.
     fn prepare_tables(&mut self, verifier: Verifier) {
@@ -262,8 +275,7 @@ fn open(
     identity: Option<PublicKey>,
     host: Host,
 ) -> Result<(Arc<Core>, Ledger), NodeError> {
-    let schedule = host.schedule.unwrap_or_else(|| Schedule::from_leaders([]));
-    let schedule = schedules::merge_files(schedule, &settings.schedule)?;
+    let (schedule, schedule_files) = schedules::start(host.schedule, &settings)?;
     let disk = match host.disk {
         Some(disk) => std::fs::create_dir_all(&settings.data_dir).map(|()| disk)?,
         None => {
@@ -297,7 +309,8 @@ fn open(
         clock,
         tip: Mutex::new(tracker),
         schedule: Mutex::new(Arc::new(schedule)),
-        schedule_change: Mutex::new(()),
+        schedule_files: Mutex::new(schedule_files),
+        has_read_schedules: Default::default(),
         port,
         last_datagram_unix_ms: 0.into(),
         shared: Shared::new(Owner::new(plan.sets)),

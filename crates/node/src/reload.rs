@@ -6,7 +6,8 @@ use keelway_api::proto::ReloadReply;
 use parking_lot::Mutex;
 
 use crate::monitor::status;
-use crate::{NodeError, NodeHandle, Settings, SettingsError, schedules};
+use crate::schedules::ScheduleFiles;
+use crate::{NodeError, NodeHandle, Settings, SettingsError};
 
 /// The settings that a reload applies.
 const RELOADED: [&str; 5] = ["schedule", "peers", "primary", "spares", "forward-to"];
@@ -24,8 +25,8 @@ impl NodeHandle {
     /// Reads the schedule files and the peer list again, blocking meanwhile, and the settings if the
     /// [host](crate::Host::settings) gives them. If any of them is bad, nothing changes.
     pub fn reload(&self) -> Result<ReloadReply, NodeError> {
-        let _changing = self.core.schedule_change.lock();
-        let reloaded = self.apply_files().inspect_err(|error| {
+        let mut files = self.core.schedule_files.lock();
+        let reloaded = self.apply_files(&mut files).inspect_err(|error| {
             tracing::error!(error = error.to_string(), "the reload changed nothing");
         });
         *self.reloads.refusal.lock() =
@@ -33,12 +34,13 @@ impl NodeHandle {
         reloaded
     }
 
-    fn apply_files(&self) -> Result<ReloadReply, NodeError> {
+    fn apply_files(&self, files: &mut ScheduleFiles) -> Result<ReloadReply, NodeError> {
         let old = &self.core.settings;
         let new = self.reloads.source.as_ref().map_or_else(|| Ok(old.clone()), |read| read())?;
-        let schedule = schedules::merge_files(self.schedule_still_needed(), &new.schedule)?;
+        let (schedule, new_files) =
+            files.read_again(self.schedule_still_needed(), &new.schedule)?;
         let peers = self.cluster.reload(&new)?;
-        *self.core.schedule.lock() = Arc::new(schedule);
+        (*self.core.schedule.lock(), *files) = (Arc::new(schedule), new_files);
         let mut need_restart = old.differences(&new);
         need_restart.retain(|name| !RELOADED.contains(&name.as_str()));
         let schedule = status::schedule(&self.core);

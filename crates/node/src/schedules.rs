@@ -1,29 +1,196 @@
 //! One schedule from many files.
+//!
+//! An epoch's file takes over 0.1 s to read, and History needs many. So a start reads only those
+//! nearest to the tip, and a thread reads the rest. A reload reads only those that have changed.
 
+use std::collections::HashMap;
+use std::fs::Metadata;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use keelway_fragment::{Schedule, ScheduleError};
+use keelway_reassembly::WindowTracker;
+
+use crate::core::{Clock, Core};
+use crate::settings::TipSource;
+use crate::{NodeHandle, Settings};
+
+/// A start reads this epoch and the last, and further files while all together are within this size.
+const FILES_AT_START: usize = 2;
+const BYTES_AT_START: u64 = 64 << 20;
+/// The coarsest step of file systems' times. A file younger than this can change and keep its time.
+const TIME_STEP: Duration = Duration::from_secs(2);
 
 /// Reads these files, and the `*.json` files in these folders, as one schedule.
 ///
 /// It fails if any of them is bad, if a folder has none, or if two disagree about a slot.
 pub fn load_schedule(paths: &[PathBuf]) -> Result<Schedule, ScheduleError> {
-    merge_files(Schedule::from_leaders([]), paths)
+    Ok(ScheduleFiles::default().read_again(Schedule::default(), paths)?.0)
 }
 
-/// Adds the files to `schedule`.
-pub(crate) fn merge_files(
-    mut schedule: Schedule,
-    paths: &[PathBuf],
-) -> Result<Schedule, ScheduleError> {
-    for path in paths {
-        for file in files_at(path).map_err(|cause| blame(path, cause))? {
-            let more = Schedule::from_file(&file)?;
-            schedule = schedule.merged(&more).map_err(|cause| blame(&file, cause))?;
+/// The host's schedule, with the files that a start needs.
+pub(crate) fn start(
+    hosts: Option<Schedule>,
+    settings: &Settings,
+) -> Result<(Schedule, ScheduleFiles), ScheduleError> {
+    let now = Clock::start().now();
+    let last_slot = match settings.tip {
+        TipSource::Clock => {
+            WindowTracker::new(settings.window(), settings.clock_tip(), now).window(now).last
+        }
+        // The host has not spoken yet. A chain publishes no more than the next epoch's schedule.
+        TipSource::Host => u64::MAX,
+    };
+    ScheduleFiles::start(hosts.unwrap_or_default(), &settings.schedule, last_slot)
+}
+
+/// What a node has read of its schedule files, and what it has yet to read.
+#[derive(Default)]
+pub(crate) struct ScheduleFiles {
+    /// These share their memory with the node's schedule.
+    read: HashMap<Version, Schedule>,
+    unread: Vec<Unread>,
+}
+
+/// Names a file's content. The time is that of its last change, which no program can set.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Version {
+    device_and_inode: (u64, u64),
+    bytes: u64,
+    changed: SystemTime,
+}
+
+struct Unread {
+    path: PathBuf,
+    bytes: u64,
+    first_slot: Option<u64>,
+}
+
+impl Version {
+    /// `None` if the content could be another under the same version.
+    fn of(file: &Metadata) -> Option<Self> {
+        let changed = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32);
+        let changed = SystemTime::UNIX_EPOCH + changed;
+        let version =
+            Self { device_and_inode: (file.dev(), file.ino()), bytes: file.len(), changed };
+        (file.is_file() && changed.elapsed().ok()? > TIME_STEP).then_some(version)
+    }
+}
+
+impl ScheduleFiles {
+    /// Adds the files that a start needs to `schedule`, for a window that ends at `last_slot`.
+    fn start(
+        mut schedule: Schedule,
+        paths: &[PathBuf],
+        last_slot: u64,
+    ) -> Result<(Schedule, Self), ScheduleError> {
+        let mut files = Self::default();
+        for path in files_at_all(paths)? {
+            let file = path.metadata().map_err(|cause| blame(&path, cause))?;
+            // A pipe can be read only once.
+            let first_slot = file.is_file().then(|| Schedule::guess_first_slot(&path)).flatten();
+            files.unread.push(Unread { path, bytes: file.len(), first_slot });
+        }
+        let (mut count, mut bytes) = (0, 0);
+        while let Some(next) = files.take_nearest(last_slot) {
+            (count, bytes) = (count + usize::from(next.first_slot.is_some()), bytes + next.bytes);
+            if count > FILES_AT_START && bytes > BYTES_AT_START {
+                files.unread.push(next);
+                break;
+            }
+            schedule = files.add(&schedule, &next.path, &Self::default())?;
+        }
+        Ok((schedule, files))
+    }
+
+    /// Adds all the files to `schedule`. Also returns what replaces `self` if that schedule is used.
+    pub fn read_again(
+        &self,
+        mut schedule: Schedule,
+        paths: &[PathBuf],
+    ) -> Result<(Schedule, Self), ScheduleError> {
+        let mut files = Self::default();
+        for path in files_at_all(paths)? {
+            schedule = files.add(&schedule, &path, self)?;
+        }
+        Ok((schedule, files))
+    }
+
+    pub fn are_all_read(&self) -> bool {
+        self.unread.is_empty()
+    }
+
+    /// Files of unknown place come first, as most are bad. Then come the slot's own epoch, the one
+    /// before it, the one after it, and so on outwards.
+    fn take_nearest(&mut self, slot: u64) -> Option<Unread> {
+        let distance = |first: u64| match slot.checked_sub(first) {
+            Some(behind) => behind,
+            None => (first - slot).saturating_add(2 * Schedule::SLOTS_PER_EPOCH),
+        };
+        let places = self.unread.iter().enumerate();
+        let (nearest, _) = places.min_by_key(|(_, file)| file.first_slot.map(distance))?;
+        Some(self.unread.remove(nearest))
+    }
+
+    /// `schedule` with one more file, which is not read if `known` has it.
+    fn add(
+        &mut self,
+        schedule: &Schedule,
+        path: &Path,
+        known: &Self,
+    ) -> Result<Schedule, ScheduleError> {
+        let version = path.metadata().ok().as_ref().and_then(Version::of);
+        let more = match version.and_then(|version| known.read.get(&version)) {
+            Some(more) => more.clone(),
+            None => {
+                // Or copying the same files over the old ones would double their memory in a reload.
+                let more = Schedule::from_file(path)?;
+                known.read.values().find(|known| **known == more).cloned().unwrap_or(more)
+            }
+        };
+        let merged = schedule.merged(&more).map_err(|cause| blame(path, cause))?;
+        self.read.extend(version.map(|version| (version, more)));
+        Ok(merged)
+    }
+}
+
+impl NodeHandle {
+    /// Reads the files that the start left. A bad one is left out, and shown as a refused reload is.
+    pub(crate) fn read_other_schedules(&self) {
+        let core = &self.core;
+        while !core.is_stopping() {
+            let mut files = core.schedule_files.lock();
+            let Some(Unread { path, .. }) = files.take_nearest(core.window().last) else { break };
+            match files.add(&core.schedule(), &path, &ScheduleFiles::default()) {
+                Ok(schedule) => *core.schedule.lock() = Arc::new(schedule),
+                // An old file may be deleted at any time.
+                Err(_) if !path.exists() => {}
+                Err(error) => {
+                    tracing::error!(error = error.to_string(), "a schedule file is left out");
+                    *self.reloads.refusal.lock() = error.to_string();
+                }
+            }
+            parking_lot::MutexGuard::unlock_fair(files);
+        }
+        _ = core.has_read_schedules.set(());
+    }
+}
+
+impl Core {
+    /// Waits while a file that is still to be read could name the leader of `slot`, or of any slot.
+    pub async fn wait_for_schedule(&self, slot: Option<u64>) {
+        if slot.is_none_or(|slot| self.schedule().leader(slot).is_none()) {
+            self.has_read_schedules.wait().await;
         }
     }
-    Ok(schedule)
+}
+
+fn files_at_all(paths: &[PathBuf]) -> Result<Vec<PathBuf>, ScheduleError> {
+    let each = paths.iter().map(|path| files_at(path).map_err(|cause| blame(path, cause)));
+    Ok(each.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 fn files_at(path: &Path) -> io::Result<Vec<PathBuf>> {
@@ -34,7 +201,7 @@ fn files_at(path: &Path) -> io::Result<Vec<PathBuf>> {
     for entry in path.read_dir()? {
         let name = entry?.file_name();
         // Editors and copying tools keep their unfinished files under hidden names.
-        let bytes = name.as_encoded_bytes();
+        let bytes = name.as_encoded_bytes().to_ascii_lowercase();
         if bytes.ends_with(b".json") && !bytes.starts_with(b".") {
             files.push(path.join(name));
         }

@@ -4,7 +4,7 @@
 use std::error::Error;
 use std::fmt;
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use foldhash::HashMap;
@@ -14,7 +14,6 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqA
 use super::{Builder, Schedule, ScheduleError};
 use crate::PublicKey;
 
-const SLOTS_PER_EPOCH: u64 = 432_000;
 const UTF8_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 const NO_FIRST_SLOT: &str = "a getLeaderSchedule reply does not name its epoch, so end the file's \
@@ -110,13 +109,17 @@ fn read_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Builder, D
                         *numbers.entry(leader).or_insert(builder.number(key))
                     }
                 };
-                builder.schedule.push(slot, number);
+                builder.push(slot, number);
             }
             Ok(builder)
         }
     }
 
     deserializer.deserialize_seq(EachEntry)
+}
+
+fn slot_in_name(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.rsplit_once('@')?.1.parse().ok()
 }
 
 fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
@@ -130,8 +133,7 @@ fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
         start if start.starts_with(UTF8_MARK) => reader.consume(UTF8_MARK.len()),
         _ => {}
     }
-    let name = path.file_stem().and_then(|name| name.to_str());
-    let first_slot = name.and_then(|name| name.rsplit_once('@')?.1.parse().ok());
+    let first_slot = slot_in_name(path);
     let mut json = serde_json::Deserializer::from_reader(reader);
     let builder = Document { first_slot }.deserialize(&mut json);
     let builder = builder.and_then(|builder| json.end().map(|()| builder));
@@ -145,17 +147,14 @@ fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
 }
 
 fn write(schedule: &Schedule, path: &Path) -> std::io::Result<()> {
-    let names: Vec<String> = schedule.leaders.iter().map(PublicKey::to_string).collect();
+    let mut names = HashMap::<&PublicKey, String>::default();
     let mut file = BufWriter::new(File::create(path)?);
-    let epoch = schedule.first_slot().unwrap_or_default() / SLOTS_PER_EPOCH;
+    let epoch = schedule.first_slot().unwrap_or_default() / Schedule::SLOTS_PER_EPOCH;
     write!(file, "{{\"epoch\":{epoch},\"leaderScheduleEntries\":[")?;
     let mut separator = "";
-    for (slot, leader) in schedule.slots().zip(&schedule.turns) {
-        write!(
-            file,
-            "{separator}\n{{\"slot\":{slot},\"leader\":\"{}\"}}",
-            names[*leader as usize]
-        )?;
+    for (slot, leader) in schedule.iter() {
+        let name = names.entry(leader).or_insert_with(|| leader.to_string());
+        write!(file, "{separator}\n{{\"slot\":{slot},\"leader\":\"{name}\"}}")?;
         separator = ",";
     }
     writeln!(file, "\n]}}")?;
@@ -170,6 +169,16 @@ impl Schedule {
         let path = path.as_ref();
         read(path)
             .map_err(|cause| ScheduleError::File { path: path.into(), cause: cause.to_string() })
+    }
+
+    /// Where a file's slots probably begin, from its name or its first entry. It checks nothing.
+    pub fn guess_first_slot(path: &Path) -> Option<u64> {
+        slot_in_name(path).or_else(|| {
+            let mut start = String::new();
+            File::open(path).ok()?.take(4096).read_to_string(&mut start).ok()?;
+            let value = start.split_once("\"slot\"")?.1.trim_start().strip_prefix(':')?;
+            u64::deserialize(&mut serde_json::Deserializer::from_str(value)).ok()
+        })
     }
 
     /// Writes a file that [`Self::from_file`] reads.

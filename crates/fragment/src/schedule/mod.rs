@@ -1,11 +1,16 @@
 //! Who leads each slot. A schedule may have gaps, and never gives one slot two leaders.
 
 mod file;
+mod table;
 
+use std::mem::take;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 
+use self::table::Table;
 use crate::PublicKey;
 
 /// Why a schedule could not be read, written or merged.
@@ -29,26 +34,63 @@ pub enum ScheduleError {
     },
 }
 
-/// Consecutive slots.
-#[derive(Clone, Copy)]
+/// Consecutive slots whose leaders are in one table.
+#[derive(Clone)]
 struct Span {
     first_slot: u64,
     last_slot: u64,
-    /// The entry of `first_slot` in [`Schedule::turns`].
-    first_turn: usize,
+    table: Arc<Table>,
+    /// The entry of `first_slot` in it.
+    first_entry: usize,
 }
 
-/// The leader of each scheduled slot, in 4 bytes a slot.
+impl Span {
+    #[inline]
+    fn entry(&self, slot: u64) -> usize {
+        self.first_entry + (slot - self.first_slot) as usize
+    }
+
+    #[inline]
+    fn leader(&self, slot: u64) -> &PublicKey {
+        self.table.leader(self.entry(slot))
+    }
+
+    fn part(&self, first_slot: u64, last_slot: u64) -> Self {
+        Self {
+            first_slot,
+            last_slot,
+            table: self.table.clone(),
+            first_entry: self.entry(first_slot),
+        }
+    }
+
+    /// Fails if the two give a slot different leaders.
+    fn check_against(&self, later: &Self) -> Result<(), ScheduleError> {
+        let first = self.first_slot.max(later.first_slot);
+        if Arc::ptr_eq(&self.table, &later.table) && self.entry(first) == later.entry(first) {
+            return Ok(());
+        }
+        let mut shared = first..=self.last_slot.min(later.last_slot);
+        shared.find(|&slot| self.leader(slot) != later.leader(slot)).map_or(Ok(()), |slot| {
+            Err(ScheduleError::TwoLeaders {
+                slot,
+                leaders: [*self.leader(slot), *later.leader(slot)],
+            })
+        })
+    }
+}
+
+/// The leader of each scheduled slot. Schedules that are made from others share their memory.
 #[derive(Clone, Default)]
 pub struct Schedule {
     /// In order, and disjoint.
     spans: Vec<Span>,
-    /// For each slot, an index into `leaders`.
-    turns: Vec<u32>,
-    leaders: Vec<PublicKey>,
 }
 
 impl Schedule {
+    /// The length of Solana's epochs, which is the usual length of one file.
+    pub const SLOTS_PER_EPOCH: u64 = 432_000;
+
     /// A schedule of these slots, in any order. If a slot comes twice, its first leader counts.
     pub fn from_leaders(leaders: impl IntoIterator<Item = (u64, PublicKey)>) -> Self {
         let mut builder = Builder::default();
@@ -59,33 +101,57 @@ impl Schedule {
     /// The leader of `slot`, if it is scheduled.
     #[inline]
     pub fn leader(&self, slot: u64) -> Option<&PublicKey> {
-        let span = self.spans.get(self.spans.partition_point(|span| span.last_slot < slot))?;
-        let turn = span.first_turn + slot.checked_sub(span.first_slot)? as usize;
-        Some(&self.leaders[self.turns[turn] as usize])
+        let span = self.spans_from(slot).first()?;
+        (span.first_slot <= slot).then(|| span.leader(slot))
     }
 
     /// The slots of both schedules. It fails if they disagree about one.
     pub fn merged(&self, other: &Self) -> Result<Self, ScheduleError> {
-        let slots = self.iter().chain(other.iter()).map(|(slot, leader)| (slot, *leader));
-        let mut builder = Builder::default();
-        builder.schedule.turns.reserve_exact(self.len() + other.len());
-        builder.extend(slots);
-        builder.finish_strictly()
+        // Where they overlap, `other` is kept, so a file that was read again replaces its old copy.
+        let mut spans = other.spans.clone();
+        for own in &self.spans {
+            let mut rest = Some(own.first_slot);
+            let from_here = other.spans_from(own.first_slot).iter();
+            for later in from_here.take_while(|later| later.first_slot <= own.last_slot) {
+                own.check_against(later)?;
+                let before = rest.filter(|&first| first < later.first_slot);
+                spans.extend(before.map(|first| own.part(first, later.first_slot - 1)));
+                rest = later.last_slot.checked_add(1);
+            }
+            let rest = rest.filter(|&first| first <= own.last_slot);
+            spans.extend(rest.map(|first| own.part(first, own.last_slot)));
+        }
+        spans.sort_by_key(|span| span.first_slot);
+        Ok(Self { spans })
+    }
+
+    /// The slots from `first` on.
+    pub fn since(&self, first: u64) -> Self {
+        let rest = |span: &Span| span.part(span.first_slot.max(first), span.last_slot);
+        Self { spans: self.spans_from(first).iter().map(rest).collect() }
     }
 
     /// Every scheduled slot with its leader, in order.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &PublicKey)> {
-        self.slots().zip(self.turns.iter().map(|leader| &self.leaders[*leader as usize]))
+        self.spans.iter().flat_map(|span| {
+            (span.first_slot..=span.last_slot).map(|slot| (slot, span.leader(slot)))
+        })
     }
 
     /// The number of scheduled slots.
     pub fn len(&self) -> usize {
-        self.turns.len()
+        self.spans.iter().map(|span| (span.last_slot - span.first_slot) as usize + 1).sum()
     }
 
     /// Whether no slot is scheduled.
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.spans.is_empty()
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let tables = self.spans.iter().map(|span| (Arc::as_ptr(&span.table), span.table.bytes()));
+        tables.collect::<HashMap<_, _>>().values().sum::<usize>() + size_of_val(&*self.spans)
     }
 
     /// The lowest scheduled slot.
@@ -100,24 +166,20 @@ impl Schedule {
 
     /// How many slots are scheduled from `from` on, itself included, before the first gap.
     pub fn slots_left(&self, from: u64) -> u64 {
-        let span = self.spans.get(self.spans.partition_point(|span| span.last_slot < from));
-        span.filter(|span| span.first_slot <= from).map_or(0, |span| span.last_slot - from + 1)
-    }
-
-    fn slots(&self) -> impl Iterator<Item = u64> {
-        self.spans.iter().flat_map(|span| span.first_slot..=span.last_slot)
-    }
-
-    fn push(&mut self, slot: u64, leader: u32) {
-        match self.spans.last_mut() {
-            Some(span) if span.last_slot.checked_add(1) == Some(slot) => span.last_slot = slot,
-            _ => self.spans.push(Span {
-                first_slot: slot,
-                last_slot: slot,
-                first_turn: self.turns.len(),
-            }),
+        let mut left = 0;
+        for span in self.spans_from(from) {
+            if span.first_slot > from + left {
+                break;
+            }
+            left = span.last_slot - from + 1;
         }
-        self.turns.push(leader);
+        left
+    }
+
+    /// The spans that have `slot` or later ones.
+    #[inline]
+    fn spans_from(&self, slot: u64) -> &[Span] {
+        &self.spans[self.spans.partition_point(|span| span.last_slot < slot)..]
     }
 }
 
@@ -141,10 +203,13 @@ impl std::fmt::Debug for Schedule {
     }
 }
 
-/// A schedule whose spans are still in the order given.
+/// Slots and their leaders, in the order given.
 #[derive(Default)]
 struct Builder {
-    schedule: Schedule,
+    slots: Vec<RangeInclusive<u64>>,
+    /// For each of those slots, an index into `keys`.
+    leaders: Vec<u32>,
+    keys: Vec<PublicKey>,
     numbers: HashMap<PublicKey, u32>,
 }
 
@@ -152,39 +217,49 @@ impl Builder {
     fn extend(&mut self, leaders: impl IntoIterator<Item = (u64, PublicKey)>) {
         for (slot, leader) in leaders {
             let number = self.number(leader);
-            self.schedule.push(slot, number);
+            self.push(slot, number);
         }
     }
 
     fn number(&mut self, leader: PublicKey) -> u32 {
-        let leaders = &mut self.schedule.leaders;
         *self.numbers.entry(leader).or_insert_with(|| {
-            leaders.push(leader);
-            leaders.len() as u32 - 1
+            self.keys.push(leader);
+            self.keys.len() as u32 - 1
         })
     }
 
+    fn push(&mut self, slot: u64, leader: u32) {
+        match self.slots.last_mut() {
+            Some(last) if last.end().checked_add(1) == Some(slot) => *last = *last.start()..=slot,
+            _ => self.slots.push(slot..=slot),
+        }
+        self.leaders.push(leader);
+    }
+
     /// Puts the slots in order, keeping the first leader of each, and names the first slot that had two.
-    fn finish(self) -> (Schedule, Option<ScheduleError>) {
-        let (mut schedule, mut clash) = (self.schedule, None);
-        if !schedule.spans.is_sorted_by(|a, b| a.last_slot < b.first_slot) {
-            let mut entries: Vec<(u64, u32)> =
-                schedule.slots().zip(schedule.turns.iter().copied()).collect();
+    fn finish(mut self) -> (Schedule, Option<ScheduleError>) {
+        let mut clash = None;
+        if !self.slots.is_sorted_by(|a, b| a.end() < b.start()) {
+            let mut entries = Vec::with_capacity(self.leaders.len());
+            entries
+                .extend(take(&mut self.slots).into_iter().flatten().zip(take(&mut self.leaders)));
             entries.sort_by_key(|(slot, _)| *slot);
             entries.dedup_by(|later, kept| {
                 if later.0 == kept.0 && later.1 != kept.1 {
-                    let leaders = [kept.1, later.1].map(|number| schedule.leaders[number as usize]);
+                    let leaders = [kept.1, later.1].map(|number| self.keys[number as usize]);
                     clash.get_or_insert(ScheduleError::TwoLeaders { slot: kept.0, leaders });
                 }
                 later.0 == kept.0
             });
-            schedule.spans.clear();
-            schedule.turns.clear();
-            entries.into_iter().for_each(|(slot, leader)| schedule.push(slot, leader));
+            entries.into_iter().for_each(|(slot, leader)| self.push(slot, leader));
         }
-        schedule.spans.shrink_to_fit();
-        schedule.turns.shrink_to_fit();
-        (schedule, clash)
+        let (table, mut entries) = (Arc::new(Table::new(self.keys, &self.leaders)), 0);
+        let span = |slots: &RangeInclusive<u64>| {
+            let (first_slot, last_slot, first_entry) = (*slots.start(), *slots.end(), entries);
+            entries += (last_slot - first_slot) as usize + 1;
+            Span { first_slot, last_slot, table: table.clone(), first_entry }
+        };
+        (Schedule { spans: self.slots.iter().map(span).collect() }, clash)
     }
 
     fn finish_strictly(self) -> Result<Schedule, ScheduleError> {

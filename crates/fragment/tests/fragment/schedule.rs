@@ -1,6 +1,10 @@
 //! Schedules, and their files as people save them.
 
+use std::collections::BTreeMap;
+
 use keelway_fragment::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 fn key(number: u8) -> PublicKey {
     PublicKey([number; 32])
@@ -111,4 +115,40 @@ fn an_rpc_reply_counts_from_the_slot_in_its_name() {
         let message = load(name, text).unwrap_err();
         assert!(message.contains(cause), "{message}");
     }
+}
+
+#[test]
+fn merged_schedules_agree_with_a_plain_map() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..300 {
+        let (turn, leaders) = (rng.random_range(1..=4), rng.random_range(1..=200));
+        let leader = |slot: u64| key((slot / turn * 7 % leaders) as u8);
+        let (mut merged, mut map) = (Schedule::default(), BTreeMap::new());
+        for _ in 0..4 {
+            let (first, share) = (rng.random_range(0..400), [0.5, 1.0][rng.random_range(0..2)]);
+            let slots = (first..first + 150).filter(|_| rng.random_bool(share));
+            let more: Vec<_> = slots.map(|slot| (slot, leader(slot))).collect();
+            merged = merged.merged(&Schedule::from_leaders(more.clone())).unwrap();
+            map.extend(more);
+        }
+        let first = rng.random_range(0..300);
+        let (merged, map) = (merged.since(first), map.split_off(&first));
+        assert!(merged.iter().eq(map.iter().map(|(slot, leader)| (*slot, leader))));
+        for slot in 0..560 {
+            assert_eq!(merged.leader(slot), map.get(&slot));
+            let left = (slot..).take_while(|slot| map.contains_key(slot)).count();
+            assert_eq!(merged.slots_left(slot), left as u64);
+        }
+    }
+}
+
+#[test]
+fn an_epoch_takes_a_quarter_of_a_megabyte_and_merging_copies_none() {
+    let leader =
+        |slot: u64| PublicKey([(slot / 4 % 2_500).to_le_bytes(); 4].concat().try_into().unwrap());
+    let epoch = || Schedule::from_leaders((0..432_000).map(|slot| (slot, leader(slot))));
+    let (first, read_again) = (epoch(), epoch());
+    assert!(first.iter().all(|(slot, key)| *key == leader(slot)));
+    assert!(first.bytes() < 250_000, "{}", first.bytes());
+    assert_eq!(first.since(1_000).merged(&read_again).unwrap().bytes(), first.bytes());
 }

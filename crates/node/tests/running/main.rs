@@ -4,6 +4,7 @@ mod controls;
 mod disks;
 mod packets;
 mod rig;
+mod schedules;
 #[path = "../support/slow_disk.rs"]
 mod slow_disk;
 #[path = "../support/mod.rs"]

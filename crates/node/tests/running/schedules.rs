@@ -1,0 +1,75 @@
+//! Many epochs' schedule files.
+
+use std::io::{Read, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use keelway_node::{Keypair, Node, Schedule};
+
+use crate::rig::{Rig, TIP, wait_for};
+
+const EPOCH: u64 = 10;
+
+/// The rig's file, now of the tip's slots alone, and three older epochs that are too large for one start.
+fn rig_with_old_epochs() -> (Rig, [PathBuf; 3]) {
+    let rig = Rig::new(1);
+    let write = |name: &str, first: u64| {
+        let path = rig.settings.schedule[0].join(name);
+        let slots = (first..first + EPOCH).map(|slot| (slot, rig.leader.public()));
+        Schedule::from_leaders(slots).write_file(&path).unwrap();
+        path
+    };
+    write("0.json", TIP);
+    let old = [3, 2, 1].map(|age| write(&format!("old{age}.json"), TIP - age * EPOCH));
+    let mut padded = std::fs::File::options().append(true).open(&old[1]).unwrap();
+    std::io::copy(&mut std::io::repeat(b' ').take(64 << 20), &mut padded).unwrap();
+    (rig, old)
+}
+
+fn first_slot(node: &Node) -> u64 {
+    node.status().schedule.unwrap().first_slot
+}
+
+#[test]
+fn a_start_leaves_old_epochs_for_later_and_a_bad_one_is_reported() {
+    let (rig, [_, middle, _]) = rig_with_old_epochs();
+    std::fs::File::options().append(true).open(&middle).unwrap().write_all(b"}").unwrap();
+    let node = rig.start();
+    assert!(first_slot(&node) <= TIP - EPOCH);
+    let status = wait_for(&node, |it| it.schedule.unwrap().first_slot == TIP - 3 * EPOCH);
+    assert!(status.reload_refusal.contains("old2.json"), "{}", status.reload_refusal);
+    assert!(node.reload().unwrap_err().to_string().contains("old2.json"));
+    assert_eq!(first_slot(&node), TIP - 3 * EPOCH);
+
+    std::fs::remove_file(middle).unwrap();
+    node.reload().unwrap();
+    assert_eq!(node.status().reload_refusal, "");
+}
+
+#[tokio::test]
+async fn no_slot_is_called_unscheduled_while_its_file_waits_to_be_read() {
+    let (rig, _) = rig_with_old_epochs();
+    let (node, slot) = (rig.start(), TIP - 3 * EPOCH);
+    wait_for(&node, |status| status.ready);
+    let refusal = node.fetch_block(slot, [7; 32]).await.err().unwrap().to_string();
+    assert!(!refusal.contains("unscheduled"), "{refusal}");
+}
+
+#[test]
+fn a_reload_reads_a_file_that_changed_in_place_and_one_named_in_capitals() {
+    let rig = Rig::new(1);
+    let path = rig.settings.schedule[0].join("1.JSON");
+    let write = |slot| {
+        let schedule = Schedule::from_leaders([(slot, Keypair::from_seed([2; 32]).public())]);
+        schedule.write_file(&path).unwrap();
+    };
+    write(7_000_000);
+    let node = rig.start();
+    // Both while the file is too young for its time to tell, and afterwards.
+    for (slot, pause_ms) in [(7_000_001, 0), (7_000_002, 2_100)] {
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        assert_eq!(node.reload().unwrap().schedule.unwrap().last_slot, slot - 1);
+        write(slot);
+        assert_eq!(node.reload().unwrap().schedule.unwrap().last_slot, slot);
+    }
+}

@@ -29,6 +29,8 @@ pub struct Feed {
     serving: watch::Sender<Result<(), Refusal>>,
     /// New subscriptions wait until it has no receiver.
     delays: watch::Sender<()>,
+    /// Any send means that the log may have stalled.
+    stalls: watch::Sender<()>,
     consumers: Arc<Consumers>,
 }
 
@@ -42,6 +44,7 @@ impl Feed {
                 "catching up: the node is starting".into(),
             ))),
             delays: watch::Sender::default(),
+            stalls: watch::Sender::default(),
             consumers: Arc::default(),
         }
     }
@@ -67,6 +70,26 @@ impl Feed {
     /// Makes new subscriptions wait until the result is dropped, for a record that they must see.
     pub fn delay_subscriptions(&self) -> impl Send + use<> {
         self.delays.subscribe()
+    }
+
+    /// Refuses the [delayed](Self::delay_subscriptions) subscriptions, if the log has stalled.
+    pub fn note_stall(&self) {
+        self.stalls.send_replace(());
+    }
+
+    async fn wait_out_delays(&self) -> Result<(), Refusal> {
+        let mut stalls = self.stalls.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.delays.closed() => return Ok(()),
+                _ = stalls.changed() => {}
+            }
+            if let Some(stall) = self.log.stall() {
+                let why = format!("catching up: the new root can't be logged yet: {stall}");
+                return Err(Refusal::CatchingUp(why));
+            }
+        }
     }
 
     /// Starts serving consumers, or refuses them as catching up, with the reason.
@@ -118,7 +141,7 @@ impl Feed {
         let start = Start::from(request);
         self.check_serving()?;
         let consumer = self.consumers.admit(caller)?;
-        self.delays.closed().await;
+        self.wait_out_delays().await?;
         let log = self.log.clone();
         let opening = keelway_pool::run(Queue::Host, move || {
             Subscription::open_with(log, &start, if_too_old)

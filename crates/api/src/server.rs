@@ -1,10 +1,11 @@
 //! The API's socket, and the services on it.
 
 use std::{
-    fs::{self, Permissions},
+    fs::{self, File, Permissions},
     io,
+    os::fd::AsRawFd,
     os::unix::{
-        fs::{FileTypeExt, PermissionsExt},
+        fs::{FileTypeExt, OpenOptionsExt, PermissionsExt},
         net::{UnixListener, UnixStream},
     },
     path::{Path, PathBuf},
@@ -42,20 +43,33 @@ const CALLS_PER_REFUSED_CONNECTION: usize = 8;
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
     listener: UnixListener,
+    /// Leads through `_folder`, and so to this socket whatever is later mounted over its folder.
     path: PathBuf,
+    _folder: File,
     memory_bytes: usize,
 }
 
 impl Server {
     /// Listens on `path`, in place of a socket that a killed node left there. Errors name the path.
     pub fn bind(path: &Path) -> io::Result<Self> {
-        let listener = keelway_proto::with_short_path(path, listen_privately).map_err(|error| {
-            io::Error::new(
-                error.kind(),
-                format!("can't serve the API on {}: {error}", path.display()),
-            )
-        })?;
-        Ok(Self { listener, path: path.to_owned(), memory_bytes: MOST_MEMORY_BYTES })
+        let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
+        // The folder may be one that can be entered but not listed.
+        let folder = File::options().read(true).custom_flags(libc::O_PATH).open(folder);
+        Self::bind_in(&folder.map_err(|error| naming(path, &error))?, path)
+    }
+
+    /// Like [`bind`](Self::bind), where the socket's folder is open already.
+    pub fn bind_in(folder: &File, path: &Path) -> io::Result<Self> {
+        let bind = || {
+            let folder = folder.try_clone()?;
+            // No system call binds a socket in an open folder.
+            let handle = Path::new("/proc/self/fd").join(folder.as_raw_fd().to_string());
+            let name = path.file_name().filter(|_| handle.exists());
+            let path = name.map_or(path.into(), |name| handle.join(name));
+            let listener = listen_privately(&path)?;
+            Ok(Self { listener, path, _folder: folder, memory_bytes: MOST_MEMORY_BYTES })
+        };
+        bind().map_err(|error| naming(path, &error))
     }
 
     /// Refuses whatever could make its clients hold more than `bytes` together.
@@ -146,6 +160,10 @@ impl Drop for Server {
         // If this fails, the next start replaces the file.
         fs::remove_file(&self.path).ok();
     }
+}
+
+fn naming(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("can't serve the API on {}: {error}", path.display()))
 }
 
 fn listen_privately(path: &Path) -> io::Result<UnixListener> {

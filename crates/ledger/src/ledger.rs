@@ -58,7 +58,7 @@ pub struct Logged {
 
 /// The log, and the records appended since [`Ledger::commit`] last returned any.
 pub(crate) struct Journal {
-    log: Log,
+    pub log: Log,
     pub appended: Vec<Logged>,
 }
 
@@ -98,7 +98,7 @@ impl Ledger {
         now: Now,
     ) -> Result<Self, LedgerError> {
         let log = Log::open(disk, settings.log)?;
-        let (sequencer, marks, last_record) = restore(&log.reader(), settings)?;
+        let (sequencer, marks, last_record) = restore(&log.reader(), settings.memory)?;
         let mut ledger = Self {
             sequencer,
             journal: Journal { log, appended: Vec::new() },
@@ -124,6 +124,11 @@ impl Ledger {
         ledger.note_oldest();
         ledger.sequencer.restore_owners();
         Ok(ledger)
+    }
+
+    /// Reads what [`Ledger::open`] reads of a log, and fails where it would. It changes nothing.
+    pub fn check(reader: &LogReader) -> Result<(), LedgerError> {
+        restore(reader, MemoryLimits::default()).map(drop)
     }
 
     /// Closes what has left the window. Call it about once a slot.
@@ -200,11 +205,19 @@ impl Ledger {
         self.is_retrying = true;
         match is_stopping {
             // Or damage to the last commit would pass for a torn tail.
-            true => self.journal.log.seal()?,
+            true => _ = self.journal.log.seal()?,
             false => self.write_pending(now)?,
         }
         self.is_retrying = false;
-        while !is_stopping && let Some(segment) = self.journal.log.segment_to_trim() {
+        match is_stopping {
+            true => Ok(std::mem::take(&mut self.journal.appended)),
+            false => self.trim(now),
+        }
+    }
+
+    /// Trims the log as far as is due, with no commit in flight, and returns the new records.
+    pub(crate) fn trim(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+        while let Some(segment) = self.journal.log.segment_to_trim() {
             self.release(segment, now);
             self.write_pending(now)?;
             self.journal.log.trim_through(segment)?;
@@ -311,7 +324,7 @@ fn largest_commit_bytes(log: Options) -> usize {
 /// Reads the newest checkpoint, and the records of every slot that it does not call closed.
 fn restore(
     reader: &LogReader,
-    settings: LedgerSettings,
+    memory: MemoryLimits,
 ) -> Result<(Sequencer, Vec<Mark>, Option<Record>), LedgerError> {
     let segments = reader.segments();
     let newest = segments.clone().next_back();
@@ -324,7 +337,7 @@ fn restore(
         snapshot.late.insert(LateBlocks::default()).unread_below = newest.unwrap_or(0);
     }
     let first = snapshot.replay_from_segment.or(newest).map(|first| first.max(segments.start));
-    let mut sequencer = Sequencer::new(settings.log.chain_version, settings.memory, snapshot);
+    let mut sequencer = Sequencer::new(reader.chain_version(), memory, snapshot);
     let mut last_record = None;
     reader.visit_entries(first.unwrap_or_default(), |entry| {
         let record = decode_record(entry)?;

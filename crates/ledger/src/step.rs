@@ -6,13 +6,17 @@
 
 use std::time::Duration;
 
-use keelway_log::{CommitWrite, Finished};
+use keelway_log::{CommitWrite, Finished, Position};
 use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, Window};
 
 use crate::overlap::Overlap;
 use crate::{Ledger, LedgerError, Logged};
 
 const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
+/// Until a later commit says that one was durable, damage to it passes for a torn tail. If none has
+/// come after this long, an empty one says so. It is longer than a slot, so a live chain needs none.
+const SEAL_AFTER: Duration = Duration::from_millis(500);
+const MEASURE_ROOM_EVERY: Duration = Duration::from_millis(200);
 /// A step takes about this much of a backlog, so that one slot's does not hold up the next commit.
 const LEAST_STEP_BYTES: usize = 1 << 20;
 /// After a slow sync it takes more: twice what full load brings meanwhile.
@@ -78,6 +82,10 @@ pub(crate) struct Pace {
     last_sync_time: Duration,
     reports_due: Option<Duration>,
     overlap: Overlap,
+    next_measurement: Duration,
+    /// The log's durable end after the last step, and when to seal it if that is still to do.
+    end: Position,
+    seal_due: Option<Duration>,
 }
 
 /// What one step made durable.
@@ -113,6 +121,10 @@ impl Ledger {
         {
             self.note_sync(finished, now, &mut stepped);
         }
+        if now.monotonic >= self.pace.next_measurement {
+            self.journal.log.measure_room(now.monotonic);
+            self.pace.next_measurement = now.monotonic + MEASURE_ROOM_EVERY;
+        }
         if now.monotonic < self.next_commit() {
             // Reports keep their fair order while they wait in the owner's queue.
             self.pace.reports_due = Some(Duration::ZERO);
@@ -145,8 +157,32 @@ impl Ledger {
                 self.note_sync(Finished { sync_time, bytes, is_alone: true }, now, &mut stepped);
             }
         }
+        if stepped.logged.is_empty() && self.log().commits_in_flight() == 0 {
+            self.seal_if_due(now)?;
+            stepped.logged = self.trim(now)?;
+        }
+        self.note_end(now);
         self.exchange(shared, now, true, |_, _| false);
         Ok(Stepped { ticked: window, ..stepped })
+    }
+
+    fn note_end(&mut self, now: Now) {
+        let end = self.log().reader().end();
+        if std::mem::replace(&mut self.pace.end, end) != end {
+            self.pace.seal_due = Some(now.monotonic + SEAL_AFTER);
+        }
+    }
+
+    fn seal_if_due(&mut self, now: Now) -> Result<(), LedgerError> {
+        if self.pace.seal_due.is_some_and(|due| now.monotonic >= due) {
+            let is_sealed = match self.journal.log.seal() {
+                Err(error) if error.is_temporary() => false,
+                outcome => outcome?,
+            };
+            self.pace.seal_due = (!is_sealed).then_some(now.monotonic + SEAL_AFTER);
+            self.pace.end = self.log().reader().end();
+        }
+        Ok(())
     }
 
     fn note_sync(&mut self, finished: Finished, now: Now, stepped: &mut Stepped) {
@@ -170,7 +206,8 @@ impl Ledger {
         // A step for each paced report would cost a sync for each.
         let reports =
             self.pace.reports_due.map(|due| due + LEAST_PAUSE * u32::from(!due.is_zero()));
-        let due = [reports, self.sequencer.backlog_due()].into_iter().flatten();
+        let seal = self.pace.seal_due.filter(|_| self.log().commits_in_flight() == 0);
+        let due = [reports, self.sequencer.backlog_due(), seal].into_iter().flatten();
         let is_committed = !self.is_retrying && !self.has_unwritten();
         let due = if is_committed {
             due.fold(self.pace.next_tick, Duration::min)

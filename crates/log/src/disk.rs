@@ -1,6 +1,7 @@
 //! All that the log needs from the outside world: one flat folder, a clock and randomness.
 
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +45,18 @@ pub trait Disk: Send + Sync {
     /// How much the whole disk can hold, if that is known.
     fn size(&self) -> Option<u64> {
         None
+    }
+    /// How much more can be written to the disk, if that is known.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+    /// A new file without a name, by default in the system's folder for those.
+    fn temporary_file(&self) -> io::Result<Box<dyn FileExt + Send + Sync>> {
+        Ok(Box::new(tempfile::tempfile()?))
+    }
+    /// Whether [`Disk::folder`] no longer leads to this folder, as after a move or a mount over it.
+    fn is_displaced(&self) -> bool {
+        false
     }
     /// A number that no one else can guess.
     fn random(&self) -> u64;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustix::io::Errno;
 
-use crate::Position;
+use crate::{Position, WriteError};
 
 /// A failed log operation.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,7 +33,7 @@ pub enum LogError {
         file.display()
     )]
     WrongChain { file: PathBuf, found: u16, expected: u16 },
-    #[error("{} has log format {found}, and this program reads format {expected}", file.display())]
+    #[error("{} has log format {found}, and this program reads formats up to {expected}", file.display())]
     WrongFormat { file: PathBuf, found: u16, expected: u16 },
     #[error("a log limit of {limit_bytes} bytes is too small: the least is {least_bytes}")]
     LimitTooSmall { limit_bytes: u64, least_bytes: u64 },
@@ -44,12 +44,12 @@ pub enum LogError {
 impl LogError {
     /// Names a failed system call.
     pub fn io(action: &'static str, file: PathBuf, cause: io::Error) -> Self {
-        match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full { file },
-            _ if matches!(Errno::from_io_error(&cause), Some(Errno::MFILE | Errno::NFILE)) => {
-                Self::OutOfFiles { file }
-            }
-            _ => Self::Io { action, file, cause: Arc::new(cause) },
+        if cause.is_full() {
+            Self::Full { file }
+        } else if matches!(Errno::from_io_error(&cause), Some(Errno::MFILE | Errno::NFILE)) {
+            Self::OutOfFiles { file }
+        } else {
+            Self::Io { action, file, cause: Arc::new(cause) }
         }
     }
 

@@ -9,10 +9,11 @@ use bytes::Bytes;
 
 use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
 use crate::priority::Priority;
-use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position};
+use crate::{BLOCK_BYTES, Blocks, Disk, DiskFile, LogError, Position, Room};
 
 const IDENTITY: &str = "identity";
 const UNFINISHED_IDENTITY: &str = "identity.new";
+const PEAK: &str = "peak";
 
 fn segment_name(segment: u64) -> String {
     format!("{segment:010}.segment")
@@ -47,9 +48,17 @@ pub struct Folder {
     pub chain_version: u16,
     pub secret: Secret,
     pub priority: Arc<Priority>,
+    pub room: Room,
+    /// Whether `identity` is yet to be written in this version's format. No commit may come before it.
+    pub lacks_identity: bool,
 }
 
 impl Folder {
+    fn new(disk: Arc<dyn Disk>, chain_version: u16, secret: Secret) -> Self {
+        let (priority, room) = Default::default();
+        Self { disk, chain_version, secret, priority, room, lacks_identity: false }
+    }
+
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
         let file = disk.folder().join(IDENTITY);
         let bytes = match disk.open(IDENTITY).and_then(|identity| identity.read(0, BLOCK_BYTES)) {
@@ -66,8 +75,14 @@ impl Folder {
         let identity = identity.and_then(|mut body| Identity::deserialize(&mut body).ok());
         match identity.filter(|identity| identity.magic == MAGIC) {
             None => Err(LogError::Damaged { file, offset: 0 }),
-            Some(Identity { format_version: FORMAT_VERSION, chain_version, secret, .. }) => {
-                Ok(Self { disk, chain_version, secret, priority: Arc::default() })
+            Some(Identity {
+                format_version: version @ 1..=FORMAT_VERSION,
+                chain_version,
+                secret,
+                ..
+            }) => {
+                let lacks_identity = version < FORMAT_VERSION;
+                Ok(Self { lacks_identity, ..Self::new(disk, chain_version, secret) })
             }
             Some(other) => Err(LogError::WrongFormat {
                 file,
@@ -97,6 +112,16 @@ impl Folder {
 
     fn create(disk: Arc<dyn Disk>, chain_version: u16) -> Result<Self, LogError> {
         let secret = Secret(disk.random());
+        let mut folder = Self { lacks_identity: true, ..Self::new(disk, chain_version, secret) };
+        match folder.save_identity() {
+            // On a full disk, the first commit tries again.
+            Err(error) if !error.is_temporary() => Err(error),
+            _ => Ok(folder),
+        }
+    }
+
+    pub fn save_identity(&mut self) -> Result<(), LogError> {
+        let Self { ref disk, chain_version, secret, .. } = *self;
         let mut block = Blocks::zeroed(BLOCK_BYTES);
         put(
             &Identity { magic: MAGIC, format_version: FORMAT_VERSION, chain_version, secret },
@@ -106,8 +131,27 @@ impl Folder {
         disk.open_or_create(UNFINISHED_IDENTITY)
             .and_then(|file| file.write_durably(0, &block))
             .and_then(|()| disk.rename(UNFINISHED_IDENTITY, IDENTITY))
-            .map_err(failed(&*disk, "write", IDENTITY))?;
-        Ok(Self { disk, chain_version, secret, priority: Arc::default() })
+            .map_err(failed(&**disk, "write", IDENTITY))?;
+        self.sync()?;
+        self.lacks_identity = false;
+        Ok(())
+    }
+
+    /// The largest that the log has been, or 0 if that was never saved or can't be read.
+    pub fn saved_peak(&self) -> u64 {
+        let block = self.disk.open(PEAK).and_then(|file| file.read(0, BLOCK_BYTES));
+        let frame = block.as_ref().ok().and_then(|block| block.get(..SUM_BYTES + size_of::<u64>()));
+        let body = frame.and_then(|frame| self.secret.unseal(Position::default(), frame));
+        body.and_then(|body| borsh::from_slice(body).ok()).unwrap_or(0)
+    }
+
+    pub fn save_peak(&self, bytes: u64) -> Result<(), LogError> {
+        let mut block = Blocks::zeroed(BLOCK_BYTES);
+        put(&bytes, &mut block[SUM_BYTES..]);
+        self.secret.seal(Position::default(), &mut block[..SUM_BYTES + size_of::<u64>()]);
+        let written = self.disk.open_or_create(PEAK).and_then(|file| file.write_durably(0, &block));
+        written.map_err(failed(&*self.disk, "write", PEAK))?;
+        self.sync()
     }
 
     pub fn path(&self, segment: u64) -> PathBuf {

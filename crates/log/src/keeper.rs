@@ -1,4 +1,5 @@
-//! Housekeeping that commits must not wait for: writing indexes, trimming, and preparing the next file.
+//! Housekeeping that commits must not wait for: writing indexes, trimming, preparing the next file,
+//! and measuring the disk.
 //!
 //! Chores run in order on the shared pool, or at once if the disk allows no threads. The writer does
 //! those that are left when it needs them done, so a busy pool never holds up a commit. A chore that
@@ -15,8 +16,9 @@ use parking_lot::Mutex;
 use crate::folder::{Folder, SegmentFile};
 use crate::format::Extent;
 use crate::index::Index;
+use crate::room::Gauge;
 use crate::scan::{Scan, stored_index};
-use crate::{BLOCK_BYTES, Blocks, LogError};
+use crate::{BLOCK_BYTES, Blocks, LogError, Options};
 
 /// Small enough that a commit hardly notices one such write ahead of it.
 const FILL_BYTES: u64 = 512 << 10;
@@ -37,6 +39,8 @@ pub enum Chore {
     Retire { segments: Range<u64>, reuse_as: Option<u64> },
     /// Makes the spare file. Writing it out in full saves each commit an update of the file system's journal.
     Prepare { segment: u64, fill: bool },
+    /// Measures the disk's room. `log_bytes` is the size of all segments but the spare.
+    Measure { log_bytes: u64, now: Duration },
 }
 
 /// The next segment's file. Its name is durable.
@@ -65,6 +69,8 @@ struct Work {
 struct Worker {
     work: Arc<Work>,
     filling: Option<Filling>,
+    gauge: Gauge,
+    saved_peak_bytes: u64,
 }
 
 /// A spare that is being written out.
@@ -78,12 +84,14 @@ struct Filling {
 impl Keeper {
     pub fn new(
         folder: Folder,
-        segment_bytes: u64,
+        options: Options,
         spare: Option<SegmentFile>,
     ) -> Result<Self, LogError> {
+        let saved_peak_bytes = folder.saved_peak();
+        let gauge = Gauge::new(folder.room.clone(), options, saved_peak_bytes);
         let work = Arc::new(Work {
             folder,
-            segment_bytes,
+            segment_bytes: options.segment_bytes,
             chores: Mutex::default(),
             spare: None.into(),
             unretired: None.into(),
@@ -92,7 +100,7 @@ impl Keeper {
         if let Some(file) = spare {
             work.adopt(file)?;
         }
-        let worker = Worker { work: work.clone(), filling: None };
+        let worker = Worker { work: work.clone(), filling: None, gauge, saved_peak_bytes };
         Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)) })
     }
 
@@ -171,6 +179,18 @@ impl Worker {
             }
             Chore::RestoreIndex { segment } => work.restore_index(segment),
             Chore::Retire { segments, reuse_as } => work.retire(segments, reuse_as),
+            Chore::Measure { log_bytes, now } => {
+                let log_bytes = log_bytes + work.spare.lock().as_ref().map_or(0, |it| it.size);
+                let peak = self.gauge.measure(&*work.folder.disk, log_bytes, now);
+                // A peak is saved while the log grows, and so while there is room for it.
+                if let Some(peak) =
+                    peak.filter(|it| it.abs_diff(self.saved_peak_bytes) >= work.segment_bytes)
+                {
+                    work.folder.save_peak(peak)?;
+                    self.saved_peak_bytes = peak;
+                }
+                Ok(())
+            }
             Chore::Prepare { segment, fill } => {
                 let spare = work.prepare(segment)?;
                 if fill && spare.size < work.segment_bytes {
@@ -275,7 +295,8 @@ mod tests {
             let mut hours = (0..).map(Duration::from_hours);
             let disk = Arc::new(SimDisk::new(1).with_threads(move || hours.next().unwrap()));
             let folder = Folder::open_or_create(disk, 7).unwrap();
-            let mut keeper = Keeper::new(folder.clone(), 4 * FILL_BYTES, None).unwrap();
+            let options = Options::new(7, 64 * FILL_BYTES);
+            let mut keeper = Keeper::new(folder.clone(), options, None).unwrap();
             keeper.assign(Chore::Prepare { segment: 1, fill: true });
             while !folder.segment(1).is_ok_and(|file| file.size().unwrap() > 0) {
                 std::thread::yield_now();

@@ -3,7 +3,8 @@
 //! A record is a short *meta* and a *blob*. One [`Log`] appends records and commits them, all or
 //! nothing. Any number of [`LogReader`]s see the durable ones, and can list metas without reading
 //! blobs. The log is a row of numbered *segments*, one file each. Each opens with a checkpoint from
-//! the caller, and the oldest is trimmed to keep the files within a byte limit.
+//! the caller, and the oldest is trimmed to keep the files within a byte limit, and to leave
+//! [`Room`] on the disk.
 //!
 //! Opening mends a torn tail. Other damage is named by [`LogError::Damaged`], and never served.
 //!
@@ -36,6 +37,7 @@ mod priority;
 mod read_ahead;
 mod reader;
 mod recovery;
+mod room;
 mod scan;
 mod sealed_sizes;
 mod stall;
@@ -48,5 +50,6 @@ pub use format::MAX_META_BYTES;
 pub use options::Options;
 pub use position::Position;
 pub use reader::{Entry, LogReader, Page};
+pub use room::{Room, TemporaryFile, WriteError};
 pub use stall::Stall;
 pub use writer::{Finished, Log};

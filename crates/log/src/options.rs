@@ -7,6 +7,9 @@ const LEAST_SEGMENT_BYTES: u64 = 64 << 10;
 /// Opening reads the newest segment and the spare file whole, so this bounds the time to restart.
 const MOST_SEGMENT_BYTES: u64 = 32 << 20;
 
+/// Trimming a smaller log would free too little to be worth its loss.
+const LEAST_KEPT_BYTES: u64 = 256 << 20;
+
 /// How a log is opened. All but the chain version may differ from one opening to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -14,6 +17,8 @@ pub struct Options {
     pub chain_version: u16,
     /// The most that all the log's files take together.
     pub limit_bytes: u64,
+    /// A full disk trims the log no further than to this size, or to half of the disk if that is less.
+    pub least_kept_bytes: u64,
     /// The size of a full segment's file.
     pub segment_bytes: u64,
     /// Reading ahead and the newest blobs share twice this much memory. Both are taken
@@ -25,7 +30,8 @@ impl Options {
     /// Picks sizes to suit the limit.
     pub fn new(chain_version: u16, limit_bytes: u64) -> Self {
         let segment_bytes = (limit_bytes / 16).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
-        Self { chain_version, limit_bytes, segment_bytes, cache_bytes: segment_bytes as usize / 2 }
+        let (least_kept_bytes, cache_bytes) = (LEAST_KEPT_BYTES, segment_bytes as usize / 2);
+        Self { chain_version, limit_bytes, least_kept_bytes, segment_bytes, cache_bytes }
     }
 
     /// Rounds the segment size to whole blocks, and checks that the limit has room for the newest

@@ -5,6 +5,7 @@
 
 mod listing;
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use crate::read_ahead::{Hint, Plan, ReadAhead};
 use crate::recovery::{Access, recover};
 use crate::scan::{Scan, stored_index};
 use crate::stall::{Stall, StallWatch};
-use crate::{Disk, LogError, Position};
+use crate::{Disk, LogError, Position, Room, TemporaryFile};
 
 /// For a reader that has no memory limit to keep.
 const AMPLE_CACHE_BYTES: usize = 64 << 20;
@@ -88,8 +89,9 @@ impl LogReader {
     /// Reads a log as it is now, without changing it. A node may be running on it.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
         let folder = Folder::open(disk)?;
-        // Listing a folder while its oldest file is renamed can give a row with a gap.
-        let found = recover(&folder, Access::Read).or_else(|_| recover(&folder, Access::Read))?;
+        // A writer that renames a file or starts a segment meanwhile can look like damage.
+        let attempt = || recover(&folder, Access::Read);
+        let found = attempt().or_else(|_| attempt()).or_else(|_| attempt())?;
         let newest = found.newest.map(|newest| (newest.file.at(newest.end), newest.index));
         Ok(Self::new(folder, AMPLE_CACHE_BYTES, Access::Read, found.oldest, newest))
     }
@@ -165,6 +167,21 @@ impl LogReader {
     /// Why the writer is stuck, if it is. This never waits for the disk.
     pub fn stall(&self) -> Option<Stall> {
         self.shared.writer.stall(&*self.shared.folder.disk)
+    }
+
+    /// The room on the log's disk. Only a writer's readers have it measured.
+    pub fn room(&self) -> &Room {
+        &self.shared.folder.room
+    }
+
+    /// A new file without a name, beside the log's own. This may wait for the disk.
+    pub fn temporary_file(&self) -> io::Result<TemporaryFile> {
+        TemporaryFile::new(&*self.shared.folder.disk, self.room().clone())
+    }
+
+    /// See [`Disk::is_displaced`]. This may wait for the disk.
+    pub fn is_displaced(&self) -> bool {
+        self.shared.folder.disk.is_displaced()
     }
 
     pub(crate) fn stall_watch(&self) -> &StallWatch {

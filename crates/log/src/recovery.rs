@@ -1,8 +1,10 @@
 //! Finds out what a folder holds, and for a writer makes that durable and mends a torn tail.
+//! Readers and writers get the same verdict.
 
 use crate::folder::{Folder, SegmentFile, list_segments};
+use crate::format::Extent;
 use crate::index::Index;
-use crate::scan::Scan;
+use crate::scan::{Scan, stored_index};
 use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,12 +66,21 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     if let Some(missing) = (oldest..next.saturating_sub(1)).find(|&it| sealed.next() != Some(it)) {
         return Err(folder.damaged(Position::start_of(missing)));
     }
-    // A file for segment N + 1 is made only once N is durable. A reader may see N start meanwhile.
-    if access == Access::Write && unstarted.iter().any(|file| file.segment > next) {
+    // A file for segment N + 1 is made only once N is durable.
+    if unstarted.iter().any(|file| file.segment > next) {
         let lost = if newest.is_some() { next } else { unstarted[unstarted.len() - 1].segment };
         return Err(folder.damaged(Position::start_of(lost)));
     }
     let spare = unstarted.pop();
+    // So is the index of N - 1. If N's file is gone or cut short, the log has only been rolled back.
+    if let (Some(Newest { file, end, index }), Some(spare)) = (&newest, &spare)
+        && stored_index(file, Extent { end: *end, index_bytes: index.stored_bytes() as u32 })?
+            .is_some()
+        && spare.size()? >= BLOCK_BYTES as u64
+        && torn.is_empty()
+    {
+        return Err(folder.damaged(Position::start_of(next)));
+    }
 
     if access == Access::Write {
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
@@ -82,9 +93,12 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
 fn erase_torn_commit(file: &SegmentFile, offset: u32) -> Result<(), LogError> {
     tracing::warn!(file = %file.folder.path(file.segment).display(), offset, "discarding a commit of a torn tail");
     if u64::from(offset) + BLOCK_BYTES as u64 <= file.size()? {
-        file.write_durably(offset, &Blocks::zeroed(BLOCK_BYTES))
-    } else {
-        file.truncate(offset.into())?;
-        file.sync()
+        match file.write_durably(offset, &Blocks::zeroed(BLOCK_BYTES)) {
+            // A copy-on-write file system needs room even to overwrite.
+            Err(LogError::Full { .. }) => {}
+            written => return written,
+        }
     }
+    file.truncate(offset.into())?;
+    file.sync()
 }

@@ -27,6 +27,7 @@ struct Sizes {
     /// From the oldest on. A file is shorter than 4 GiB, since its offsets are.
     each: VecDeque<u32>,
     total: u64,
+    is_measured: bool,
 }
 
 struct Unmeasured {
@@ -38,7 +39,12 @@ struct Unmeasured {
 impl SealedSizes {
     pub fn measure(folder: Folder, segments: Range<u64>) -> Self {
         let each = vec![0; (segments.end - segments.start) as usize].into();
-        let sizes = Arc::new(Mutex::new(Sizes { oldest: segments.start, each, total: 0 }));
+        let sizes = Arc::new(Mutex::new(Sizes {
+            oldest: segments.start,
+            each,
+            total: 0,
+            is_measured: false,
+        }));
         let allows_threads = folder.disk.allows_threads();
         let mut rest = Unmeasured { folder, segments, sizes: sizes.clone() };
         while rest.step().is_some() && !allows_threads {}
@@ -52,6 +58,11 @@ impl SealedSizes {
 
     pub fn is_empty(&self) -> bool {
         self.sizes.lock().each.is_empty()
+    }
+
+    /// Whether [`Self::total`] counts every segment yet.
+    pub fn is_measured(&self) -> bool {
+        self.sizes.lock().is_measured
     }
 
     pub fn total(&self) -> u64 {
@@ -83,10 +94,14 @@ impl Unmeasured {
             // A file that is gone has been trimmed. Any other fault shows when it is read.
             let bytes = self.folder.segment_size(segment).unwrap_or(0) as u32;
             let mut sizes = self.sizes.lock();
-            let number = segment.checked_sub(sizes.oldest)?;
+            let Some(number) = segment.checked_sub(sizes.oldest) else {
+                self.segments = 0..0;
+                break;
+            };
             sizes.each[number as usize] = bytes;
             sizes.total += u64::from(bytes);
         }
+        self.sizes.lock().is_measured = self.segments.is_empty();
         (!self.segments.is_empty()).then_some(Duration::ZERO)
     }
 }

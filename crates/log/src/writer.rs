@@ -33,12 +33,6 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 /// No further commit begins while this much is in flight. It is 20 ms of full load.
 const MOST_BYTES_IN_FLIGHT: usize = 2 << 20;
 
-/// A log this large, or half as large as its disk, is trimmed when the disk is full. A smaller one waits.
-const TRIMMED_ON_FULL_DISK_FROM_BYTES: u64 = 256 << 20;
-
-/// Another program may take each byte that the log frees, so it gives up no more than this, or half.
-const MOST_BYTES_GIVEN_UP: u64 = 1 << 30;
-
 /// A log that is open for writing.
 pub struct Log {
     folder: Folder,
@@ -57,8 +51,8 @@ pub struct Log {
     buffer: Blocks,
     /// The last commit met a full disk, and a trim is to make room.
     out_of_room: bool,
-    /// The largest that the files have been when they met a full disk.
-    peak_bytes: u64,
+    /// By the caller's clock.
+    measured_at: Duration,
     failure: Option<LogError>,
 }
 
@@ -133,7 +127,7 @@ impl Log {
                 durable,
             ),
             spare: if found.spare.is_some() { SparePlan::Named } else { SparePlan::Nothing },
-            keeper: Keeper::new(folder.clone(), options.segment_bytes, found.spare)?,
+            keeper: Keeper::new(folder.clone(), options, found.spare)?,
             sealed_sizes: SealedSizes::measure(folder.clone(), found.oldest..start.segment()),
             folder,
             options,
@@ -143,9 +137,11 @@ impl Log {
             in_flight: VecDeque::new(),
             buffer: Blocks::default(),
             out_of_room: false,
-            peak_bytes: 0,
+            measured_at: Duration::ZERO,
             failure: None,
         };
+        log.measure_room(Duration::ZERO);
+        log.keeper.finish();
         if !log.sealed_sizes.is_empty() {
             log.keeper.assign(Chore::RestoreIndex { segment: start.segment() - 1 });
         }
@@ -250,13 +246,13 @@ impl Log {
         self.in_flight.back().map_or_else(|| self.reader.end(), |commit| commit.records.end())
     }
 
-    /// Commits, and then adds an empty commit, for a clean stop. Damage to the last records can
-    /// then no longer be taken for a torn tail. On a full disk the empty commit is left out.
-    pub fn seal(&mut self) -> Result<(), LogError> {
+    /// Commits, and then adds an empty commit. Damage to the last records can then no longer be taken
+    /// for a torn tail. Returns false if a [temporary](LogError::is_temporary) error kept that commit out.
+    pub fn seal(&mut self) -> Result<bool, LogError> {
         self.commit()?;
         match self.newest.is_some().then(|| self.watched(Self::write_pending)) {
             Some(Err(error)) if !error.is_temporary() => Err(error),
-            _ => Ok(()),
+            outcome => Ok(!matches!(outcome, Some(Err(_)))),
         }
     }
 
@@ -279,13 +275,30 @@ impl Log {
         outcome
     }
 
+    /// After a write has found no room.
     fn may_shrink(&mut self) -> bool {
-        let bytes = self.sealed_sizes.total() + self.newest.as_ref().map_or(0, Segment::used_bytes);
-        self.peak_bytes = self.peak_bytes.max(bytes);
-        let half_the_disk = self.folder.disk.size().unwrap_or(u64::MAX) / 2;
+        self.folder.room.note_refusal();
+        self.measure_room(self.measured_at);
+        self.keeper.finish();
         !self.sealed_sizes.is_empty()
-            && bytes >= TRIMMED_ON_FULL_DISK_FROM_BYTES.min(half_the_disk)
-            && self.peak_bytes - bytes < MOST_BYTES_GIVEN_UP.min(self.peak_bytes / 2)
+            && self.file_bytes() + self.keeper.spare_bytes() > self.folder.room.shares().floor_bytes
+    }
+
+    /// Has the disk's [room](LogReader::room) measured in the background, which may make a
+    /// [trim](Self::segment_to_trim) due. Call it a few times a second.
+    pub fn measure_room(&mut self, now: Duration) {
+        self.measured_at = now;
+        if self.sealed_sizes.is_measured() {
+            self.keeper.assign(Chore::Measure { log_bytes: self.file_bytes(), now });
+        }
+    }
+
+    /// The size of all segments' files but the spare.
+    fn file_bytes(&self) -> u64 {
+        let unsealed = self.in_flight.iter().flat_map(|it| &it.sealed).chain(&self.newest);
+        self.sealed_sizes.total()
+            + unsealed.map(|it| it.base.size.max(it.used_bytes())).sum::<u64>()
+            + self.starting_file.as_ref().map_or(0, |file| file.size)
     }
 
     fn check(&self) -> Result<(), LogError> {
@@ -312,6 +325,9 @@ impl Log {
     /// Lays out the pending records as a commit, and returns the file that it is for.
     fn encode_pending(&mut self, out: &mut Blocks) -> Result<SegmentFile, LogError> {
         let start = self.pending.start;
+        if self.folder.lacks_identity {
+            self.folder.save_identity()?;
+        }
         if self.is_starting_segment() && self.starting_file.is_none() {
             self.starting_file = Some(self.keeper.take_spare(start.segment())?);
         }
@@ -437,10 +453,11 @@ impl Log {
     }
 
     fn is_over_limit(&self) -> bool {
-        !self.sealed_sizes.is_empty() && self.reserved_bytes() > self.options.limit_bytes
+        !self.sealed_sizes.is_empty()
+            && self.reserved_bytes() > self.folder.room.shares().allowed_bytes
     }
 
-    /// The oldest segment, if the byte limit or a full disk needs it gone. Never the newest.
+    /// The oldest segment, if the byte limit or the disk's room needs it gone. Never the newest.
     pub fn segment_to_trim(&self) -> Option<u64> {
         (self.is_over_limit() || self.out_of_room).then(|| self.reader.segments().start)
     }

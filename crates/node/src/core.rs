@@ -15,6 +15,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 
 use crate::crew::Crew;
+use crate::data_folder::DataFolder;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
 use crate::schedules::ScheduleFiles;
@@ -29,6 +30,7 @@ const ROOM_RETRY: Duration = Duration::from_millis(10);
 
 pub struct Core {
     pub settings: Settings,
+    pub folder: DataFolder,
     pub identity: Option<PublicKey>,
     pub clock: Clock,
     pub tip: Mutex<WindowTracker>,

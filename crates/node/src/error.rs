@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use keelway_fragment::ScheduleError;
 use keelway_ledger::LedgerError;
+use keelway_log::LogError;
 use keelway_peers::PeerListError;
 use keelway_peers::relay::OldKernel;
 use keelway_signature::KeypairError;
@@ -61,4 +62,11 @@ pub enum NodeError {
     /// One of the node's threads panicked, which is a bug.
     #[error("thread {0} panicked")]
     Panic(String),
+}
+
+impl NodeError {
+    /// Whether the disk had no room, so that a later start may work.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Ledger(LedgerError::Log(LogError::Full { .. })))
+    }
 }

@@ -62,6 +62,7 @@ impl LedgerThread {
             match self.step() {
                 // Meanwhile the reports' queue fills, and the workers turn packets away.
                 Err(error) if error.is_disk_full() => {
+                    core.feed.note_stall();
                     std::thread::sleep(FULL_DISK_RETRY);
                     continue;
                 }

@@ -55,6 +55,7 @@
 mod cluster;
 mod core;
 mod crew;
+mod data_folder;
 mod error;
 mod fetch;
 mod footprint;

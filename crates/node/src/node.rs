@@ -12,7 +12,7 @@ use keelway_api::{Feed, Server};
 use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
 use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
-use keelway_log::{Disk, RealDisk};
+use keelway_log::Disk;
 use keelway_reassembly::{Owner, Shared, WindowTracker, Worker};
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::cluster::{Cluster, listen_on};
 use crate::core::{Clock, Core, Readiness};
 use crate::crew::Crew;
+use crate::data_folder::{self, DataFolder};
 use crate::handle::ApiBackend;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
@@ -79,7 +80,7 @@ impl Node {
             Arc::new(Reloads { source: host.settings.clone(), refusal: Mutex::default() });
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
-        let server = Server::bind(&core.settings.api_socket_path())?.with_memory(plan.api_bytes);
+        let server = data_folder::bind_api(&core)?;
 
         // From here on, an early return drops the node, which stops what has started.
         let mut node = Self {
@@ -96,7 +97,7 @@ impl Node {
         node.start_ledger(ledger)?;
         node.start_workers(plan, workers)?;
         node.start_schedule_reader()?;
-        let services = serve(node.handle(), server, metrics);
+        let services = serve(node.handle(), server, metrics, plan);
         match serve_peers {
             Some((runtime, peers)) if is_small => node.spawn("kw-api".into(), move || {
                 runtime.block_on(async { tokio::try_join!(peers, services).map(drop) })
@@ -155,9 +156,9 @@ impl Node {
 
     fn start_ledger(&mut self, ledger: Ledger) -> Result<(), NodeError> {
         // Weak, since a job that waits in the pool would keep the port taken after a stop.
-        let (core, settings) = (Arc::downgrade(&self.core), &self.core.settings);
+        let core = Arc::downgrade(&self.core);
         let summaries = SummaryWriter::start(
-            &settings.data_dir,
+            self.core.folder.disk.clone(),
             summary_limit_bytes(self.core.history.lock().log.limit_bytes),
             self.core.reader.clone(),
             move |slot| core.upgrade()?.schedule().leader(slot).copied(),
@@ -276,11 +277,10 @@ fn open(
     host: Host,
 ) -> Result<(Arc<Core>, Ledger), NodeError> {
     let (schedule, schedule_files) = schedules::start(host.schedule, &settings)?;
+    let folder = DataFolder::open(&settings.data_dir).map_err(LedgerError::from)?;
     let disk = match host.disk {
-        Some(disk) => std::fs::create_dir_all(&settings.data_dir).map(|()| disk)?,
-        None => {
-            Arc::new(RealDisk::open(settings.data_dir.join(LOG_FOLDER)).map_err(LedgerError::from)?)
-        }
+        Some(disk) => disk,
+        None => Arc::new(folder.disk.subfolder(LOG_FOLDER).map_err(LedgerError::from)?),
     };
     // The rest of a small disk is left for fetched blocks and other programs.
     let limit = settings.log_limit.0.min(disk.size().unwrap_or(u64::MAX) / 8 * 7);
@@ -305,6 +305,7 @@ fn open(
     let reader = ledger.log().reader();
 
     let core = Core {
+        folder,
         identity,
         clock,
         tip: Mutex::new(tracker),
@@ -334,8 +335,9 @@ fn open(
 
 async fn serve(
     node: NodeHandle,
-    server: Server,
+    server: Option<Server>,
     metrics: Option<TcpListener>,
+    plan: MemoryPlan,
 ) -> Result<(), NodeError> {
     keelway_pool::ask_for_short_slices();
     if let Some(listener) = metrics {
@@ -345,6 +347,8 @@ async fn serve(
         ));
     }
     tokio::spawn(monitor::summary::run(node.core.clone()));
+    tokio::spawn(data_folder::watch(node.core.clone()));
+    let Some(server) = data_folder::wait_for_api(&node.core, server).await? else { return Ok(()) };
     let feed = node.core.feed.clone();
-    Ok(server.serve(Arc::new(ApiBackend(node)), feed).await?)
+    Ok(server.with_memory(plan.api_bytes).serve(Arc::new(ApiBackend(node)), feed).await?)
 }

@@ -91,7 +91,8 @@ impl Node {
     }
 
     fn summary_writer(&self, data_dir: &std::path::Path, limit_bytes: u64) -> SummaryWriter {
-        SummaryWriter::start(data_dir, limit_bytes, self.reader(), |_| Some(leader().public()))
+        let folder = Arc::new(keelway_log::RealDisk::open_unlocked(data_dir).unwrap());
+        SummaryWriter::start(folder, limit_bytes, self.reader(), |_| Some(leader().public()))
     }
 
     fn audit(&self, schedule: &Schedule) -> Audit {

@@ -57,6 +57,10 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
     let settings = source.load()?;
     limits::check(&settings)?;
+    let mut pause_is_ended_by_stop = || {
+        stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);
+        signals.pending().any(|signal| signal != SIGHUP)
+    };
     let (since, mut named) = (Instant::now(), None);
     while let Some(missing @ (setting, address)) = addresses::first_missing(&settings) {
         let problem =
@@ -68,13 +72,25 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
         if named.replace(missing) != Some(missing) {
             tracing::warn!("{problem}; waiting up to {ADDRESS_WAIT:?} for it");
         }
-        stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);
-        if signals.pending().any(|signal| signal != SIGHUP) {
+        if pause_is_ended_by_stop() {
             return Ok(ExitCode::SUCCESS);
         }
     }
     let host = Host { settings: Some(Arc::new(move || source.load())), ..Host::default() };
-    let node = Node::start_with(settings, host)?;
+    let mut has_warned = false;
+    let node = loop {
+        match Node::start_with(settings.clone(), host.clone()) {
+            Err(error) if error.is_disk_full() => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::error!("the start waits for room: {error}");
+                }
+                if pause_is_ended_by_stop() {
+                    return Ok(ExitCode::SUCCESS);
+                }
+            }
+            started => break started?,
+        }
+    };
     notify(NotifyState::Ready);
     while !node.is_stopping() {
         stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);

@@ -1,15 +1,18 @@
 //! A real folder. I/O is direct where the file system allows it, and buffered elsewhere.
+//!
+//! The path is looked up once. All files are then reached through the open folder, so whatever is
+//! later mounted or moved over the path is never touched.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::bulk::{BULK_READ_BYTES, BulkBuffers, memory_for_read};
@@ -22,12 +25,17 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(300);
 /// A commit may have to wait behind one such read.
 const GENTLE_READ_BYTES: usize = 256 << 10;
 
+/// `BTRFS_SUPER_MAGIC`, from statfs(2).
+const BTRFS: u32 = 0x9123_683E;
+
 /// A folder on a real file system.
 pub struct RealDisk {
     path: PathBuf,
     folder: File,
     writable: bool,
     direct: bool,
+    /// Btrfs may take a direct write through the page cache, and does not say so.
+    hides_buffering: bool,
     opened: Instant,
     bulk_buffers: Arc<BulkBuffers>,
 }
@@ -35,28 +43,41 @@ pub struct RealDisk {
 impl RealDisk {
     /// Creates the folder if need be, and locks it until this value and all that use it are dropped.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, LogError> {
+        Self::open_unlocked(path)?.locked()
+    }
+
+    /// Like [`Self::open`] without the lock, for a folder that holds logs.
+    pub fn open_unlocked(path: impl AsRef<Path>) -> Result<Self, LogError> {
         let path = path.as_ref();
         create_durably(path).map_err(|cause| LogError::io("create", path.into(), cause))?;
-        let disk = Self { writable: true, ..Self::open_read_only(path)? };
-        loop {
-            match disk.folder.try_lock() {
-                Ok(()) => return Ok(disk),
-                Err(TryLockError::Error(cause)) => {
-                    return Err(LogError::io("lock", disk.path, cause));
-                }
-                Err(TryLockError::WouldBlock) if disk.now() > LOCK_PATIENCE => {
-                    return Err(LogError::Locked { folder: disk.path });
-                }
-                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
+        Ok(Self { writable: true, ..Self::open_read_only(path)? })
+    }
+
+    /// Like [`Self::open`], for a folder within this one.
+    pub fn subfolder(&self, name: &str) -> Result<Self, LogError> {
+        let path = self.path.join(name);
+        match rustix::fs::mkdirat(&self.folder, name, Mode::from_raw_mode(0o777)) {
+            Err(Errno::EXIST) => Ok(()),
+            Err(errno) => Err(errno.into()),
+            // This folder may be new too.
+            Ok(()) => {
+                [".", ".."].into_iter().try_for_each(|it| sync(self.open_at(it, OFlags::DIRECTORY)))
             }
         }
+        .map_err(|cause| LogError::io("create", path.clone(), cause))?;
+        Self { writable: true, ..Self::new(path, self.open_at(name, OFlags::DIRECTORY))? }.locked()
     }
 
     /// Opens the folder for [`LogReader::open`](crate::LogReader::open). A node may be running in it.
     pub fn open_read_only(path: impl AsRef<Path>) -> Result<Self, LogError> {
-        let path = path.as_ref().to_owned();
-        match File::open(&path) {
+        Self::new(path.as_ref().into(), File::open(path))
+    }
+
+    fn new(path: PathBuf, opened: io::Result<File>) -> Result<Self, LogError> {
+        match opened {
             Ok(folder) => Ok(Self {
+                hides_buffering: rustix::fs::fstatfs(&folder)
+                    .is_ok_and(|it| it.f_type as u32 == BTRFS),
                 path,
                 folder,
                 writable: false,
@@ -71,19 +92,45 @@ impl RealDisk {
         }
     }
 
+    fn locked(self) -> Result<Self, LogError> {
+        loop {
+            match self.folder.try_lock() {
+                Ok(()) => return Ok(self),
+                Err(TryLockError::Error(cause)) => {
+                    return Err(LogError::io("lock", self.path, cause));
+                }
+                Err(TryLockError::WouldBlock) if self.now() > LOCK_PATIENCE => {
+                    return Err(LogError::Locked { folder: self.path });
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
+            }
+        }
+    }
+
+    /// The open folder.
+    pub fn handle(&self) -> &File {
+        &self.folder
+    }
+
     /// Goes through the page cache, as on a file system that refuses direct I/O.
     pub fn buffered(self) -> Self {
         Self { direct: false, ..self }
     }
 
-    fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn DiskFile>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(self.writable).create(create).mode(0o640);
-        let file = options.open(self.path.join(name))?;
+    fn open_at(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o640));
+        Ok(rustix::io::retry_on_intr(|| rustix::fs::openat(&self.folder, name, flags, mode))?
+            .into())
+    }
+
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
+        let access = if self.writable { OFlags::RDWR } else { OFlags::RDONLY };
+        let file = self.open_at(name, flags | access)?;
         let direct = self.direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         Ok(Arc::new(RealFile {
             file,
             direct: direct.into(),
+            hides_buffering: self.hides_buffering,
             bulk_buffers: self.bulk_buffers.clone(),
         }))
     }
@@ -95,14 +142,16 @@ fn create_durably(path: &Path) -> io::Result<()> {
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&path)?;
     // One more than were missing: the caller may just have made the parent.
-    for parent in path.ancestors().skip(1).take(missing + usize::from(missing > 0)) {
-        match File::open(parent) {
-            Ok(parent) => parent.sync_all()?,
-            Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {}
-            Err(cause) => return Err(cause),
-        }
+    let mut parents = path.ancestors().skip(1).take(missing + usize::from(missing > 0));
+    parents.try_for_each(|parent| sync(File::open(parent)))
+}
+
+/// Syncs a folder, unless it is not this user's to open.
+fn sync(folder: io::Result<File>) -> io::Result<()> {
+    match folder {
+        Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        folder => folder?.sync_all(),
     }
-    Ok(())
 }
 
 impl Disk for RealDisk {
@@ -111,30 +160,33 @@ impl Disk for RealDisk {
     }
 
     fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
-        for entry in fs::read_dir(&self.path)? {
-            visit(&entry?.file_name().to_string_lossy());
+        for entry in Dir::read_from(&self.folder)? {
+            match &*entry?.file_name().to_string_lossy() {
+                "." | ".." => {}
+                name => visit(name),
+            }
         }
         Ok(())
     }
 
     fn size_of(&self, name: &str) -> io::Result<u64> {
-        Ok(fs::metadata(self.path.join(name))?.len())
+        Ok(rustix::fs::statat(&self.folder, name, AtFlags::empty())?.st_size as u64)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_file(name, false)
+        self.open_file(name, OFlags::empty())
     }
 
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_file(name, true)
+        self.open_file(name, OFlags::CREATE)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(rustix::fs::renameat(&self.folder, from, &self.folder, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(rustix::fs::unlinkat(&self.folder, name, AtFlags::empty())?)
     }
 
     fn sync_folder(&self) -> io::Result<()> {
@@ -145,6 +197,28 @@ impl Disk for RealDisk {
         let disk = rustix::fs::fstatvfs(&self.folder).ok()?;
         let kept_for_root = disk.f_bfree.saturating_sub(disk.f_bavail);
         Some(disk.f_blocks.saturating_sub(kept_for_root) * disk.f_frsize).filter(|&size| size > 0)
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.folder).ok()?;
+        (disk.f_blocks > 0).then(|| disk.f_bavail * disk.f_frsize)
+    }
+
+    fn temporary_file(&self) -> io::Result<Box<dyn FileExt + Send + Sync>> {
+        match self.open_at(".", OFlags::TMPFILE | OFlags::RDWR) {
+            Err(cause) if Errno::from_io_error(&cause) == Some(Errno::OPNOTSUPP) => {
+                let name = format!("{:016x}.temporary", self.random());
+                let file = self.open_at(&name, OFlags::CREATE | OFlags::EXCL | OFlags::RDWR)?;
+                self.remove(&name)?;
+                Ok(Box::new(file))
+            }
+            opened => Ok(Box::new(opened?)),
+        }
+    }
+
+    fn is_displaced(&self) -> bool {
+        let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
+        inode(fs::metadata(&self.path)) != inode(self.folder.metadata())
     }
 
     fn random(&self) -> u64 {
@@ -163,6 +237,7 @@ impl Disk for RealDisk {
 struct RealFile {
     file: File,
     direct: AtomicBool,
+    hides_buffering: bool,
     bulk_buffers: Arc<BulkBuffers>,
 }
 
@@ -268,7 +343,7 @@ impl DiskFile for RealFile {
 
     /// Through the page cache, Linux reports a failed write once, to whichever thread syncs first.
     fn allows_overlap(&self) -> bool {
-        self.direct.load(Relaxed)
+        self.direct.load(Relaxed) && !self.hides_buffering
     }
 
     fn sync(&self) -> io::Result<()> {

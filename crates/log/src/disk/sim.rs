@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Blocks, Disk, DiskFile};
+
+mod temporary;
 
 const SECTOR_BYTES: usize = 512;
 
@@ -138,6 +141,7 @@ struct State {
     syncs_until_failure: Option<u64>,
     capacity_bytes: Option<u64>,
     size_bytes: Option<u64>,
+    temporary_bytes: u64,
     refuses_name_changes: bool,
     refuses_opens: bool,
     hangs: bool,
@@ -189,6 +193,10 @@ impl State {
         held.files.retain(|file, _| held.names.values().any(|named| named == file));
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        Some(self.capacity_bytes?.saturating_sub(self.used_bytes() + self.temporary_bytes))
+    }
+
     fn used_bytes(&self) -> u64 {
         self.held.names.values().map(|file| self.held.files[file].bytes.len() as u64).sum()
     }
@@ -211,6 +219,7 @@ impl SimDisk {
             syncs_until_failure: None,
             capacity_bytes: None,
             size_bytes: None,
+            temporary_bytes: 0,
             refuses_name_changes: false,
             refuses_opens: false,
             hangs: false,
@@ -317,7 +326,7 @@ impl SimDisk {
         self.0.lock().hangs = hangs;
     }
 
-    /// The length of all files together.
+    /// The length of all named files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
     }
@@ -432,6 +441,14 @@ impl Disk for SimDisk {
         self.0.lock().size_bytes
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.0.lock().free_bytes()
+    }
+
+    fn temporary_file(&self) -> io::Result<Box<dyn FileExt + Send + Sync>> {
+        Ok(Box::new(temporary::SimTemporary::new(self.clone())))
+    }
+
     fn random(&self) -> u64 {
         self.0.lock().random.random()
     }
@@ -492,9 +509,7 @@ impl DiskFile for SimFile {
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {
         let mut state = self.disk.0.lock();
         state.step()?;
-        let room = state
-            .capacity_bytes
-            .map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
+        let room = state.free_bytes().unwrap_or(u64::MAX);
         let contents = self.contents(&mut state)?;
         let fits = room.saturating_add(contents.bytes.len() as u64).saturating_sub(offset);
         let written = fits.min(blocks.len() as u64) as usize;

@@ -16,7 +16,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
 use super::host::PeerHost;
-use super::takeover;
+use super::takeover::{self, TakeoverFile};
 use crate::core::Core;
 use crate::{NodeError, Settings};
 
@@ -28,6 +28,7 @@ pub struct Member {
     counters: Arc<Counters>,
     pub runtime: Handle,
     stop: Arc<Notify>,
+    takeover: TakeoverFile,
 }
 
 /// The member's runtime, and what must run on it.
@@ -43,7 +44,7 @@ impl Member {
         let settings = &core.settings;
         let address = settings.peer_listen.unwrap_or(core.port.address);
         let membership = Membership {
-            takeover: takeover::read(&settings.data_dir, signer.public()),
+            takeover: takeover::read(&*core.folder.disk, signer.public()),
             endpoint: endpoint(core, signer),
             list: read_list(settings)?,
             primary: settings.primary,
@@ -78,7 +79,8 @@ impl Member {
         let service = Service::new(parts, move || tip_core.window().tip);
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, handle) = (Arc::new(Notify::new()), runtime.handle().clone());
-        let member = Self { directory, service, counters, runtime: handle, stop };
+        let takeover = TakeoverFile::new(core, directory.clone());
+        let member = Self { directory, service, counters, runtime: handle, stop, takeover };
 
         let (core, service, stop) = (core.clone(), member.service.clone(), member.stop.clone());
         let run = async move {
@@ -122,7 +124,7 @@ impl Member {
                 .map_err(NodeError::NotCaughtUp)?;
         }
         self.directory.take_over(endpoint(core, signer)).map_err(in_list(&core.settings))?;
-        takeover::store(core.settings.data_dir.clone(), self.directory.clone());
+        self.takeover.store();
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,6 +35,9 @@ const MOST_RECORDS_AT_A_STOP: usize = 1 << 20;
 
 /// Each commit is padded to a block, so summaries are saved in batches. Until then the main log has them.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
+
+/// After a lack of room or of descriptors.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// Enough for a failed 32:32 set and a few pairs. More would let one lying leader flush the store.
 const MOST_PROOF_BYTES: usize = 48 << 10;
@@ -115,7 +118,7 @@ fn find_last<T>(
 pub struct SummaryWriter(Task<Stage>);
 
 enum Stage {
-    Unopened { folder: PathBuf, limit_bytes: u64, log: LogReader, leader_of: LeaderOf },
+    Unopened { data_folder: Arc<RealDisk>, limit_bytes: u64, log: LogReader, leader_of: LeaderOf },
     Following(Box<Follower>),
     Failed,
 }
@@ -123,13 +126,13 @@ enum Stage {
 impl SummaryWriter {
     /// Starts following `log`, without waiting for the disk. `limit_bytes` is the store's own limit.
     pub fn start(
-        data_dir: &Path,
+        data_folder: Arc<RealDisk>,
         limit_bytes: u64,
         log: LogReader,
         leader_of: impl Fn(u64) -> Option<PublicKey> + Send + 'static,
     ) -> Self {
-        let (folder, leader_of) = (data_dir.join(SUMMARY_FOLDER), Box::new(leader_of));
-        let unopened = Stage::Unopened { folder, limit_bytes, log, leader_of };
+        let unopened =
+            Stage::Unopened { data_folder, limit_bytes, log, leader_of: Box::new(leader_of) };
         Self(Task::new(unopened, |stage| stage.step(false)))
     }
 
@@ -149,8 +152,18 @@ impl Stage {
     /// Returns the pause before the next step, if one is needed even without a commit.
     fn step(&mut self, is_last: bool) -> Option<Duration> {
         let follower = match std::mem::replace(self, Self::Failed) {
-            Self::Unopened { folder, limit_bytes, log, leader_of } => {
-                Follower::open(&folder, limit_bytes, log, leader_of).map(Box::new)
+            Self::Unopened { data_folder, limit_bytes, log, leader_of } => {
+                let open = || open_store(&data_folder, limit_bytes, log.chain_version());
+                match log.room().write(Duration::ZERO, open) {
+                    Err(error) if error.is_temporary() => {
+                        *self = Self::Unopened { data_folder, limit_bytes, log, leader_of };
+                        return Some(RETRY_AFTER);
+                    }
+                    store => store
+                        .map_err(Into::into)
+                        .and_then(|store| Follower::open(store, log, leader_of))
+                        .map(Box::new),
+                }
             }
             Self::Following(follower) => Ok(follower),
             Self::Failed => return None,
@@ -165,6 +178,22 @@ impl Stage {
             None
         })
     }
+}
+
+fn open_store(
+    data_folder: &RealDisk,
+    limit_bytes: u64,
+    chain_version: u16,
+) -> Result<Log, LogError> {
+    let options = Options {
+        chain_version,
+        limit_bytes,
+        // The main log makes room. Days of summaries are not worth giving up for it.
+        least_kept_bytes: u64::MAX,
+        segment_bytes: (limit_bytes / 64).clamp(16 << 10, 4 << 20),
+        cache_bytes: 0,
+    };
+    Log::open(Arc::new(data_folder.subfolder(SUMMARY_FOLDER)?), options)
 }
 
 type LeaderOf = Box<dyn Fn(u64) -> Option<PublicKey> + Send>;
@@ -186,20 +215,7 @@ struct Follower {
 }
 
 impl Follower {
-    fn open(
-        folder: &Path,
-        limit_bytes: u64,
-        log: LogReader,
-        leader_of: LeaderOf,
-    ) -> Result<Self, LedgerError> {
-        let segment_bytes = (limit_bytes / 64).clamp(16 << 10, 4 << 20);
-        let options = Options {
-            chain_version: log.chain_version(),
-            limit_bytes,
-            segment_bytes,
-            cache_bytes: 0,
-        };
-        let store = Log::open(Arc::new(RealDisk::open(folder)?), options)?;
+    fn open(store: Log, log: LogReader, leader_of: LeaderOf) -> Result<Self, LedgerError> {
         let saved = find_last(&store.reader(), |_, key| {
             Ok(if let Key::ReadTo(to) = key { Some(to) } else { None })
         })?;
@@ -323,11 +339,10 @@ impl Follower {
 
     fn save(&mut self) -> Result<(), LogError> {
         self.append(&Key::ReadTo(self.summed_up_to), Bytes::new());
-        match self.store.commit() {
+        match self.log.room().write(Duration::ZERO, || self.store.commit()) {
             Ok(()) => self.unsaved = None,
-            // The main log makes room. Days of summaries are not worth giving up for it.
-            Err(LogError::Full { .. }) => {
-                self.unsaved = Some((Instant::now() + SAVE_EVERY, u64::MAX));
+            Err(error) if error.is_temporary() => {
+                self.unsaved = Some((Instant::now() + RETRY_AFTER, u64::MAX));
                 return Ok(());
             }
             Err(error) => return Err(error),

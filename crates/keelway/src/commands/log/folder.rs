@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use keelway_fragment::Schedule;
+use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_node::{Settings, load_schedule};
 
@@ -55,6 +56,15 @@ impl Folder {
     }
 
     pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {
-        LogReader::open(Arc::new(RealDisk::open_read_only(self.data_dir.join(subfolder))?))
+        let open = |path: PathBuf| LogReader::open(Arc::new(RealDisk::open_read_only(path)?));
+        match open(self.data_dir.join(subfolder)) {
+            // `log reset` on a full disk leaves the log's files at the top.
+            Err(LogError::NoLog { .. })
+                if subfolder == LOG_FOLDER && self.data_dir.join("identity").is_file() =>
+            {
+                open(self.data_dir.clone())
+            }
+            opened => opened,
+        }
     }
 }

@@ -1,23 +1,23 @@
 //! `keelway log reset`: moves the log and the slot summaries into a folder beside them.
 
-use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use keelway_ledger::LOG_FOLDER;
-use keelway_log::RealDisk;
+use keelway_log::{Disk, RealDisk, WriteError};
 use keelway_stream::archive::SUMMARY_FOLDER;
 
 use crate::commands::quoted;
 
 pub fn run(data_dir: &Path) -> anyhow::Result<ExitCode> {
-    let log = data_dir.join(LOG_FOLDER);
-    RealDisk::open_read_only(&log)?;
-    let _lock = RealDisk::open(&log).context("stop the node first")?;
+    RealDisk::open_read_only(data_dir.join(LOG_FOLDER))?;
+    let folder = RealDisk::open_unlocked(data_dir)?;
+    let _lock = folder.subfolder(LOG_FOLDER).context("stop the node first")?;
     let aside =
-        set_aside(data_dir).with_context(|| format!("data folder {}", data_dir.display()))?;
+        set_aside(&folder).with_context(|| format!("data folder {}", data_dir.display()))?;
+    let aside = data_dir.join(aside);
     let mut out = io::stdout().lock();
     writeln!(
         out,
@@ -28,18 +28,30 @@ pub fn run(data_dir: &Path) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn set_aside(data_dir: &Path) -> io::Result<PathBuf> {
-    let mut names = (1_u64..).map(|number| data_dir.join(format!("old-{number}")));
-    let aside =
-        names.find(|name| name.symlink_metadata().is_err()).expect("the numbers are endless");
-    fs::create_dir(&aside)?;
-    // The log goes last: while it is there, an interrupted reset can be run again.
-    for name in [SUMMARY_FOLDER, LOG_FOLDER] {
-        if data_dir.join(name).exists() {
-            fs::rename(data_dir.join(name), aside.join(name))?;
+/// Returns the name of the folder that now holds the log.
+fn set_aside(folder: &RealDisk) -> anyhow::Result<String> {
+    let exists = |name: &str| folder.size_of(name).is_ok();
+    let mut names = (1_u64..).map(|number| format!("old-{number}"));
+    let aside = names.find(|name| !exists(name)).expect("the numbers are endless");
+    let summaries = format!("{aside}/{SUMMARY_FOLDER}");
+    match folder.subfolder(&aside) {
+        // A rename needs no room, so the log's own folder becomes the new one.
+        Err(error) if error.is_full() => {
+            if exists(SUMMARY_FOLDER) {
+                folder.rename(SUMMARY_FOLDER, &format!("{LOG_FOLDER}/{SUMMARY_FOLDER}"))?;
+            }
+            folder.rename(LOG_FOLDER, &aside)?;
+        }
+        made => {
+            let made = made?;
+            // The log goes last: while it is there, an interrupted reset can be run again.
+            if exists(SUMMARY_FOLDER) {
+                folder.rename(SUMMARY_FOLDER, &summaries)?;
+            }
+            folder.rename(LOG_FOLDER, &format!("{aside}/{LOG_FOLDER}"))?;
+            made.sync_folder()?;
         }
     }
-    fs::File::open(&aside)?.sync_all()?;
-    fs::File::open(data_dir)?.sync_all()?;
+    folder.sync_folder()?;
     Ok(aside)
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use keelway_ledger::LOG_FOLDER;
+use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError};
 use keelway_log::{LogError, LogReader};
 use keelway_stream::archive::{Audit, SUMMARY_FOLDER, audit_checksums, audit_segment};
 
@@ -20,9 +20,12 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     let schedule = folder.schedule()?;
-    let mut log = audit(folder.read(LOG_FOLDER), |reader, segment| {
-        audit_segment(reader, segment, &schedule)
-    })?;
+    let opened = folder.read(LOG_FOLDER);
+    let refusal = opened.as_ref().ok().and_then(|reader| Ledger::check(reader).err());
+    let mut log = audit(opened, |reader, segment| audit_segment(reader, segment, &schedule))?;
+    // A running node may have trimmed that part.
+    let refusal = refusal.filter(|it| !matches!(it, LedgerError::Log(LogError::Trimmed { .. })));
+    log.faults.extend(refusal.map(|it| it.to_string()));
     match folder.read(SUMMARY_FOLDER) {
         Err(LogError::NoLog { .. }) => {}
         opened => log.faults.extend(audit(opened, audit_checksums)?.faults),

@@ -1,0 +1,204 @@
+//! How the writers to a data folder get room on a disk that other programs use too.
+//!
+//! Only the log has room to give. It keeps a *margin* of the disk free by trimming, but never trims
+//! below its *floor*, since another program may take each byte that it frees. At the floor it still
+//! reuses its own files. All other writers use the margin, through [`Room::write`]. A write that is
+//! refused tells the log what the free space can't, such as a quota.
+//!
+//! journal/full-disk.md has the alternatives.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::{Disk, LogError, Options};
+
+/// Three of the largest fetched blocks. On a small disk the margin is an eighth of it.
+const MOST_MARGIN_BYTES: u64 = 256 << 20;
+/// The floor is this much below the log's peak, or half of the peak if that is more.
+const MOST_BYTES_GIVEN_UP: u64 = 1 << 30;
+/// How long freed room may take to show as free, and how long a hidden limit is heeded.
+/// Btrfs shows it after its next transaction, which is due every 30 s.
+const SETTLING_TIME: Duration = Duration::from_secs(60);
+/// A fetch waits this long for a trim, which takes a slot's time at most on a working disk.
+const TEMPORARY_FILE_PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// An error that may mean a full disk.
+pub trait WriteError {
+    /// Whether the disk or a quota is full.
+    fn is_full(&self) -> bool;
+}
+
+impl WriteError for io::Error {
+    fn is_full(&self) -> bool {
+        matches!(self.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+    }
+}
+
+impl WriteError for LogError {
+    fn is_full(&self) -> bool {
+        matches!(self, Self::Full { .. })
+    }
+}
+
+/// The room on a log's disk, as last [measured](crate::Log::measure_room). Clones share it.
+#[derive(Clone, Default)]
+pub struct Room(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// Whether a write has found no room since the last measurement.
+    was_refused: AtomicBool,
+    shares: Mutex<Shares>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shares {
+    /// The log trims down to this.
+    pub allowed_bytes: u64,
+    pub floor_bytes: u64,
+    capacity_bytes: u64,
+    can_give: bool,
+    is_lacking: bool,
+}
+
+impl Room {
+    /// What the log can hold: its limit, or what the disk leaves it if that is less.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.shares().capacity_bytes
+    }
+
+    /// Whether most of the margin is gone, and the log has no more to give.
+    pub fn is_lacking(&self) -> bool {
+        self.shares().is_lacking
+    }
+
+    /// Runs a write to the log's disk. If that is full, it has the log make room, and tries again
+    /// for up to `patience`.
+    pub fn write<T, E: WriteError>(
+        &self,
+        patience: Duration,
+        mut write: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let began = Instant::now();
+        loop {
+            let outcome = write();
+            if !outcome.as_ref().is_err_and(E::is_full) {
+                return outcome;
+            }
+            self.note_refusal();
+            if began.elapsed() >= patience || !self.shares().can_give {
+                return outcome;
+            }
+            std::thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    pub(crate) fn note_refusal(&self) {
+        self.0.was_refused.store(true, SeqCst);
+    }
+
+    pub(crate) fn shares(&self) -> Shares {
+        *self.0.shares.lock()
+    }
+}
+
+/// Works out a [`Room`] from measurements of the disk.
+pub(crate) struct Gauge {
+    room: Room,
+    options: Options,
+    /// The largest that the log has been, in this run or an earlier one.
+    peak_bytes: u64,
+    /// The log's files and the free space together.
+    left_bytes: u64,
+    had_margin: bool,
+    /// The log's size before its latest trims, and until when their room may not show.
+    before_trims: (u64, Duration),
+    /// The log's size when a write was refused in spite of free space, and until when that holds.
+    hidden_limit: (u64, Duration),
+}
+
+impl Gauge {
+    pub fn new(room: Room, options: Options, peak_bytes: u64) -> Self {
+        let Options { limit_bytes, .. } = options;
+        *room.0.shares.lock() = Shares {
+            allowed_bytes: limit_bytes,
+            floor_bytes: limit_bytes,
+            capacity_bytes: limit_bytes,
+            ..Shares::default()
+        };
+        let (left_bytes, before_trims, hidden_limit) = Default::default();
+        Self { room, options, peak_bytes, left_bytes, had_margin: true, before_trims, hidden_limit }
+    }
+
+    /// Returns the log's peak if the floor depends on it, so that the next run must know it.
+    pub fn measure(&mut self, disk: &dyn Disk, log_bytes: u64, now: Duration) -> Option<u64> {
+        let (limit, size) = (self.options.limit_bytes, disk.size().unwrap_or(u64::MAX));
+        let margin = MOST_MARGIN_BYTES.min(size / 8);
+        let left = self.measure_left(disk, log_bytes, margin, now);
+
+        self.peak_bytes = self.peak_bytes.max(log_bytes).min(limit);
+        let floor_by_peak = self.peak_bytes - MOST_BYTES_GIVEN_UP.min(self.peak_bytes / 2);
+        let least = self.options.least_kept_bytes.min(size / 2);
+        let floor_bytes = floor_by_peak.max(least);
+        let allowed_bytes = left.saturating_sub(margin).max(floor_bytes).min(limit);
+        let can_give = log_bytes > floor_bytes;
+        *self.room.0.shares.lock() = Shares {
+            allowed_bytes,
+            floor_bytes,
+            capacity_bytes: allowed_bytes.min(left),
+            can_give,
+            is_lacking: !can_give && left.saturating_sub(log_bytes) < margin / 2,
+        };
+        (floor_by_peak > least).then_some(self.peak_bytes)
+    }
+
+    fn measure_left(&mut self, disk: &dyn Disk, log_bytes: u64, margin: u64, now: Duration) -> u64 {
+        let was_refused = self.room.0.was_refused.swap(false, SeqCst);
+        let mut left = log_bytes.saturating_add(disk.free_bytes().unwrap_or(u64::MAX));
+        if was_refused || log_bytes >= self.before_trims.0 || now >= self.before_trims.1 {
+            self.before_trims = (log_bytes, now + SETTLING_TIME);
+        }
+        // Or a file system that frees room late would make each trim call for the next.
+        left = left.max(self.left_bytes.min(left.saturating_add(self.before_trims.0 - log_bytes)));
+
+        if was_refused && self.had_margin && left - log_bytes >= margin {
+            self.hidden_limit = (log_bytes, now + SETTLING_TIME);
+        }
+        if now < self.hidden_limit.1 {
+            left = left.min(self.hidden_limit.0);
+        }
+        (self.left_bytes, self.had_margin) = (left, left.saturating_sub(log_bytes) >= margin);
+        left
+    }
+}
+
+/// A file without a name on a log's disk. Its room is freed when it is dropped, or at a crash.
+pub struct TemporaryFile {
+    file: Box<dyn FileExt + Send + Sync>,
+    room: Room,
+    patience: Duration,
+}
+
+impl TemporaryFile {
+    pub(crate) fn new(disk: &dyn Disk, room: Room) -> io::Result<Self> {
+        // Without threads, no one could trim meanwhile.
+        let patience = TEMPORARY_FILE_PATIENCE * u32::from(disk.allows_threads());
+        Ok(Self { file: room.write(patience, || disk.temporary_file())?, room, patience })
+    }
+
+    /// Writes all of `bytes`. On a full disk it waits a little for the log to make room.
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.room.write(self.patience, || self.file.write_all_at(bytes, offset))
+    }
+
+    /// Fills `bytes` from the file.
+    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(bytes, offset)
+    }
+}

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_reassembly::WindowSettings;
-use keelway_testnet::traffic::{Chain, Lie, Seed};
+use keelway_testnet::traffic::{Chain, Lie, PeerLie, Seed};
 
+use crate::epochs::Epochs;
 use crate::faults::Fault;
 use crate::outage::{Outage, OutageKind};
 use crate::scenario::FIRST_SLOT;
-use crate::{CHAIN_VERSION, Scenario, world};
+use crate::{CHAIN_VERSION, Conduct, Scenario, world};
 
 /// A storm of `stormy` slots without any fault, and then the calm. Only slot `split` has a lie.
 fn scenario(seed: u64, nodes: usize, stormy: u64, split: u64) -> Scenario {
@@ -51,6 +52,24 @@ fn a_stale_tip_does_not_hide_the_proof_of_the_newest_slot() {
         scenario.outage = Some(silent_host(killed + 1..split + 4, true));
         (scenario.host.sets_tip, scenario.script) = (true, vec![(killed..split + 1, Fault::Kill)]);
         world::run(&scenario).unwrap_or_else(|error| panic!("{seed}, {beyond}: {error:#}"));
+    }
+}
+
+/// A node comes back across an epoch's end without the old schedule. The chain halts, so the slots that
+/// it missed end while they are in the window, and a member offers blocks for them that it signed itself.
+#[test]
+fn a_node_without_the_old_schedule_logs_no_block_that_a_member_signed() {
+    for seed in 0..12 {
+        let (boundary, halt) = (FIRST_SLOT + 8, FIRST_SLOT + 11);
+        let mut scenario = scenario(seed, 3, 72, FIRST_SLOT + 100);
+        scenario.conduct.push(Conduct::Lies);
+        scenario.peer_lies = vec![PeerLie::Resigns];
+        scenario.epochs = Some(Epochs { boundary, stop: boundary - 4..boundary });
+        scenario.script = vec![(boundary - 4..boundary, Fault::Stop)];
+        let silent = silent_host(halt..halt + 60, false);
+        scenario.outage = Some(Outage { kind: OutageKind::Halt, ..silent });
+        scenario.host.sets_tip = true;
+        world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 

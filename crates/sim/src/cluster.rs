@@ -7,7 +7,7 @@ use bytes::Bytes;
 use keelway_peers::repair::Repairer;
 use keelway_reassembly::Origin;
 use keelway_stream::Start;
-use keelway_testnet::traffic::Chain;
+use keelway_testnet::traffic::{Chain, PeerLie};
 use rand_chacha::ChaCha8Rng;
 
 use crate::consumer::Consumer;
@@ -60,6 +60,16 @@ impl Cluster {
     /// Changes how a node treats its peers.
     pub fn set_conduct(&mut self, node: usize, conduct: Conduct) {
         self.scenario.conduct[node] = conduct;
+    }
+
+    /// Says what the nodes with [`Conduct::Lies`] do. Call it before any time passes.
+    pub fn set_lies(&mut self, lies: Vec<PeerLie>) {
+        self.scenario.peer_lies = lies;
+    }
+
+    /// From now on, each connection of this node carries only so much.
+    pub fn slow_down(&mut self, node: usize, bytes_per_s: u32) {
+        self.network.slow_down(node, bytes_per_s, Duration::MAX);
     }
 
     /// Restarts a node on an empty disk, with a new consumer.

@@ -15,7 +15,7 @@ struct Args {
     /// How many seeds
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// Skip the seeds in which no peer lies and no node lacks an epoch
+    /// Run only the seeds with lying peers, missing epochs, or a version for each side of a partition
     #[arg(long)]
     trust: bool,
     /// Print what happens, with times in slots. Use it with one seed

@@ -25,7 +25,7 @@ use crate::fetch::Fetcher;
 use crate::late::LateFetches;
 use crate::network::{Delivery, Link};
 use crate::scenario::CHAIN_VERSION;
-use crate::wiretap::Wiretap;
+use crate::wiretap::{Wiretap, without_false_ids};
 use crate::world::Moment;
 
 /// A node whose ledger takes this long to give repair its view is congested.
@@ -127,7 +127,8 @@ impl Member {
         match delivery {
             Delivery::Call(link, call) => return self.serve(link, call, at),
             Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
-                self.wiretap.note_reply(peer, &reply, at.network.held_at_first_poll.get(&link));
+                let real = without_false_ids(&reply, link.server, at);
+                self.wiretap.note_reply(peer, &real, at.network.held_at_first_poll.get(&link));
                 let chain = chain(&self.schedule);
                 match self.open_calls.entry(peer).or_default().check(reply, &chain) {
                     Some(reply) => {

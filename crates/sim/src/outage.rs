@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use keelway_reassembly::{MemoryLimits, SLOT_DURATION, VariantArray};
-use keelway_testnet::traffic::Chain;
+use keelway_testnet::traffic::{Chain, Lie};
 use rand::Rng;
 
 use crate::Scenario;
@@ -129,6 +129,11 @@ impl Outage {
     pub fn side_of_leader(&self, chain: &Chain, slot: u64) -> Option<bool> {
         let is_split = self.kind == OutageKind::CutOff && self.slots.contains(&slot);
         chain.leader_node(slot).filter(|_| is_split).map(|node| self.hits(node))
+    }
+
+    /// Whether the leader of `slot` gives each side of the partition a version of its own.
+    pub fn splits(&self, chain: &Chain, slot: u64) -> bool {
+        chain.lie(slot) == Some(Lie::Split) && self.side_of_leader(chain, slot).is_some()
     }
 
     fn stops_nodes(&self) -> bool {

@@ -44,6 +44,8 @@ pub struct Scenario {
     pub(crate) conduct: Vec<Conduct>,
     /// What the nodes with [`Conduct::Lies`] do.
     pub(crate) peer_lies: Vec<PeerLie>,
+    /// The leaders of these slots give their blocks to those nodes alone.
+    pub(crate) hoarded: Vec<u64>,
     /// Without this, every node always has the whole schedule.
     pub(crate) epochs: Option<Epochs>,
     pub(crate) one_way: Duration,
@@ -94,6 +96,7 @@ impl Scenario {
             chain,
             conduct: vec![Conduct::Honest],
             peer_lies: Vec::new(),
+            hoarded: Vec::new(),
             epochs: None,
             one_way: Duration::ZERO,
             storm_ends,
@@ -133,6 +136,10 @@ impl Scenario {
         } else if rng.random_ratio(1, LONG_STORM_ONE_IN) {
             scenario.make_log_wrap_within_window();
         }
+        let is_cut = scenario.outage.as_ref().is_some_and(|it| it.kind == OutageKind::CutOff);
+        if is_cut && scenario.conduct.len() > 1 && seed.rng("sides", 0).random() && is_on("Sides") {
+            scenario.chain.lies = vec![Lie::Split];
+        }
         scenario.choose_leaders(rng);
         scenario.choose_parents(rng);
         scenario.give_split_blocks_two_parents(rng);
@@ -140,9 +147,10 @@ impl Scenario {
         scenario
     }
 
-    /// Whether some peer lies in its answers, or some node may lack an epoch.
+    /// Whether some peer lies in its answers, some node may lack an epoch, or the sides of a
+    /// partition get different versions.
     pub fn tests_trust(&self) -> bool {
-        !self.peer_lies.is_empty() || self.epochs.is_some()
+        !self.peer_lies.is_empty() || self.epochs.is_some() || self.chain.lies == [Lie::Split]
     }
 
     /// In half of the clusters, as many members lie as stay under a third.
@@ -157,11 +165,14 @@ impl Scenario {
             if !self.peer_lies.is_empty() {
                 self.conduct.truncate(honest);
                 self.conduct.resize(honest + (honest - 1) / 2, Conduct::Lies);
+                let odds = pick(rng, &[0.0, 0.0, 0.3]);
+                let stormy = FIRST_SLOT..self.storm_ends;
+                self.hoarded = stormy.filter(|_| rng.random_bool(odds)).collect();
             }
         }
         // A block is not owed while it is unscheduled, and a gentle outage owes every block.
         let is_gentle = self.outage.as_ref().is_some_and(|outage| outage.is_gentle);
-        if honest > 1 && !is_gentle && rng.random() && is_on("Epochs") {
+        if honest > 1 && !is_gentle && rng.random() {
             let epochs = Epochs::new(self, rng);
             self.script.push((epochs.stop.clone(), Fault::Stop));
             self.epochs = Some(epochs);
@@ -176,6 +187,7 @@ impl Scenario {
             chain,
             conduct: vec![Conduct::Honest; nodes],
             peer_lies: Vec::new(),
+            hoarded: Vec::new(),
             epochs: None,
             one_way: Duration::from_millis(20),
             long_partition: None,
@@ -330,7 +342,9 @@ impl Scenario {
 
 /// The kinds that the product does not withstand yet are drawn only if `KEELWAY_SIM_WITH` names them.
 pub(crate) fn is_on(kind: &str) -> bool {
-    std::env::var("KEELWAY_SIM_WITH").is_ok_and(|kinds| kinds == "all" || kinds.contains(kind))
+    !["RunsAhead", "Sides"].contains(&kind)
+        || std::env::var("KEELWAY_SIM_WITH")
+            .is_ok_and(|kinds| kinds == "all" || kinds.contains(kind))
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {

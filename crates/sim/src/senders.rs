@@ -8,6 +8,7 @@ use keelway_testnet::traffic::{Forger, Lie, SetIndices, SignedBlock, Weather};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::conduct::Conduct;
 use crate::network::{Delivery, address};
 use crate::world::Moment;
 
@@ -90,10 +91,16 @@ pub(crate) fn send(slot: u64, at: &mut Moment<'_>) {
         let arrives = at.now + Duration::from_micros(packet.at_us.into());
         match (own_node, block.plan.lie) {
             (Some(_), Some(Lie::Split)) => {
-                let half = (set * 2 / block.sets.len()..nodes).step_by(2);
-                half.for_each(|to| {
-                    at.network.inject(to, arrives, from_outside(bytes, packet.source))
-                });
+                let cut = scenario.outage.as_ref().filter(|it| it.splits(&scenario.chain, slot));
+                let version_of = |node| cut.map_or(node % 2, |cut| usize::from(cut.hits(node)));
+                for to in (0..nodes).filter(|&to| version_of(to) == set * 2 / block.sets.len()) {
+                    at.network.inject(to, arrives, from_outside(bytes, packet.source));
+                }
+            }
+            (Some(_), None) if scenario.hoarded.contains(&slot) => {
+                for to in (0..nodes).filter(|&to| scenario.conduct[to] == Conduct::Lies) {
+                    at.network.inject(to, arrives, from_outside(bytes, packet.source));
+                }
             }
             (Some(own), None) => {
                 at.network.inject(

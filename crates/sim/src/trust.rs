@@ -45,6 +45,25 @@ pub(crate) fn are_liars_few(conduct: &[Conduct]) -> bool {
     3 * conduct.iter().filter(|&&it| it != Conduct::Honest).count() < conduct.len()
 }
 
+/// After a partition, each node that keeps its side's version of a block reports the other side's.
+pub(crate) fn check_sides_compared(honest: &[Node], at: &Moment<'_>) -> Result<()> {
+    let Some(cut) = at.scenario.outage.as_ref().filter(|_| crate::scenario::is_on("Sides")) else {
+        return Ok(());
+    };
+    for slot in cut.slots.clone().filter(|&slot| cut.splits(&at.scenario.chain, slot)) {
+        let kept = honest.iter().filter(|node| node.segments().start == 0);
+        let kept = kept.filter_map(|node| Some((node, node.history.block_id(slot)?)));
+        for (node, id) in kept.clone() {
+            ensure!(
+                node.history.has_conflict(slot) || kept.clone().all(|(_, other)| other == id),
+                "node {}: a peer has another version of block {slot}, and that went unreported",
+                node.index
+            );
+        }
+    }
+    Ok(())
+}
+
 /// A node that has had one of the last blocks that any leader will sign is not behind.
 pub(crate) fn check_not_behind(node: &Node, at: &Moment<'_>) -> Result<()> {
     let Some(member) = node.run.as_ref().and_then(|run| run.member.as_ref()) else { return Ok(()) };

@@ -8,8 +8,24 @@ use keelway_fragment::{PublicKey, Schedule};
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_reassembly::{Sequencer, SlotStatus, Window};
 
+use crate::conduct::Conduct;
+use crate::world::Moment;
+
 /// The documented figure, stated again so that a change to the product's shows.
 const WITNESSES: usize = 3;
+
+/// A liar may name a block that no leader signed, over indices that the asker has. It owes nothing then.
+pub(crate) fn without_false_ids(reply: &Reply, from: usize, at: &Moment<'_>) -> Reply {
+    let mut reply = reply.clone();
+    if let (Conduct::Lies, Answer::Holdings(held)) = (at.scenario.conduct[from], &mut reply.answer)
+    {
+        for (slot, held) in held {
+            let sets = at.truth.blocks.get(slot).map_or(&[][..], |block| &block.sets);
+            held.id.take_if(|id| sets.iter().all(|set| set.root != *id));
+        }
+    }
+    reply
+}
 
 #[derive(Default)]
 pub(crate) struct Wiretap {

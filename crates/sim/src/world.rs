@@ -21,6 +21,7 @@ use crate::node::Node;
 use crate::owed::{check_none_lost, check_ranges, kept_by_any};
 use crate::probe::Probe;
 use crate::scenario::CHAIN_VERSION;
+use crate::trust::{are_liars_few, check_sides_compared};
 use crate::truth::Truth;
 use crate::verdict::{
     check_all_ended, check_calm, check_delivered, check_fetches, check_no_silent_hole,
@@ -181,6 +182,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     let (deadline, all) = (at.now + LONGEST_SEARCH, slots.collect());
     step_until(&mut nodes, deadline, at, |nodes, at| {
         nodes.iter().try_for_each(|node| check_none_open(node, true))?;
+        check_sides_compared(nodes, at)?;
         check_none_lost(nodes, &all, at)
     })
     .context("at the end")?;
@@ -297,7 +299,8 @@ fn outlast_catching_up(
     while nodes.iter().any(is_waiting) {
         ensure!(at.now < fed_at + LONGEST_CATCHING_UP, "a node is stuck catching up");
         step(nodes, at, STEP)?;
-        if std::mem::replace(&mut before, logged(nodes)) != before {
+        // Where liars are few, what they alone hold must not keep a node waiting.
+        if std::mem::replace(&mut before, logged(nodes)) != before && !are_liars_few(conduct) {
             fed_at = at.now;
         }
     }

@@ -9,6 +9,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
     let tally = runs.try_reduce(Tally::default, |a, b| Ok(a + b));
     let tally = tally.unwrap_or_else(|error| panic!("{error:#}"));
     for reached in [
+        "answer of a lying peer",
         "block",
         "block fetched by id",
         "block from History",
@@ -31,7 +32,12 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "block kept through an outage: SilentHost",
         "consumer moved to another node",
         "consumer's gap",
+        "epoch loaded",
+        "forged id asked for",
         "gap",
+        "old epoch let go",
+        "start without the new epoch",
+        "start without the old epoch",
         "consumer resumed on another log",
         "crash at a write or sync",
         "disk rolled back",

@@ -1,7 +1,8 @@
 //! A hostile node: a listed peer with a real key and address that does nothing useful.
 //!
-//! Each has one vice in the relay tree and one as a server, every other one floods its peers with
-//! requests, and all claim to hold every block. Twelve of them have every mix.
+//! Each has one vice in the relay tree. Every other one claims to hold every block, has one vice as a
+//! server, and floods its peers with requests. The rest put each request to an honest node, and twist
+//! its answer as a [`Liar`]. 24 of them have every mix.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,13 +20,15 @@ use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::run::Run;
-use crate::traffic::Forger;
+use crate::traffic::{Forger, Liar, PeerLie, SLOW_ANSWER};
 
-/// Just inside the 2 s after which a node gives up on a peer.
-const DAWDLE: Duration = Duration::from_millis(1800);
+/// A liar makes do without the true answer after this long.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(1);
+const MOST_QUESTIONS: usize = 16;
 const FLOOD_PER_VICTIM: Duration = Duration::from_secs(3);
 const FLOOD_CALLS_PER_MS: u64 = 2;
 const SLOTS_KEPT: usize = 167;
@@ -49,7 +52,11 @@ enum Serving {
     /// One real fragment, as late as it can.
     Slowly,
     Never,
+    Lies,
 }
+
+/// A request for an honest node, and where its answer goes.
+type Question = (Request, oneshot::Sender<Answer>);
 
 struct Impostor {
     run: Arc<Run>,
@@ -57,11 +64,13 @@ struct Impostor {
     relaying: Relaying,
     serving: Serving,
     endpoint: Endpoint,
+    questions: mpsc::Sender<Question>,
     state: Mutex<State>,
 }
 
 struct State {
     forger: Forger,
+    liar: Liar,
     rng: ChaCha8Rng,
     heard: BTreeMap<u64, Vec<Bytes>>,
 }
@@ -72,23 +81,34 @@ pub(super) fn start(run: &Arc<Run>, node: usize, listen: SocketAddr) -> io::Resu
     let tcp = std::net::TcpListener::bind(listen)?;
     udp.set_nonblocking(true).and(tcp.set_nonblocking(true))?;
     let (chain, number) = (&run.plan.chain, node - run.plan.honest);
+    let (is_liar, turn) = (number % 2 == 1, number / 2);
+    let vice = [Serving::Slowly, Serving::Forgeries, Serving::Nothing, Serving::Never][turn % 4];
+    // The first liar tells every lie, and each of the next tells one.
+    let lies = match turn % (PeerLie::ALL.len() + 1) {
+        0 => PeerLie::ALL.to_vec(),
+        next => vec![PeerLie::ALL[next - 1]],
+    };
+    let (questions, asked) = mpsc::channel(MOST_QUESTIONS);
     let impostor = Arc::new(Impostor {
         run: run.clone(),
         node,
         relaying: [Relaying::Forge, Relaying::Echo, Relaying::Withhold][number % 3],
-        serving: [Serving::Slowly, Serving::Forgeries, Serving::Nothing, Serving::Never]
-            [number % 4],
+        serving: if is_liar { Serving::Lies } else { vice },
         endpoint: Endpoint::new(Arc::new(chain.seed.identity(node)), chain.chain_version)
             .with_source(listen.ip()),
+        questions,
         state: Mutex::new(State {
             forger: Forger::new(chain.seed, chain.chain_version, node as u32, 1),
+            liar: Liar::new(chain.seed, chain.chain_version, node as u64, lies),
             rng: chain.seed.rng("impostor", node as u64),
             heard: BTreeMap::new(),
         }),
     });
     tokio::spawn(impostor.clone().relay(UdpSocket::from_std(udp)?));
     tokio::spawn(impostor.clone().listen(TcpListener::from_std(tcp)?));
-    if number % 2 == 0 {
+    if is_liar {
+        tokio::spawn(impostor.ask_honest_nodes(asked));
+    } else {
         tokio::spawn(impostor.flood());
     }
     Ok(())
@@ -156,12 +176,61 @@ impl Impostor {
             let (Call { id, request }, _) = calls.receive().await?;
             let is_poll = matches!(request, Request::Holdings { .. });
             match self.serving {
-                Serving::Slowly => sleep(DAWDLE).await,
+                Serving::Lies => {
+                    if let Some(answer) = self.lie(request).await {
+                        replies.send(&Reply { id, answer }).await?;
+                    }
+                    continue;
+                }
+                Serving::Slowly => sleep(SLOW_ANSWER).await,
                 Serving::Never if !is_poll => continue,
                 _ => {}
             }
             replies.send(&Reply { id, answer: self.answer(request) }).await?;
         }
+    }
+
+    async fn lie(&self, request: Request) -> Option<Answer> {
+        let honest = match request {
+            Request::TakeProof(_) => Answer::Taken,
+            _ => self.true_answer(&request).await.unwrap_or_else(|| self.answer(request.clone())),
+        };
+        let slots = self.run.plan.chain.slots.start..self.tip() + 1;
+        let (delay, answer) = self.state.lock().liar.answer(&request, honest, slots)?;
+        sleep(delay).await;
+        Some(answer)
+    }
+
+    async fn true_answer(&self, request: &Request) -> Option<Answer> {
+        let (sender, answer) = oneshot::channel();
+        self.questions.try_send((request.clone(), sender)).ok()?;
+        timeout(SOURCE_PATIENCE, answer).await.ok()?.ok()
+    }
+
+    /// Stays with one honest node until that fails to answer in time.
+    async fn ask_honest_nodes(self: Arc<Self>, mut questions: mpsc::Receiver<Question>) {
+        loop {
+            _ = self.ask_one(self.honest_node(), &mut questions).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    async fn ask_one(
+        &self,
+        node: usize,
+        questions: &mut mpsc::Receiver<Question>,
+    ) -> io::Result<()> {
+        let identity = self.run.plan.chain.seed.identity(node).public();
+        let connecting = self.endpoint.connect(identity, self.run.addresses[node].into());
+        let (mut calls, mut replies) = timeout(SLOW_ANSWER, connecting).await??;
+        while let Some((request, sender)) = questions.recv().await {
+            if !sender.is_closed() {
+                calls.send(&Call { id: 0, request }).await?;
+                let (reply, _) = timeout(SOURCE_PATIENCE, replies.receive()).await??;
+                _ = sender.send(reply.answer);
+            }
+        }
+        Ok(())
     }
 
     fn answer(&self, request: Request) -> Answer {
@@ -246,7 +315,7 @@ impl State {
         match serving {
             Serving::Forgeries => (0..FRAGMENTS_KEPT_PER_SLOT).map(forge).collect(),
             Serving::Slowly => heard.choose(&mut self.rng).cloned().into_iter().collect(),
-            Serving::Nothing | Serving::Never => Vec::new(),
+            Serving::Nothing | Serving::Never | Serving::Lies => Vec::new(),
         }
     }
 

@@ -17,8 +17,8 @@ use super::{BlockPlan, Seed};
 
 /// Just short of the 2 s after which a silent peer is replaced.
 pub const SLOW_ANSWER: Duration = Duration::from_millis(1800);
-/// One answer in this many is true, so that a liar earns some trust.
-const TRUE_ONE_IN: u32 = 8;
+/// The shares of their answers that liars give truly. Some never do, and others earn trust that way.
+const TRUE_SHARES: [f64; 4] = [0.0, 0.0, 0.1, 0.5];
 const FORGERIES_KEPT: usize = 1024;
 const FORGED_SHAPE: Shape = Shape { k: 2, m: 2 };
 const FORGED_SETS: u32 = 2;
@@ -99,6 +99,7 @@ pub struct Liar {
     seed: Seed,
     chain_version: u16,
     lies: Vec<PeerLie>,
+    true_share: f64,
     key: Keypair,
     rng: ChaCha8Rng,
     forgeries: BTreeMap<u64, Forgery>,
@@ -108,11 +109,12 @@ pub struct Liar {
 impl Liar {
     /// Liars with different numbers draw differently. Without any `lies` it tells the truth.
     pub fn new(seed: Seed, chain_version: u16, number: u64, lies: Vec<PeerLie>) -> Self {
-        let (key, rng) = (forgers_key(seed), seed.rng("liar", number));
+        let (key, mut rng) = (forgers_key(seed), seed.rng("liar", number));
         Self {
             seed,
             chain_version,
             lies,
+            true_share: TRUE_SHARES[rng.random_range(0..TRUE_SHARES.len())],
             key,
             rng,
             forgeries: BTreeMap::new(),
@@ -129,7 +131,7 @@ impl Liar {
         slots: Range<u64>,
     ) -> Option<(Duration, Answer)> {
         let lie = self.lies.choose(&mut self.rng).copied();
-        let Some(lie) = lie.filter(|_| !self.rng.random_ratio(1, TRUE_ONE_IN)) else {
+        let Some(lie) = lie.filter(|_| !self.rng.random_bool(self.true_share)) else {
             return Some((Duration::ZERO, honest));
         };
         let answer = match lie {

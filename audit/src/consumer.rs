@@ -92,8 +92,8 @@ impl Link {
         role: Role,
         start: Start,
     ) -> Result<(Streaming<EventBatch>, EventBatch), Status> {
-        let request =
-            proto::SubscribeRequest { start: Some(start), gap_if_too_old: role.accepts_trims() };
+        let (start, gap_if_too_old) = (Some(start), role.accepts_trims());
+        let request = proto::SubscribeRequest { start, gap_if_too_old, filled: Vec::new() };
         let mut stream = self.client().subscribe(request).await?.into_inner();
         let first = stream.message().await?.ok_or_else(|| Status::aborted("no first batch"))?;
         Ok((stream, first))

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
-use keelway_proto::{Event, EventBatch, Start, SubscribeRequest};
+use keelway_proto::{Event, EventBatch, FilledBlock, Start, SubscribeRequest};
 use tonic::Streaming;
 
 use crate::fill::{Fill, calls::Calls};
@@ -31,6 +31,8 @@ struct NodeStream {
     /// Where the next connection starts: after the last batch received.
     resume: Start,
     fills_gaps: bool,
+    /// What the next connection tells the node.
+    filled: Vec<FilledBlock>,
     /// Kept here, since a fill's work may interrupt the wait for it.
     opening: Option<BoxFuture<'static, Result<Streaming<EventBatch>, Error>>>,
     batches: Option<Streaming<EventBatch>>,
@@ -43,9 +45,18 @@ struct NodeStream {
 impl Events {
     pub(crate) fn new(client: Client, resume: Start) -> Self {
         let on_wait = Box::new(|error: &Error| tracing::info!(%error, "waiting for the node"));
-        let (fills_gaps, opening, batches, pause, reported) = Default::default();
-        let stream =
-            NodeStream { client, resume, fills_gaps, opening, batches, pause, reported, on_wait };
+        let (fills_gaps, filled, opening, batches, pause, reported) = Default::default();
+        let stream = NodeStream {
+            client,
+            resume,
+            fills_gaps,
+            filled,
+            opening,
+            batches,
+            pause,
+            reported,
+            on_wait,
+        };
         Self { stream, received: Default::default(), has_begun: false, fill: None }
     }
 
@@ -53,7 +64,8 @@ impl Events {
     /// what was trimmed, as `range` events from index 0 and a `block`, with `seq` 0.
     ///
     /// A block comes at most once, and may come after its slot's `gap` or `abandoned`. A `late` is
-    /// passed on only if it has `maybe_had`, or its block can't be had.
+    /// passed on only if it has `maybe_had`, or its block can't be had. What can't be had now is
+    /// asked for again in the background.
     ///
     /// Only this client can resume from the cursors that it then gives.
     pub fn fill_gaps(mut self) -> Self {
@@ -93,6 +105,10 @@ impl Events {
             if let Some(batch) = calls.poll() {
                 return Ok(batch);
             }
+            if let Some(filled) = calls.report() {
+                (self.stream.filled, self.stream.opening, self.stream.batches) =
+                    (filled, None, None);
+            }
             let wants_batch = calls.fill.wants_batch();
             tokio::select! {
                 () = calls.work() => {}
@@ -122,6 +138,7 @@ impl NodeStream {
                     self.resume = Start::Cursor(batch.cursor.clone());
                     self.pause = Duration::ZERO;
                     self.reported.clear();
+                    self.filled.clear();
                     return Ok(batch);
                 }
                 Err(error) => {
@@ -145,7 +162,8 @@ impl NodeStream {
             none => {
                 let opening = self.opening.get_or_insert_with(|| {
                     let (start, gap_if_too_old) = (self.resume.clone(), self.fills_gaps);
-                    let request = SubscribeRequest { gap_if_too_old, ..start.into() };
+                    let filled = self.filled.clone();
+                    let request = SubscribeRequest { gap_if_too_old, filled, ..start.into() };
                     open(self.client.clone(), request, self.pause).boxed()
                 });
                 let opened = opening.await;

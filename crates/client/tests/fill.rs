@@ -53,8 +53,10 @@ struct Node {
     parents: BTreeMap<u64, u64>,
     /// Blocks that History finds only through a child.
     unlisted: Vec<u64>,
-    /// History fails until then.
+    /// Calls fail until then.
     cut_off_until: Duration,
+    /// History has only a gap until then.
+    partitioned_until: Duration,
 }
 
 impl Node {
@@ -64,7 +66,12 @@ impl Node {
         Self { parents: slots.into_iter().map(link).collect(), stream, ..Self::default() }
     }
 
-    fn history(&self, slots: RangeInclusive<u64>) -> VecDeque<HistoryItem> {
+    fn history(&self, slots: RangeInclusive<u64>, now: Duration) -> VecDeque<HistoryItem> {
+        if now < self.partitioned_until {
+            let (first_slot, last_slot) = slots.into_inner();
+            return [HistoryItem::Gap(HistoryGap { first_slot, last_slot, ..Default::default() })]
+                .into();
+        }
         let mut items = VecDeque::new();
         for (&slot, &parent) in self.parents.range(slots.clone()) {
             match self.parents.get(&parent) {
@@ -87,30 +94,36 @@ impl Node {
     }
 
     /// A consumer's events for 20 s, each with its time. One call is answered at each tick.
+    /// An empty cursor starts a new fill.
     fn fill_from(&self, cursor: &str) -> Vec<(Duration, Event)> {
-        let (mut fill, Start::Cursor(start)) = Fill::new(Start::Cursor(cursor.into())).unwrap()
-        else {
-            unreachable!()
-        };
+        let start = if cursor.is_empty() { Start::Oldest } else { Start::Cursor(cursor.into()) };
+        let (mut fill, start) = Fill::new(start).unwrap();
+        let start = if let Start::Cursor(cursor) = start { cursor.parse().unwrap() } else { 0 };
         let event = |(number, (seq, kind)): (usize, (u64, Kind))| Event {
             seq,
             cursor: number.to_string(),
             kind: Some(kind),
             ..Event::default()
         };
-        let events = (1..).zip(self.stream.clone()).skip(start.parse().unwrap()).map(event);
+        let events = (1..).zip(self.stream.clone()).skip(start).map(event);
         let cursor = self.stream.len().to_string();
-        fill.on_batch(EventBatch { events: events.collect(), cursor, log_changed: false });
+        let end = EventBatch { cursor, ..EventBatch::default() };
+        fill.on_batch(EventBatch { events: events.collect(), ..end.clone() });
         let (mut got, mut call, mut items) = (Vec::new(), None, VecDeque::new());
         for now in (0..2000).map(|tick| tick * TICK) {
             while let Some(batch) = fill.poll(now) {
                 got.extend(batch.events.into_iter().map(|event| (now, event)));
             }
+            if fill.report(now).is_some() {
+                fill.on_batch(end.clone());
+            }
             if call != fill.history() {
                 call = fill.history();
-                items = call.clone().map(|slots| self.history(slots)).unwrap_or_default();
+                items = call.clone().map(|slots| self.history(slots, now)).unwrap_or_default();
             }
-            if let Some((slot, _)) = fill.fetch() {
+            if fill.fetch().is_some() && now < self.cut_off_until {
+                fill.on_fetch(Err(Refusal::CatchingUp(String::new()).into()), now);
+            } else if let Some((slot, _)) = fill.fetch() {
                 let found = self.parents.get(&slot).map(|&parent| block(slot, parent));
                 fill.on_fetch(found.ok_or(Refusal::NotFound(String::new()).into()), now);
             } else if call.is_some() && now < self.cut_off_until {
@@ -152,13 +165,13 @@ fn a_late_block_comes_whole_and_what_can_not_be_filled_is_passed_on() {
     let stream = [abandoned(2, "expired", 0), late(1, true), late(2, false), late(9, false)];
     let node = Node::with_chain(1..=2, (1..).zip(stream).collect());
     let expected = ["expired 2", "maybe 1", "range 2.0", "range 2.1", "block 2", "late 9"];
-    assert_eq!(node.story("0"), expected);
+    assert_eq!(node.story(""), expected);
 }
 
 #[test]
 fn an_expired_slot_is_filled_though_the_node_never_says_late() {
     let stream = vec![(1, abandoned(1, "expired", 0)), (2, abandoned(2, "conflict", 0))];
-    let story = without_ranges(Node::with_chain(1..=2, stream).story("0"));
+    let story = without_ranges(Node::with_chain(1..=2, stream).story(""));
     assert_eq!(story, ["expired 1", "conflict 2", "block 1"]);
 }
 
@@ -181,14 +194,14 @@ fn a_cursor_that_a_fill_of_version_0_3_0_gave_goes_on_in_the_middle_of_its_block
 #[test]
 fn a_block_from_history_does_not_come_again_when_the_node_gets_it_too() {
     let node = Node::with_chain(1..=2, vec![(0, gap(1, 2)), (1, late(1, false)), (2, live(3))]);
-    assert_eq!(without_ranges(node.story("0")), ["block 1", "block 2", "block 3"]);
+    assert_eq!(without_ranges(node.story("")), ["block 1", "block 2", "block 3"]);
 }
 
 #[test]
 fn a_lost_slot_goes_on_from_the_consumers_index() {
     let node =
         Node::with_chain([1], vec![(0, abandoned(1, "lost", 1)), (0, abandoned(2, "lost", 1))]);
-    assert_eq!(node.story("0"), ["range 1.1", "block 1", "lost 2"]);
+    assert_eq!(node.story(""), ["range 1.1", "block 1", "lost 2"]);
 }
 
 #[test]
@@ -198,7 +211,7 @@ fn a_parent_that_comes_out_of_order_comes_after_any_resume() {
         let mut node = Node::with_chain((1..=2).chain(4..=100), vec![(0, gap(1, 100))]);
         node.parents.extend([(3, 2), (child, 3)]);
         node.unlisted.push(3);
-        let whole = node.fill_from("0");
+        let whole = node.fill_from("");
         assert_eq!(whole.len(), 300);
         for (seen, (_, event)) in (1..).zip(&whole) {
             assert_eq!(node.story(&event.cursor), story(&whole[seen..]), "after {seen}");
@@ -210,9 +223,43 @@ fn a_parent_that_comes_out_of_order_comes_after_any_resume() {
 fn a_search_holds_up_no_live_event_for_long_and_outlasts_a_network_that_is_down() {
     let mut node = Node::with_chain(1..=2, vec![(0, gap(1, 2)), (1, live(3))]);
     node.cut_off_until = Duration::from_secs(15);
-    let events = node.fill_from("0");
+    let events = node.fill_from("");
     assert_eq!(without_ranges(story(&events)), ["block 3", "gap 1-2", "block 1", "block 2"]);
     assert_eq!([events[0].0, events[1].0], [400, 2000].map(Duration::from_millis));
+}
+
+#[test]
+fn a_gap_that_history_could_not_fill_is_asked_for_again_also_after_a_resume() {
+    let mut node = Node::with_chain(1..=2, vec![(0, gap(1, 2)), (1, live(3))]);
+    node.partitioned_until = Duration::from_secs(15);
+    let events = node.fill_from("");
+    assert_eq!(without_ranges(story(&events)), ["gap 1-2", "block 3", "block 1", "block 2"]);
+    assert_eq!(node.story(&events[1].1.cursor), story(&events[2..]));
+}
+
+#[test]
+fn a_slot_that_has_ended_does_not_end_again_while_the_rest_of_its_block_is_awaited() {
+    let mut node = Node::with_chain([1], vec![(1, gap(1, 1))]);
+    let events = node.fill_from("");
+    assert_eq!(story(&events[..2]), ["gap 1-1", "range 1.0"]);
+    node.cut_off_until = Duration::from_secs(10);
+    assert_eq!(node.story(&events[1].1.cursor), ["range 1.1", "block 1"]);
+}
+
+#[test]
+fn a_bare_cursor_may_be_from_a_fill_that_kept_no_record_so_only_later_endings_are_filled() {
+    let stream = [gap(1, 1), late(1, false), abandoned(2, "expired", 0), late(2, false)];
+    let node = Node::with_chain(1..=2, (1..).zip(stream).collect());
+    assert_eq!(without_ranges(node.story("1")), ["maybe 1", "expired 2", "block 2"]);
+}
+
+#[test]
+fn a_gap_below_a_block_that_has_come_holds_up_nothing() {
+    let mut node = Node::with_chain([], vec![(1, live(3)), (0, gap(1, 2)), (2, live(4))]);
+    node.cut_off_until = Duration::MAX;
+    let events = node.fill_from("");
+    assert_eq!(story(&events), ["block 3", "gap 1-2", "block 4"]);
+    assert!(events.iter().all(|(time, _)| time.is_zero()));
 }
 
 #[test]
@@ -220,7 +267,7 @@ fn a_gap_that_a_leader_can_cause_holds_up_nothing() {
     let stream = (1..=300).flat_map(|slot| [gap(2 * slot, 2 * slot), live(2 * slot + 1)]);
     let mut node = Node::with_chain([], (1..).zip(stream).collect());
     node.cut_off_until = Duration::MAX;
-    let events = node.fill_from("0");
+    let events = node.fill_from("");
     assert_eq!(events.len(), 600);
     assert!(events.iter().all(|(time, event)| time.is_zero() && event.cursor.len() < 600));
 }
@@ -228,7 +275,7 @@ fn a_gap_that_a_leader_can_cause_holds_up_nothing() {
 #[test]
 fn every_slot_of_a_gap_that_gives_no_block_is_passed_on() {
     let gaps = |slots: Vec<u64>| {
-        let mut story = Node::with_chain(slots, vec![(0, gap(1, 100))]).story("0");
+        let mut story = Node::with_chain(slots, vec![(0, gap(1, 100))]).story("");
         story.retain(|words| words.starts_with("gap"));
         story
     };
@@ -248,7 +295,7 @@ fn no_mix_of_gaps_late_blocks_and_resumes_repeats_or_loses_a_block() {
         }
         let lates = slots.iter().filter(|_| rng.random_bool(0.2));
         node.stream.extend(lates.map(|&slot| (9, late(slot, false))));
-        let (mut events, mut cursor) = (Vec::new(), "0".to_owned());
+        let (mut events, mut cursor) = (Vec::new(), String::new());
         for resumes_left in (0..6).rev() {
             node.cut_off_until = Duration::from_secs(rng.random_range(0..2) * 3);
             let kept = if resumes_left > 0 { rng.random_range(1..300) } else { usize::MAX };

@@ -57,7 +57,7 @@ impl From<Start> for SubscribeRequest {
             Start::Slot(slot) => subscribe_request::Start::FromSlot(slot),
             Start::Cursor(cursor) => subscribe_request::Start::Cursor(cursor),
         };
-        Self { start: Some(start), gap_if_too_old: false }
+        Self { start: Some(start), ..Self::default() }
     }
 }
 

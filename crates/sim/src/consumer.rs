@@ -143,18 +143,9 @@ impl Consumer {
             return Ok(Err(refusal));
         }
         let subscription = self.subscription.as_mut().context("it has just subscribed")?;
-        subscription.expire_below(at.expire_below);
-        subscription.abandon_below(at.abandon_below);
-        let Some(filler) = &mut self.filler else { return Ok(subscription.poll()) };
-        loop {
-            let batch = filler.poll(at)?;
-            if batch.is_some() || !filler.fill.wants_batch() {
-                return Ok(Ok(batch));
-            }
-            match subscription.poll() {
-                Ok(Some(batch)) => filler.fill.on_batch(batch),
-                other => return Ok(other),
-            }
+        match &mut self.filler {
+            Some(filler) => filler.next_batch(subscription, log, at),
+            None => Ok(poll(subscription, at)),
         }
     }
 
@@ -177,7 +168,7 @@ impl Consumer {
         }
         if self.fills {
             let (fill, from) = Fill::new(start)?;
-            (self.filler, start) = (Some(Filler::new(fill, at.now)), from);
+            (self.filler, start) = (Some(Filler::new(fill, from.clone(), at.now)), from);
             self.rules.allow_fills();
         }
         self.subscription = Some(Subscription::open_with(log.clone(), &start, self.if_too_old)?);
@@ -261,6 +252,15 @@ impl Consumer {
         }
         Ok(())
     }
+}
+
+pub(crate) fn poll(
+    subscription: &mut Subscription,
+    at: &Surroundings<'_>,
+) -> Result<Option<EventBatch>, Refusal> {
+    subscription.expire_below(at.expire_below);
+    subscription.abandon_below(at.abandon_below);
+    subscription.poll()
 }
 
 /// A late block is in the log, unless it has been trimmed or damaged since. Returns whether it is.

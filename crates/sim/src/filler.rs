@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_client::fill::Fill;
+use keelway_log::LogReader;
 use keelway_reassembly::SLOT_DURATION;
-use keelway_stream::{EventBatch, Kind, Refusal};
+use keelway_stream::{EventBatch, IfTooOld, Kind, Refusal, Start, Subscription};
 
-use crate::consumer::Surroundings;
+use crate::consumer::{self, Surroundings};
 use crate::requests::{FetchCall, HistoryCall, by_id};
 
 /// A fill holds up live events only while blocks are coming. It has this long to see that none is.
@@ -17,7 +18,9 @@ const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 /// It lasts for one connection, so every hang-up and crash resumes a fill from its cursor alone.
 pub(crate) struct Filler {
-    pub fill: Fill,
+    fill: Fill,
+    /// After the subscription's last batch.
+    resume: Start,
     history: Option<(RangeInclusive<u64>, HistoryCall)>,
     fetch: Option<((u64, Bytes), FetchCall)>,
     polled_at: Duration,
@@ -26,12 +29,48 @@ pub(crate) struct Filler {
 }
 
 impl Filler {
-    pub fn new(fill: Fill, now: Duration) -> Self {
-        Self { fill, history: None, fetch: None, polled_at: now, flowed_at: now }
+    pub fn new(fill: Fill, resume: Start, now: Duration) -> Self {
+        Self { fill, resume, history: None, fetch: None, polled_at: now, flowed_at: now }
+    }
+
+    /// The consumer's next batch, if one is ready. The outer error is a broken promise.
+    pub fn next_batch(
+        &mut self,
+        subscription: &mut Subscription,
+        log: &LogReader,
+        at: &mut Surroundings<'_>,
+    ) -> Result<Result<Option<EventBatch>, Refusal>> {
+        loop {
+            let batch = self.poll(at)?;
+            if batch.is_some() || !self.fill.wants_batch() {
+                return Ok(Ok(batch));
+            }
+            let reported = self.report(subscription, log, at);
+            match reported.and_then(|()| consumer::poll(subscription, at)) {
+                Ok(Some(batch)) => {
+                    self.resume = Start::Cursor(batch.cursor.clone());
+                    self.fill.on_batch(batch);
+                }
+                other => return Ok(other),
+            }
+        }
+    }
+
+    /// Subscribes again if the fill has blocks to tell the node of.
+    fn report(
+        &mut self,
+        subscription: &mut Subscription,
+        log: &LogReader,
+        at: &mut Surroundings<'_>,
+    ) -> Result<(), Refusal> {
+        let Some(_filled) = self.fill.report(at.now) else { return Ok(()) };
+        at.tally.note("fill reported its blocks");
+        *subscription = Subscription::open_with(log.clone(), &self.resume, IfTooOld::Gap)?;
+        Ok(())
     }
 
     /// Works until the fill has a batch for the consumer, or must wait.
-    pub fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<Option<EventBatch>> {
+    fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<Option<EventBatch>> {
         let was_stalled = at.now > std::mem::replace(&mut self.polled_at, at.now) + SLOT_DURATION;
         let batch = loop {
             let batch = self.fill.poll(at.now);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use keelway_proto::{EventBatch, FetchedBlock, HistoryItem, Refusal};
+use keelway_proto::{EventBatch, FetchedBlock, FilledBlock, HistoryItem, Refusal};
 use tokio::time::{Instant, sleep_until};
 
 use super::Fill;
@@ -32,6 +32,10 @@ impl Calls {
 
     pub fn poll(&mut self) -> Option<EventBatch> {
         self.fill.poll(self.began.elapsed())
+    }
+
+    pub fn report(&mut self) -> Option<Vec<FilledBlock>> {
+        self.fill.report(self.began.elapsed())
     }
 
     /// Returns once the fill has something new to go on. Dropping a pending call loses nothing.

@@ -4,37 +4,34 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use keelway_proto::Refusal;
 use keelway_proto::runs::{self, Runs};
-use keelway_proto::{Late, Refusal};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const PREFIX: &str = "f2.";
-/// Version 0.3.0 wrote these.
-const OLD_PREFIX: &str = "f1.";
+use super::wanted::Wanted;
+
+const PREFIX: &str = "f3.";
+const PREFIX_OF_0_4: &str = "f2.";
+const PREFIX_OF_0_3: &str = "f1.";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {
-    /// The gaps to ask History for. The first is being worked on.
-    pub searches: Vec<Search>,
-    /// Slots of those whose `gap` is held back, since their blocks may be about to come.
+    pub wanted: Wanted,
+    /// Wanted slots whose ending is held back, since their blocks may be about to come.
     #[serde(with = "runs")]
     pub untold: Runs,
-    /// Slots that are over in the node's stream and still open for the consumer.
+    /// Slots that are over in the node's stream, and of which the consumer has ranges.
     pub open: BTreeMap<u64, OpenSlot>,
-    /// The `late` events to fetch the blocks of. The first is being fetched.
-    pub lates: VecDeque<LateBlock>,
-    /// Slots of searches whose blocks were given. The node does not know that, and may say `late`.
+    /// The blocks to get with FetchBlock. The first is being fetched.
+    pub fetches: VecDeque<Fetch>,
+    /// Slots whose blocks were given without a `late`. The node may yet say `late` for them.
     #[serde(with = "runs")]
     pub given: Runs,
-    /// The stretch of which `given` has let go.
-    pub forgotten: Option<RangeInclusive<u64>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Search {
-    pub slots: RangeInclusive<u64>,
-    /// History has got this far.
-    pub next: u64,
+    /// A lower slot that is not wanted may have been given.
+    pub doubted_below: u64,
+    /// The slots and parents of given blocks, of which the node's cursor has yet to learn.
+    pub unreported: Vec<(u64, Option<u64>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,69 +42,87 @@ pub(super) struct OpenSlot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct LateBlock {
+pub(super) struct Fetch {
     pub slot: u64,
     pub id: Vec<u8>,
-    parent_slot: u64,
-    parent_id: Vec<u8>,
-}
-
-impl From<&Late> for LateBlock {
-    fn from(late: &Late) -> Self {
-        let (id, parent_id) = (late.id.to_vec(), late.parent_id.to_vec());
-        Self { slot: late.slot, id, parent_slot: late.parent_slot, parent_id }
-    }
-}
-
-impl From<LateBlock> for Late {
-    fn from(LateBlock { slot, id, parent_slot, parent_id }: LateBlock) -> Self {
-        Self { slot, id: id.into(), parent_slot, parent_id: parent_id.into(), maybe_had: false }
-    }
+    /// The parent's slot and id, if a `late` announced the block. Any other block is half given, or
+    /// is the parent of History's next, so History waits for it.
+    pub late: Option<(u64, Vec<u8>)>,
 }
 
 impl Progress {
-    /// The node's cursor alone, if there is nothing to add to it.
+    /// It is never the node's cursor alone, which would not show that a fill has kept track.
     pub fn cursor(&self, node_cursor: &str) -> String {
-        if *self == Self::default() {
-            return node_cursor.to_owned();
-        }
         let bytes = postcard::to_extend(self, Vec::new()).expect("every length is known");
         let fields = format!("{}.{node_cursor}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
         format!("{PREFIX}{}.{fields}", checksum_of(&fields))
     }
 
-    /// Splits a cursor into the fill's part, which may be empty, and the node's.
+    /// Splits a cursor into the fill's part and the node's.
     pub fn from_cursor(cursor: &str) -> Result<(Self, &str), Refusal> {
         let text = cursor.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let parts = match text.split_at_checked(PREFIX.len()) {
-            Some((PREFIX, rest)) => checked(rest).and_then(Self::parse),
-            Some((OLD_PREFIX, rest)) => checked(rest).and_then(Self::parse_old),
-            _ => Some((Self::default(), cursor)),
+            Some((PREFIX, rest)) => checked(rest).and_then(decode),
+            Some((PREFIX_OF_0_4, rest)) => checked(rest).and_then(Self::parse_0_4),
+            Some((PREFIX_OF_0_3, rest)) => checked(rest).and_then(Self::parse_0_3),
+            _ => Some((Self::unknown(), cursor)),
         };
         parts.ok_or_else(|| Refusal::BadCursor("bad cursor: it was cut short or changed".into()))
     }
 
-    fn parse(fields: &str) -> Option<(Self, &str)> {
-        let (own, node_cursor) = fields.split_once('.')?;
-        let progress: Self =
-            postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(own).ok()?).ok()?;
-        progress.searches.iter().all(|it| !it.slots.is_empty()).then_some((progress, node_cursor))
+    /// The fill of 0.3.0 kept no record of what it gave, and left the node's cursor bare when it was done.
+    fn unknown() -> Self {
+        Self { doubted_below: u64::MAX, ..Self::default() }
     }
 
-    fn parse_old(fields: &str) -> Option<(Self, &str)> {
+    fn parse_0_4(fields: &str) -> Option<(Self, &str)> {
+        type Slots = RangeInclusive<u64>;
+        #[derive(Deserialize)]
+        struct Old {
+            searches: Vec<(Slots, u64)>,
+            #[serde(with = "runs")]
+            untold: Runs,
+            open: BTreeMap<u64, OpenSlot>,
+            lates: Vec<(u64, Vec<u8>, (u64, Vec<u8>))>,
+            #[serde(with = "runs")]
+            given: Runs,
+            forgotten: Option<Slots>,
+        }
+        let (Old { searches, untold, open, lates, given, forgotten }, node_cursor) =
+            decode(fields)?;
+        let mut wanted = Wanted::default();
+        for (slots, _) in searches {
+            (!slots.is_empty()).then(|| wanted.unasked.extend(given.gaps(&slots)))?;
+        }
+        let fetch = |(slot, id, parent)| Fetch { slot, id, late: Some(parent) };
+        let fetches = lates.into_iter().map(fetch).collect();
+        let doubted_below = forgotten.map_or(0, |slots| slots.end().saturating_add(1));
+        let unreported = Vec::new();
+        Some((
+            Self { wanted, untold, open, fetches, given, doubted_below, unreported },
+            node_cursor,
+        ))
+    }
+
+    fn parse_0_3(fields: &str) -> Option<(Self, &str)> {
         let [next, last, end, root, node_cursor] = fields.splitn(5, '.').collect::<Vec<_>>()[..]
         else {
             return None;
         };
-        let (next, last, mut progress) = (next.parse().ok()?, last.parse().ok()?, Self::default());
+        let (next, last, mut progress) = (next.parse().ok()?, last.parse().ok()?, Self::unknown());
         (next <= last).then_some(())?;
-        progress.searches.push(Search { slots: next..=last, next });
+        progress.wanted.unasked.insert(next..=last);
         progress.untold.insert(next..=last);
         if let Ok(next_index) = end.parse() {
             progress.open.insert(next, OpenSlot { next_index, last_root: hex::decode(root).ok()? });
         }
         Some((progress, node_cursor))
     }
+}
+
+fn decode<T: DeserializeOwned>(fields: &str) -> Option<(T, &str)> {
+    let (own, node_cursor) = fields.split_once('.')?;
+    Some((postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(own).ok()?).ok()?, node_cursor))
 }
 
 fn checked(text: &str) -> Option<&str> {

@@ -1,0 +1,221 @@
+//! What a fill does with the answers of History and FetchBlock.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_proto::{Block, FetchedBlock, HistoryItem, Kind, Late, Range, SetEnd};
+
+use super::progress::{Fetch, OpenSlot, Progress};
+use super::wanted::{Prospect, RETRY, Search};
+use super::{Fill, MOST_FETCHES};
+use crate::Error;
+
+/// As much of a root as the node's cursors keep.
+const ROOT_PREFIX_BYTES: usize = 20;
+
+impl Fill {
+    /// Takes what the running History call gave next. `None` or an error ends that call.
+    pub fn on_history(&mut self, item: Result<Option<HistoryItem>, Error>, now: Duration) {
+        let Some(search) = self.search.clone() else { return };
+        let (first, last) = search.slots.clone().into_inner();
+        let is_over = !matches!(item, Ok(Some(_)));
+        match item {
+            Ok(Some(HistoryItem::Block(fetched))) => self.on_history_block(fetched, &search, now),
+            Ok(Some(HistoryItem::Gap(gap))) => {
+                let named_to = gap.last_slot.min(last);
+                self.progress.wanted.note_missing(gap.first_slot.max(first)..=named_to);
+                self.pass_over(first, named_to);
+            }
+            Ok(None) => self.pass_over(first, last),
+            Err(error) if error.is_temporary() => {}
+            Err(_) => {
+                self.progress.wanted.note_missing(first..=last);
+                self.pass_over(first, last);
+            }
+        }
+        self.forget_excess();
+        // With nothing left to want, the call would only go on to check the blocks past its end.
+        if is_over || !self.progress.wanted.overlaps(&search.slots) {
+            self.turns.end(&search, &self.progress.wanted, now);
+            self.search = None;
+        }
+    }
+
+    fn on_history_block(&mut self, fetched: FetchedBlock, search: &Search, now: Duration) {
+        let (slot, first) = (fetched.block.slot, *search.slots.start());
+        if !search.slots.contains(&slot) {
+            return;
+        }
+        if first < slot {
+            self.progress.wanted.pass_over(first..=slot - 1);
+        }
+        // A call that began above this parent does not look for it.
+        let waits = fetched.block.parent_slot < first && self.fetches_parent_first(&fetched.block);
+        if !waits && self.progress.wanted.overlaps(&(slot..=slot)) {
+            if search.prospect != Prospect::Unasked {
+                self.turns.note_find(now);
+            }
+            self.offer(fetched);
+        }
+    }
+
+    /// Notes that History is done with these slots, and gives the endings that no longer wait for it.
+    fn pass_over(&mut self, first: u64, last: u64) {
+        self.progress.wanted.pass_over(first..=last);
+        for run in Vec::from_iter(self.progress.wanted.unasked.gaps(&(0..=last))) {
+            self.tell(run);
+        }
+        self.ready.get_or_insert_default();
+    }
+
+    /// Takes what came of the running FetchBlock call.
+    pub fn on_fetch(&mut self, fetched: Result<FetchedBlock, Error>, now: Duration) {
+        let Some(Fetch { slot, id, late }) = self.progress.fetches.front().cloned() else { return };
+        match fetched {
+            Ok(fetched) => {
+                let is_a_parent = late.is_none() && !self.progress.open.contains_key(&slot);
+                if !(is_a_parent && self.fetches_parent_first(&fetched.block)) {
+                    // The node would not announce this version a second time.
+                    if late.is_some() && self.joins_at(&fetched).is_none() {
+                        self.tell(slot..=slot);
+                    }
+                    self.offer(fetched);
+                }
+            }
+            Err(error) if error.is_temporary() => self.fetch_retry_at = Some(now + RETRY),
+            Err(_) => {
+                if late.is_some() {
+                    self.tell(slot..=slot);
+                }
+                self.progress.fetches.pop_front();
+                if !self.progress.wanted.unasked.contains(&slot) {
+                    self.progress.wanted.insert(slot..=slot, Prospect::Missing);
+                }
+                if let Some((parent_slot, parent_id)) = late {
+                    let (id, parent_id) = (id.into(), parent_id.into());
+                    self.push_own(Kind::Late(Late {
+                        slot,
+                        id,
+                        parent_slot,
+                        parent_id,
+                        maybe_had: false,
+                    }));
+                }
+            }
+        }
+        self.forget_excess();
+    }
+
+    /// If History has passed over the block's parent, has that fetched by its id, and returns true.
+    /// The block itself is then asked for again.
+    fn fetches_parent_first(&mut self, block: &Block) -> bool {
+        let Progress { wanted, fetches, .. } = &mut self.progress;
+        let Some(slot) = parent_of(block).filter(|slot| wanted.unlikely.contains(slot)) else {
+            return false;
+        };
+        wanted.note_missing(slot..=slot);
+        let has_room = fetches.len() < MOST_FETCHES;
+        if has_room {
+            fetches.push_front(Fetch { slot, id: block.parent_id.to_vec(), late: None });
+        }
+        has_room
+    }
+
+    /// The index that the consumer is at in this block. `None` if it has begun another version.
+    fn joins_at(&self, fetched: &FetchedBlock) -> Option<u32> {
+        let Some(at) = self.progress.open.get(&fetched.block.slot) else { return Some(0) };
+        let joins = |set: &SetEnd| set.end == at.next_index && set.root.starts_with(&at.last_root);
+        (at.next_index == 0 || fetched.sets.iter().any(joins)).then_some(at.next_index)
+    }
+
+    /// Gives a block that the consumer lacks, unless it has begun another version.
+    fn offer(&mut self, fetched: FetchedBlock) {
+        let block = fetched.block.clone();
+        let slot = block.slot;
+        let is_untold = self.progress.untold.contains(&slot);
+        match self.joins_at(&fetched) {
+            Some(from) => {
+                // Other blocks must not keep an ending held back.
+                if is_untold || self.progress.untold.is_empty() {
+                    self.waiting_since = None;
+                }
+                self.give_ranges(fetched, from);
+                self.finish(&block);
+                self.push_own(Kind::Block(block));
+            }
+            // Its own version may come next. If not, the slot is `lost`, and this one comes after that.
+            None if is_untold => {
+                self.progress.fetches.retain(|it| it.slot != slot || it.late.is_some());
+                self.progress.wanted.note_missing(slot..=slot);
+            }
+            // Only a second ending would make the consumer discard its ranges.
+            None => {
+                self.finish(&block);
+                let Block { id, parent_slot, parent_id, .. } = block;
+                self.push_own(Kind::Late(Late {
+                    slot,
+                    id,
+                    parent_slot,
+                    parent_id,
+                    maybe_had: false,
+                }));
+            }
+        }
+    }
+
+    fn give_ranges(&mut self, fetched: FetchedBlock, from: u32) {
+        let slot = fetched.block.slot;
+        // A fill that resumes in the middle fetches this very version.
+        self.progress.fetches.push_front(Fetch { slot, id: fetched.block.id.to_vec(), late: None });
+        for range in ranges_of(fetched).filter(|range| range.end > from) {
+            let last_root = range.root.iter().copied().take(ROOT_PREFIX_BYTES).collect();
+            self.progress.open.insert(slot, OpenSlot { next_index: range.end, last_root });
+            self.push_own(Kind::Range(range));
+        }
+    }
+
+    /// Notes that the fill is done with the block's slot.
+    fn finish(&mut self, block: &Block) {
+        let Progress { wanted, untold, open, fetches, given, unreported, .. } = &mut self.progress;
+        let (slot, parent) = (block.slot, parent_of(block));
+        let announced = fetches.iter().find(|it| it.slot == slot && it.late.is_some());
+        // The node knows the parent of a block that it has announced.
+        let is_news = announced.is_none_or(|it| it.id != block.id);
+        if is_news && parent.is_none_or(|parent| !given.contains(&parent)) {
+            unreported.push((slot, parent));
+        }
+        given.extend(announced.is_none().then_some(slot..=slot));
+        wanted.remove(slot..=slot);
+        untold.remove(slot..=slot);
+        open.remove(&slot);
+        fetches.retain(|fetch| fetch.slot != slot);
+        self.note_parent(block.parent_slot);
+    }
+}
+
+/// A block whose parent's id is all zeros has no parent.
+fn parent_of(block: &Block) -> Option<u64> {
+    block.parent_id.iter().any(|byte| *byte != 0).then_some(block.parent_slot)
+}
+
+/// The `range` events that the stream would have had.
+fn ranges_of(fetched: FetchedBlock) -> impl Iterator<Item = Range> {
+    let FetchedBlock { block, batch_ends, sets, pieces } = fetched;
+    let (mut data, mut batch_ends) = (Bytes::from(pieces.concat()), batch_ends.into_iter());
+    let (mut start, mut offset, mut chained_root) = (0, 0, block.parent_id);
+    sets.into_iter().map(move |SetEnd { end, root, bytes, batches }| {
+        let before = offset;
+        offset += bytes;
+        Range {
+            slot: block.slot,
+            start: std::mem::replace(&mut start, end),
+            end,
+            chained_root: std::mem::replace(&mut chained_root, root.clone()),
+            root,
+            parent_slot: block.parent_slot,
+            batch_ends: batch_ends.by_ref().take(batches as usize).map(|at| at - before).collect(),
+            ready_unix_us: 0,
+            data: data.split_to(bytes as usize),
+        }
+    })
+}

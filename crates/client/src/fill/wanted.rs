@@ -1,0 +1,201 @@
+//! The slots whose blocks a fill still wants, and when it asks History for them.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use keelway_proto::runs::{self, Runs};
+use serde::{Deserialize, Serialize};
+
+/// The pause after a call that failed for a passing reason.
+pub(super) const RETRY: Duration = Duration::from_millis(250);
+/// The pause between two rounds over the missing slots. It grows by a sixteenth of the time that
+/// they have been missing, so asking adds little to an outage, and costs little if they are gone.
+const MISSING_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(60);
+/// The pause between two calls for unlikely slots. It doubles with each call that finds nothing.
+const UNLIKELY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(256);
+
+/// What History has said of a wanted slot. It decides only how soon the slot is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Prospect {
+    Unasked,
+    /// History or a child named it, and its block could not be had.
+    Missing,
+    /// History passed over it. It was skipped, or holds a fork that no reachable peer has.
+    Unlikely,
+}
+
+/// Slots that have ended in the node's stream, and whose blocks the consumer lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Wanted {
+    #[serde(with = "runs")]
+    pub unasked: Runs,
+    #[serde(with = "runs")]
+    pub missing: Runs,
+    #[serde(with = "runs")]
+    pub unlikely: Runs,
+}
+
+impl Wanted {
+    fn all(&self) -> [&Runs; 3] {
+        [&self.unasked, &self.missing, &self.unlikely]
+    }
+
+    pub fn overlaps(&self, slots: &RangeInclusive<u64>) -> bool {
+        self.all().iter().any(|runs| runs.overlaps(slots))
+    }
+
+    pub fn remove(&mut self, slots: RangeInclusive<u64>) {
+        for runs in [&mut self.unasked, &mut self.missing, &mut self.unlikely] {
+            runs.remove(slots.clone());
+        }
+    }
+
+    pub fn insert(&mut self, slots: RangeInclusive<u64>, prospect: Prospect) {
+        self.remove(slots.clone());
+        match prospect {
+            Prospect::Unasked => self.unasked.insert(slots),
+            Prospect::Missing => self.missing.insert(slots),
+            Prospect::Unlikely => self.unlikely.insert(slots),
+        }
+    }
+
+    /// Notes that History had nothing to say of these slots. A missing one stays missing.
+    pub fn pass_over(&mut self, slots: RangeInclusive<u64>) {
+        for run in within(&self.unasked, slots) {
+            self.insert(run, Prospect::Unlikely);
+        }
+    }
+
+    /// Notes that the wanted ones of these slots may well have blocks.
+    pub fn note_missing(&mut self, slots: RangeInclusive<u64>) {
+        for run in [&self.unasked, &self.unlikely].map(|it| within(it, slots.clone())).concat() {
+            self.insert(run, Prospect::Missing);
+        }
+    }
+
+    /// A run that the cursor has no room for. Each prospect has its own room, so that skipped
+    /// slots push out no missing one.
+    pub fn excess(&self) -> Option<RangeInclusive<u64>> {
+        let mut with_room = self.all().into_iter().zip([512, 128, 96]);
+        with_room.find(|(runs, most)| runs.len() > *most)?.0.first().cloned()
+    }
+}
+
+/// The parts of `runs` that lie in `slots`, which may be empty.
+pub(super) fn within(runs: &Runs, slots: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+    let (&first, &last) = (slots.start(), slots.end());
+    let clip = |run: &RangeInclusive<u64>| first.max(*run.start())..=last.min(*run.end());
+    if slots.is_empty() { Vec::new() } else { runs.overlapping(&slots).map(clip).collect() }
+}
+
+/// One call of History.
+#[derive(Clone, Debug)]
+pub(super) struct Search {
+    pub slots: RangeInclusive<u64>,
+    pub prospect: Prospect,
+}
+
+/// Takes the wanted runs in turn, one call at a time. It is not in the cursor, so a resumed fill
+/// asks for everything again.
+#[derive(Debug, Default)]
+pub(super) struct Turns {
+    /// When each prospect may next be asked for. `None` means that the clock has yet to start.
+    unasked_at: Duration,
+    missing_at: Option<Duration>,
+    unlikely_at: Option<Duration>,
+    /// Where the present round over the missing slots goes on. It runs upward.
+    next_missing: u64,
+    missing_since: Duration,
+    /// The round over the unlikely slots runs downward from here, since new slots matter most.
+    unlikely_below: Option<u64>,
+    unlikely_pause: Duration,
+    last: Option<Prospect>,
+}
+
+impl Turns {
+    /// When `next` may have a call to make.
+    pub fn deadline(&self, wanted: &Wanted, is_awaited: bool) -> Option<Duration> {
+        let unasked_at = (!wanted.unasked.is_empty()).then_some(self.unasked_at);
+        if is_awaited {
+            return unasked_at;
+        }
+        [unasked_at, self.missing_at, self.unlikely_at].into_iter().flatten().min()
+    }
+
+    /// The call to make now. The slots in `awaited` go first. With `asks_again` off, it makes only
+    /// calls for unasked slots.
+    pub fn next(
+        &mut self,
+        wanted: &Wanted,
+        awaited: &Runs,
+        asks_again: bool,
+        now: Duration,
+    ) -> Option<Search> {
+        if wanted.missing.is_empty() || !asks_again {
+            (self.missing_at, self.next_missing) = (None, 0);
+        } else if self.missing_at.is_none() {
+            (self.missing_at, self.missing_since) = (Some(now + *MISSING_PAUSE.start()), now);
+        }
+        if wanted.unlikely.is_empty() || !asks_again {
+            self.unlikely_at = None;
+        } else if self.unlikely_at.is_none() {
+            self.unlikely_pause = self.unlikely_pause.max(*UNLIKELY_PAUSE.start());
+            self.unlikely_at = Some(now + self.unlikely_pause);
+        }
+
+        let is_due = |at: Option<Duration>| at.is_some_and(|at| at <= now);
+        let search =
+            |prospect| move |slots: &RangeInclusive<u64>| Search { slots: slots.clone(), prospect };
+        let mut unasked = wanted.unasked.iter().filter(|_| self.unasked_at <= now);
+        let first_awaited = wanted.unasked.iter().find(|run| awaited.overlaps(run));
+        let unasked = unasked.next().map(|lowest| first_awaited.unwrap_or(lowest));
+        let unasked = unasked.map(search(Prospect::Unasked));
+        let missing = wanted.missing.iter().find(|run| self.next_missing <= *run.start());
+        let missing = missing.or(wanted.missing.first()).filter(|_| is_due(self.missing_at));
+        let mut unlikely = wanted.unlikely.iter().rev();
+        let unlikely = unlikely.find(|run| self.unlikely_below.is_none_or(|it| *run.start() < it));
+        let unlikely = unlikely.or(wanted.unlikely.last()).filter(|_| is_due(self.unlikely_at));
+        let again =
+            unlikely.map(search(Prospect::Unlikely)).or(missing.map(search(Prospect::Missing)));
+        // A leader can keep unasked slots coming, so they take turns with the others.
+        match first_awaited.is_some() || self.last != Some(Prospect::Unasked) {
+            true => unasked.or(again.filter(|_| first_awaited.is_none())),
+            false => again.or(unasked),
+        }
+    }
+
+    /// Notes that a call is over, whatever came of it.
+    pub fn end(&mut self, search: &Search, wanted: &Wanted, now: Duration) {
+        self.last = Some(search.prospect);
+        match search.prospect {
+            Prospect::Unasked => {
+                if wanted.unasked.overlaps(&search.slots) {
+                    self.unasked_at = now + RETRY;
+                }
+                // What has just gone missing is asked for soon, however old the rest is.
+                if wanted.missing.overlaps(&search.slots) {
+                    self.missing_since = now;
+                    self.missing_at = self.missing_at.min(Some(now + *MISSING_PAUSE.start()));
+                }
+            }
+            Prospect::Missing => {
+                self.next_missing = search.slots.end().saturating_add(1);
+                if wanted.missing.last().is_none_or(|run| run.start() <= search.slots.end()) {
+                    let pause = *MISSING_PAUSE.start() + (now - self.missing_since) / 16;
+                    self.missing_at = Some(now + pause.min(*MISSING_PAUSE.end()));
+                    self.next_missing = 0;
+                }
+            }
+            Prospect::Unlikely => {
+                self.unlikely_below = Some(*search.slots.start());
+                self.unlikely_pause = (self.unlikely_pause * 2).min(*UNLIKELY_PAUSE.end());
+                self.unlikely_at = Some(now + self.unlikely_pause);
+            }
+        }
+    }
+
+    /// Notes that asking again has brought a block, so more may be within reach.
+    pub fn note_find(&mut self, now: Duration) {
+        (self.missing_since, self.unlikely_pause, self.unlikely_at) = (now, Duration::ZERO, None);
+    }
+}

@@ -183,12 +183,55 @@ fn a_cursor_that_a_fill_of_version_0_3_0_gave_goes_on_in_the_middle_of_its_block
     let (mut fill, start) = Fill::new(Start::Cursor(cursor)).unwrap();
     assert_eq!((start, fill.poll(TICK)), (Start::Cursor(NODES.into()), None));
     assert_eq!(fill.history(), Some(1002..=1012));
-    let mut fetched = block(1002, 1001);
+    fill.on_history(Ok(Some(HistoryItem::Block(recorded_block(1002, 1001, ROOT)))), TICK);
+    assert_eq!(next_story(&mut fill), ["range 1002.16", "block 1002"]);
+}
+
+/// A block whose sets have 16 indices each, and whose first set has this root.
+fn recorded_block(slot: u64, parent_slot: u64, first_root: &str) -> FetchedBlock {
+    let mut fetched = block(slot, parent_slot);
     (fetched.sets[0].end, fetched.sets[1].end) = (16, 32);
-    fetched.sets[0].root = hex::decode(ROOT).unwrap().into();
-    fill.on_history(Ok(Some(HistoryItem::Block(fetched))), TICK);
-    let events: Vec<_> = fill.poll(TICK).unwrap().events.into_iter().map(|it| (TICK, it)).collect();
-    assert_eq!(story(&events), ["range 1002.16", "block 1002"]);
+    fetched.sets[0].root = hex::decode(first_root).unwrap().into();
+    fetched
+}
+
+fn next_story(fill: &mut Fill) -> Vec<String> {
+    story(&Vec::from_iter(fill.poll(TICK).unwrap().events.into_iter().map(|it| (TICK, it))))
+}
+
+/// Its gap was 1002 to 1016. It had given 1002, 1003 and 1005, and then half of 1004.
+#[test]
+fn a_cursor_that_a_fill_of_version_0_4_0_gave_goes_on_with_its_gap() {
+    const OWN: &str = "f2.8bf7ccdc.AeoH-AfuBwLsBwACCgHsBxAUG3KL72zAPlC8YqIwltI9mnm55VkAAuoHAQIAAA";
+    const NODES: &str = "k1.kiGI2e2H-I6Aq_YBAQDqBwAAAeoHDgHqBw4AAeoHAAAB6gcOAeoHDgAAAJc9X8c";
+    const ROOT: &str = "1b728bef6cc03e50bc62a23096d23d9a79b9e5598437ba0542175a993d4d7bd7";
+    let (mut fill, start) = Fill::new(Start::Cursor(format!("{OWN}.{NODES}"))).unwrap();
+    assert_eq!((start, fill.poll(TICK)), (Start::Cursor(NODES.into()), None));
+    assert_eq!(fill.history(), Some(1004..=1004));
+    fill.on_history(Ok(Some(HistoryItem::Block(recorded_block(1004, 1003, ROOT)))), TICK);
+    assert_eq!(next_story(&mut fill), ["range 1004.16", "block 1004"]);
+    assert_eq!(fill.history(), Some(1006..=1016));
+
+    fill.on_history(Ok(None), TICK);
+    assert_eq!(next_story(&mut fill), ["gap 1006-1016"]);
+    let event = |slot| Event { seq: 1, kind: Some(late(slot, false)), ..Event::default() };
+    fill.on_batch(EventBatch { events: [1005, 990].map(event).into(), ..EventBatch::default() });
+    assert!(next_story(&mut fill).is_empty());
+    assert_eq!(fill.fetch(), Some((990, root(990, 2))));
+}
+
+/// It had passed on a gap for 1005, and then given the first set of that slot's late block.
+#[test]
+fn a_cursor_that_a_fill_of_version_0_4_0_gave_goes_on_with_its_late_block() {
+    const CURSOR: &str = "f2.fe1b5e1b.Ae0H7QftBwAB7QcQFDVIKINzi6k2u_ZQAdP274AkyWvSAe0HIMrRcoEPEouuh2XzS9z-\
+        QigUoWBqWfTEwEUxPI_Is4aR7AcgYeXsRTgWP_XFpIishyPm4g0CquPZdLDGQ-3TZYv2204AAA.\
+        k1.kiHrqob72aHv4WJUypfVxamMmQPpBwAAAAHpBxAAAekHAAAAAAAAALcCu9U";
+    const ROOT: &str = "35482883738ba936bbf65001d3f6ef8024c96bd24eba838c20086eca1a6b8851";
+    const ID: &str = "cad172810f128bae8765f34bdcfe422814a1606a59f4c4c045313c8fc8b38691";
+    let (mut fill, _) = Fill::new(Start::Cursor(CURSOR.into())).unwrap();
+    assert_eq!(fill.fetch(), Some((1005, hex::decode(ID).unwrap().into())));
+    fill.on_fetch(Ok(recorded_block(1005, 1004, ROOT)), TICK);
+    assert_eq!(next_story(&mut fill), ["range 1005.16", "block 1005"]);
 }
 
 #[test]

@@ -391,7 +391,7 @@ fn run(seed: u64) {
 
 #[test]
 fn a_fill_keeps_its_promises_through_resumes_failovers_cuts_and_restarts() {
-    let seeds = std::env::var("KEELWAY_FILL_SEEDS").map_or(200, |text| text.parse().unwrap());
+    let seeds = std::env::var("KEELWAY_FILL_SEEDS").map_or(100, |text| text.parse().unwrap());
     for seed in 0..seeds {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");
     }

@@ -77,13 +77,14 @@ impl Progress {
 
     fn parse_0_4(fields: &str) -> Option<(Self, &str)> {
         type Slots = RangeInclusive<u64>;
+        type Name = (u64, Vec<u8>);
         #[derive(Deserialize)]
         struct Old {
             searches: Vec<(Slots, u64)>,
             #[serde(with = "runs")]
             untold: Runs,
             open: BTreeMap<u64, OpenSlot>,
-            lates: Vec<(u64, Vec<u8>, (u64, Vec<u8>))>,
+            lates: Vec<(Name, Name)>,
             #[serde(with = "runs")]
             given: Runs,
             forgotten: Option<Slots>,
@@ -94,7 +95,7 @@ impl Progress {
         for (slots, _) in searches {
             (!slots.is_empty()).then(|| wanted.unasked.extend(given.gaps(&slots)))?;
         }
-        let fetch = |(slot, id, parent)| Fetch { slot, id, late: Some(parent) };
+        let fetch = |((slot, id), parent)| Fetch { slot, id, late: Some(parent) };
         let fetches = lates.into_iter().map(fetch).collect();
         let doubted_below = forgotten.map_or(0, |slots| slots.end().saturating_add(1));
         let unreported = Vec::new();

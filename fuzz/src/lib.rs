@@ -63,7 +63,7 @@ impl AnySet {
 
 /// A worker and a ledger, with little memory and a small log.
 pub fn start(disk: &SimDisk, log_bytes: u64) -> Result<Pipeline, LedgerError> {
-    let memory = MemoryLimits { incomplete_bytes: 200_000, ..MemoryLimits::default() };
+    let memory = MemoryLimits { set_bytes: 200_000, ..MemoryLimits::default() };
     let settings =
         LedgerSettings { log: Options::new(CHAIN, log_bytes), memory, mark: disk.steps() };
     let ledger =

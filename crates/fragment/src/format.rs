@@ -6,6 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{MAX_HEIGHT, NODE_BYTES, Node};
+use crate::pages::Buffer;
 use crate::{Coding, MAX_SHARDS, Root, Shape, Signature};
 
 /// The size of a data fragment.
@@ -387,7 +388,7 @@ impl<'a> Fragment<'a> {
 
     /// An owned copy.
     pub fn to_buf(self) -> FragmentBuf {
-        FragmentBuf { bytes: self.bytes.into(), place: self.place }
+        FragmentBuf { bytes: Buffer::holding(&[self.bytes]), place: self.place }
     }
 
     /// What follows a data fragment's block bytes. It is signed, and need not be zero.
@@ -427,14 +428,14 @@ impl fmt::Debug for Fragment<'_> {
 /// An owned [`Fragment`].
 #[derive(Clone, PartialEq, Eq)]
 pub struct FragmentBuf {
-    bytes: Box<[u8]>,
+    bytes: Buffer,
     place: Place,
 }
 
 impl FragmentBuf {
     /// Takes bytes that this crate built from a consistent set.
     pub(crate) fn from_parts(bytes: Vec<u8>, place: Place) -> Self {
-        Self { bytes: bytes.into(), place }
+        Self { bytes: Buffer::holding(&[&bytes]), place }
     }
 
     /// The fragment.

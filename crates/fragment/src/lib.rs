@@ -8,8 +8,8 @@
 mod encoder;
 mod format;
 mod merkle;
+mod pages;
 mod partial;
-mod pool;
 mod positions;
 mod recovery;
 mod rules;
@@ -28,8 +28,8 @@ pub use format::{
 };
 pub use keelway_signature::{Keypair, PublicKey, Signature, Signer, Verifier};
 pub use merkle::Root;
+pub use pages::{CELL_BYTES, reserve_pages};
 pub use partial::{Offer, PartialSet};
-pub use pool::{Pool, RootedBuf};
 pub use positions::Positions;
 pub use recovery::Workspace;
 pub use rules::shows_bad_set;

@@ -5,11 +5,13 @@
 
 use keelway_kernels::sha256::Digest;
 
+use crate::format::Place;
 use crate::merkle::{self, Path};
+use crate::pages::{Buffer, CELL_BYTES};
 use crate::rules::contradict;
 use crate::{
-    Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, Pool, Positions, Root, Rooted,
-    RootedBuf, SetKey, Signature,
+    Authentic, Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, PARITY_BYTES, Positions, Root,
+    SetKey, Signature,
 };
 
 /// What became of a fragment that was put to a [`PartialSet`]. Only `Added` changes the set.
@@ -26,14 +28,31 @@ pub enum Offer {
     Inconsistent(Vec<FragmentBuf>),
 }
 
+/// A fragment's wire bytes and then its path, in one cell.
+#[derive(Clone)]
+struct Held {
+    place: Place,
+    cell: Buffer,
+}
+
+const _: () = assert!(PARITY_BYTES + size_of::<Path>() <= CELL_BYTES);
+
+impl Held {
+    #[inline]
+    fn view(&self) -> (Fragment<'_>, &Path) {
+        let (bytes, path) = self.cell.split_at(self.cell.len() - size_of::<Path>());
+        (self.place.view(bytes), path.as_chunks().0.try_into().expect("it has a path's length"))
+    }
+}
+
 /// Authentic fragments of one [`SetKey`] under one root. Never empty.
+#[derive(Clone)]
 pub struct PartialSet {
     root: Root,
     positions: Positions,
     /// For each held position, its index in `held`, which is in order of arrival.
     arrival_of: [u8; MAX_POSITIONS],
-    held: Vec<RootedBuf>,
-    pool: Pool,
+    held: Vec<Held>,
     last_data: Option<u8>,
     any_parity: Option<u8>,
     /// From `any_parity`, and kept here so that asking for it touches no fragment.
@@ -43,17 +62,11 @@ pub struct PartialSet {
 impl PartialSet {
     /// A set that holds only `first`.
     pub fn new(first: Authentic) -> Self {
-        Self::in_pool(first, Pool::default())
-    }
-
-    /// Like [`Self::new`], with buffers from `pool`. They go back there when the set is dropped.
-    pub fn in_pool(first: Authentic, pool: Pool) -> Self {
         let mut set = Self {
             root: *first.root(),
             positions: Positions::default(),
             arrival_of: [0; MAX_POSITIONS],
             held: Vec::new(),
-            pool,
             last_data: None,
             any_parity: None,
             coding: None,
@@ -103,7 +116,7 @@ impl PartialSet {
 
     /// The fragment that came first.
     pub fn first(&self) -> Fragment<'_> {
-        self.held[0].fragment()
+        self.held[0].view().0
     }
 
     /// The fragment at `position`, as it came.
@@ -146,14 +159,13 @@ impl PartialSet {
 
     /// The memory that the set has allocated, beyond its own size.
     pub fn heap_bytes(&self) -> usize {
-        self.held.len() * RootedBuf::BYTES
+        self.held.len() * (CELL_BYTES + size_of::<Held>())
     }
 
     /// The fragment at a held position, and its path.
     #[inline]
     pub(crate) fn at(&self, position: u8) -> (Fragment<'_>, &Path) {
-        let held = &self.held[usize::from(self.arrival_of[usize::from(position)])];
-        (held.fragment(), held.path())
+        self.held[usize::from(self.arrival_of[usize::from(position)])].view()
     }
 
     /// The fragment's path, if every node of its own proof is right for this root.
@@ -209,7 +221,8 @@ impl PartialSet {
 
     fn store(&mut self, fragment: Fragment, path: &Path) {
         let (count, position) = (self.held.len(), fragment.position());
-        self.held.push(self.pool.copy(&Rooted { fragment, path: *path, root: self.root }));
+        let cell = Buffer::holding(&[fragment.bytes(), path.as_flattened()]);
+        self.held.push(Held { place: fragment.place, cell });
         self.positions.insert(position);
         self.arrival_of[usize::from(position)] = count as u8;
         if fragment.is_data() {
@@ -218,19 +231,6 @@ impl PartialSet {
             self.any_parity.get_or_insert(position);
             self.coding = fragment.coding();
         }
-    }
-}
-
-impl Clone for PartialSet {
-    fn clone(&self) -> Self {
-        let held = self.held.iter().map(|held| self.pool.copy(&held.view())).collect();
-        Self { held, pool: self.pool.clone(), ..*self }
-    }
-}
-
-impl Drop for PartialSet {
-    fn drop(&mut self) {
-        self.pool.recycle(self.held.drain(..));
     }
 }
 

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::format::{flags_are_valid, parent_is_valid};
+use crate::pages::Buffer;
 use crate::{
     Coding, END_OF_BATCH, END_OF_BLOCK, Fragment, FragmentBuf, MAX_DATA_INDICES, Root, SetKey,
     SetPlan, Signature, offset,
@@ -83,7 +84,7 @@ impl WholeSet {
         } else {
             payload.end
         };
-        let mut image = Vec::with_capacity(size);
+        let mut image = Buffer::with_capacity(size);
         header.serialize(&mut image).expect("writing to memory");
         for fragment in data {
             let [low, high] = (fragment.payload().len() as u16).to_le_bytes();

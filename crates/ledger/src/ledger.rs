@@ -72,6 +72,10 @@ impl Store for Journal {
     fn blob(&self, position: Position) -> Option<Bytes> {
         self.log.blob(position).ok()
     }
+
+    fn is_in_memory(&self, position: Position) -> bool {
+        position >= self.log.reader().in_memory_from()
+    }
 }
 
 /// The sequencer and its log. Nothing is durable, or visible to readers, before [`Ledger::commit`].

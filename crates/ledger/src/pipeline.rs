@@ -34,6 +34,10 @@ impl Store for Discard {
     fn blob(&self, _: Position) -> Option<Bytes> {
         None
     }
+
+    fn is_in_memory(&self, _: Position) -> bool {
+        true
+    }
 }
 
 impl Books for Unlogged {

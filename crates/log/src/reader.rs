@@ -287,14 +287,17 @@ impl LogReader {
             .map_err(|error| self.unless_trimmed(position, error))
     }
 
+    /// The blobs from here on need no disk read.
+    pub fn in_memory_from(&self) -> Position {
+        let durable = self.shared.durable.lock();
+        durable.blobs.oldest().map_or(durable.end(), |oldest| oldest.0)
+    }
+
     /// Adds to the blobs that will be asked for, in that order, each with its length or a little
     /// more. Asking for one starts reads of those after it. A wrong hint costs only time.
     pub fn will_read(&self, blobs: impl IntoIterator<Item = (Position, usize)>) {
         let Some(plan) = &self.plan else { return };
-        let durable = self.shared.durable.lock();
-        let durable_end = durable.end();
-        let in_memory_from = durable.blobs.oldest().map_or(durable_end, |oldest| oldest.0);
-        drop(durable);
+        let (in_memory_from, durable_end) = (self.in_memory_from(), self.end());
         let on_disk = blobs.into_iter().filter(|(position, _)| *position < in_memory_from);
         let hint = |(at, len): (_, usize)| blocks_of(at, len.min(BULK_READ_BYTES), durable_end);
         plan.lock().extend(on_disk.map(hint));

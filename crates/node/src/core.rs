@@ -18,6 +18,7 @@ use crate::crew::Crew;
 use crate::data_folder::DataFolder;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
+use crate::room::Room;
 use crate::schedules::ScheduleFiles;
 use crate::udp::Port;
 use crate::wake::{Channel, Unparker};
@@ -43,6 +44,7 @@ pub struct Core {
     pub port: Port,
     pub last_datagram_unix_ms: AtomicU64,
     pub shared: Arc<Shared>,
+    pub room: Room,
     pub submissions: Channel<Submission>,
     pub crew: Crew,
     pub workers_have_ended: AtomicBool,

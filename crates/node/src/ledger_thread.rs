@@ -118,6 +118,7 @@ impl LedgerThread {
             });
         }
         if let Some(window) = stepped.ticked {
+            core.room.note_rows(self.ledger.sequencer().rows_in_use());
             let feed = core.feed.clone();
             self.once_durable(Box::new(move || {
                 feed.expire_below(window.lost_below);

@@ -65,6 +65,7 @@ mod ledger_thread;
 mod monitor;
 mod node;
 mod reload;
+mod room;
 mod schedules;
 pub mod settings;
 mod udp;

@@ -26,6 +26,7 @@ use crate::handle::ApiBackend;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
 use crate::reload::{Reloads, SettingsSource};
+use crate::room::Room;
 use crate::settings::MemoryPlan;
 use crate::udp::Port;
 use crate::wake::Channel;
@@ -304,8 +305,14 @@ fn open(
     tracker.follow(ledger.sequencer(), &schedule, now);
     let reader = ledger.log().reader();
 
+    let room = Room::new(plan, settings.memory_limit.0);
+    room.note_rows(ledger.sequencer().rows_in_use());
+    let mut owner = Owner::new(plan.sets);
+    owner.note_memory(room.measure(), now.monotonic);
+
     let core = Core {
         folder,
+        room,
         identity,
         clock,
         tip: Mutex::new(tracker),
@@ -314,7 +321,7 @@ fn open(
         has_read_schedules: Default::default(),
         port,
         last_datagram_unix_ms: 0.into(),
-        shared: Shared::new(Owner::new(plan.sets)),
+        shared: Shared::new(owner),
         submissions: Channel::new(MOST_SUBMISSIONS),
         crew: Crew::new(workers)?,
         workers_have_ended: false.into(),

@@ -200,7 +200,12 @@ impl WorkerThread {
         let mut owner = core.shared.owner();
         let has_report = std::mem::take(&mut owner.has_urgent_report);
         let (unverified, deadline) = (owner.unverified(), owner.next_deadline());
+        let must_measure = owner.measure_due().is_some_and(|due| due <= now);
         drop(owner);
+        if must_measure {
+            let memory = core.room.measure();
+            core.shared.owner().note_memory(memory, now);
+        }
         if has_report {
             core.ledger_thread.unpark();
         }

@@ -79,11 +79,10 @@ fn the_memory_plan_leaves_room_for_the_window() {
     let plan =
         MemoryPlan::new(&Settings { owners: Some(6), memory_limit: limit, ..Settings::default() })
             .unwrap();
-    let planned = plan.sets.incomplete_bytes
+    let planned = plan.sets.set_bytes
         + plan.sets.rows * keelway_reassembly::ROW_BYTES
         + 2 * plan.log_cache_bytes
         + plan.signature_table_bytes
-        + plan.sets.report_bytes
         + plan.api_bytes;
     assert!(planned as u64 + Size::mib(48).0 < limit.0);
     let largest = keelway_reassembly::MOST_ROWS_PER_SLOT;

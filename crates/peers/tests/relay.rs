@@ -206,16 +206,18 @@ fn a_slot_that_floods_the_queue_takes_no_room_from_the_tip() {
 }
 
 #[test]
-fn rebuilt_fragments_that_no_packets_paid_for_go_after_a_larger_honest_slots() {
+fn rebuilt_fragments_that_no_packets_paid_for_get_an_eighth_beside_a_larger_honest_slot() {
     let (socket, to) = listener("127.0.0.1:0");
     let (relay, _) = forwarding(&[to]);
     // A round takes 512 fragments, and sends the shortest first.
     let lie = |it| Relayed { bytes: vec![0; DATA_BYTES], packets: 0, ..it };
     let honest = |it| Relayed { bytes: vec![1; PARITY_BYTES], ..it };
-    let mut fragments: Vec<_> = set(TIP + 1, 0).into_iter().map(lie).collect();
+    let mut fragments: Vec<_> = (0..4).flat_map(|index| set(TIP + 1, index)).map(lie).collect();
     fragments.extend((0..8).flat_map(|index| set(TIP - 5, index)).map(honest));
     relay.pass_on(&mut fragments);
-    assert_eq!(receive(&socket), [1; PARITY_BYTES]);
+    let lies =
+        std::iter::repeat_with(|| receive(&socket)).take_while(|bytes| bytes[0] == 0).count();
+    assert!((63..=65).contains(&lies), "{lies} of the first round");
 }
 
 #[test]

@@ -4,6 +4,9 @@
 //! no more than full load's packets, so all slots that are cheaper than an honest one fit beside it.
 //! Work that a leader multiplies, or saves up and sets off at once, has few recent packets behind
 //! it, and gets only what is spare. How near a slot is to the tip counts for nothing.
+//!
+//! Costs are only a model, and an honest slot can look a little dearer than a liar's. So an eighth
+//! of all service goes to the waiting slot that has lately had the least, and none is starved.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -18,26 +21,30 @@ const FREE_PACKETS: usize = 16;
 /// A slot that has lately cost less than this part of the limit has room unless all is full.
 const GUARANTEED_ONE_IN: usize = 256;
 
+/// This part of the service is shared equally. A relay's duty leaves a fifth of its upload spare.
+const SHARED_ONE_IN: isize = 8;
+
 struct Lane<T> {
     items: VecDeque<(usize, T)>,
     /// The cost of those items.
     held: usize,
+    /// An item counts here from when it is added.
     recent_cost: usize,
+    /// The work that was really done for it.
+    recent_service: usize,
     recent_packets: usize,
     recent_duplicates: Cell<usize>,
 }
 
 impl<T> Lane<T> {
     fn cost_per_packet(&self) -> f32 {
-        self.cost_over(self.recent_packets)
+        self.recent_cost.max(self.held) as f32 / (self.recent_packets + FREE_PACKETS) as f32
     }
 
+    /// What is held does not count, or a slow sync would make an honest slot dear as its packets fade.
     fn cost_per_arrival(&self) -> f32 {
-        self.cost_over(self.recent_packets + self.recent_duplicates.get())
-    }
-
-    fn cost_over(&self, packets: usize) -> f32 {
-        self.recent_cost.max(self.held) as f32 / (packets + FREE_PACKETS) as f32
+        let arrivals = self.recent_packets + self.recent_duplicates.get();
+        self.recent_cost as f32 / (arrivals + FREE_PACKETS) as f32
     }
 }
 
@@ -48,11 +55,20 @@ pub struct FairQueue<T> {
     items: usize,
     recent_packets: usize,
     halvings: u128,
+    /// While this is positive, the next turn goes to the slot that has had the least.
+    owed_to_least_served: isize,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { lanes: BTreeMap::new(), held: 0, items: 0, recent_packets: 0, halvings: 0 }
+        Self {
+            lanes: BTreeMap::new(),
+            held: 0,
+            items: 0,
+            recent_packets: 0,
+            halvings: 0,
+            owed_to_least_served: 0,
+        }
     }
 }
 
@@ -64,9 +80,10 @@ impl<T> FairQueue<T> {
             self.halvings += more;
             self.lanes.retain(|_, lane| {
                 lane.recent_cost >>= more.min(63);
+                lane.recent_service >>= more.min(63);
                 lane.recent_packets >>= more.min(63);
                 *lane.recent_duplicates.get_mut() >>= more.min(63);
-                lane.items.len() + lane.recent_cost + lane.recent_packets > 0
+                lane.items.len() + lane.recent_cost + lane.recent_service + lane.recent_packets > 0
             });
             self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
         }
@@ -93,27 +110,62 @@ impl<T> FairQueue<T> {
 
     /// Adds an item, and charges its slot.
     pub fn push(&mut self, slot: u64, cost: usize, item: T) {
+        self.charge(slot, cost);
+        self.hold(slot, cost, item);
+    }
+
+    /// Adds an item whose cost counts against its slot only while it waits.
+    pub fn hold(&mut self, slot: u64, cost: usize, item: T) {
         let lane = self.lane(slot);
         lane.items.push_back((cost, item));
-        (lane.held, lane.recent_cost) = (lane.held + cost, lane.recent_cost + cost);
+        lane.held += cost;
         (self.held, self.items) = (self.held + cost, self.items + 1);
     }
 
-    /// The slot whose turn it is, among those that `may_go`.
+    /// The slot whose turn it is, among those that `may_go`. End the turn with [`Self::note_turn`].
     pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
+        let rank = |lane: &Lane<T>| match self.is_shared_turn() {
+            true => lane.recent_service as f32,
+            false => lane.cost_per_packet(),
+        };
         let allowed = self.waiting().filter(|&(slot, _)| may_go(slot));
-        allowed.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+        let ranked = allowed.map(|(slot, lane)| (slot, rank(lane)));
+        ranked.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
-    /// The slot whose turn would come last.
+    /// The next turn and its time, where each slot may go from when it is `due`. A slot that has to
+    /// wait for its pace holds up no other.
+    pub fn next_due(
+        &self,
+        now: Duration,
+        due: impl Fn(u64) -> Option<Duration>,
+    ) -> Option<(Duration, u64)> {
+        let earliest = self.waiting().filter_map(|(slot, _)| due(slot)).min()?;
+        let slot = self.next(|slot| due(slot).is_some_and(|due| due <= earliest.max(now)))?;
+        Some((earliest, slot))
+    }
+
+    /// Notes the work that a slot's turn took.
+    pub fn note_turn(&mut self, slot: u64, cost: usize) {
+        self.lane(slot).recent_service += cost;
+        let weight = if self.is_shared_turn() { 1 - SHARED_ONE_IN } else { 1 };
+        self.owed_to_least_served += weight * cost as isize;
+    }
+
+    /// Notes work that went ahead without waiting for a turn. Those that wait are owed their part of it too.
+    pub fn note_overtaking(&mut self, cost: usize) {
+        self.owed_to_least_served += if self.items > 0 { cost as isize } else { 0 };
+    }
+
+    /// Whether the next turn goes to the slot that has had the least, however dear it is.
+    pub fn is_shared_turn(&self) -> bool {
+        self.owed_to_least_served > 0
+    }
+
+    /// The dearest slot that has anything waiting.
     pub fn last(&self) -> Option<u64> {
-        self.waiting().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
-    }
-
-    /// Takes the item whose turn it is, with its slot.
-    pub fn pop(&mut self) -> Option<(u64, T)> {
-        let slot = self.next(|_| true)?;
-        self.pop_of(slot).map(|(_, item)| (slot, item))
+        let costs = self.waiting().map(|(slot, lane)| (slot, lane.cost_per_packet()));
+        costs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
     /// Takes a slot's oldest item, with its cost.
@@ -165,9 +217,9 @@ impl<T> FairQueue<T> {
         self.items
     }
 
-    fn waiting(&self) -> impl Iterator<Item = (u64, f32)> {
+    fn waiting(&self) -> impl Iterator<Item = (u64, &Lane<T>)> {
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.items.is_empty());
-        lanes.map(|(&slot, lane)| (slot, lane.cost_per_packet()))
+        lanes.map(|(&slot, lane)| (slot, lane))
     }
 
     fn lane(&mut self, slot: u64) -> &mut Lane<T> {
@@ -175,6 +227,7 @@ impl<T> FairQueue<T> {
             items: VecDeque::new(),
             held: 0,
             recent_cost: 0,
+            recent_service: 0,
             recent_packets: 0,
             recent_duplicates: Cell::new(0),
         };

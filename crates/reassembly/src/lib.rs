@@ -32,7 +32,7 @@ pub use conflict::ConflictKind;
 pub use fair::FairQueue;
 pub use holes::{ANCHOR_SLOTS, holes_under};
 pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT};
-pub use memory::MemoryLimits;
+pub use memory::{MemoryLimits, SetMemory};
 pub use message::{Command, KnownSet, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
 pub use owner::{Owner, RelayFilter, RelaySource, Relayed};

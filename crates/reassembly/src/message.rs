@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{FragmentBuf, Positions, SetKey, SignedSet};
+use keelway_fragment::{CELL_BYTES, FragmentBuf, Positions, SetKey, SignedSet};
 
 use crate::{Claim, DropReason, SetTable, SlotSet, Tag};
 
@@ -41,16 +41,13 @@ impl Report {
 
     /// About how much memory the report holds, for queues that are bounded in bytes.
     pub fn bytes(&self) -> usize {
-        const FRAGMENT_BYTES: usize = 1280;
         size_of::<Self>()
             + match self {
-                Self::Claim { facts, .. } => facts.witnesses.len() * FRAGMENT_BYTES,
-                Self::Failed { facts, proof } => {
-                    (facts.witnesses.len() + proof.len()) * FRAGMENT_BYTES
-                }
-                Self::Recovered { set, .. } => set.image().len(),
+                Self::Claim { facts, .. } => facts.witnesses.len() * CELL_BYTES,
+                Self::Failed { facts, proof } => (facts.witnesses.len() + proof.len()) * CELL_BYTES,
+                Self::Recovered { set, .. } => set.image().len().next_multiple_of(CELL_BYTES),
                 // The sequencer still holds its witnesses, and will log them.
-                Self::Dropped { .. } => 2 * FRAGMENT_BYTES,
+                Self::Dropped { .. } => 2 * CELL_BYTES,
                 Self::Stalled { .. } => 0,
             }
     }

@@ -181,7 +181,7 @@ impl Run {
         let (counted, waiting) =
             (self.pipeline.counters().packets(), self.pipeline.shared.unverified());
         ensure!(counted + waiting as u64 == self.packets_fed, "a packet has no outcome, or two");
-        let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.incomplete_bytes);
+        let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.set_bytes);
         ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");
         Ok(())
     }

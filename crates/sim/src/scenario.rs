@@ -117,8 +117,7 @@ impl Scenario {
                 ahead: rng.random_range(1..5),
             },
             memory: MemoryLimits {
-                incomplete_bytes,
-                report_bytes: pick(rng, &[512 << 10, 32 << 20]),
+                set_bytes: incomplete_bytes + pick(rng, &[0, 512 << 10]),
                 ..MemoryLimits::default()
             },
             log_bytes: pick(rng, &[768 << 10, 2 << 20, 64 << 20]),

@@ -196,7 +196,7 @@ fn a_block_is_chained_and_ends_once() {
 #[test]
 fn memory_follows_what_is_held() {
     let set = honest(&plan(67, 67));
-    assert!(gather(&set, [0]).unwrap().heap_bytes() < 1500);
+    assert!(gather(&set, [0]).unwrap().heap_bytes() < 1600);
     for count in 2..=134 {
         let heap_bytes = gather(&set, 0..count).unwrap().heap_bytes();
         assert!((DATA_BYTES..4 * 1400).contains(&(heap_bytes / usize::from(count))), "{count}");

@@ -15,8 +15,7 @@ use keelway_node::{Settings, settings::MemoryPlan};
 use keelway_reassembly::{Counters, Load, MemoryLimits, Now, Origin, Packet, Window};
 
 /// No slot leaves the window, so far more is tracked than on a node. The log's limit bounds it.
-pub const MEMORY: MemoryLimits =
-    MemoryLimits { incomplete_bytes: 1 << 30, report_bytes: 1 << 40, rows: usize::MAX / 2 };
+pub const MEMORY: MemoryLimits = MemoryLimits { set_bytes: 1 << 30, rows: usize::MAX / 2 };
 
 /// After a silence this long, all work in flight finishes before the next packet.
 const PAUSE: Duration = Duration::from_millis(100);

@@ -14,7 +14,7 @@ const LIMIT_BYTES: usize = 2 << 20;
 const SLOWLY: Duration = Duration::from_millis(10);
 
 fn tight() -> Setup {
-    let memory = MemoryLimits { incomplete_bytes: LIMIT_BYTES, ..MemoryLimits::default() };
+    let memory = MemoryLimits { set_bytes: LIMIT_BYTES, ..MemoryLimits::default() };
     Setup { memory, relay: Some(Arc::new(|_, _| true)), ..Setup::default() }
 }
 

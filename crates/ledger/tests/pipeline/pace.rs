@@ -21,9 +21,9 @@ fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
 }
 
 /// A node at which 50 slots have been left open, so that each event has a long cursor.
-fn rig_with(incomplete_mib: usize) -> Rig {
+fn rig_with(set_mib: usize) -> Rig {
     let mut setup = Setup { window: at(TIP), ..Setup::default() };
-    (setup.memory.incomplete_bytes, setup.memory.report_bytes) = (incomplete_mib << 20, 8 << 20);
+    setup.memory.set_bytes = set_mib << 20;
     let mut rig = Rig::with(setup);
     (860..910).for_each(|slot| rig.send(&first_parity(&block(slot, &[SINGLE; 2])[..1])));
     rig
@@ -91,6 +91,9 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
         }
         rig.send(&packets[1..]);
         rig.pass(2 * SLOT_DURATION);
+        // The next commit takes the sets out of the log's memory.
+        rig.disk.set_time(Duration::from_secs(3_600));
+        rig.send(&first_parity(&block(TIP, &[SINGLE])));
         let commits = run(&mut rig, 500, &[(&packets[..1], 1)]);
         rig.assert_delivered(&sets);
         most_in_50_ms(&commits)

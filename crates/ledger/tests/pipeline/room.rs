@@ -19,7 +19,7 @@ fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
 }
 
 fn setup(rows: usize) -> Setup {
-    let memory = MemoryLimits { incomplete_bytes: 8 << 20, rows, ..MemoryLimits::default() };
+    let memory = MemoryLimits { set_bytes: 8 << 20, rows };
     Setup { window: at(TIP), memory, log_bytes: 4 << 30, ..Setup::default() }
 }
 

@@ -37,7 +37,7 @@ fn work(rig: &mut Rig, packets: &[Vec<u8>]) {
 fn sets_that_all_lack_one_fragment_take_turns_once_they_get_it() {
     // With parity they are recovered, and without it their shape is searched for.
     for end in [68, 67] {
-        let mut rig = rig_with(|limits| limits.report_bytes = 8 << 20);
+        let mut rig = rig_with(|limits| limits.set_bytes = 100 << 20);
         let saved = [TIP + 1, TIP + 2, TIP + 3].map(|slot| block(slot, &[LARGE; 200]));
         for sets in &saved {
             rig.send(&each(sets, |set| &set.fragments[end - 66..end]));
@@ -45,7 +45,7 @@ fn sets_that_all_lack_one_fragment_take_turns_once_they_get_it() {
         rig.pass(SAVING_UP);
         saved.iter().for_each(|sets| work(&mut rig, &each(sets, |set| &set.fragments[..1])));
         let queued = rig.pipeline.shared.owner().report_bytes();
-        assert!(queued < 6 << 20, "{queued} bytes of reports");
+        assert!(queued < 30 << 20, "{queued} bytes of reports");
 
         let honest = block(TIP, &[EVEN; 10]);
         work(&mut rig, &everything(&honest));
@@ -92,7 +92,7 @@ fn news_of_other_sets_releases_no_waiting_set_ahead_of_its_turn() {
 
 #[test]
 fn sets_that_are_opened_small_and_then_filled_push_out_no_young_set() {
-    let mut rig = rig_with(|limits| limits.incomplete_bytes = 14 << 20);
+    let mut rig = rig_with(|limits| limits.set_bytes = 14 << 20);
     let (honest, growing) = (block(TIP, &[EVEN; 3]), block(TIP + 5, &[LARGE; 200]));
     rig.feed(&each(&honest, |set| &set.parity()[1..]), Load::Normal);
     rig.feed(&each(&growing, |set| set.parity()), Load::Normal);
@@ -105,7 +105,7 @@ fn sets_that_are_opened_small_and_then_filled_push_out_no_young_set() {
 
 #[test]
 fn slots_that_keep_memory_short_leave_the_tip_room_for_sets_that_come_slowly() {
-    let mut rig = rig_with(|limits| limits.incomplete_bytes = 14 << 20);
+    let mut rig = rig_with(|limits| limits.set_bytes = 14 << 20);
     let flood: Vec<_> = (900..955).map(|slot| block(slot, &[SMALL; 60])).collect();
     for set in 0..60 {
         let one_of_each: Vec<_> = flood.iter().map(|sets| sets[set].parity()[0].clone()).collect();
@@ -126,7 +126,7 @@ fn slots_that_open_sets_in_turn_push_out_no_young_set_even_by_repair() {
     let flood: Vec<_> = (900..955).flat_map(|slot| block(slot, &[SMALL; 300])).collect();
     let flood = each(&flood, |set| &set.parity()[..1]);
     for origin in [from_network(&[]).origin, Origin::Repair] {
-        let mut rig = rig_with(|limits| limits.incomplete_bytes = 14 << 20);
+        let mut rig = rig_with(|limits| limits.set_bytes = 14 << 20);
         let honest = block(TIP, &[EVEN; 3]);
         rig.feed(&each(&honest, |set| &set.parity()[1..]), Load::Normal);
         for batch in flood.chunks(2) {
@@ -142,7 +142,7 @@ fn slots_that_open_sets_in_turn_push_out_no_young_set_even_by_repair() {
 
 #[test]
 fn a_slot_that_may_open_no_set_still_has_its_rival_version_reported() {
-    let mut rig = rig_with(|limits| limits.incomplete_bytes = 2 << 20);
+    let mut rig = rig_with(|limits| limits.set_bytes = 2 << 20);
     let sets = block(TIP, &[SMALL; 1_000]);
     rig.send(&sets[0].fragments);
     rig.feed(&each(&sets[1..], |set| &set.parity()[..1]), Load::Normal);

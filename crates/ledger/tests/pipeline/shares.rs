@@ -30,7 +30,7 @@ fn step(rig: &mut Rig, packets: &[Vec<u8>]) {
 
 #[test]
 fn a_flood_of_incomplete_sets_does_not_push_out_one_that_is_100_ms_late() {
-    let mut rig = rig_with(|limits| limits.incomplete_bytes = 2 << 20);
+    let mut rig = rig_with(|limits| limits.set_bytes = 2 << 20);
     let (honest, flood) = (block(9, &[EVEN; 3]), first_parity(&block(20, &[SMALL; 2_000])));
     for (set, flood) in honest.iter().zip(flood.chunks(700)) {
         rig.feed(&set.parity()[..31], Load::Normal);
@@ -47,7 +47,7 @@ fn a_flood_of_incomplete_sets_does_not_push_out_one_that_is_100_ms_late() {
 
 #[test]
 fn sets_that_are_dropped_and_sent_again_are_logged_a_bounded_number_of_times() {
-    let mut rig = rig_with(|limits| limits.incomplete_bytes = 2 << 20);
+    let mut rig = rig_with(|limits| limits.set_bytes = 2 << 20);
     let flood = first_parity(&block(20, &[SMALL; 1_000]));
     for part in flood.chunks(250).cycle().take(400) {
         rig.feed(part, Load::Normal);
@@ -59,7 +59,7 @@ fn sets_that_are_dropped_and_sent_again_are_logged_a_bounded_number_of_times() {
 
 #[test]
 fn a_slot_that_fills_its_share_of_a_stalled_logs_queue_holds_up_only_itself() {
-    let mut rig = rig_with(|limits| limits.report_bytes = 8 << 20);
+    let mut rig = rig_with(|limits| limits.set_bytes = 8 << 20);
     let (honest, large) = (block(9, &[SMALL]), block(20, &[EVEN; 300]));
     // Opened first, and filled once the log has stalled.
     rig.feed(&first_parity(&large), Load::Normal);
@@ -81,9 +81,9 @@ fn a_slot_that_fills_its_share_of_a_stalled_logs_queue_holds_up_only_itself() {
 #[test]
 fn slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_stalled() {
     for shape in [Shape { k: 5, m: 2 }, EVEN] {
-        let mut rig = rig_with(|limits| limits.report_bytes = 8 << 20);
+        let mut rig = rig_with(|limits| limits.set_bytes = 22 << 20);
         let k = usize::from(shape.k);
-        for set in (20..25).flat_map(|slot| block(slot, &vec![shape; 2_500 / k])) {
+        for set in (20..25).flat_map(|slot| block(slot, &vec![shape; 7_000 / k])) {
             step(&mut rig, &set.fragments[1..=k]);
         }
         let turned_away = rig.pipeline.counters()[Outcome::TurnedAway];

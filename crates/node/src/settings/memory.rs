@@ -1,5 +1,5 @@
 //! Splits the memory limit among everything that can grow. Each part is a ceiling, not an
-//! allocation: a quiet node holds almost none of it.
+//! allocation: a quiet node holds almost none of it. Sets borrow what the other parts leave unused.
 
 use keelway_api::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
 use keelway_reassembly::{MOST_ROWS_PER_SLOT, MemoryLimits, ROW_BYTES, UNVERIFIED_BYTES};
@@ -26,8 +26,7 @@ const SLOT_TABLE_BYTES: usize = 56 << 10;
 const ROWS_PER_TICK: usize = 128 << 10;
 
 /// The least that a node works with, and what full load has use for.
-const INCOMPLETE_BYTES: [usize; 2] = [14 * MIB, 48 * MIB];
-const LEDGER_QUEUE_BYTES: [usize; 2] = [8 * MIB, 32 * MIB];
+const SET_BYTES: [usize; 2] = [22 * MIB, 80 * MIB];
 const LOG_CACHES_BYTES: [usize; 2] = [4 * MIB, 32 * MIB];
 /// All that clients of the API hold. The least has room for any one call.
 const API_BYTES: [usize; 2] = [10 * MIB, USUAL_MEMORY_BYTES];
@@ -38,7 +37,7 @@ const SLACK_BYTES: [usize; 2] = [0, 24 * MIB];
 /// The ceilings that keep a node under its memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
-    /// Sets that are not recovered yet, and what is kept of all others.
+    /// Sets that are not durable yet, and what is kept of all others.
     pub sets: MemoryLimits,
     /// Precomputed multiples of leaders' keys. Past this, checks are slower.
     pub signature_table_bytes: usize,
@@ -54,13 +53,13 @@ fn window_slots(settings: &Settings) -> usize {
 
 /// The parts that grow with the limit, in the order in which they are filled. The least for rows is
 /// enough while a third of the leaders lie, and the most is enough when all do.
-fn parts(settings: &Settings) -> [[usize; 2]; 7] {
+fn parts(settings: &Settings) -> [[usize; 2]; 6] {
     let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES;
     let half = rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES);
     // A third of liars need less than half, and the API has more use for the difference.
     let lent = if half < rows { (rows / 20).min(API_BYTES[0]) } else { 0 };
     let (rows, api) = ([half - lent, rows], [API_BYTES[0] + lent, API_BYTES[1]]);
-    [api, rows, LOG_CACHES_BYTES, LEDGER_QUEUE_BYTES, INCOMPLETE_BYTES, MORE_API_BYTES, SLACK_BYTES]
+    [api, rows, LOG_CACHES_BYTES, SET_BYTES, MORE_API_BYTES, SLACK_BYTES]
 }
 
 fn least_bytes(settings: &Settings, owners: usize) -> usize {
@@ -86,7 +85,7 @@ impl MemoryPlan {
     }
 
     /// Fails if the limit is too small for the window and the number of owners. What the limit has
-    /// beyond the least fills up one part after another, and incomplete sets get what is left.
+    /// beyond the least fills up one part after another, and sets get what is left.
     pub fn new(settings: &Settings) -> Result<Self, SettingsError> {
         let (slots, owners) = (window_slots(settings), settings.owner_count());
         let least = least_bytes(settings, owners);
@@ -96,16 +95,15 @@ impl MemoryPlan {
                 format!("must be at least {least} for {owners} owners and {slots} slots of window");
             return Err(SettingsError::Invalid { name: "memory-limit", cause });
         };
-        let [api, row_bytes, caches, report_bytes, incomplete, more_api, _] =
-            parts(settings).map(|[least, most]| {
-                let more = most.saturating_sub(least).min(free);
-                free -= more;
-                least + more
-            });
+        let [api, row_bytes, caches, sets, more_api, _] = parts(settings).map(|[least, most]| {
+            let more = most.saturating_sub(least).min(free);
+            free -= more;
+            least + more
+        });
         // A window that can outgrow its rows is cut back only at a tick.
         let rows = row_bytes / ROW_BYTES;
         let rows = if rows < slots * MOST_ROWS_PER_SLOT { rows - ROWS_PER_TICK } else { rows };
-        let sets = MemoryLimits { incomplete_bytes: incomplete + free, report_bytes, rows };
+        let sets = MemoryLimits { set_bytes: sets + free, rows };
         let signature_table_bytes = slots * SLOT_TABLE_BYTES;
         Ok(Self {
             sets,

@@ -21,9 +21,14 @@ fn rig_with_disk() -> (Rig, SimDisk) {
 #[tokio::test]
 async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itself() {
     let (mut rig, disk) = rig_with_disk();
-    rig.settings.memory_limit = Size::mib(200);
-    let queue_bytes = MemoryPlan::new(&rig.settings).unwrap().sets.report_bytes;
-    let (node, block) = (rig.start(), rig.block(TIP, 2 * queue_bytes / 30_000));
+    // No slot may hold more than is free, and a small window leaves few rows to lend.
+    (rig.settings.window_behind, rig.settings.window_ahead) = (4, 4);
+    let smallest_plan = (1..).find_map(|mib| {
+        rig.settings.memory_limit = Size::mib(mib);
+        MemoryPlan::new(&rig.settings).ok()
+    });
+    let queue_bytes = smallest_plan.unwrap().sets.set_bytes / 2;
+    let (node, block) = (rig.start(), rig.block(TIP, 4 * queue_bytes / 30_000));
     disk.set_capacity(Some(disk.used_bytes()));
     rig.send(&node, &block.fragments());
     let stalled = wait_for(&node, |status| status.log.unwrap().disk_stalled);

@@ -100,17 +100,18 @@ impl RelayQueue {
             && let Some(lane) = self.fragments.next(|_| true)
         {
             let is_dear = self.fragments.cost_per_packet(lane) > price;
-            if is_dear && self.duty.debt(now) >= SPARE_BURST {
+            if is_dear && !self.fragments.is_shared_turn() && self.duty.debt(now) >= SPARE_BURST {
                 self.due_at = Some(self.duty.due(SPARE_BURST / 2));
                 break;
             } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
                 break;
             }
-            let Some((_, (queued_at, fragment))) = self.fragments.pop_of(lane) else { break };
+            let Some((copies, (queued_at, fragment))) = self.fragments.pop_of(lane) else { break };
             if now > queued_at + MAX_WAIT {
                 dropped += 1;
                 continue;
             }
+            self.fragments.note_turn(lane, copies);
             let id = fragment_id(fragment.key, fragment.position);
             let is_duty = fragment.permit.is_some() || routes.relays(id);
             self.duty.charge(copy_time * u32::from(is_duty && is_fresh(&fragment, tip)), now);

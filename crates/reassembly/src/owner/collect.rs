@@ -87,7 +87,7 @@ impl Owner {
         // Only a slot that breaks a rule has more leaves than indices.
         let is_far_behind =
             || self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
-        (origin.is_network() && (is_far_behind() || !self.has_room(slot)))
+        (origin.is_network() && (is_far_behind() || !self.reports.has_room_for_claims(slot)))
             || !self.sets.has_room_for(key, origin, || self.reports.queue.packets(slot))
     }
 
@@ -242,10 +242,16 @@ impl Owner {
     }
 
     /// When the next recovery is due, and its slot.
-    pub(super) fn next_recovery(&self, coming_bytes: usize) -> Option<(Duration, u64)> {
-        let slot = self.recoverable.next(|slot| self.reports.has_room(slot, coming_bytes))?;
-        let due = self.recovery_pace.due(Pace::SPARE_BURST);
-        Some((if self.is_paced(slot) { due } else { Duration::ZERO }, slot))
+    pub(super) fn next_recovery(
+        &self,
+        coming_bytes: usize,
+        now: Duration,
+    ) -> Option<(Duration, u64)> {
+        let paced = self.recovery_pace.due(Pace::SPARE_BURST);
+        self.recoverable.next_due(now, |slot| {
+            let due = if self.is_paced(slot) { paced } else { Duration::ZERO };
+            self.reports.has_room(slot, coming_bytes).then_some(due)
+        })
     }
 
     /// Hands out the sets whose turn it is. Each must come back to [`Owner::finish_recovery`].
@@ -254,10 +260,12 @@ impl Owner {
         let mut leaves_left = LEAVES_PER_STEP + std::mem::take(&mut self.leaves_earned);
         let mut sets = Vec::new();
         while leaves_left > 0
-            && let Some((_, slot)) = self.next_recovery(self.coming_bytes).filter(|it| it.0 <= now)
+            && let Some((_, slot)) =
+                self.next_recovery(self.coming_bytes, now).filter(|it| it.0 <= now)
             && let Some((leaves, index)) = self.recoverable.pop_of(slot)
         {
             let key = SetKey { slot, index };
+            self.recoverable.note_turn(slot, leaves);
             self.recovery_pace.charge(usize::from(self.is_paced(slot)) * leaves * LEAF_BYTES, now);
             // It may have been dropped and opened again since.
             if self.sets.partial(key).is_some_and(PartialSet::is_recoverable) {

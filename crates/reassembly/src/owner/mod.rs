@@ -23,13 +23,18 @@ use self::sets::{Incomplete, Sets};
 use self::shape_search::SearchQueue;
 use crate::fair::Pace;
 use crate::worker::Unverified;
-use crate::{Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SlotSet};
+use crate::{
+    Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SetMemory, SlotSet,
+};
 
 /// A set that gets nothing for this long is reported as stalled.
 const QUIET: Duration = Duration::from_millis(2);
 /// The same if it may have all its data and no parity, and its shape is then searched for. It is a
 /// little less than the time between two reads, so that one without a packet of the set is enough.
 const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
+
+/// How often the node measures its memory while the sets take over a quarter of what is reserved.
+const MEASURE_EVERY: Duration = Duration::from_millis(5);
 
 /// Says whether this node has anyone to pass a set's position on to.
 pub type RelayFilter = Arc<dyn Fn(SetKey, u8) -> bool + Send + Sync>;
@@ -73,6 +78,10 @@ pub struct Owner {
     pub relay_filter: Option<RelayFilter>,
     /// Set when a report is queued that can't wait for the ledger's next step. Whoever wakes it clears this.
     pub has_urgent_report: bool,
+    /// The one pool, for incomplete sets and reports together.
+    pool_bytes: usize,
+    /// `None` if nobody measures the memory.
+    measured_at: Option<Duration>,
     closed: SlotSet,
     pub(crate) sets: Sets,
     /// Under the same lock as the sets, so that no packet stays here once its set is open.
@@ -104,9 +113,25 @@ pub struct Owner {
 impl Owner {
     /// An owner that knows no set. Give it the sequencer's first commands before any packet.
     pub fn new(limits: MemoryLimits) -> Self {
-        let mut owner = Self { sets: Sets::new(limits.incomplete_bytes), ..Self::default() };
-        owner.reports.limit = limits.report_bytes;
+        let MemoryLimits { set_bytes, .. } = limits;
+        let mut owner =
+            Self { pool_bytes: set_bytes, sets: Sets::new(set_bytes), ..Self::default() };
+        owner.reports.limit = set_bytes;
         owner
+    }
+
+    /// Sizes the pool by what the node has now, for the next step. Once called, call it again by [`Owner::measure_due`].
+    pub fn note_memory(&mut self, memory: SetMemory, now: Duration) {
+        let used = self.sets.bytes() + self.report_bytes();
+        let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
+        self.pool_bytes = memory.reserved_bytes.max(with_loan);
+        (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
+    }
+
+    /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
+    pub fn measure_due(&self) -> Option<Duration> {
+        let is_in_use = self.sets.bytes() + self.report_bytes() > self.reports.limit / 4;
+        self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
     }
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
@@ -141,8 +166,8 @@ impl Owner {
         self.reports.next().map(|(due, _)| due)
     }
 
-    /// Whether the slot's reports are within their share of the queue. If not, its packets from the
-    /// network are turned away, and those from the host or from repair should wait.
+    /// Whether the slot's reports are within their share of the queue. If not, its sets wait to be
+    /// recovered, and its fragments from the host or from repair should wait too.
     pub fn has_room(&self, slot: u64) -> bool {
         self.reports.has_room(slot, 0)
     }
@@ -167,8 +192,8 @@ impl Owner {
         let quiet = self.quiet_timers.front().map(|&(due, _)| due);
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
         let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
-        let recovery = self.next_recovery(0).map(|(due, _)| due);
-        [quiet, searches, recovery, at_once].into_iter().flatten().min()
+        let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
+        [quiet, searches, recovery, at_once, self.measure_due()].into_iter().flatten().min()
     }
 
     /// Drops every incomplete set, for a clean stop.
@@ -197,7 +222,9 @@ impl Owner {
         for key in self.touched.drain(..) {
             let Some(set) = self.sets.incomplete(key) else { continue };
             (set.touched, set.last_added) = (false, now);
-            self.claims.extend(set.new_claim());
+            if set.has_urgent_news() {
+                self.claims.extend(set.new_claim());
+            }
             if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
             {
                 arm(&mut self.quiet_timers, quiet_at(set), key);
@@ -214,14 +241,22 @@ impl Owner {
         // Or the next wake-up would often be for a set that is long finished.
         while self.quiet_timers.pop_front_if(|(_, key)| !self.sets.is_incomplete(*key)).is_some() {}
         self.queue_reports();
+        self.keep_within_pool(now);
+        self.sets.finish_batch(now);
+    }
+
+    /// Drops the oldest incomplete sets until they fit in what the reports leave of the pool.
+    fn keep_within_pool(&mut self, now: Duration) {
+        self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
         while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
-        self.sets.finish_batch();
     }
 
     /// Returns false if there is no incomplete set.
     fn drop_oldest(&mut self, reason: DropReason) -> bool {
-        let Some((key, held)) = self.sets.drop_oldest() else { return false };
-        self.reports.push(key.slot, vec![Report::Dropped { key, held, reason }]);
+        let Some(mut set) = self.sets.drop_oldest() else { return false };
+        let (key, held) = (set.partial.key(), set.partial.held());
+        let reports = set.new_claim().into_iter().chain([Report::Dropped { key, held, reason }]);
+        self.reports.push(key.slot, reports.collect());
         self.has_urgent_report = true;
         true
     }
@@ -233,7 +268,8 @@ impl Owner {
             return arm(&mut self.quiet_timers, due, key);
         }
         set.timer_armed = false;
-        self.claims.push(Report::Stalled { key, held: set.partial.held() });
+        self.claims
+            .push(set.new_claim().unwrap_or(Report::Stalled { key, held: set.partial.held() }));
         self.begin_search(key);
     }
 

@@ -22,6 +22,7 @@ fn filing_cost(batch: &[Report]) -> usize {
 pub(super) struct Reports {
     /// One slot's part of one batch at a time.
     pub queue: FairQueue<Vec<Report>>,
+    /// The part of the pool that is reserved.
     pub limit: usize,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
@@ -37,8 +38,14 @@ impl Reports {
         self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 
+    /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones.
     pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
-        self.queue.has_room(slot, coming_bytes, self.limit, PRICE)
+        self.queue.has_room(slot, coming_bytes, self.limit / 16 * 15, PRICE)
+    }
+
+    /// So a slot whose sets wait to be recovered still collects others, in borrowed memory.
+    pub fn has_room_for_claims(&self, slot: u64) -> bool {
+        self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
     /// Charges a slot for what its reports turned out to cost.
@@ -49,11 +56,9 @@ impl Reports {
 
     /// When the next batch may be taken, and its slot.
     pub fn next(&self) -> Option<(Duration, u64)> {
-        let slot = self.queue.next(|_| true)?;
-        Some((
-            if self.is_paced(slot) { self.pace.due(Pace::SPARE_BURST) } else { Duration::ZERO },
-            slot,
-        ))
+        let paced = self.pace.due(Pace::SPARE_BURST);
+        let due = |slot| Some(if self.is_paced(slot) { paced } else { Duration::ZERO });
+        self.queue.next_due(self.paced_at.unwrap_or_default(), due)
     }
 
     /// Drops enter the queue whether or not there is room. Waiting must not let them fill it.
@@ -72,7 +77,9 @@ impl Reports {
                 self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
             let is_paced = self.is_paced(slot);
             let (cost, batch) = self.queue.pop_of(slot)?;
-            self.spend(if is_paced { cost + filing_cost(&batch) } else { 0 });
+            let cost = cost + filing_cost(&batch);
+            self.queue.note_turn(slot, cost);
+            self.spend(if is_paced { cost } else { 0 });
             Some(batch)
         };
         let batches = std::iter::from_fn(next).collect();

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use keelway_fragment::{Authentic, Coding, PartialSet, Pool, Positions, SetKey};
+use keelway_fragment::{Authentic, Coding, PartialSet, SetKey};
 
 use super::shortcut::Shortcut;
 use crate::{
@@ -19,14 +19,14 @@ use crate::{
 };
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
-/// (2,560), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
-const INCOMPLETE_OVERHEAD_BYTES: usize = 4480;
+/// (3,072), the shapes left to try (1,072), this struct with its index entries, and its root and claim.
+const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
 /// Full load delays packets by up to 100 ms.
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
 /// or so little of the limit that a third of a window's slots can't fill the last eighth.
 const BYTES_PER_PACKET: usize = 2560;
-const FEW_ONE_IN: usize = 512;
+const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
@@ -114,6 +114,12 @@ impl Incomplete {
             .expect("a set opens with a fragment")
     }
 
+    /// Whether the sequencer must hear of the set now. If it only has more data, that can wait until
+    /// it goes quiet, or a set that comes slowly would cost a claim for each fragment.
+    pub fn has_urgent_news(&self) -> bool {
+        self.reported.is_none_or(|old| old != Claim { least_k: old.least_k, ..self.claim() })
+    }
+
     /// What the sequencer has not yet been told.
     pub fn new_claim(&mut self) -> Option<Report> {
         let claim = Some(self.claim());
@@ -135,11 +141,11 @@ pub(crate) struct Sets {
     pub forgotten: Vec<Box<Incomplete>>,
     /// How many slots have an incomplete set.
     holders: usize,
-    /// Whether memory stayed short after the last batch, since even the oldest set was young.
-    is_short: bool,
+    /// When the last batch ended.
+    batch_ended: Duration,
     opened: u64,
-    limit_bytes: usize,
-    pub pool: Pool,
+    /// What the reports leave of the pool.
+    pub limit_bytes: usize,
 }
 
 impl Sets {
@@ -197,7 +203,9 @@ impl Sets {
             // Repair brings whole sets, unless a peer lies.
             (origin.is_network() && held >= share) || (is_unpaid && !self.is_incomplete(key))
         };
-        let is_refused = self.is_short && is_over_share();
+        // Otherwise the end of this batch makes room, by dropping sets that are old.
+        let is_short = self.bytes() > short && !self.has_old_set(self.batch_ended);
+        let is_refused = is_short && is_over_share();
         let is_worn =
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)
@@ -216,7 +224,7 @@ impl Sets {
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         let set = Incomplete {
-            partial: Arc::new(PartialSet::in_pool(first, self.pool.clone())),
+            partial: Arc::new(PartialSet::new(first)),
             repaired: 0,
             received_unix: Duration::ZERO,
             last_added: Duration::ZERO,
@@ -259,25 +267,25 @@ impl Sets {
         Some(set)
     }
 
-    /// Ends a batch. It frees the spare buffers that would take memory past the limit, beside the sets' other parts.
-    pub fn finish_batch(&mut self) {
-        self.is_short = self.bytes() > self.short_from_bytes();
+    pub fn finish_batch(&mut self, now: Duration) {
+        self.batch_ended = now;
         self.forgotten.truncate(self.forgotten.len().saturating_sub(FREED_PER_BATCH));
-        self.pool.shrink_to(self.limit_bytes.saturating_sub(self.bytes()));
     }
 
     /// Whether the oldest incomplete set has to go.
     pub fn must_drop(&self, now: Duration) -> bool {
-        let is_old = |&(opened, _): &Age| opened + self.least_life <= now;
         self.bytes() > self.limit_bytes
-            || (self.bytes() > self.short_from_bytes()
-                && self.next_to_drop().is_some_and(|(age, _)| is_old(age)))
+            || (self.bytes() > self.short_from_bytes() && self.has_old_set(now))
     }
 
-    /// Drops the oldest incomplete set, and says what it held. It can still be completed.
-    pub fn drop_oldest(&mut self) -> Option<(SetKey, Positions)> {
+    fn has_old_set(&self, now: Duration) -> bool {
+        self.next_to_drop().is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
+    }
+
+    /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
+    pub fn drop_oldest(&mut self) -> Option<Box<Incomplete>> {
         let (_, &key) = self.next_to_drop()?;
-        Some((key, self.remove(key)?.partial.held()))
+        self.remove(key)
     }
 
     pub fn forget_slot(&mut self, slot: u64) {

@@ -23,7 +23,7 @@ const PRICE: f32 = 2048.0;
 const EVENT_BYTES: usize = 5120;
 /// Every event has a cursor, which names each open slot.
 const OPEN_SLOT_BYTES: usize = 128;
-/// A set that is not next to the one before it in the log takes a disk read of its own.
+/// A set that has left memory, and is not next to the one before it in the log, takes a disk read.
 const READ_BYTES: usize = 30_000;
 /// How far a slot whose packets pay may run ahead of the pace: 24 MB.
 const PAID_BURST: Duration = Duration::from_millis(40);
@@ -42,12 +42,13 @@ impl Sequencer {
         self.settle(now, store);
         self.free_closing_sets();
         for _ in 0..TURNS_PER_COMMIT {
-            let next = self.next_turn().filter(|&(due, _)| due <= now.monotonic);
+            let next = self.next_turn(now.monotonic).filter(|&(due, _)| due <= now.monotonic);
             let Some((_, slot)) = next else { break };
             self.backlog.pop_of(slot);
             let turn = &mut Turn { now, store };
             let cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn)
                 + self.release(slot, |released, _| released < EVENTS_PER_TURN, turn);
+            self.backlog.note_turn(slot, cost);
             self.pace.iter_mut().for_each(|pace| pace.charge(cost, now.monotonic));
         }
     }
@@ -59,13 +60,17 @@ impl Sequencer {
 
     /// The monotonic time from which it has.
     pub fn backlog_due(&self) -> Option<Duration> {
-        self.next_turn().map(|(due, _)| if due.is_zero() { due } else { due + LEAST_RELEASE })
+        self.next_turn(Duration::ZERO)
+            .map(|(due, _)| if due.is_zero() { due } else { due + LEAST_RELEASE })
     }
 
-    fn next_turn(&self) -> Option<(Duration, u64)> {
-        let slot = self.backlog.next(|_| true)?;
-        let burst = if self.is_paid_for(slot) { PAID_BURST } else { Pace::SPARE_BURST };
-        Some((self.pace.as_ref().map_or(Duration::ZERO, |pace| pace.due(burst)), slot))
+    fn next_turn(&self, now: Duration) -> Option<(Duration, u64)> {
+        self.backlog.next_due(now, |slot| {
+            // Paid slots can keep the pace far ahead for good, so a shared turn gets their burst.
+            let is_paid = self.is_paid_for(slot) || self.backlog.is_shared_turn();
+            let burst = if is_paid { PAID_BURST } else { Pace::SPARE_BURST };
+            Some(self.pace.as_ref().map_or(Duration::ZERO, |pace| pace.due(burst)))
+        })
     }
 
     pub(super) fn is_paid_for(&self, slot: u64) -> bool {
@@ -85,6 +90,7 @@ impl Sequencer {
         turn: &mut Turn<'_>,
     ) {
         let (cost, now) = (self.release(slot, may_go, turn), turn.now.monotonic);
+        self.backlog.note_overtaking(cost);
         if let Some(pace) = self.pace.as_mut().filter(|it| it.due(2 * Pace::SPARE_BURST) <= now) {
             pace.charge(cost, now);
         }
@@ -106,7 +112,9 @@ impl Sequencer {
             let next = self.slots.get(&slot).and_then(|state| state.next_event(turn.store));
             match next {
                 Some(Event::Range { start, .. }) if !may_go(released, start) => {
-                    self.backlog.push(slot, 1, ());
+                    // If only released events counted, a long backlog would look as cheap as its pace.
+                    let waiting = self.slots[&slot].undelivered.len().max(1);
+                    self.backlog.hold(slot, waiting * self.event_cost(), ());
                     break;
                 }
                 Some(event @ Event::Range { bytes, set, .. }) => {
@@ -115,7 +123,8 @@ impl Sequencer {
                             || last.offset().abs_diff(set.offset()) as usize
                                 > bytes as usize + BLOCK_BYTES
                     });
-                    let least = if is_apart { READ_BYTES } else { 0 };
+                    let is_read = is_apart && !turn.store.is_in_memory(set);
+                    let least = if is_read { READ_BYTES } else { 0 };
                     cost += least.max(bytes as usize) + self.event_cost();
                     self.emit(event, Bytes::new(), turn);
                 }

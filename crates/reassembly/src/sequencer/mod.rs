@@ -57,6 +57,9 @@ pub trait Store {
 
     /// An earlier record's blob. `None` if it can't be read.
     fn blob(&self, position: Position) -> Option<Bytes>;
+
+    /// Whether a consumer gets that blob without a disk read.
+    fn is_in_memory(&self, position: Position) -> bool;
 }
 
 /// Totals since the start of this run.

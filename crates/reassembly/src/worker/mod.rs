@@ -107,9 +107,8 @@ impl Shared {
     /// Takes the buffers that full load needs. Page faults would hold up its first packets for long
     /// enough that they would need many more.
     pub fn reserve_buffers(&self) {
-        let mut owner = self.owner();
-        owner.unverified.reserve(RESERVED_BYTES);
-        owner.sets.pool.reserve(RESERVED_BYTES);
+        self.owner().unverified.reserve(RESERVED_BYTES);
+        keelway_fragment::reserve_pages(RESERVED_BYTES);
     }
 
     /// See [`Owner::unverified`].

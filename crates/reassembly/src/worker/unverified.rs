@@ -9,6 +9,7 @@
 //! - Every 16 µs earn one too, which covers the 50,000 forgeries a second of full load. Time is counted
 //!   at the socket, so the backlog after a pause is checked whole. It earns nothing while the queue
 //!   overflows, since those checks could not keep up anyway, and small groups then pay eight times over.
+//! - A check that opens a set is paid back, so only forgeries use up the savings.
 //! - A lone position is nearly always a forgery, and no set should wait for its check. It draws on the
 //!   savings only on a quiet node, or once the queue is half full.
 //!
@@ -133,7 +134,7 @@ pub(crate) struct Unverified {
     shown: [HashMap<Id, u64>; 2],
     /// What is missing from the full savings.
     spent: LeakyBucket,
-    /// The clock that drains `spent`: the time that has earned checks, and 1 µs for each packet.
+    /// The clock that drains `spent`: the time that has earned checks, 1 µs for each packet, and refunds.
     earned: Duration,
     /// The monotonic times of the latest arrival, and from which time earns checks.
     last_arrival: Duration,
@@ -219,8 +220,10 @@ impl Unverified {
         }
     }
 
-    /// Takes the packets with the signature of `id`, whose set has just been opened.
+    /// Takes the packets with the signature of `id`, whose set has just been opened. Its check is paid
+    /// back, or small honest sets and full load's forgeries together would use up the savings.
     pub(super) fn take_siblings(&mut self, id: Id, taken: &mut Buffers) {
+        self.earned += Duration::from_micros(CHECK_PRICE as u64);
         let short_id = id.0 as u32;
         if self.short_ids.contains(&short_id) {
             let places = self.short_ids.iter().zip(&mut self.packets);

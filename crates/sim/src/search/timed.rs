@@ -125,9 +125,9 @@ impl Trial {
         let window = tracker.window(now);
         let schedule = Arc::new(chain.schedule(window.first..=chain.slots.end + 32));
 
-        let [incomplete_bytes, report_bytes, cache_bytes] =
-            if rivals.is_small { [14, 8, 2] } else { [48, 32, 16] }.map(|mib| mib << 20);
-        let memory = MemoryLimits { incomplete_bytes, report_bytes, ..MemoryLimits::default() };
+        let [set_bytes, cache_bytes] =
+            if rivals.is_small { [22, 2] } else { [200, 16] }.map(|mib| mib << 20);
+        let memory = MemoryLimits { set_bytes, ..MemoryLimits::default() };
         let log = Options { cache_bytes, ..Options::new(CHAIN_VERSION, 16 << 30) };
         let disk = SimDisk::new(0);
         let mut ledger = Ledger::open(

@@ -56,6 +56,9 @@ struct Watch {
     proven: BTreeSet<String>,
 }
 
+/// What the pool has for reports, beside an attack's memory for incomplete sets.
+const REPORT_MIB: usize = 16;
+
 fn scenario(slot: u64, audience: Audience, incomplete_mib: usize) -> Scenario {
     let nodes = if audience == Audience::Lone { 1 } else { CLUSTER_NODES };
     let mut chain = Chain::honest(Seed(0), CHAIN_VERSION, FIRST_SLOT..LAST_HONEST_SLOT + 1, 1);
@@ -63,7 +66,7 @@ fn scenario(slot: u64, audience: Audience, incomplete_mib: usize) -> Scenario {
     chain.parents = chain.slots.clone().map(|slot| (slot, Some(1))).collect();
     chain.parents.insert(slot, None);
     let mut scenario = Scenario { is_measured: true, ..Scenario::calm(chain, nodes) };
-    scenario.memory.incomplete_bytes = incomplete_mib << 20;
+    scenario.memory.set_bytes = (incomplete_mib + REPORT_MIB) << 20;
     scenario
 }
 
@@ -280,9 +283,9 @@ impl Watch {
         // What the allocator gets back is what the node really held, whatever its own accounts say.
         drop((self.subscription, run.member.take()));
         let freed = allocation_counter::measure(|| drop(run)).bytes_current.unsigned_abs();
-        costs.raise(Cost::MemoryBytes, freed);
-        costs
-            .raise(Cost::OtherMemoryBytes, freed.saturating_sub(self.most_incomplete_bytes as u64));
+        // It never sees the pages that hold fragments.
+        costs.raise(Cost::MemoryBytes, freed + self.most_incomplete_bytes as u64);
+        costs.raise(Cost::OtherMemoryBytes, freed);
         Ok(())
     }
 }

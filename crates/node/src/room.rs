@@ -1,0 +1,54 @@
+//! How much memory the sets may take: what is reserved for them, and whatever the process leaves free.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use keelway_reassembly::{ROW_BYTES, SetMemory};
+
+use crate::settings::MemoryPlan;
+
+/// The sets leave this part of the limit free, for what the rest takes between two measurements.
+const MARGIN_ONE_IN: u64 = 16;
+/// Rows that full load can add from one tick to the next. A set that waits for an earlier one takes two.
+const NEW_ROWS_PER_TICK: usize = 256 << 10;
+
+pub struct Room {
+    plan: MemoryPlan,
+    limit_bytes: u64,
+    /// Freed rows stay in the heap, so only those that were never used are lent.
+    most_rows_used: AtomicUsize,
+    /// Without `/proc`, the sets keep to what is reserved.
+    statm: Option<File>,
+}
+
+impl Room {
+    pub fn new(plan: MemoryPlan, limit_bytes: u64) -> Self {
+        let statm = File::open("/proc/self/statm").ok();
+        Self { plan, limit_bytes, most_rows_used: AtomicUsize::new(0), statm }
+    }
+
+    /// Call it at each tick.
+    pub fn note_rows(&self, in_use: usize) {
+        self.most_rows_used.fetch_max(in_use, Relaxed);
+    }
+
+    /// A host that embeds the node is usually past the limit by itself. Its sets keep to what is reserved.
+    pub fn measure(&self) -> SetMemory {
+        let rows = self.most_rows_used.load(Relaxed) + NEW_ROWS_PER_TICK;
+        let unused_rows = self.plan.sets.rows.saturating_sub(rows);
+        let usable = self.limit_bytes - self.limit_bytes / MARGIN_ONE_IN;
+        SetMemory {
+            reserved_bytes: self.plan.sets.set_bytes + unused_rows * ROW_BYTES,
+            free_bytes: self.resident_bytes().map(|resident| usable as isize - resident),
+        }
+    }
+
+    fn resident_bytes(&self) -> Option<isize> {
+        let mut line = [0; 128];
+        let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
+        let pages: isize = str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(pages * rustix::param::page_size() as isize)
+    }
+}

@@ -11,23 +11,6 @@ const MOST_RUNS: usize = 96;
 /// A set of slots.
 pub type Runs = RangeInclusiveSet<u64>;
 
-/// Fills the lowest holes until few enough are left, apart from those that meet `kept`. Returns the
-/// end of the highest that it filled, or 0.
-pub fn fill_lowest_holes(runs: &mut Runs, kept: &Runs) -> u64 {
-    if runs.len() <= MOST_RUNS {
-        return 0;
-    }
-    let between = |(lower, upper): (&RangeInclusive<u64>, &RangeInclusive<u64>)| {
-        lower.end() + 1..=upper.start() - 1
-    };
-    let holes = runs.iter().zip(runs.iter().skip(1)).map(between);
-    let mut holes: Vec<_> = holes.filter(|hole| !kept.overlaps(hole)).collect();
-    holes.truncate((holes.len() + 1).saturating_sub(MOST_RUNS));
-    let end = holes.last().map_or(0, |hole| hole.end() + 1);
-    runs.extend(holes);
-    end
-}
-
 /// Takes out the lowest run if there are too many.
 pub fn pop_excess(runs: &mut Runs) -> Option<RangeInclusive<u64>> {
     let lowest = runs.first().filter(|_| runs.len() > MOST_RUNS)?.clone();
@@ -37,8 +20,16 @@ pub fn pop_excess(runs: &mut Runs) -> Option<RangeInclusive<u64>> {
 
 /// Writes each run as its distance from the one before, and its length.
 pub fn serialize<S: Serializer>(runs: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
+    serialize_runs(runs.iter().cloned(), serializer)
+}
+
+/// As [`serialize`], for any runs that are in order.
+pub fn serialize_runs<S: Serializer>(
+    runs: impl Iterator<Item = RangeInclusive<u64>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     let mut previous_end = 0;
-    serializer.collect_seq(runs.iter().map(|run| {
+    serializer.collect_seq(runs.map(|run| {
         (run.start() - std::mem::replace(&mut previous_end, *run.end()), run.end() - run.start())
     }))
 }

@@ -59,7 +59,7 @@ pub enum Record {
         /// logged once or twice as it rises to `slot`, and is never above a slot that is still to come.
         final_below: u64,
     },
-    /// These slots take no packets. A `gap` alone does not say so, since version 0.2.0 logged false ones.
+    /// These slots give no ranges. A `gap` alone does not say so, since version 0.2.0 logged false ones.
     GivenUp {
         /// The first.
         start: u64,

@@ -27,6 +27,7 @@ pub(crate) struct History {
     next_index: BTreeMap<u64, u32>,
     first_segments: BTreeMap<u64, u64>,
     ended: BTreeSet<u64>,
+    gaps: keelway_reassembly::SlotSet,
     /// Of each `block` and `late`.
     block_ids: BTreeMap<u64, Root>,
     conflicts: BTreeSet<(u64, ConflictKind)>,
@@ -103,7 +104,7 @@ impl History {
         match event {
             Event::Range { slot, start, end, .. } => {
                 let expected = self.next_index.insert(slot, end);
-                ensure!(!self.ended.contains(&slot), "slot {slot} has a range after its end");
+                ensure!(!self.has_ended_or_gap(slot), "slot {slot} has a range after its end");
                 ensure!(
                     expected.unwrap_or(0) == start || self.has_rotted,
                     "slot {slot} repeats or skips"
@@ -129,7 +130,10 @@ impl History {
                 self.pressed.extend((reason == DropReason::Pressure).then_some(slot));
                 tally.note(format_args!("drop: {reason}"));
             }
-            Event::Gap { .. } => tally.note("gap"),
+            Event::Gap { start, end } => {
+                self.gaps.insert_run(start..end);
+                tally.note("gap");
+            }
             Event::Restart => tally.note("restart"),
             Event::Late { slot, id, .. } => {
                 ensure!(self.block_ids.insert(slot, id).is_none(), "block {slot} was logged twice");
@@ -174,6 +178,10 @@ impl History {
 
     pub fn has_ended(&self, slot: u64) -> bool {
         self.ended.contains(&slot)
+    }
+
+    fn has_ended_or_gap(&self, slot: u64) -> bool {
+        self.has_ended(slot) || self.gaps.contains(slot)
     }
 
     pub fn has_logged(&self, root: &Root) -> bool {
@@ -232,6 +240,6 @@ impl History {
     /// Slots with a logged set and no ending.
     pub fn unended_slots(&self) -> BTreeSet<u64> {
         let slots = self.sets.iter().map(|key| key.slot);
-        slots.filter(|slot| !self.ended.contains(slot) && !self.has_rotted).collect()
+        slots.filter(|slot| !self.has_ended_or_gap(*slot) && !self.has_rotted).collect()
     }
 }

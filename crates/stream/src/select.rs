@@ -93,53 +93,42 @@ pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Eve
 pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
     match loss {
         Loss::OpenSlot(slot) => abandon(cursor, slot, LOST),
-        Loss::Gap(slots) => {
-            cursor.close_slots(slots.clone());
-            unnumbered(cursor, gap(&slots))
-        }
+        Loss::Gap(slots) => end_alone(cursor, slots.clone(), gap(&slots)),
     }
 }
 
 fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
     let at = cursor.open.get(&slot).copied().unwrap_or_default();
     let (end, root_prefix) = (at.next_index, Bytes::copy_from_slice(&at.last_root));
-    cursor.close_slots(slot..=slot);
     let abandoned = proto::Abandoned { slot, reason: reason.into(), end, root_prefix };
-    unnumbered(cursor, Kind::Abandoned(abandoned))
+    end_alone(cursor, slot..=slot, Kind::Abandoned(abandoned))
 }
 
 /// Notes what an event that the consumer gets says of the slots that it is owed.
 fn note_links(cursor: &mut Cursor, kind: &Kind) {
     match kind {
         Kind::Range(range) => cursor.owe_from(range.slot),
-        Kind::Late(late) if late.maybe_had => {}
+        Kind::Late(late) if late.maybe_had => cursor.note_ended([late.slot..=late.slot]),
         Kind::Block(proto::Block { slot, parent_slot, parent_id, .. })
         | Kind::Late(proto::Late { slot, parent_slot, parent_id, .. }) => {
-            cursor.note_told(*slot..=*slot, false);
-            if **parent_id != Root::default() {
-                cursor.note_parent(*parent_slot);
-            }
+            cursor.note_block(*slot, (**parent_id != Root::default()).then_some(*parent_slot));
         }
         Kind::Abandoned(proto::Abandoned { slot, reason, .. }) => {
             let may_come_late =
                 [AbandonReason::Expired.into(), LOST, DIVERGED].contains(&&reason[..]);
-            note_blockless(cursor, *slot..=*slot, may_come_late);
+            cursor.note_blockless(*slot..=*slot, may_come_late);
         }
-        Kind::Gap(gap) => note_blockless(cursor, gap.first_slot..=gap.last_slot, true),
+        Kind::Gap(gap) => cursor.note_blockless(gap.first_slot..=gap.last_slot, true),
         // The chain may run through a version with another parent.
-        Kind::Conflict(conflict) => cursor.suspect_holes_under(conflict.slot..=conflict.slot),
+        Kind::Conflict(conflict) => cursor.note_unknown_parent(conflict.slot..=conflict.slot),
         _ => {}
     }
 }
 
-fn note_blockless(cursor: &mut Cursor, slots: RangeInclusive<u64>, may_come_late: bool) {
-    cursor.owe_from(*slots.start());
-    cursor.suspect_holes_under(slots.clone());
-    cursor.note_told(slots, may_come_late);
-}
-
-fn unnumbered(cursor: &mut Cursor, kind: Kind) -> proto::Event {
+/// An event of the consumer's own, which ends these slots for it whatever the log goes on to say.
+fn end_alone(cursor: &mut Cursor, slots: RangeInclusive<u64>, kind: Kind) -> proto::Event {
     note_links(cursor, &kind);
+    cursor.close_slots(slots);
     proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
 }
 
@@ -182,7 +171,6 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             if cursor.open.get(&slot).is_none_or(OpenSlot::is_untouched) {
                 return Err(trimmed);
             }
-            cursor.end_slot(slot);
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
             Kind::Block(proto::Block { slot, id, parent_slot, parent_id, bytes })
         }
@@ -236,14 +224,11 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                 data: whole.payload(),
             })
         }
-        Event::Abandoned { slot, reason } => {
-            cursor.end_slot(slot);
-            Kind::Abandoned(proto::Abandoned {
-                slot,
-                reason: reason.to_string(),
-                ..Default::default()
-            })
-        }
+        Event::Abandoned { slot, reason } => Kind::Abandoned(proto::Abandoned {
+            slot,
+            reason: reason.to_string(),
+            ..Default::default()
+        }),
         Event::Conflict { slot, set, kind } => {
             let proof = decode_fragments(&log.blob(logged.position)?)
                 .map_err(|_| log.damaged(logged.position))?;
@@ -272,7 +257,6 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {
                 return Ok(Choice::Skip);
             };
-            cursor.note_ended([slots.clone()]);
             gap(&slots)
         }
     }))

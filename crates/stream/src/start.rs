@@ -83,7 +83,7 @@ fn oldest_lasting(log: &LogReader) -> Result<(u64, SequencerSnapshot), Fault> {
 fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
     let (segment, before) = oldest_lasting(log)?;
     let mut cursor = Cursor::new(log.chain_version());
-    cursor.closed.extend(before.open.runs());
+    before.open.runs().for_each(|run| cursor.close_slots(run));
     cursor.note_ended(finished_runs(&before));
     cursor.start_after(before.highest_begun());
     seek(log, segment, before.next_seq, cursor)

@@ -1,5 +1,6 @@
 //! Reads the log for one consumer, a batch at a time.
 
+use keelway_ancestry::SlotSet;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_reassembly::Record;
@@ -44,6 +45,8 @@ pub struct Subscription {
     /// The log will give no slot below this. Records before `floor_as_of` are out of date.
     floor: u64,
     floor_as_of: Position,
+    /// The consumer's holes whose endings were trimmed before it came to this log.
+    unread: SlotSet,
     if_too_old: IfTooOld,
     gives_cursors: bool,
 }
@@ -78,6 +81,12 @@ impl Subscription {
         let floor_as_of = log.end();
         let (Place { cursor, position, log_changed }, floor) =
             locate(&log, start, if_too_old).map_err(|fault| fault.into_refusal(&log))?;
+        let unread = match start {
+            Start::Cursor(_) => {
+                unread_by(&cursor, &log).map_err(|fault| fault.into_refusal(&log))?
+            }
+            _ => SlotSet::default(),
+        };
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
@@ -88,6 +97,7 @@ impl Subscription {
             abandoned_below_slot: 0,
             floor,
             floor_as_of,
+            unread,
             if_too_old,
             gives_cursors: true,
         })
@@ -96,6 +106,12 @@ impl Subscription {
     /// Leaves every cursor empty, for a reader that never resumes. A cursor costs time for each open slot.
     pub fn without_cursors(self) -> Self {
         Self { gives_cursors: false, ..self }
+    }
+
+    /// Says that the consumer has got this block elsewhere, after its slot had ended for it. Call it
+    /// before the first poll. The parent is then owed as a late block's is, though the log may never see either.
+    pub fn note_filled(&mut self, slot: u64, parent_slot: Option<u64>) {
+        self.cursor.note_filled(slot, parent_slot);
     }
 
     /// Says that the log will take no more sets of slots below `slot`: the window's `lost_below`.
@@ -126,6 +142,7 @@ impl Subscription {
 
     fn skip_what_was_trimmed(&mut self, log: &LogReader) -> Result<(), Fault> {
         let place = past_trim(log, self.cursor.clone(), self.cursor.next_seq, self.if_too_old)?;
+        self.unread = unread_by(&place.cursor, log)?;
         (self.cursor, self.lookahead) = (place.cursor, Lookahead::starting_at(place.position));
         Ok(())
     }
@@ -166,6 +183,7 @@ impl Subscription {
     fn fill(&mut self, log: &LogReader, batch: &mut Filling) -> Result<bool, Fault> {
         for _ in 0..LISTINGS_PER_POLL {
             self.cursor.note_floor(self.floor);
+            self.cursor.note_unread(&self.unread);
             while let Some(loss) = self.cursor.next_loss() {
                 batch.push(tell_loss(&mut self.cursor, loss), self.cursor_text());
                 if batch.is_full() {
@@ -232,6 +250,7 @@ impl Subscription {
         if !self.cursor.step_over_trim(&checkpoint) {
             return Err(Fault::Trimmed { seq: 0 });
         }
+        self.unread = self.cursor.unread_before(&checkpoint.sequencer);
         self.lookahead = Lookahead::starting_at(Position::start_of(oldest));
         Ok(())
     }
@@ -244,4 +263,11 @@ impl Subscription {
             batch.push(tell_loss(&mut self.cursor, Loss::OpenSlot(slot)), self.cursor_text());
         }
     }
+}
+
+/// A trim may have overtaken the cursor since it was placed. Its next read then finds that out.
+fn unread_by(cursor: &Cursor, log: &LogReader) -> Result<SlotSet, Fault> {
+    let before = oldest_checkpoint(log)?.1.sequencer;
+    let is_passed = before.next_seq <= cursor.next_seq;
+    Ok(if is_passed { cursor.unread_before(&before) } else { SlotSet::default() })
 }

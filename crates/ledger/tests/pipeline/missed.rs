@@ -8,8 +8,8 @@ use keelway_fragment::{Keypair, Schedule};
 use keelway_ledger::Logged;
 use keelway_log::{Log, Options, SimDisk};
 use keelway_reassembly::{
-    AbandonReason, Event, HostSlots, Now, Outcome, Record, SLOT_DURATION, SlotSet, TipSource,
-    Window, WindowSettings, WindowTracker,
+    AbandonReason, Event, HostSlots, Now, Record, SLOT_DURATION, SlotSet, TipSource, Window,
+    WindowSettings, WindowTracker,
 };
 
 use crate::rig::*;
@@ -92,15 +92,14 @@ fn downtime_is_a_gap_only_once_a_block_shows_it_and_is_reported_once() {
 }
 
 #[test]
-fn a_gap_is_final_though_the_window_comes_back() {
+fn a_gap_gives_no_ranges_though_the_window_comes_back_and_its_block_comes_late_once() {
     let mut rig = rig_at(1_000);
     [1_000, 1_005].iter().for_each(|&slot| lead(&mut rig, slot..slot + 1));
     rig.move_window(Window::around(1_200));
     rig.move_window(Window::around(1_005));
     for _ in 0..2 {
         send_child(&mut rig, 1_004, 1_000);
-        assert_eq!((gaps(&rig), rig.story(1_004)), (vec![(1_001, 1_005)], String::new()));
-        assert_eq!(rig.pipeline.counters()[Outcome::SlotClosed], 8);
+        assert_eq!((gaps(&rig), rig.story(1_004)), (vec![(1_001, 1_005)], "L".into()));
         rig.crash_and_start();
     }
 }
@@ -306,7 +305,7 @@ fn the_hosts_root_keeps_an_open_slot_unless_a_block_descends_from_it() {
     [1_001, 1_002].into_iter().for_each(|slot| rig.send(&child(&rig, slot, 1_000).data()[..1]));
     send_child(&mut rig, 1_003, 1_002);
     rig.move_window(Window { first: 1_000, expire_below: 1_000, ..Window::around(1_300) });
-    assert_eq!([1_001, 1_002].map(|slot| rig.story(slot)), ["", "dA"]);
+    assert_eq!([1_001, 1_002].map(|slot| rig.story(slot)), ["", "A"]);
 }
 
 #[test]
@@ -522,13 +521,13 @@ fn a_released_versions_long_log_is_read_after_the_start_and_through_crashes() {
 }
 
 #[test]
-fn a_released_versions_true_gap_stays_final() {
+fn a_released_versions_true_gap_gives_no_ranges() {
     let mut rig = released_log((500..600).chain(900..1_000), 600..900, 1_000);
     rig.move_window(Window { first: 0, ..Window::around(1_000) });
     send_child(&mut rig, 700, 699);
     send_child(&mut rig, 1_000, 899);
     rig.move_window(Window::around(1_600));
-    assert_eq!((rig.story(700), gaps(&rig)), (String::new(), vec![(600, 900)]));
+    assert_eq!((rig.story(700), gaps(&rig)), ("L".into(), vec![(600, 900)]));
     assert_eq!(rig.pipeline.books.sequencer().floor(), Some(500));
 }
 
@@ -542,4 +541,97 @@ fn a_slot_with_two_parents_hides_neither() {
     send_child(&mut rig, 1_005, 1_004);
     rig.move_window(Window::around(1_300));
     assert_eq!(gaps(&rig), [(1_001, 1_004)]);
+}
+
+/// The host's root keeps slot 1,001 in the window. Half of its block has come, and it has expired.
+fn rig_with_an_expired_slot() -> (Rig, Vec<Set>) {
+    let mut rig = rig_at(1_000);
+    let sets = block_on(1_001, &[SMALL; 4], ID, 0);
+    rig.send(&everything(&sets[..2]));
+    rig.send(&sets[2].data()[..1]);
+    send_child(&mut rig, 1_002, 1_001);
+    rig.move_window(Window { first: 1_000, expire_below: 1_000, ..Window::around(1_300) });
+    assert_eq!(rig.story(1_001), "rrA");
+    (rig, sets)
+}
+
+#[test]
+fn an_expired_slot_in_the_window_goes_on_collecting_and_its_block_comes_late() {
+    for crashes in [false, true] {
+        let (mut rig, sets) = rig_with_an_expired_slot();
+        lead_under_the_root(&mut rig);
+        for set in sets.iter().rev() {
+            if crashes {
+                rig.crash_and_start();
+            }
+            rig.send(&set.fragments);
+        }
+        assert_eq!(rig.story(1_001).replace('c', ""), "rrAL");
+    }
+}
+
+/// More slots than a window holds, so that the ended ones behind it make way.
+fn lead_under_the_root(rig: &mut Rig) {
+    for slot in 1_300..1_500 {
+        rig.move_window(Window { first: 1_000, expire_below: 1_000, ..Window::around(slot) });
+        send_child(rig, slot, if slot == 1_300 { 1_002 } else { slot - 1 });
+    }
+}
+
+#[test]
+fn no_late_follows_a_conflict_in_an_expired_slot() {
+    let (mut rig, sets) = rig_with_an_expired_slot();
+    rig.send(&block_on(1_001, &[SMALL; 4], ID, 1)[0].fragments);
+    rig.send(&everything(&sets));
+    assert_eq!(rig.story(1_001), "rrAc");
+}
+
+#[test]
+fn a_slot_that_is_owed_through_a_halt_has_a_window_from_its_own_time() {
+    let at = |tip, seconds| Window {
+        gap_below: tip,
+        waited: Duration::from_secs(seconds),
+        patience: WINDOW,
+        ..Window::around(tip)
+    };
+    let mut rig = Rig::with(Setup { window: at(1_000, 0), ..Setup::default() });
+    lead(&mut rig, 1_000..1_001);
+    send_child(&mut rig, 1_010, 1_004);
+    for window in [at(1_000, 0), at(1_000, 100), at(1_004, 102), at(1_005, 103)] {
+        rig.move_window(window);
+    }
+    assert_eq!(gaps(&rig), []);
+    rig.move_window(at(1_154, 162));
+    assert_eq!(gaps(&rig), [(1_001, 1_005)]);
+}
+
+#[test]
+fn a_second_version_of_a_slot_that_was_finished_long_ago_hides_no_hole() {
+    let mut rig = rig_with_a_narrow_hole();
+    send_child(&mut rig, 1_003, 1_002);
+    // Each has a hole under it, so its id takes the place of an older one.
+    let mut parent = 1_003;
+    for slot in (1_005..2_000).step_by(2) {
+        rig.move_window(Window::around(slot));
+        send_child(&mut rig, slot, std::mem::replace(&mut parent, slot));
+    }
+    rig.crash_and_start();
+    assert_eq!(gaps(&rig), []);
+    rig.send(&child_of_version(2_000, 1_003, ID).fragments);
+    rig.move_window(Window::around(2_200));
+    assert_eq!(gaps(&rig), [(1_001, 1_002)]);
+}
+
+/// Blocks 1,001 and 1,050 are lost, and a fork fills the slots between.
+#[test]
+fn a_lost_block_under_a_long_fork_is_named_once_its_child_comes_and_until_then_the_child_is() {
+    let mut rig = rig_with_a_narrow_hole();
+    lead(&mut rig, 1_003..1_050);
+    send_child(&mut rig, 1_051, 1_050);
+    rig.move_window(Window::around(1_300));
+    assert_eq!(gaps(&rig), [(1_050, 1_051)]);
+    rig.move_window(Window::around(1_060));
+    send_child(&mut rig, 1_050, 1_001);
+    rig.move_window(Window::around(1_300));
+    assert_eq!((rig.story(1_050), gaps(&rig)), ("L".into(), vec![(1_050, 1_051), (1_001, 1_002)]));
 }

@@ -240,6 +240,7 @@ impl Rig {
             Event::Block { .. } => 'B',
             Event::Abandoned { .. } => 'A',
             Event::Conflict { .. } => 'c',
+            Event::Late { .. } => 'L',
             _ => 'd',
         })
         .collect()

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use keelway_fragment::Shape;
-use keelway_reassembly::{SlotSet, TipSource, Window, WindowTracker, holes_under};
+use keelway_reassembly::{SlotSet, TipSource, Window, WindowTracker};
 
 use crate::missed::{after, child, gaps, lead, rig_at, send_child, tracker};
 use crate::rig::*;
@@ -101,18 +101,6 @@ fn no_hole_is_forgotten_while_the_log_reaches_back_to_it() {
     assert!((1_001..12_000).step_by(2).all(|slot| lacking.takes_packets(slot)));
 }
 
-/// Closing a slot asks whether there is any hole under it.
-#[test]
-fn the_first_hole_under_a_slot_is_found_without_walking_the_history() {
-    let steps = std::cell::Cell::new(0);
-    let known_below = |slot: u64| {
-        steps.set(steps.get() + 1);
-        (0..slot).rev().find(|slot| slot % 32 >= 4)
-    };
-    assert_eq!(holes_under(32_031, 0, known_below).next(), Some(32_000..32_004));
-    assert!(steps.get() <= 32);
-}
-
 #[test]
 fn an_expired_slot_wants_a_late_block_once_it_is_closed_though_a_crash_cuts_its_drops_short() {
     let mut rig = rig_at(1_000);
@@ -123,5 +111,7 @@ fn an_expired_slot_wants_a_late_block_once_it_is_closed_though_a_crash_cuts_its_
     let lacking = |rig: &Rig| rig.pipeline.books.sequencer().lacking(Window::around(1_000));
     assert!(!lacking(&rig).has_ended(1_000));
     rig.crash_and_start();
+    assert!(lacking(&rig).takes_packets(1_000), "the window has come back");
+    rig.move_window(window);
     assert!(lacking(&rig).has_ended(1_000) && !lacking(&rig).takes_packets(1_000));
 }

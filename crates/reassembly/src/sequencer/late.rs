@@ -3,6 +3,8 @@
 //! The caller has the whole block and has checked it, so its sets need no rows. They are logged in
 //! order, over as many commits as they take, and count only once `late` follows them. After a crash
 //! in between, the slot is still wanted and its block is logged anew.
+//!
+//! An expired slot that is still collecting has rows. It takes the sets as if they had been recovered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,11 +14,12 @@ use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
 use keelway_log::Position;
 
 use super::links::Links;
+use super::slot::Ending;
 use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
-    ANCHOR_SLOTS, AbandonReason, CheckedProof, Claim, ConflictKind, Event, LoggedSet, Now, Record,
-    SlotSet, encode_fragments,
+    ANCHOR_SLOTS, AbandonReason, CheckedProof, Claim, Command, ConflictKind, Event, LoggedSet, Now,
+    Record, SlotSet, encode_fragments,
 };
 
 /// A log with more holes than this counts as beginning at the newest ones. They span at least
@@ -141,9 +144,17 @@ impl Sequencer {
     pub fn log_late(&mut self, part: LatePart, now: Now, store: &mut dyn Store) -> bool {
         let turn = &mut Turn { now, store };
         match part {
+            LatePart::Set { set, .. } if self.is_collecting_late(set.key().slot) => {
+                self.take_whole(&set, set.coding().shape.k, now.unix, turn);
+                self.settle(now, turn.store);
+                true
+            }
             LatePart::Set { set, logged_at } => self.log_late_set(&set, logged_at, turn).is_some(),
             LatePart::Conflict(proof) => {
                 let (SetKey { slot, index }, kind) = (proof.key(), proof.kind());
+                if kind.abandons() && self.is_collecting_late(slot) {
+                    self.close_now(slot, AbandonReason::Expired, turn);
+                }
                 if kind.abandons() && self.wants_late(slot) {
                     self.counters.conflicts += 1;
                     self.end_late(slot, None, turn);
@@ -171,7 +182,17 @@ impl Sequencer {
     }
 
     fn wants_late(&self, slot: u64) -> bool {
-        self.late.wanted.contains(slot) && self.is_closed(slot)
+        self.late.wanted.contains(slot) && !self.slots.contains_key(&slot)
+    }
+
+    fn is_collecting_late(&self, slot: u64) -> bool {
+        let ending = self.slots.get(&slot).map(|state| state.ending);
+        ending == Some(Ending::Expired) && !self.closing.contains_key(&slot)
+    }
+
+    /// Whether the slot's late block is being logged, so that its fragments are of no use.
+    pub(super) fn is_arriving(&self, slot: u64) -> bool {
+        self.arriving.as_ref().is_some_and(|it| it.first.key.slot == slot)
     }
 
     fn log_late_set(
@@ -212,6 +233,7 @@ impl Sequencer {
         // A slot of a gap has no record yet. Readers of the log find slots among the closed ones.
         if !self.closed.contains(slot) {
             self.append(Record::Closed { slot }, Bytes::new(), turn);
+            self.commands.push(Command::Close { slot });
         }
         self.append(Record::LateEnd { slot, first_segment }, Bytes::new(), turn);
     }
@@ -237,7 +259,9 @@ impl Sequencer {
         self.late.forget_before(self.begins_at, segment);
         let closed = self.closed.fill_holes_below(self.begins_at);
         if self.missed.gaps.fill_holes_below(self.begins_at) || closed {
-            self.commands.push(self.restore_closed());
+            let filled = self.closed.runs().chain(self.missed.gaps.runs());
+            filled.for_each(|run| self.ancestry.note_ended(run));
+            self.commands.push(Command::RestoreClosed(self.closed.clone()));
         }
     }
 }

@@ -1,11 +1,8 @@
-//! What the node has missed, going by the parent links of its blocks.
-//!
-//! A slot that was never seen may have been skipped by its leader. It is *owed* only if a logged
-//! block descends from it, and the node lacks the very version that this block names.
+//! Ends the slots that the node has missed, going by its [`Ancestry`].
 //!
 //! Each slot has one timer of a window's length, from when it is seen and again once it is owed. When
-//! that has run out, an open slot expires and an owed one becomes a gap, with the
-//! [holes under](holes_under) it. No peer is asked, because the block can still come late.
+//! that has run out, an open slot expires and an owed one becomes a gap, with the holes under it. No
+//! peer is asked, because an ending is only a message to consumers: the block can still come late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,21 +10,19 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use keelway_ancestry::{Ancestry, Block, Debt, IdPrefix, Wanted};
 use keelway_fragment::Root;
-use rangemap::RangeSet;
 
-use super::slot::{Ending, Slot};
+use super::slot::Ending;
 use super::{Sequencer, Turn};
 use crate::window::slots_in;
 use crate::{
-    ANCHOR_SLOTS, AbandonReason, Command, ConflictKind, Event, HostSlots, Record, SlotSet, Window,
-    WindowSettings, holes_under,
+    ANCHOR_SLOTS, AbandonReason, ConflictKind, Event, HostSlots, Record, SlotSet, Window,
+    WindowSettings,
 };
 
-/// Past this many ancestors, the lowest ends without waiting for its timer.
-const MOST_ANCESTORS: usize = 4096;
-const MOST_UNSOUND: usize = 1024;
-const MOST_CLOSED_IDS: usize = 256;
+/// Past this many owed slots, the lowest ends without waiting for its timer.
+const MOST_OWED: usize = 4096;
 
 /// Which slots the log accounts for, and what the host has set. It is part of each checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,21 +31,62 @@ pub struct Missed {
     pub floor: Option<u64>,
     /// See [`Record::Floor`].
     pub final_below: u64,
-    /// Slots that a gap has named. They take no packets.
+    /// Slots that a gap has named.
     pub gaps: SlotSet,
-    /// Slots that a delivered block descends from, each with the ids that are named for it and are not
-    /// here. Two of those are enough, since no block has both.
-    ancestors: BTreeMap<u64, BTreeSet<Root>>,
-    /// The latest slots that were abandoned, each with its parent if that is known.
-    /// A descendant's block may come only after they are closed.
-    unsound: BTreeMap<u64, Option<u64>>,
-    /// The ids of the latest closed blocks that have a hole under them, for the same reason.
-    closed_ids: BTreeMap<u64, Root>,
+    /// Empty but in a snapshot.
+    ancestry: StoredAncestry,
     host: HostSlots,
     host_unix_us: u64,
 }
 
+/// What a checkpoint keeps of the [`Ancestry`]. A restart rebuilds the rest from the tracked slots'
+/// records. Ids are padded to their full length.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct StoredAncestry {
+    /// The ids that are named for each owed slot. No block has two.
+    owed: BTreeMap<u64, BTreeSet<Root>>,
+    /// The parents of abandoned slots, if known.
+    parents: BTreeMap<u64, Option<u64>>,
+    /// The ids of closed blocks.
+    ids: BTreeMap<u64, Root>,
+}
+
+impl Missed {
+    /// Moves the stored ancestry out of a snapshot, in which these slots are `closed`.
+    pub(super) fn take_ancestry(&mut self, closed: &SlotSet) -> Ancestry {
+        let StoredAncestry { owed, parents, ids } = std::mem::take(&mut self.ancestry);
+        let mut ancestry = Ancestry::from_floor(self.floor.unwrap_or(u64::MAX));
+        closed.runs().chain(self.gaps.runs()).for_each(|run| ancestry.note_ended(run));
+        ids.iter().for_each(|(&slot, id)| ancestry.note_block(Block::new(slot, id), None));
+        parents.into_iter().for_each(|(slot, parent)| ancestry.note_begun(slot, parent));
+        for (slot, ids) in owed {
+            let wanted = ids.iter().fold(Wanted::Any, |all, id| all.and(Block::new(slot, id).id));
+            ancestry.restore_debt(slot, Debt { wanted, since: None });
+        }
+        ancestry
+    }
+}
+
 impl Sequencer {
+    /// The part of a snapshot that is about missed slots.
+    pub(super) fn stored_missed(&self) -> Missed {
+        let padded = |id: IdPrefix| std::array::from_fn(|byte| id.get(byte).copied().unwrap_or(0));
+        let named_ids = |wanted| match wanted {
+            Wanted::Any => BTreeSet::new(),
+            Wanted::Version(id) => BTreeSet::from([padded(id)]),
+            Wanted::Another => BTreeSet::from([[0; 32], [1; 32]]),
+        };
+        let chain = &self.ancestry;
+        let parents = chain.parents().iter().filter(|(slot, _)| self.closed.contains(**slot));
+        let closed = chain.blocks().filter(|block| !self.slots.contains_key(&block.slot));
+        let ancestry = StoredAncestry {
+            owed: chain.owed().map(|(slot, debt)| (slot, named_ids(debt.wanted))).collect(),
+            parents: parents.map(|(&slot, &parent)| (slot, Some(parent))).collect(),
+            ids: closed.filter_map(|block| Some((block.slot, padded(block.id?)))).collect(),
+        };
+        Missed { ancestry, ..self.missed.clone() }
+    }
+
     /// The lowest slot that the log accounts for.
     pub fn floor(&self) -> Option<u64> {
         self.missed.floor
@@ -80,36 +116,43 @@ impl Sequencer {
         self.adopt_old_gaps(turn);
         self.move_floor(window, turn);
 
-        let ancestors = self.missed.ancestors.keys().copied();
-        let seen: Vec<_> = ancestors.filter(|slot| self.slots.contains_key(slot)).collect();
-        seen.into_iter().for_each(|slot| self.name_ancestor(slot, None));
-
-        let (floor, ancestors) = (self.missed.floor.unwrap_or(u64::MAX), &self.missed.ancestors);
-        let timed = self.slots.keys().chain(ancestors.range(floor..).map(|(slot, _)| slot));
+        let partial = self.slots.iter().filter(|(_, state)| state.ending != Ending::Complete);
+        Vec::from_iter(partial.map(|(&slot, _)| slot))
+            .into_iter()
+            .for_each(|it| self.note_begun(it));
+        self.ancestry.start_timers(window.waited, window.tip);
         let started = |&slot| (slot, self.timers.get(&slot).copied().unwrap_or(window.waited));
-        self.timers = timed.map(started).collect();
+        self.timers = self.slots.keys().map(started).collect();
         self.end_overdue(window, turn);
     }
 
     /// Whether a slot's timer has run out, and no partner is delivering it.
     pub(super) fn is_overdue(&self, slot: u64, window: Window) -> bool {
-        self.timers.get(&slot).is_some_and(|&started| window.waited >= started + window.patience)
+        let started =
+            self.ancestry.debt(slot).map_or(self.timers.get(&slot).copied(), |it| it.since);
+        started.is_some_and(|started| window.waited >= started + window.patience)
             && !self.held_open.contains(slot)
     }
 
     fn end_overdue(&mut self, window: Window, turn: &mut Turn<'_>) {
-        let floor = self.missed.floor.unwrap_or(u64::MAX).min(window.gap_below);
-        let excess = self.missed.ancestors.len().saturating_sub(MOST_ANCESTORS);
-        let passed = self.missed.ancestors.range(floor..window.gap_below).enumerate();
-        let due =
-            passed.filter(|&(place, (&slot, _))| place < excess || self.is_overdue(slot, window));
-        let mut owed: Vec<u64> = due.map(|(_, (&slot, _))| slot).collect();
+        let passed = self.missed.floor.unwrap_or(u64::MAX)..window.gap_below;
+        let excess = self.ancestry.owed().len().saturating_sub(MOST_OWED);
+        let passed = self.ancestry.owed().map(|(slot, _)| slot).filter(|it| passed.contains(it));
+        let due = passed
+            .enumerate()
+            .filter(|&(place, slot)| place < excess || self.is_overdue(slot, window));
+        let mut owed: Vec<u64> = due.map(|(_, slot)| slot).collect();
 
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
         let behind: Vec<u64> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
         for &slot in behind.iter().chain(&owed) {
-            if self.is_open(slot) && self.backlog.cost_of(slot) == 0 {
-                self.close(slot, AbandonReason::Expired, turn);
+            match self.is_open(slot) && self.backlog.cost_of(slot) == 0 {
+                true if slot < window.expire_below => {
+                    self.close(slot, AbandonReason::Expired, turn)
+                }
+                // It is still in the window, so it goes on collecting.
+                true => self.abandon(slot, AbandonReason::Expired, turn),
+                false => {}
             }
         }
         owed.retain(|&slot| !self.is_open(slot));
@@ -122,90 +165,60 @@ impl Sequencer {
         match *record {
             Record::Floor { slot, final_below } => {
                 (self.missed.floor, self.missed.final_below) = (Some(slot), final_below);
+                self.ancestry.set_floor(slot);
             }
             Record::Host { slots, unix_us } => {
                 (self.missed.host, self.missed.host_unix_us) = (slots, unix_us);
             }
-            Record::Closed { slot } if self.slots.contains_key(&slot) => {
-                let parent = self.sole_parent(slot);
-                self.missed.unsound.entry(slot).and_modify(|known| *known = parent);
-                self.block_id(slot).inspect(|&id| self.keep_id(slot, id));
+            Record::Closed { slot } => {
+                self.note_begun(slot);
+                self.ancestry.note_ended(slot..=slot);
+                self.ancestry.retire(slot, |it| it != slot && self.slots.contains_key(&it));
             }
-            Record::GivenUp { start, end } => self.missed.gaps.insert_run(start..end),
-            Record::Event { event: Event::Late { slot, id, parent_slot, parent_id }, .. } => {
-                self.missed.unsound.remove(&slot);
-                self.keep_id(slot, id);
-                self.note_block(slot, id, parent_slot, parent_id);
+            Record::GivenUp { start, end } if start < end => {
+                self.missed.gaps.insert_run(start..end);
+                self.ancestry.note_ended(start..=end - 1);
             }
-            // A restart reads some records of closed slots again.
-            Record::Event { event, .. } if event.slot().is_some_and(|it| self.is_closed(it)) => {}
-            Record::Event {
-                event: Event::Block { slot, id, parent_slot, parent_id, .. }, ..
-            } => {
-                self.note_block(slot, id, parent_slot, parent_id);
+            Record::Event { seq, event, .. } => self.note_ending(event, seq < self.next_seq),
+            _ => {}
+        }
+    }
+
+    /// A restart reads some events again that the snapshot already `covers`.
+    fn note_ending(&mut self, event: Event, covers: bool) {
+        match event {
+            _ if covers && event.slot().is_some_and(|slot| self.is_retired(slot)) => {}
+            Event::Block { slot, id, parent_slot, parent_id, .. }
+            | Event::Late { slot, id, parent_slot, parent_id } => {
+                let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
+                // The parent's id may have been forgotten since it was held against this link.
+                let parent = match covers {
+                    true => Block::in_slot(parent_slot),
+                    false => Block::new(parent_slot, &parent_id),
+                };
+                self.ancestry.note_block(Block::new(slot, &id), (!starts_chain).then_some(parent));
+                if !self.slots.contains_key(&slot) {
+                    self.ancestry.retire(slot, |it| self.slots.contains_key(&it));
+                }
             }
-            Record::Event { event: Event::Abandoned { slot, .. }, .. } => {
-                let parent = self.sole_parent(slot);
-                insert_latest(&mut self.missed.unsound, slot, parent, MOST_UNSOUND);
+            Event::Abandoned { slot, .. } => {
+                self.note_begun(slot);
+                self.ancestry.note_ended(slot..=slot);
             }
             _ => {}
         }
     }
 
-    fn keep_id(&mut self, slot: u64, id: Root) {
-        if self.holes_under(slot).next().is_some() {
-            insert_latest(&mut self.missed.closed_ids, slot, id, MOST_CLOSED_IDS);
+    /// Tells the ancestry which parent a tracked slot without a block names, unless it names two.
+    fn note_begun(&mut self, slot: u64) {
+        if let Some(state) = self.slots.get(&slot).filter(|it| it.ending != Ending::Complete) {
+            let is_sole = !state.conflicts.contains(&ConflictKind::Parent);
+            self.ancestry.note_begun(slot, state.parent_slot().filter(|_| is_sole));
         }
-    }
-
-    fn note_block(&mut self, slot: u64, id: Root, parent_slot: u64, parent_id: Root) {
-        if self.missed.ancestors.get(&slot).is_some_and(|ids| ids.iter().all(|it| *it == id)) {
-            self.missed.ancestors.remove(&slot);
-        }
-        let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
-        if parent_slot < slot && !starts_chain {
-            self.name_ancestor(parent_slot, Some(parent_id));
-        }
-    }
-
-    /// Follows the links from `slot` down to a block, or as far as they are known.
-    fn name_ancestor(&mut self, mut slot: u64, mut id: Option<Root>) {
-        loop {
-            let parent = match (self.slots.get(&slot), self.missed.unsound.get(&slot)) {
-                (Some(state), _) if state.ending != Ending::Complete => self.sole_parent(slot),
-                (_, Some(&parent)) => parent,
-                _ if id.zip(self.block_id(slot)).is_some_and(|(named, here)| named != here) => None,
-                _ if self.is_accounted(slot) => return,
-                _ => None,
-            };
-            if !self.missed.ancestors.contains_key(&slot) {
-                self.timers.remove(&slot);
-            }
-            let ids = self.missed.ancestors.entry(slot).or_default();
-            ids.extend(id.take().filter(|_| ids.len() < 2));
-            let Some(parent) = parent else { return };
-            slot = parent;
-        }
-    }
-
-    fn block_id(&self, slot: u64) -> Option<Root> {
-        let tracked = self.slots.get(&slot).and_then(Slot::block_id);
-        tracked.or_else(|| self.missed.closed_ids.get(&slot).copied())
-    }
-
-    /// The parent that a tracked slot names, unless it names two.
-    fn sole_parent(&self, slot: u64) -> Option<u64> {
-        let state =
-            self.slots.get(&slot).filter(|it| !it.conflicts.contains(&ConflictKind::Parent));
-        state?.parent_slot().filter(|&parent| parent < slot)
     }
 
     fn is_open(&self, slot: u64) -> bool {
         self.slots.get(&slot).is_some_and(|state| state.ending == Ending::Open)
-    }
-
-    fn is_accounted(&self, slot: u64) -> bool {
-        self.slots.contains_key(&slot) || self.is_closed(slot)
     }
 
     fn lowest_seen(&self) -> Option<u64> {
@@ -217,61 +230,20 @@ impl Sequencer {
         tracked.max(self.closed.last_below(slot))
     }
 
-    fn holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
-        self.holes_down_to(slot, self.missed.floor.unwrap_or(u64::MAX))
-    }
-
-    fn holes_down_to(&self, slot: u64, floor: u64) -> impl Iterator<Item = Range<u64>> {
-        holes_under(slot, floor, |end| self.seen_below(end).max(self.missed.gaps.last_below(end)))
-    }
-
-    /// Logs a gap for each hole under these ancestors, which are in order. An ancestor stays owed
-    /// while a slot of its holes is `held`.
+    /// Logs a gap for each hole under these owed slots, which are in order, but for the `held` slots.
     fn log_gaps(&mut self, slots: &[u64], held: &SlotSet, turn: &mut Turn<'_>) {
-        let (mut holes, mut settled) = (RangeSet::new(), Vec::new());
-        let (mut walked_to, mut is_held) = (u64::MAX, false);
-        for &slot in slots.iter().rev() {
-            // The holes under a higher ancestor may reach past this one, and then include its own.
-            if slot < walked_to {
-                is_held = false;
-                for hole in self.holes_under(slot) {
-                    walked_to = hole.start;
-                    is_held |= held.within(hole.clone()).next().is_some();
-                    holes.extend(held.holes(hole));
-                }
-            }
-            settled.extend((!is_held).then_some(slot));
-        }
-        // Their ancestors may lie under the floor too, and the host's root may lower that later.
-        let under_floor =
-            self.missed.floor.and_then(|floor| floor.checked_sub(1)).filter(|&under| {
-                let mut holes =
-                    slots.first().into_iter().flat_map(|&it| self.holes_down_to(it, under));
-                holes.any(|hole| hole.start == under)
-            });
-        settled.iter().for_each(|slot| _ = self.missed.ancestors.remove(slot));
+        let holes = self.ancestry.settle(slots, held);
         // Slots that are left out because they were seen must still have been seen after a crash.
-        let ends = slots.iter().copied().chain(holes.iter().map(|hole| hole.start));
+        let ends = slots.iter().copied().chain(holes.runs().map(|hole| *hole.start()));
         let passed = ends.flat_map(|end| self.slots.range(end.saturating_sub(ANCHOR_SLOTS)..end));
         let unlogged = passed.filter(|(_, state)| state.first_segment.is_none());
         for slot in unlogged.map(|(&slot, _)| slot).collect::<BTreeSet<_>>() {
             self.log_one_claim(slot, turn);
         }
-        if let Some(under_floor) = under_floor {
-            self.missed.ancestors.entry(under_floor).or_default();
-        }
-        for &Range { start, end } in holes.iter() {
+        for Range { start, end } in holes.within(0..u64::MAX) {
             self.append(Record::GivenUp { start, end }, Bytes::new(), turn);
             self.emit(Event::Gap { start, end }, Bytes::new(), turn);
         }
-        self.commands.extend((!holes.is_empty()).then(|| self.restore_closed()));
-    }
-
-    /// Tells the owners every slot that takes no packets.
-    pub(super) fn restore_closed(&self) -> Command {
-        let mut slots = self.closed.clone();
-        self.missed.gaps.runs().for_each(|run| slots.insert_run(*run.start()..run.end() + 1));
-        Command::RestoreClosed(slots)
     }
 
     /// The gaps of version 0.2.0 stay final, but only where the chain is known to have passed them:
@@ -318,12 +290,5 @@ impl Sequencer {
         if (Some(slot), final_below) != (self.missed.floor, self.missed.final_below) {
             self.append(Record::Floor { slot, final_below }, Bytes::new(), turn);
         }
-    }
-}
-
-fn insert_latest<T>(map: &mut BTreeMap<u64, T>, slot: u64, value: T, most: usize) {
-    map.insert(slot, value);
-    if map.len() > most {
-        map.pop_first();
     }
 }

@@ -5,8 +5,8 @@
 //! Sets that wait for an earlier one wait in the log.
 //!
 //! A slot is *open*, then *ended* (one `block` or `abandoned`), then *closed*: forgotten, but for
-//! the fact that it was there. An ended slot still logs its sets and reports conflicts. A closed one
-//! that had no block and no conflict can still get a *late* block.
+//! the fact that it was there. An ended slot still logs its sets and reports conflicts. One that
+//! expired or was in a gap can still get a *late* block, from its fragments or whole from a peer.
 
 mod close;
 mod conflicts;
@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_ancestry::Ancestry;
 use keelway_fragment::{FragmentBuf, Positions, SetKey, SignedSet};
 use keelway_log::Position;
 
@@ -106,7 +107,8 @@ pub struct Sequencer {
     unsettled: Vec<SetKey>,
     closed: SlotSet,
     missed: Missed,
-    /// When each tracked or owed slot's timer started, as a [`Window::waited`](crate::Window::waited).
+    ancestry: Ancestry,
+    /// When each tracked slot was first seen, as a [`Window::waited`](crate::Window::waited).
     timers: BTreeMap<u64, Duration>,
     held_open: SlotSet,
     late: LateBlocks,
@@ -213,6 +215,9 @@ impl Sequencer {
         turn: &mut Turn<'_>,
     ) {
         let claim = Claim::of_whole(set);
+        if self.is_logged_whole(&claim) {
+            return;
+        }
         let (key, is_one_too_many) = (claim.key, self.is_one_too_many(claim.key));
         if is_one_too_many {
             self.settle(turn.now, turn.store);
@@ -253,6 +258,9 @@ impl Sequencer {
     /// Files the claim of an incomplete set, and keeps its witnesses. Returns whether it was admitted.
     fn collect(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) -> bool {
         let key = facts.claim.key;
+        if self.is_logged_whole(&facts.claim) {
+            return false;
+        }
         let known = self.slots.get(&key.slot).and_then(|slot| slot.claim(key.index));
         let is_admitted = self.admit(&facts.claim, &facts.witnesses, turn);
         if let Some(slot) = self.slots.get_mut(&key.slot).filter(|_| is_admitted) {
@@ -266,8 +274,8 @@ impl Sequencer {
     /// limit of sets, or its set has another root.
     fn admit(&mut self, claim: &Claim, witnesses: &[FragmentBuf], turn: &mut Turn<'_>) -> bool {
         let (key, tagged) = (claim.key, claim.tagged());
-        if self.is_closed(key.slot) {
-            // The owner may have opened the set just before the slot became part of a gap.
+        if self.is_closed(key.slot) || self.is_arriving(key.slot) {
+            // The owner may have opened the set just before the slot was closed.
             if !matches!(self.commands.last(), Some(&Command::Close { slot }) if slot == key.slot) {
                 self.commands.push(Command::Close { slot: key.slot });
             }
@@ -279,7 +287,7 @@ impl Sequencer {
             return false;
         }
         self.lower_floor_to(key.slot, turn);
-        let slot = self.slots.entry(key.slot).or_insert_with(|| Slot::new(key.slot));
+        let slot = self.track(key.slot);
         match slot.claim(key.index) {
             Some(known) if known.root != tagged.root => {
                 self.report_conflict(ConflictKind::Equivocation, key, None, witnesses.into(), turn);
@@ -296,15 +304,38 @@ impl Sequencer {
         true
     }
 
+    /// The owner does not know the sets that a peer's late block has brought.
+    fn is_logged_whole(&self, claim: &Claim) -> bool {
+        let slot = self.slots.get(&claim.key.slot);
+        let row = slot.and_then(|slot| slot.rows.get(claim.key.index));
+        row.is_some_and(|row| row.logged == Logged::Whole && row.root == Tag::of(&claim.root))
+    }
+
     fn is_one_too_many(&self, key: SetKey) -> bool {
         self.slots.get(&key.slot).is_some_and(|slot| {
             slot.rows.len() >= MAX_SETS_PER_SLOT && slot.rows.get(key.index).is_none()
         })
     }
 
+    fn track(&mut self, slot: u64) -> &mut Slot {
+        self.slots.entry(slot).or_insert_with(|| {
+            let mut state = Slot::new(slot);
+            if self.missed.gaps.contains(slot) {
+                state.ending = Ending::Expired;
+            }
+            state
+        })
+    }
+
+    /// Whether the slot takes no packets. One in a gap takes them for as long as it wants a late block.
     fn is_closed(&self, slot: u64) -> bool {
-        !self.slots.contains_key(&slot)
-            && (self.closed.contains(slot) || self.missed.gaps.contains(slot))
+        let is_given_up = || self.missed.gaps.contains(slot) && !self.late.wanted.contains(slot);
+        self.is_retired(slot) || (is_given_up() && !self.slots.contains_key(&slot))
+    }
+
+    /// Whether the slot has had its `Closed` record.
+    fn is_retired(&self, slot: u64) -> bool {
+        !self.slots.contains_key(&slot) && self.closed.contains(slot)
     }
 
     fn note_progress(&mut self, key: SetKey, held: Positions) {

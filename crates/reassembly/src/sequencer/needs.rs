@@ -15,13 +15,13 @@ use crate::{SlotSet, Window};
 pub enum SlotStatus {
     /// No authentic fragment has come.
     Unseen,
-    /// It may yet complete.
+    /// It may yet complete, as a `block` or as `late`.
     Open,
     /// Its block was delivered.
     Complete,
     /// It was given up.
     Abandoned,
-    /// It has ended, and takes no more packets.
+    /// It has ended, and nothing of it is in memory.
     Closed,
 }
 
@@ -82,9 +82,10 @@ impl Lacking {
         })
     }
 
-    /// Whether the slot's fragments are taken, so that its block would come as ranges.
+    /// Whether repair should ask for the slot's fragments, and not for a whole late block.
     pub fn takes_packets(&self, slot: u64) -> bool {
-        self.slots.contains(&slot) && !self.closed.contains(slot) && !self.gaps.contains(slot)
+        let is_over = [&self.closed, &self.gaps, &self.ended].iter().any(|it| it.contains(slot));
+        self.slots.contains(&slot) && !is_over
     }
 
     /// Whether the slot has ended without a block, so that only a late one can help.
@@ -102,14 +103,21 @@ impl Sequencer {
     /// What repair should look for.
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(self.begins_at));
-        let decided = self.slots.iter().filter(|(_, state)| state.ending != Ending::Open);
+        let decided = self.slots.iter().filter(|(_, state)| !state.may_complete());
         // A slot that is still logging its drops can't take a late block yet.
         let mut ended = self.late.wanted.clone();
         self.closing.keys().for_each(|&slot| ended.remove_run(slot..slot + 1));
+        // In the regular window, repair goes on with an expired slot as with an open one.
+        let mut gaps = self.missed.gaps.clone();
+        for (&slot, state) in &self.slots {
+            if state.ending == Ending::Expired && window.is_regular(slot) {
+                [&mut ended, &mut gaps].into_iter().for_each(|it| it.remove_run(slot..slot + 1));
+            }
+        }
         Lacking {
             slots: begins_at.min(window.first)..window.last.saturating_add(1),
             closed: self.closed.clone(),
-            gaps: self.missed.gaps.clone(),
+            gaps,
             decided: decided.map(|(&slot, _)| slot).collect(),
             ended,
         }
@@ -132,10 +140,10 @@ impl Sequencer {
     pub fn status(&self, slot: u64) -> SlotStatus {
         match self.slots.get(&slot).map(|state| state.ending) {
             _ if self.closing.contains_key(&slot) => SlotStatus::Closed,
-            Some(Ending::Open) => SlotStatus::Open,
+            Some(Ending::Open | Ending::Expired) => SlotStatus::Open,
             Some(Ending::Complete) => SlotStatus::Complete,
             Some(Ending::Abandoned) => SlotStatus::Abandoned,
-            None if self.is_closed(slot) => SlotStatus::Closed,
+            None if self.ancestry.ended().contains(slot) => SlotStatus::Closed,
             None => SlotStatus::Unseen,
         }
     }
@@ -143,7 +151,7 @@ impl Sequencer {
     /// What each open slot in the window lacks. It costs a step for each incomplete set.
     pub fn needs(&self, window: Window) -> Vec<SlotNeeds> {
         (self.slots.range(window.first..).take_while(|(slot, _)| **slot <= window.last))
-            .filter(|(_, state)| state.ending == Ending::Open)
+            .filter(|(_, state)| state.may_complete())
             .map(|(&slot, state)| needs_of(slot, state))
             .collect()
     }

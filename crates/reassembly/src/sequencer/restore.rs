@@ -7,7 +7,7 @@ use keelway_fragment::SetKey;
 use keelway_log::Position;
 
 use super::row::Logged;
-use super::slot::{Ending, Slot};
+use super::slot::Ending;
 use super::{LateBlocks, Missed, Sequencer, Store, Turn};
 use crate::{
     AbandonReason, Claim, Command, Event, KnownSet, LoggedSet, MemoryLimits, Now, Record, SlotSet,
@@ -81,10 +81,11 @@ impl Sequencer {
     /// on with [`Sequencer::replay`] from the snapshot's `replay_from_segment` to the end of
     /// the log, and then [`Sequencer::restore_owners`].
     pub fn new(chain_version: u16, limits: MemoryLimits, snapshot: SequencerSnapshot) -> Self {
-        let SequencerSnapshot { closed, missed, gaps_reported_below, next_seq, .. } = snapshot;
+        let SequencerSnapshot { closed, mut missed, gaps_reported_below, next_seq, .. } = snapshot;
         let empty = Self { chain_version, limits, ..Self::default() };
         let late = snapshot.late.unwrap_or_default();
-        Self { closed, missed, late, gaps_reported_below, next_seq, ..empty }
+        let ancestry = missed.take_ancestry(&closed);
+        Self { closed, missed, ancestry, late, gaps_reported_below, next_seq, ..empty }
     }
 
     /// Takes on a record of an earlier run.
@@ -110,13 +111,13 @@ impl Sequencer {
 
     /// Takes on what a logged record says, apart from its blob.
     pub(super) fn note_record(&mut self, record: &Record, position: Position) {
+        self.note_links(record);
         if let Record::Event { seq, event, .. } = *record {
             self.next_seq = self.next_seq.max(seq.saturating_add(1));
             if let Event::Gap { end, .. } = event {
                 self.gaps_reported_below = self.gaps_reported_below.max(end);
             }
         }
-        self.note_links(record);
         self.late.note(record, position);
         let closing =
             if let Record::Closed { slot } = record { self.slots.get(slot) } else { None };
@@ -129,8 +130,10 @@ impl Sequencer {
             self.closed.insert(slot);
             return;
         }
-        let Some(slot) = record.slot().filter(|&slot| !self.is_closed(slot)) else { return };
-        self.slots.entry(slot).or_insert_with(|| Slot::new(slot)).note_record(record, position);
+        let is_tracked =
+            |&slot: &u64| !self.is_retired(slot) && !matches!(record, Record::LateSet { .. });
+        let Some(slot) = record.slot().filter(is_tracked) else { return };
+        self.track(slot).note_record(record, position);
         if let Record::Set(LoggedSet { claim, .. }) | Record::Remnant { claim, .. } = record {
             match record {
                 Record::Set(_) => self.forget_root(Tag::of(&claim.root), claim.key),
@@ -146,7 +149,7 @@ impl Sequencer {
     /// Ends a restart: queues the commands that tell the owner what earlier runs did, and the work
     /// that those left undone.
     pub fn restore_owners(&mut self) {
-        self.commands.push(self.restore_closed());
+        self.commands.push(Command::RestoreClosed(self.closed.clone()));
         let mut restored = std::mem::take(&mut self.restored);
         for (&slot, state) in &self.slots {
             self.commands
@@ -162,8 +165,8 @@ impl Sequencer {
     /// Closes the slots whose first records are gone. `oldest` is the oldest snapshot that is kept.
     pub fn close_trimmed(&mut self, oldest: &SequencerSnapshot, now: Now, store: &mut dyn Store) {
         for slot in oldest.open.runs().chain(oldest.ended.runs()).flatten() {
-            if !self.is_closed(slot) {
-                let state = self.slots.entry(slot).or_insert_with(|| Slot::new(slot));
+            if !self.is_retired(slot) {
+                let state = self.track(slot);
                 if oldest.ended.contains(slot) {
                     state.ending = Ending::Abandoned;
                 }
@@ -186,7 +189,7 @@ impl Sequencer {
             closed: self.closed.clone(),
             replay_from_segment: self.slots.values().filter_map(|it| it.first_segment).min(),
             gaps_reported_below: self.gaps_reported_below,
-            missed: self.missed.clone(),
+            missed: self.stored_missed(),
             late: Some(self.late.clone()),
         }
     }

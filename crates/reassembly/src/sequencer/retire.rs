@@ -14,10 +14,12 @@ impl Sequencer {
         let turn = &mut Turn { now, store };
         self.held_below = window.held_below;
         self.review_missed(window, turn);
-        // A crash can come between a slot's expiry and its closing.
-        let wanted = self.late.wanted.clone();
+        let is_left =
+            |slot: &u64| !self.held_open.contains(*slot) && self.backlog.cost_of(*slot) == 0;
+        let left = self.slots.range(..window.expire_below).map(|(&slot, _)| slot).filter(is_left);
+        let left = Vec::from_iter(left);
         self.close_all(Self::close, turn, |slot, state| {
-            state.ending == Ending::Abandoned && wanted.contains(slot)
+            state.ending == Ending::Expired && left.binary_search(&slot).is_ok()
         });
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
         let room = (window.held_above - window.held_below).saturating_add(1);
@@ -31,7 +33,7 @@ impl Sequencer {
             }
             let makes_way = excess > 0 && slot < window.held_below;
             let is_due =
-                state.ending != Ending::Open && (overdue.binary_search(&slot).is_ok() || makes_way);
+                !state.may_complete() && (overdue.binary_search(&slot).is_ok() || makes_way);
             excess = excess.saturating_sub(is_due.into());
             is_due
         });
@@ -64,7 +66,7 @@ impl Sequencer {
     pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
         self.release_late(segment);
         self.close_all(Self::close_now, &mut Turn { now, store }, |_, state| {
-            let last = segment + if state.ending == Ending::Open { margin } else { 0 };
+            let last = segment + if state.may_complete() { margin } else { 0 };
             state.first_segment.is_some_and(|first| first <= last)
         });
     }

@@ -8,7 +8,7 @@ use keelway_log::Position;
 
 use super::Store;
 use super::row::{CONFLICTED, Logged, Row, SHARES_PARITY, TaggedClaim};
-use crate::{ConflictKind, Event, LoggedSet, Record, SetTable, Witnessed};
+use crate::{AbandonReason, ConflictKind, Event, LoggedSet, Record, SetTable, Witnessed};
 
 /// A slot with a conflict logs sets up to this many data fragments, which is more than any block has.
 const MOST_LOGGED_FRAGMENTS: u32 = 80_000;
@@ -24,6 +24,8 @@ pub(super) enum Ending {
     #[default]
     Open,
     Complete,
+    /// It expired or was in a gap. It gives no ranges, and if its sets complete a block, that is late.
+    Expired,
     Abandoned,
 }
 
@@ -52,7 +54,7 @@ pub(super) struct Slot {
     pub collecting: BTreeMap<u32, Partial>,
     pub undelivered: SetTable<Undelivered>,
     pub ending: Ending,
-    /// The first index not yet delivered.
+    /// The first index not yet delivered. Once expired, the first set that is not logged, or the last.
     pub next_index: u32,
     /// The oldest segment that holds one of its records.
     pub first_segment: Option<u64>,
@@ -185,6 +187,11 @@ impl Slot {
         self.later_remnants.len() < MOST_LATER_REMNANTS
     }
 
+    /// Whether its fragments can still give a `block` or a `late`.
+    pub fn may_complete(&self) -> bool {
+        matches!(self.ending, Ending::Open | Ending::Expired)
+    }
+
     pub fn block_id(&self) -> Option<Root> {
         self.last_delivered.filter(|_| self.ending == Ending::Complete).map(|(_, root)| root)
     }
@@ -195,11 +202,13 @@ impl Slot {
         self.claim(self.last_delivered.filter(|_| is_undisputed)?.0)
     }
 
-    /// The `range` or `block` that is due, if any.
+    /// The `range`, `block` or `late` that is due, if any.
     pub fn next_event(&self, store: &dyn Store) -> Option<Event> {
         let slot = self.number;
-        if self.ending != Ending::Open {
-            return None;
+        match self.ending {
+            Ending::Open => {}
+            Ending::Expired => return self.late_event(store),
+            Ending::Complete | Ending::Abandoned => return None,
         }
         if let Some((last, id)) = self.last_delivered
             && self.claim(last)?.ends_block
@@ -229,6 +238,23 @@ impl Slot {
             set: row.position,
             ready_unix_us: self.ready_unix_us.max(received_unix_us),
         })
+    }
+
+    fn late_event(&self, store: &dyn Store) -> Option<Event> {
+        let last = self.rows.get(self.next_index).filter(|row| row.logged == Logged::Whole)?;
+        let id = *WholeSet::from_image(store.blob(last.position)?).ok()?.root();
+        let parent_slot = self.claim(0)?.parent_slot()?;
+        Some(Event::Late { slot: self.number, id, parent_slot, parent_id: self.parent_id })
+    }
+
+    /// Moves an expired slot past its logged sets, up to the one that ends the block.
+    fn pass_logged_sets(&mut self) {
+        while self.ending == Ending::Expired
+            && self.rows.get(self.next_index).is_some_and(|row| row.logged == Logged::Whole)
+            && let Some(claim) = self.claim(self.next_index).filter(|claim| !claim.ends_block)
+        {
+            self.next_index = claim.end();
+        }
     }
 
     /// Takes on what a record of this slot says.
@@ -267,6 +293,7 @@ impl Slot {
             Record::Event { event, .. } => self.note_event(event),
             _ => {}
         }
+        self.pass_logged_sets();
     }
 
     fn note_event(&mut self, event: Event) {
@@ -278,15 +305,23 @@ impl Slot {
                 self.undelivered.remove(start);
             }
             Event::Block { .. } => self.end(Ending::Complete),
+            Event::Late { id, .. } => {
+                self.last_delivered = Some((self.next_index, id));
+                self.end(Ending::Complete);
+            }
+            Event::Abandoned { reason: AbandonReason::Expired, .. } => self.end(Ending::Expired),
             Event::Abandoned { .. } => self.end(Ending::Abandoned),
             Event::Conflict { set, kind, .. } => {
                 if !self.conflicts.contains(&kind) {
                     self.conflicts.push(kind);
                 }
                 self.mark_conflicted(set);
+                if self.ending == Ending::Expired && kind.abandons() {
+                    self.end(Ending::Abandoned);
+                }
             }
             Event::Drop { .. } => self.drops += 1,
-            Event::Overload { .. } | Event::Restart | Event::Gap { .. } | Event::Late { .. } => {}
+            Event::Overload { .. } | Event::Restart | Event::Gap { .. } => {}
         }
     }
 

@@ -153,7 +153,7 @@ impl SlotIndex {
                 self.proofs.push((*kind, position));
             }
             Record::Event { event, .. } => {
-                self.facts.ending = self.facts.ending.or(Ending::of(event));
+                self.facts.ending = Ending::of(event).or(self.facts.ending);
                 if self.whole_block().is_some() {
                     self.covered = FixedBitSet::new();
                 }

@@ -196,7 +196,7 @@ impl Draft {
             }
             Record::Event { event, unix_us, .. } => {
                 summary.ending =
-                    summary.ending.or(Ending::of(&event).map(|ending| (ending, unix_us)));
+                    Ending::of(&event).map(|ending| (ending, unix_us)).or(summary.ending);
             }
             _ => {}
         }

@@ -6,29 +6,23 @@
 use std::ops::RangeInclusive;
 
 use keelway_proto::runs::{self, Runs};
-use serde::{Deserialize, Serialize};
 
 use super::Cursor;
 
-/// The part of a cursor that versions 0.2.0 and 0.3.0 did not write.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Blockless {
     /// They ended in a `gap`, or were abandoned through no fault of their leader.
-    #[serde(with = "runs")]
-    slots: Runs,
-    /// A lower slot that counts as ended may have had no block, or no event at all.
-    pub forgotten_below: u64,
-    /// Until then, a block that its log announces is one that the consumer lacks.
+    pub slots: Runs,
+    /// Until the consumer has left a log, a block that its log announces is one that the consumer lacks.
     pub has_left_a_log: bool,
     /// Slots in here that count as ended did so before the consumer began, so no event has named them.
-    #[serde(with = "runs")]
     pub before_start: Runs,
 }
 
 impl Cursor {
     /// Notes that the consumer was told how these slots ended, and whether a block may still come.
     pub(crate) fn note_told(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
-        let Blockless { slots: blockless, forgotten_below, before_start, .. } = &mut self.blockless;
+        let Blockless { slots: blockless, before_start, .. } = &mut self.blockless;
         before_start.remove(slots.clone());
         while runs::pop_excess(before_start).is_some() {}
         if may_come_late {
@@ -37,7 +31,7 @@ impl Cursor {
             blockless.remove(slots)
         }
         while let Some(lowest) = runs::pop_excess(blockless) {
-            *forgotten_below = lowest.end().saturating_add(1).max(*forgotten_below);
+            self.ancestry.distrust_below(lowest.end().saturating_add(1));
         }
     }
 
@@ -53,14 +47,14 @@ impl Cursor {
 
     /// Whether the consumer wants to hear of a whole block of `slot`, and if so whether it may have had it.
     pub(crate) fn wants_block(&self, slot: u64) -> Option<bool> {
-        let Blockless { slots, forgotten_below, has_left_a_log, before_start } = &self.blockless;
+        let Blockless { slots, has_left_a_log, before_start } = &self.blockless;
         let is_given = self.open.contains_key(&slot);
         if slot < self.from_slot || (before_start.contains(&slot) && !is_given) {
             None
         } else if slots.contains(&slot) || !self.is_closed(slot) {
             Some(false)
         } else {
-            (slot < *forgotten_below).then_some(*has_left_a_log)
+            (slot < self.ancestry.forgotten_below()).then_some(*has_left_a_log)
         }
     }
 
@@ -72,7 +66,7 @@ impl Cursor {
         let holes = self.holes_in(slot + 1..=*last);
         let open = self.open.keys().map(|&slot| slot..=slot);
         let unnamed = &mut self.blockless.before_start;
-        holes.into_iter().chain(open).for_each(|run| unnamed.remove(run));
+        holes.runs().chain(open).for_each(|run| unnamed.remove(run));
         unnamed.overlapping(&above).next().map(|run| (slot + 1).max(*run.start())..=*run.end())
     }
 }

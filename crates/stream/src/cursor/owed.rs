@@ -5,35 +5,20 @@
 //! end in a `gap` of its own, and are closed for it. If the log gets one after all, it comes as `late`.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use keelway_proto::runs::{self, Runs};
-use keelway_reassembly::{SequencerSnapshot, holes_under};
-use serde::{Deserialize, Serialize};
+use keelway_ancestry::{Block, SlotSet};
+use keelway_proto::runs::Runs;
+use keelway_reassembly::SequencerSnapshot;
 
 use super::Cursor;
 
-/// A third of a default window's leaders could name 56. The log answers each with a block or a gap.
-const MOST_MISSING_PARENTS: usize = 128;
+/// A third of a default window's leaders could name 56 parents. The log answers each with a block or a gap.
+pub(super) const MOST_DEBTS: usize = 128;
 /// A gap for trimmed slots leaves out this many runs of the newest unseen ones, so it has few pieces.
 const MOST_SPARED_HOLES: usize = 64;
-/// A log that has given no block and no gap for a missing parent in two hours takes it for skipped.
+/// If the log has given no block and no gap for the holes under a slot in two hours, they were skipped.
 const LONGEST_WAIT_SLOTS: u64 = 18_000;
-
-/// The part of a cursor that version 0.2.0 did not write.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Owed {
-    /// The consumer's start slot, or the lowest that it was given since.
-    pub from_slot: Option<u64>,
-    /// Slots that have not ended for it, and are or may be the parent of one that has.
-    #[serde(with = "runs")]
-    pub missing_parents: Runs,
-    /// Those of them that an earlier log named. This one may never see their children.
-    #[serde(with = "runs")]
-    pub orphaned_parents: Runs,
-    /// Slots that the log will not give. It is yet to be told of those that have not ended for it.
-    #[serde(with = "runs")]
-    unavailable: Runs,
-}
 
 /// What a consumer must be told of slots that it will not get.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,73 +32,101 @@ pub(crate) enum Loss {
 impl Cursor {
     /// From here on the consumer is owed this slot and all higher ones.
     pub(crate) fn owe_from(&mut self, slot: u64) {
-        self.owed.from_slot = Some(self.owed.from_slot.map_or(slot, |from| from.min(slot)));
+        let first = self.owed_from.map_or(slot, |from| from.min(slot));
+        self.owed_from = Some(first);
+        self.ancestry.set_floor(first.max(self.from_slot));
     }
 
-    /// Gives up on the orphaned parents that the log no longer takes, and on the holes below them.
-    /// Returns whether there is anything to tell.
-    pub(crate) fn expire_orphaned_parents(&mut self, below: u64) -> bool {
-        let Some(last) = below.checked_sub(1) else { return false };
-        let Owed { from_slot, missing_parents, orphaned_parents, unavailable, .. } = &mut self.owed;
-        if orphaned_parents.overlaps(&(0..=last)) {
-            let still_missing = orphaned_parents.intersection(missing_parents);
-            let expired = still_missing.filter(|run| *run.start() <= last);
-            let highest = expired.map(|run| last.min(*run.end())).max();
-            let slots = from_slot.zip(highest).map(|(first, highest)| first..=highest);
-            unavailable.extend(slots.filter(|slots| !slots.is_empty()));
-            orphaned_parents.remove(0..=last);
-        }
-        self.next_loss().is_some()
-    }
-
-    /// Notes the parent of a block that the consumer was given.
-    pub(crate) fn note_parent(&mut self, slot: u64) {
-        if !self.has_ended(slot) {
-            self.owed.missing_parents.insert(slot..=slot);
-        }
-        self.forget_old_parents(slot);
-    }
-
-    fn forget_old_parents(&mut self, slot: u64) {
-        let missing = &mut self.owed.missing_parents;
-        while let Some(lowest) = missing.first().cloned()
-            && (missing.len() > MOST_MISSING_PARENTS
-                || slot.saturating_sub(*lowest.end()) > LONGEST_WAIT_SLOTS)
-        {
-            missing.remove(lowest);
-        }
-    }
-
-    /// Notes that the parents of `slots` are unknown, so that the holes under them may not have been skipped.
-    pub(crate) fn suspect_holes_under(&mut self, slots: RangeInclusive<u64>) {
-        // A log that never saw a slot's child does not look for that slot's ancestors either.
-        let is_orphaned = self.owed.orphaned_parents.overlaps(&slots);
-        let slot = *slots.start();
-        let floor = self.owed.from_slot.unwrap_or(slot).max(self.from_slot);
-        let holes = self.holes_in(floor..=slot);
-        let known_below = |end: u64| match holes.get(&end.checked_sub(1)?) {
-            Some(hole) => hole.start().checked_sub(1),
-            None => Some(end - 1),
+    /// Notes that the consumer was given a block, as ranges or as `late`.
+    pub(crate) fn note_block(&mut self, slot: u64, parent: Option<u64>) {
+        // Even where the cursor has forgotten the holes, a gap shows that its slots and the one below have ended.
+        let is_told = |parent: u64| {
+            self.blockless.slots.overlaps(&(parent..=parent.saturating_add(1)))
+                && self.ancestry.ended().contains(parent)
         };
-        for hole in holes_under(slot, floor, known_below) {
-            let hole = hole.start..=hole.end - 1;
-            self.owed.orphaned_parents.extend(is_orphaned.then(|| hole.clone()));
-            self.owed.missing_parents.insert(hole);
+        let parent = parent.filter(|&parent| parent >= self.from_slot && !is_told(parent));
+        self.ancestry.note_block(Block::in_slot(slot), parent.map(Block::in_slot));
+        self.open.remove(&slot);
+        self.note_told(slot..=slot, false);
+        self.stay_small();
+    }
+
+    /// Notes that the consumer was told that these slots ended without a block.
+    pub(crate) fn note_blockless(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
+        let was_open = self.open.extract_if(slots.clone(), |_, _| true).count() > 0;
+        self.owe_from(*slots.start());
+        self.ancestry.note_ended(slots.clone());
+        self.note_told(slots.clone(), may_come_late);
+        // A closed slot is named only in doubt. The consumer may have had its block, and a `late` must say so.
+        let doubted = self.closed.within(*slots.start()..slots.end().saturating_add(1));
+        doubted
+            .filter(|_| !was_open)
+            .for_each(|run| self.blockless.slots.remove(run.start..=run.end - 1));
+        self.note_unknown_parent(slots);
+    }
+
+    /// Notes that the chain may run through a block of these slots whose parent the consumer does not know.
+    pub(crate) fn note_unknown_parent(&mut self, slots: RangeInclusive<u64>) {
+        self.ancestry.owe_holes_under(slots);
+        self.stay_small();
+    }
+
+    /// Notes that the consumer got the block of an ended slot elsewhere, so that the log may not know its parent.
+    pub(crate) fn note_filled(&mut self, slot: u64, parent: Option<u64>) {
+        if !self.is_over(slot) || slot < self.from_slot {
+            return;
         }
-        self.forget_old_parents(slot);
+        self.note_block(slot, parent);
+        parent.inspect(|&parent| self.ancestry.start_timer(parent, Duration::ZERO));
+        // No event has named the slots that ended before the consumer began.
+        let below_start = self.owed_from.and_then(|first| first.checked_sub(1));
+        while let Some(slots) = below_start.and_then(|below| self.unnamed_above(below)) {
+            self.blockless.before_start.remove(slots.clone());
+            self.closed.remove_slots(slots.clone());
+            self.ancestry.reopen(slots.clone());
+            self.unavailable.insert_slots(slots);
+        }
+    }
+
+    pub(super) fn limit_debts(&mut self) {
+        // One leader may have signed far ahead, so the chain's place is taken from below the newest run.
+        let newest = self.ancestry.ended().runs().rev().take(2).map(|run| *run.end()).min();
+        self.ancestry
+            .limit_debts(MOST_DEBTS, newest.unwrap_or(0).saturating_sub(LONGEST_WAIT_SLOTS));
+    }
+
+    /// Gives up on the missing ancestors below `end` that this log does not know to be owed.
+    /// Returns whether there is anything to tell.
+    pub(crate) fn expire_orphaned_parents(&mut self, end: u64) -> bool {
+        self.give_up_through(self.ancestry.last_missing_below(end, |since| since.is_some()));
+        self.next_loss().is_some()
     }
 
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across
     /// that line, its holes below it were skipped. If not, unseen blocks may descend from any of them.
     pub(crate) fn note_floor(&mut self, floor: u64) {
-        let Some(first) = self.owed.from_slot.filter(|&first| first < floor) else { return };
-        let below = first..=floor - 1;
-        let missing = self.owed.missing_parents.overlapping(&below).next_back();
-        let last = match self.has_ended(floor - 1) {
-            true => missing.map(|run| (*run.end()).min(floor - 1)),
-            false => Some(floor - 1),
-        };
-        self.owed.unavailable.extend(last.map(|last| first..=last));
+        if self.owed_from.is_some_and(|first| first < floor) {
+            self.give_up_through(match self.is_over(floor - 1) {
+                true => self.ancestry.last_missing_below(floor, |_| true),
+                false => Some(floor - 1),
+            });
+        }
+    }
+
+    /// Notes that the log ended these slots in events that the consumer will never read. They may
+    /// have been skipped, so it is told of them only once they are owed.
+    pub(crate) fn note_unread(&mut self, slots: &SlotSet) {
+        for run in slots.within(0..u64::MAX) {
+            if self.ancestry.last_missing_below(run.end, |_| true) >= Some(run.start) {
+                self.unavailable.insert_run(run);
+            }
+        }
+    }
+
+    fn give_up_through(&mut self, last: Option<u64>) {
+        if let Some((first, last)) = self.owed_from.zip(last) {
+            self.unavailable.insert_slots(first..=last);
+        }
     }
 
     /// Gives up what the consumer lacks of the slots that had begun before this point.
@@ -127,44 +140,60 @@ impl Cursor {
         let unseen: Vec<_> = begun.gaps(&recent).collect();
         unseen.into_iter().rev().take(MOST_SPARED_HOLES).for_each(|hole| lacked.remove(hole));
         let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(lacked).collect();
-        self.owed.unavailable.extend(lost);
+        lost.into_iter().for_each(|run| self.unavailable.insert_slots(run));
         // Those from before the consumer's time are no loss, but can't be given from index 0 either.
         for slot in before.open.runs().flatten() {
-            if !self.owed.unavailable.contains(&slot) && !self.has_ended(slot) {
-                self.blockless.before_start.insert(slot..=slot);
+            if !self.unavailable.contains(slot) {
+                if !self.is_over(slot) {
+                    self.blockless.before_start.insert(slot..=slot);
+                }
+                self.close_slots(slot..=slot);
             }
-            self.closed.extend((!self.owed.unavailable.contains(&slot)).then_some(slot..=slot));
         }
     }
 
-    /// Whether the consumer has yet to hear of a slot that ended before this point.
+    /// Whether the consumer's place is before this point, so that it has yet to hear of slots that ended there.
+    ///
+    /// One that has a slot which ended later is past that point. The holes under that slot may have been skipped.
     pub(crate) fn lacks_slots_before(&self, before: &SequencerSnapshot) -> bool {
-        !self.lacked_of(finished_runs(before)).is_empty()
+        let finished: Runs = finished_runs(before).collect();
+        let mut later = self.ancestry.ended().clone();
+        finished.iter().for_each(|run| later.remove_slots(run.clone()));
+        let lacked = self.lacked_of(finished.into_iter());
+        lacked.last().is_some_and(|run| Some(*run.end()) > later.last())
+    }
+
+    /// The consumer's holes that ended before this point.
+    pub(crate) fn unread_before(&self, before: &SequencerSnapshot) -> SlotSet {
+        let mut unread = SlotSet::default();
+        for run in finished_runs(before) {
+            let first = self.owed_from.unwrap_or(u64::MAX).max(*run.start());
+            let holes = self.ancestry.ended().holes(first..run.end().saturating_add(1));
+            holes.filter(|hole| !hole.is_empty()).for_each(|hole| unread.insert_run(hole));
+        }
+        unread
     }
 
     /// For each of the consumer's holes, the stretch from the first of these slots in it to the last.
     fn lacked_of(&self, slots: impl Iterator<Item = RangeInclusive<u64>>) -> Runs {
         let slots: Runs = slots.collect();
-        let first = self.owed.from_slot.or(self.closed.first().map(|run| *run.start()));
+        let first = self.owed_from.or(self.closed.first());
         let holes = self.holes_in(first.unwrap_or(0)..=u64::MAX);
-        let stretch = |hole: &RangeInclusive<u64>| {
-            let mut met = slots.overlapping(hole);
+        let stretch = |hole: RangeInclusive<u64>| {
+            let mut met = slots.overlapping(&hole);
             let lowest = met.next()?;
             let highest = met.next_back().unwrap_or(lowest);
             Some(*lowest.start().max(hole.start())..=*highest.end().min(hole.end()))
         };
-        holes.iter().filter_map(stretch).collect()
+        holes.runs().filter_map(stretch).collect()
     }
 
     /// The next thing that the consumer must be told of the slots that the log will not give.
     pub(crate) fn next_loss(&mut self) -> Option<Loss> {
         loop {
-            let slots = self.owed.unavailable.first()?.clone();
+            let slots = self.unavailable.runs().next()?;
             match self.losses_in(slots.clone()).into_iter().next() {
-                None => {
-                    self.owed.missing_parents.remove(slots.clone());
-                    self.owed.unavailable.remove(slots);
-                }
+                None => self.unavailable.remove_slots(slots),
                 loss => return loss,
             }
         }
@@ -173,30 +202,36 @@ impl Cursor {
     /// What a logged gap means for the consumer, lowest slots first.
     pub(crate) fn losses_in_gap(&mut self, slots: RangeInclusive<u64>) -> Vec<Loss> {
         // The log never ended these, so they are at most a hole that the cursor has filled.
-        self.ended.remove(slots.clone());
+        let holes = self.closed.holes(*slots.start()..slots.end().saturating_add(1));
+        holes.for_each(|hole| self.ancestry.reopen(hole.start..=hole.end - 1));
         self.losses_in(slots)
     }
 
     /// Those of these slots that have not ended for the consumer, lowest first.
     pub(crate) fn losses_in(&self, slots: RangeInclusive<u64>) -> Vec<Loss> {
         let open = self.open.range(slots.clone()).map(|(&slot, _)| (slot, Loss::OpenSlot(slot)));
-        let holes = self.holes_in(slots).into_iter().map(|hole| (*hole.start(), Loss::Gap(hole)));
+        let holes = self.holes_in(slots);
+        let holes = holes.runs().map(|hole| (*hole.start(), Loss::Gap(hole)));
         let mut losses: Vec<_> = open.chain(holes).collect();
         losses.sort_by_key(|(first, _)| *first);
         losses.into_iter().map(|(_, loss)| loss).collect()
     }
 
-    /// The wanted ones of these slots that are neither open nor over.
-    pub(super) fn holes_in(&self, slots: RangeInclusive<u64>) -> Runs {
-        let slots = (*slots.start()).max(self.from_slot)..=*slots.end();
-        let mut holes: Runs = (!slots.is_empty()).then_some(slots).into_iter().collect();
-        let over = self.closed.iter().chain(self.ended.iter()).cloned();
-        over.chain(self.open.keys().map(|&slot| slot..=slot)).for_each(|run| holes.remove(run));
+    /// The wanted ones of these slots that are not open, and are not known to be over.
+    pub(super) fn holes_in(&self, slots: RangeInclusive<u64>) -> SlotSet {
+        let (first, last) = ((*slots.start()).max(self.from_slot), *slots.end());
+        let mut holes = SlotSet::default();
+        holes.insert_slots(first..=last);
+        self.ancestry.ended().runs().for_each(|run| holes.remove_slots(run));
+        let doubted = self.ancestry.doubt().slots.runs();
+        doubted.for_each(|run| holes.insert_slots(first.max(*run.start())..=last.min(*run.end())));
+        self.open.keys().for_each(|&slot| holes.remove_slots(slot..=slot));
         holes
     }
 
-    fn has_ended(&self, slot: u64) -> bool {
-        self.is_closed(slot) || self.ended.contains(&slot)
+    fn is_over(&self, slot: u64) -> bool {
+        slot < self.from_slot
+            || (self.ancestry.ended().contains(slot) && !self.open.contains_key(&slot))
     }
 }
 

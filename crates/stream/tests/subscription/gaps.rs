@@ -224,3 +224,72 @@ fn a_block_that_comes_under_the_floor_is_given_whole() {
     step_through(&mut consumer, &node);
     assert!((7..=9).all(|slot| consumer.ended[&slot] == Ok(chain.0[&slot].bytes.clone())));
 }
+
+/// Every other slot is skipped, so the cursor has to forget its oldest holes.
+#[test]
+fn a_parent_is_named_on_another_log_though_the_cursor_had_to_forget_holes() {
+    let chain = Chain::of((1..=3).chain((4..400).step_by(2)).chain([399]));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=1, 4..=399, 3..=3]);
+    chain.after_a_wipe(&mut node, 399..=399);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [2..=2]);
+}
+
+#[test]
+fn a_parent_in_a_hole_that_the_cursor_has_forgotten_is_named_on_another_log() {
+    let chain = Chain::of((1..400).step_by(2).chain([400]));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=400]);
+    node.send(&child_of((4, [7; 32]), 401, &[(1, 0)]).sets);
+    consumer.catch_up(&node);
+    chain.after_a_wipe(&mut node, 400..=400);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.gaps, [4..=4]);
+}
+
+#[test]
+fn no_missing_parent_is_forgotten_however_many_there_are() {
+    let chain = Chain::of(1..=299);
+    let odd = Vec::from_iter((1..=299).step_by(2).map(|slot| slot..=slot));
+    let (mut node, mut consumer) = with_slots(&chain, &odd);
+    chain.after_a_wipe(&mut node, 299..=299);
+    consumer.catch_up(&node);
+    assert_eq!(consumer.gaps, Vec::from_iter((2..299).step_by(2).map(|slot| slot..=slot)));
+}
+
+#[test]
+fn the_parent_of_a_filled_block_is_named_though_the_log_never_saw_that_block() {
+    let chain = Chain::of([1, 3, 4]);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=1]);
+    node.send(&chain.0[&3].sets[1..]);
+    node.expire_below(4);
+    consumer.catch_up(&node);
+    for filled in [None, Some((3, Some(2)))] {
+        assert_eq!(consumer.gaps, []);
+        let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+        filled.inspect(|&(slot, parent)| subscription.note_filled(slot, parent));
+        subscription.note_filled(u64::MAX, Some(u64::MAX));
+        subscription.expire_below(4);
+        drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    }
+    assert_eq!(consumer.gaps, [2..=2]);
+}
+
+/// It has blocks 1 to 4, 8 and 9, and its log was still waiting for block 7.
+#[test]
+fn a_cursor_of_version_0_4_0_is_still_owed_its_missing_parent() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let place = [7, 99, 13, 0, 0, 0, 0];
+    let (closed, ended, conflicts) = ([0], [2, 1, 3, 4, 1], [0]);
+    let (owed, blockless) = ([1, 1, 1, 7, 0, 0, 0], [0; 4]);
+    let mut bytes = [&place[..], &closed, &ended, &conflicts, &owed, &blockless].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let start = Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)));
+    let (mut node, mut consumer) =
+        (TestNode::new(ROOMY_BYTES), Consumer { start, ..Consumer::default() });
+    Chain::of(1..=11).after_a_wipe(&mut node, 9..=11);
+    step_through(&mut consumer, &node);
+    assert_eq!(
+        (consumer.gaps, Vec::from_iter(consumer.ended.into_keys())),
+        (vec![5..=7], vec![10, 11])
+    );
+}

@@ -112,12 +112,12 @@ fn a_start_at_the_oldest_names_the_trimmed_slots_above_its_first_block() {
     consumer.assert_has_blocks((91..=92).chain(gap.end() + 1..=140));
 }
 
-/// The layout of version 0.3.0: all but the last part, which is four bytes if it is empty.
+/// The layout of version 0.3.0: all but the last two parts, which are seven bytes if they are empty.
 fn as_of_0_3_0(start: &Start) -> Start {
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     let Start::Cursor(text) = start else { panic!() };
     let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(&text[3..]).unwrap();
-    bytes.truncate(bytes.len() - 8);
+    bytes.truncate(bytes.len() - 11);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)))
 }
@@ -136,5 +136,31 @@ fn a_cursor_of_version_0_3_0_goes_on_and_doubts_its_endings_only_on_another_log(
         chain.send(&mut node, 1..=9);
         consumer.catch_up(&node);
         assert_eq!((consumer.ended.len(), consumer.maybe_had), (9, vec![1, 2, 3]));
+    }
+}
+
+#[test]
+fn an_expired_slot_in_the_window_is_completed_by_its_fragments_or_by_a_peers_block() {
+    use keelway_stream::archive::{Archive, Ending};
+    for from_peer in [false, true] {
+        let chain = Chain::of(1..=3);
+        let (mut node, mut consumer) = with_slots(&chain, &[1..=1, 3..=3]);
+        node.send(&chain.0[&2].sets[..1]);
+        node.tick(keelway_reassembly::Window {
+            gap_below: 3,
+            ..keelway_reassembly::Window::EVERYTHING
+        });
+        if from_peer {
+            node.send_late(2, &chain.0[&2]);
+        }
+        node.send(&chain.0[&2].sets);
+        consumer.catch_up(&node);
+        assert_eq!((&consumer.ended[&2], consumer.late), (&Err("expired".into()), vec![2]));
+        for closed_below in [0, 4] {
+            node.expire_below(closed_below);
+            let held = Archive::new(node.log()).held_in(2..3).unwrap();
+            let id = chain.0[&2].sets[1].root;
+            assert_eq!(held.slots[&2].ending, Some(Ending::Complete { id }));
+        }
     }
 }

@@ -3,6 +3,7 @@
 use keelway_log::SimDisk;
 use keelway_stream::{IfTooOld, Start, Subscription};
 
+use crate::gaps::{Chain, with_slots};
 use crate::rig::*;
 
 fn open(node: &TestNode, start: &Start) -> Subscription {
@@ -84,4 +85,22 @@ fn a_trimmed_slot_that_was_signed_early_puts_no_coming_slot_in_a_gap() {
     let [gap, early] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
     assert_eq!((*gap.start(), early), (5, &(50..=50)));
     consumer.assert_has_blocks(gap.end() + 1..=40);
+}
+
+#[test]
+fn a_stray_set_of_a_skipped_slot_makes_no_cursor_too_old_and_is_named_once_it_is_owed() {
+    let chain = Chain::of((1..=150).filter(|&slot| slot != 5));
+    let (_, mut consumer) = with_slots(&chain, &[1..=148]);
+    let mut other = TestNode::new(6 * SEGMENT_BYTES);
+    // A run of its own, so that the cursor's mark is not among this log's.
+    other.restart(SimDisk::wipe);
+    other.send(&block(5).sets[1..2]);
+    chain.send(&mut other, 1..=150);
+    assert!(other.read(&Start::Slot(6)).is_err(), "slot 5 must have been trimmed");
+    consumer.catch_up(&other);
+    assert_eq!((consumer.ended.len(), consumer.gaps.len()), (149, 0));
+
+    other.send(&child_of((5, [7; 32]), 151, &[(1, 0)]).sets);
+    consumer.catch_up(&other);
+    assert_eq!(consumer.gaps, [5..=5]);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keelway_reassembly::SlotSet;
+use keelway_ancestry::SlotSet;
 use rand::{Rng, SeedableRng};
 
 #[test]

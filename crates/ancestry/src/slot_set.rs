@@ -31,6 +31,13 @@ impl SlotSet {
         }
     }
 
+    /// Adds the slots from a first to a last.
+    pub fn insert_slots(&mut self, slots: RangeInclusive<u64>) {
+        if !slots.is_empty() {
+            self.add(*slots.start(), *slots.end());
+        }
+    }
+
     fn add(&mut self, first: u64, last: u64) {
         let met = self.places(first.saturating_sub(1), last.saturating_add(1));
         let joined = (self.0[met.clone()].iter())
@@ -40,11 +47,19 @@ impl SlotSet {
 
     /// Takes out consecutive slots.
     pub fn remove_run(&mut self, slots: Range<u64>) {
-        let met = self.places_of(&slots);
-        if !met.is_empty() {
+        if !slots.is_empty() {
+            self.remove_slots(slots.start..=slots.end - 1);
+        }
+    }
+
+    /// Takes out the slots from a first to a last.
+    pub fn remove_slots(&mut self, slots: RangeInclusive<u64>) {
+        let (start, end) = slots.into_inner();
+        let met = self.places(start, end);
+        if start <= end && !met.is_empty() {
             let (first, last) = (self.0[met.start].0, self.0[met.end - 1].1);
-            let below = (first < slots.start).then(|| (first, slots.start - 1));
-            let above = (last >= slots.end).then_some((slots.end, last));
+            let below = (first < start).then(|| (first, start - 1));
+            let above = (last > end).then(|| (end + 1, last));
             Arc::make_mut(&mut self.0).splice(met, below.into_iter().chain(above));
         }
     }
@@ -68,6 +83,14 @@ impl SlotSet {
         narrowest.map(|hole| self.insert_run(hole)).count() > 0
     }
 
+    /// Fills in the narrowest holes until `most` runs are left.
+    pub fn fill_narrowest_holes(&mut self, most: usize) {
+        let holes = self.holes(self.first().unwrap_or(0)..self.last().unwrap_or(0));
+        let excess = self.0.len().saturating_sub(most);
+        let narrowest = holes.k_smallest_by_key(excess, |hole| hole.end - hole.start);
+        narrowest.for_each(|hole| self.insert_run(hole));
+    }
+
     /// Where the highest `count` runs start, or 0 if the set has no more than that.
     pub fn start_of_newest_runs(&self, count: usize) -> u64 {
         if self.0.len() > count { self.0[self.0.len() - count].0 } else { 0 }
@@ -76,6 +99,11 @@ impl SlotSet {
     /// Whether the slot is in the set.
     pub fn contains(&self, slot: u64) -> bool {
         !self.places(slot, slot).is_empty()
+    }
+
+    /// Whether it has no slot.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// The lowest slot.
@@ -108,7 +136,7 @@ impl SlotSet {
     }
 
     /// The runs of consecutive slots, lowest first.
-    pub fn runs(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = RangeInclusive<u64>> + ExactSizeIterator {
         self.0.iter().map(|&(first, last)| first..=last)
     }
 }

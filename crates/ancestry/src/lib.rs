@@ -1,0 +1,314 @@
+//! Tells a slot that was missed from one that its leader skipped.
+//!
+//! A slot without a block may simply have been skipped. It is *owed* only once a block descends
+//! from it. [`Ancestry`] holds one reader's view of the chain, and keeps one rule for it: **every
+//! ancestor of a block that was given ends by a deadline**, in a block or in a notice that there is none.
+//!
+//! The sequencer keeps one for the log, each cursor one for its consumer, and History one for each
+//! call. A client's fill reports its blocks to the cursor. Nothing here reads a clock or does I/O.
+//!
+//! ```
+//! use keelway_ancestry::{Ancestry, Block};
+//!
+//! let mut chain = Ancestry::from_floor(10);
+//! chain.note_block(Block::in_slot(10), None);
+//! chain.note_block(Block::in_slot(12), Some(Block::in_slot(10)));
+//! assert_eq!(chain.owed().count(), 0, "slot 11 was skipped");
+//!
+//! // Block 15 is missing, and its own parent may be in any slot that has not been seen.
+//! chain.note_block(Block::in_slot(16), Some(Block::in_slot(15)));
+//! assert_eq!(Vec::from_iter(chain.holes_under(15)), [13..16, 11..12]);
+//! ```
+
+mod forget;
+mod slot_set;
+mod versions;
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+pub use slot_set::SlotSet;
+use versions::Versions;
+pub use versions::{Block, IdPrefix, Wanted};
+
+/// The search for a missing block's ancestors stops at this many known slots in a row. No one leader
+/// can sign that many. If a fork hides an ancestor under them, the missing block itself is still named.
+pub const ANCHOR_SLOTS: u64 = 32;
+
+/// Why a slot is owed, and since when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Debt {
+    /// The block that would settle it.
+    pub wanted: Wanted,
+    /// When its timer started, on the reader's own clock. `None` until [`Ancestry::start_timers`].
+    pub since: Option<Duration>,
+}
+
+/// Slots that are owed, though the view has forgotten which of them have ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Doubt {
+    /// They may be more than are really owed, but never fewer.
+    pub slots: SlotSet,
+    /// As for a [`Debt`].
+    pub since: Option<Duration>,
+}
+
+/// One reader's view of the chain. See the [crate] docs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ancestry {
+    /// The reader is not told of lower slots. Their debts are kept, since the floor may fall.
+    floor: u64,
+    /// The reader has had a block of these slots, or a notice that there is none.
+    ended: SlotSet,
+    /// Part of a block of these has come. They will end by themselves, so they are no holes.
+    begun: SlotSet,
+    /// The parents that begun or abandoned slots name.
+    parents: BTreeMap<u64, u64>,
+    versions: Versions,
+    /// An owed slot that has ended stands for the holes under it.
+    owed: BTreeMap<u64, Debt>,
+    /// A lower slot that counts as ended may really be a hole.
+    forgotten_below: u64,
+    doubt: Doubt,
+}
+
+impl Ancestry {
+    /// An empty view, for a reader that wants the slots from `floor` on.
+    pub fn from_floor(floor: u64) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    /// The lowest slot that the reader is told of.
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// Moves the lowest slot that the reader is told of.
+    pub fn set_floor(&mut self, floor: u64) {
+        self.floor = floor;
+    }
+
+    /// The slots that have ended.
+    pub fn ended(&self) -> &SlotSet {
+        &self.ended
+    }
+
+    /// The owed slots, lowest first, those under the floor included.
+    pub fn owed(&self) -> impl DoubleEndedIterator<Item = (u64, Debt)> + ExactSizeIterator {
+        self.owed.iter().map(|(&slot, &debt)| (slot, debt))
+    }
+
+    /// The debt on one slot, if it is owed.
+    pub fn debt(&self, slot: u64) -> Option<Debt> {
+        self.owed.get(&slot).copied()
+    }
+
+    /// Whether this very version of a block was given, as far as the view remembers.
+    pub fn has(&self, block: Block) -> bool {
+        self.versions.contains(block)
+    }
+
+    /// The remembered blocks whose ids are known, lowest first.
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = Block> {
+        self.versions.below(u64::MAX)
+    }
+
+    /// The parents that slots without a block name, by slot.
+    pub fn parents(&self) -> &BTreeMap<u64, u64> {
+        &self.parents
+    }
+
+    /// Notes a block that the reader was given. Its parent is owed, unless that was given too.
+    pub fn note_block(&mut self, block: Block, parent: Option<Block>) {
+        // Before the block ends its slot, which would hide whether a hole lies above the parent.
+        if let Some(parent) = parent.filter(|parent| parent.slot < block.slot) {
+            self.owe(parent);
+        }
+        let is_named = self.debt(block.slot).is_some_and(|debt| debt.wanted.is_met_by(block));
+        if is_named {
+            self.owed.remove(&block.slot);
+        }
+        self.parents.remove(&block.slot);
+        self.versions.insert(block, is_named);
+        self.note_ended(block.slot..=block.slot);
+    }
+
+    /// Notes that part of a slot's block has come, and the parent that it names, if just one.
+    pub fn note_begun(&mut self, slot: u64, parent: Option<u64>) {
+        if !self.ended.contains(slot) && !self.begun.contains(slot) {
+            self.begun.insert(slot);
+        }
+        match parent.filter(|&parent| parent < slot) {
+            None => _ = self.parents.remove(&slot),
+            Some(parent) => {
+                let is_news = self.parents.insert(slot, parent) != Some(parent);
+                if is_news && self.owed.contains_key(&slot) {
+                    self.owe_ancestors(Block::in_slot(parent));
+                }
+            }
+        }
+    }
+
+    /// Notes that the reader was told how these slots ended. A debt on one stays, for the holes under it.
+    pub fn note_ended(&mut self, slots: RangeInclusive<u64>) {
+        self.begun.remove_slots(slots.clone());
+        self.doubt.slots.remove_slots(slots.clone());
+        self.doubt.since.take_if(|_| self.doubt.slots.is_empty());
+        self.ended.insert_slots(slots);
+    }
+
+    /// Takes back [`Self::note_ended`], for slots that turn out not to have ended for the reader.
+    pub fn reopen(&mut self, slots: RangeInclusive<u64>) {
+        self.ended.remove_slots(slots);
+    }
+
+    /// Notes that a given block names this one as its parent. If the id is left out, any ending of
+    /// the slot will do. If not, a version that the view has forgotten counts as another one.
+    pub fn owe(&mut self, parent: Block) {
+        if parent.id.is_some() || !self.ended.contains(parent.slot) {
+            self.owe_ancestors(parent);
+        } else if self.may_be_forgotten_hole(parent.slot) {
+            self.add_doubt(parent.slot, None);
+        }
+    }
+
+    /// Follows the links from `ancestor` down to a given block, or as far as they are known.
+    fn owe_ancestors(&mut self, ancestor: Block) {
+        let mut next = Some(ancestor);
+        while let Some(block) = next.filter(|&block| !self.versions.note_child_of(block)) {
+            if !self.ended.contains(block.slot) || self.has_holes_under(block.slot) {
+                let debt = self.owed.entry(block.slot).or_default();
+                debt.wanted = debt.wanted.and(block.id);
+            }
+            next = self.parents.get(&block.slot).map(|&parent| Block::in_slot(parent));
+        }
+    }
+
+    /// Owes the holes under these slots, because the chain may run through a block of theirs whose
+    /// parent is unknown. The earliest timer among their own debts runs on.
+    pub fn owe_holes_under(&mut self, slots: RangeInclusive<u64>) {
+        let slot = *slots.start();
+        let debts = self.owed.extract_if(slots, |_, _| true);
+        let since = debts.filter_map(|(_, debt)| debt.since).min();
+        if self.has_holes_under(slot) {
+            self.owed.insert(slot, Debt { wanted: Wanted::Another, since });
+        }
+    }
+
+    /// Puts back a debt that [`Self::owed`] gave.
+    pub fn restore_debt(&mut self, slot: u64, debt: Debt) {
+        self.owed.insert(slot, debt);
+    }
+
+    /// Starts the timers that are not running. Those of slots from `coming` on start again, since
+    /// no block is late before its slot's own time.
+    pub fn start_timers(&mut self, now: Duration, coming: u64) {
+        for (&slot, debt) in &mut self.owed {
+            let is_timed = (self.floor..coming).contains(&slot);
+            debt.since = Some(debt.since.filter(|_| is_timed).unwrap_or(now));
+        }
+        if !self.doubt.slots.is_empty() {
+            self.doubt.since.get_or_insert(now);
+        }
+    }
+
+    /// Starts the timer of one slot's debt, unless it is running.
+    pub fn start_timer(&mut self, slot: u64, now: Duration) {
+        self.owed.entry(slot).and_modify(|debt| _ = debt.since.get_or_insert(now));
+        if self.doubt.slots.contains(slot) {
+            self.doubt.since.get_or_insert(now);
+        }
+    }
+
+    /// Settles the debts on these slots, which are in order, and returns the slots that the reader
+    /// must be told of. The `held` ones are left out, and a debt stays while one of its holes is held.
+    pub fn settle(&mut self, due: &[u64], held: &SlotSet) -> SlotSet {
+        let (mut missing, mut settled) = (SlotSet::default(), Vec::new());
+        let (mut walked_to, mut is_held) = (u64::MAX, false);
+        for &slot in due.iter().rev() {
+            // The holes under a higher slot may reach past this one, and then include its own.
+            if slot < walked_to {
+                is_held = false;
+                for hole in self.holes_under(slot) {
+                    walked_to = hole.start;
+                    is_held |= held.within(hole.clone()).next().is_some();
+                    held.holes(hole).for_each(|run| missing.insert_run(run));
+                }
+            }
+            settled.extend((!is_held).then_some(slot));
+        }
+        settled.iter().for_each(|slot| _ = self.owed.remove(slot));
+        // The ancestors may lie under the floor too, and that may fall later.
+        if let Some((&lowest, under)) = due.first().zip(self.floor.checked_sub(1))
+            && self.holes_between(under, lowest).any(|hole| hole.start == under)
+        {
+            self.owed.entry(under).or_default();
+        }
+        missing.runs().for_each(|run| self.note_ended(run));
+        missing
+    }
+
+    /// The highest slot below `end` that may hold a missing ancestor, among the debts whose timer passes `test`.
+    pub fn last_missing_below(
+        &self,
+        end: u64,
+        test: impl Fn(Option<Duration>) -> bool,
+    ) -> Option<u64> {
+        let last_under = |(&slot, _): (&u64, &Debt)| {
+            let hole = self.holes_under(slot).find(|hole| hole.start < end)?;
+            Some(hole.end.min(end) - 1)
+        };
+        // A slot that has not ended may yet name its own parent. Of the others, the nearest reaches lowest.
+        let mut above = self.owed.range(end..).filter(|(slot, _)| self.ended.contains(**slot));
+        let above = above.find(|(_, debt)| test(debt.since)).and_then(last_under);
+        let mut below = self.owed.range(..end).rev().filter(|(_, debt)| test(debt.since));
+        let doubted = self.doubt.slots.last_below(end).filter(|_| test(self.doubt.since));
+        above.or_else(|| below.find_map(last_under)).max(doubted.filter(|&it| it >= self.floor))
+    }
+
+    /// The stretches of unknown slots that may hold a missing block of `slot` and its ancestors, highest first.
+    ///
+    /// The nearest known slot proves nothing, since it may be a fork's or a liar's. So the stretches go
+    /// down to the floor, or to [`ANCHOR_SLOTS`] known slots in a row. If 100..=140 and 143 are known,
+    /// slot 145 gives `144..146` and `141..143`.
+    pub fn holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
+        self.holes_between(self.floor, slot)
+    }
+
+    /// As [`Self::holes_under`], but they also end [`ANCHOR_SLOTS`] remembered blocks down.
+    pub fn near_holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
+        let anchor = self.versions.below(slot).nth_back(ANCHOR_SLOTS as usize - 1);
+        self.holes_between(anchor.map_or(self.floor, |block| block.slot), slot)
+    }
+
+    /// The unknown slots just below `end`. It is empty if the slot below `end` is known.
+    pub fn hole_below(&self, end: u64) -> Range<u64> {
+        let known = self.ended.last_below(end).max(self.begun.last_below(end));
+        known.map_or(0, |slot| slot + 1).max(self.floor)..end
+    }
+
+    /// It counts the slot just under the floor too, which stands for all lower ones.
+    fn has_holes_under(&self, slot: u64) -> bool {
+        self.holes_between(self.floor.saturating_sub(1), slot).next().is_some()
+    }
+
+    fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {
+        let mut end = slot.saturating_add(1);
+        std::iter::from_fn(move || {
+            let anchor = end.saturating_sub(ANCHOR_SLOTS).max(floor);
+            while end > anchor {
+                let sets = [&self.ended, &self.begun].into_iter();
+                let known = sets.filter_map(|set| set.within(0..end).next_back());
+                let known = known.max_by_key(|run| run.end).unwrap_or(0..0);
+                let start = known.end.max(floor);
+                if start < end {
+                    return Some(start..std::mem::replace(&mut end, start));
+                }
+                end = known.start;
+            }
+            None
+        })
+        .fuse()
+    }
+}

@@ -1,0 +1,59 @@
+//! The one rule, on random trees of blocks: every ancestor of a given block ends, however little is remembered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keelway_ancestry::{Ancestry, Block, SlotSet};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+#[test]
+fn the_parent_of_every_given_block_is_given_or_owed_however_much_is_forgotten() {
+    for seed in 0..200 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut parents = BTreeMap::from([(1, 0)]);
+        for slot in 2..400 {
+            let back = if rng.random_ratio(1, 10) { rng.random_range(0..parents.len()) } else { 0 };
+            let parent = *parents.keys().nth_back(back).unwrap();
+            parents.extend(rng.random_ratio(2, 3).then_some((slot, parent)));
+        }
+        let mut order = Vec::from_iter(parents.keys().copied().filter(|_| rng.random_ratio(4, 5)));
+        order.chunks_mut(1 + seed as usize).for_each(|blocks| blocks.shuffle(&mut rng));
+
+        let mut chain = Ancestry::from_floor(1);
+        for &slot in &order {
+            chain.note_block(Block::in_slot(slot), Some(Block::in_slot(parents[&slot])));
+            chain.limit_debts(8, 0);
+            chain.limit_runs(6);
+            assert!(chain.owed().len() <= 8 && chain.ended().runs().len() <= 6 + 6 + 8);
+        }
+        let given = BTreeSet::from_iter(order.iter().copied().chain([0]));
+        for parent in order.iter().map(|slot| parents[slot]).filter(|it| !given.contains(it)) {
+            let is_owed = chain.debt(parent).is_some() || chain.doubt().slots.contains(parent);
+            assert!(is_owed, "seed {seed}: slot {parent} is a silent hole");
+        }
+    }
+}
+
+#[test]
+fn a_debt_stays_while_one_of_its_holes_is_held() {
+    let mut chain = Ancestry::from_floor(1);
+    chain.note_block(Block::in_slot(1), None);
+    chain.note_block(Block::in_slot(9), Some(Block::in_slot(8)));
+    let named = chain.settle(&[8], &SlotSet::from_iter([4]));
+    assert_eq!(Vec::from_iter(named.runs()), [2..=3, 5..=8]);
+    assert_eq!(Vec::from_iter(chain.settle(&[8], &SlotSet::default()).runs()), [4..=4]);
+    assert_eq!(chain.debt(8), None);
+}
+
+#[test]
+fn live_blocks_do_not_push_out_the_last_block_before_an_outage() {
+    let block = |slot: u64| Block::new(slot, &[slot as u8 | 1; 32]);
+    let mut chain = Ancestry::from_floor(1);
+    chain.note_block(block(3), None);
+    for slot in (10_000..12_000).step_by(2) {
+        chain.note_block(block(slot), Some(block(slot - 2)));
+        chain.retire(slot, |_| false);
+    }
+    chain.note_block(block(4), Some(block(3)));
+    assert_eq!(Vec::from_iter(chain.owed().map(|(slot, _)| slot)), [9_998]);
+}

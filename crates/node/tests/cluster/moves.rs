@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelway_node::proto::MemberStatus;
 use keelway_node::{Settings, Start};
 use keelway_peers::StakeChange;
-use keelway_peers::net::{Greeting, Protocol, Role};
+use keelway_peers::net::{Greeting, Postscript, Protocol, Role};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::watch;
@@ -28,7 +28,7 @@ fn greeting(member: usize, at: SocketAddr, takeover: u64) -> Greeting {
         sees_you_at: at.ip(),
         knows_you_at: None,
         moves: Vec::new(),
-        postscript: None,
+        postscript: Some(Postscript { ip: None, is_probe: false, spares: Vec::new() }),
     }
 }
 

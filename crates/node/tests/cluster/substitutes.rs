@@ -25,7 +25,16 @@ async fn a_block_needs_no_repair_when_most_relays_are_dead() {
     rig.all_deliver(&block).await;
     // The live three are the relays of only 24 positions.
     until("substitutes have relayed", || rig.total(|counts| counts.relay_packets) > 50 * 7).await;
-    assert!(rig.nodes[&0].status().relay.unwrap().substituted > 0);
+    // A dead relay may only be slow, so each of these can be relayed twice. All must be counted.
+    let list = PeerList::new(rig.peers.clone()).unwrap();
+    let is_alive = |peer| rig.nodes.keys().any(|&it| key(it).public() == list.peer(peer).identity);
+    let is_substituted = |&position: &u8| {
+        let (tree, id) = (list.tree(TIP), FragmentId { slot: TIP, set_index: 0, position });
+        !is_alive(tree.first_hop(id).unwrap()) && tree.substitutes(id).any(is_alive)
+    };
+    let expected = (0..64).filter(is_substituted).count() as u64;
+    let substituted = || rig.nodes[&0].status().relay.unwrap().substituted;
+    until("every substitute is counted", || substituted() >= expected).await;
 }
 
 #[tokio::test]

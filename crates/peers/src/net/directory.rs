@@ -126,8 +126,6 @@ pub(super) struct State {
     pub role: Role,
     /// False while peers look elsewhere for a node that claims to be the member.
     pub is_followed: bool,
-    /// The node has failed to reach the address at which a peer looks for the member.
-    pub has_found_vacancy: bool,
     /// Where the member was before this node took over.
     displaced: Option<SocketAddr>,
     /// The spares of the member that this node followed. They may follow this node in turn.
@@ -272,7 +270,6 @@ impl Directory {
             member,
             role,
             is_followed: false,
-            has_found_vacancy: false,
             displaced: None,
             fellow_spares: Vec::new(),
             moves: BTreeMap::new(),

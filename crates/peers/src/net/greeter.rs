@@ -223,9 +223,7 @@ impl Greeter {
                 }
             }
             let (list, slot) = (&state.membership.list, theirs.slot);
-            if theirs.stakes == list.fingerprint(slot..=slot)
-                || theirs.stakes == list.fingerprint(slot..=u64::MAX)
-            {
+            if theirs.stakes == list.fingerprint(slot..=slot) {
                 state.differing.remove(&peer);
             } else {
                 state.differing.insert(peer);
@@ -253,7 +251,7 @@ impl Greeter {
             moves.shuffle(rng);
             moves.extend(state.moves.get_key_value(&member));
         }
-        let postscript = ends.takes_postscript.then(|| Postscript {
+        let postscript = Some(Postscript {
             // A source can be trusted only if this node knows who took its call.
             ip: state.membership.advertised_ip.or((speech != Speech::Call).then_some(ends.local)),
             is_probe: speech == Speech::Probe,
@@ -262,17 +260,17 @@ impl Greeter {
                 false => Vec::new(),
             },
         });
-        let last_slot = if ends.takes_postscript { slot } else { u64::MAX };
-        // Version 0.3.0 ignores a key for 5 s after a claim that failed, even for a takeover.
-        let may_claim =
-            state.role == Role::Joining && (ends.takes_postscript || state.has_found_vacancy);
         Greeting {
             instance: self.directory.instance,
-            role: if may_claim { Role::Member { takeover: 0 } } else { state.role },
+            role: if state.role == Role::Joining {
+                Role::Member { takeover: 0 }
+            } else {
+                state.role
+            },
             member: state.member.0,
             port: self.directory.address.port(),
             slot,
-            stakes: state.membership.list.fingerprint(slot..=last_slot),
+            stakes: state.membership.list.fingerprint(slot..=slot),
             sees_you_at: ends.remote,
             knows_you_at: state.location(&member).map(|at| at.address),
             moves: moves.into_iter().map(|(key, at)| (key.0, at.address, at.takeover)).collect(),

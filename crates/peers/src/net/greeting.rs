@@ -1,6 +1,5 @@
 //! What the two ends of a greeting tell each other.
 
-use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,7 +26,7 @@ pub struct Greeting {
     pub port: u16,
     /// The caller's tip.
     pub slot: u64,
-    /// The speaker's fingerprint of the stakes in `slot`. Version 0.3.0 covers later stakes too.
+    /// The speaker's fingerprint of the stakes in `slot`.
     pub stakes: u64,
     /// The other end's IP address, as the speaker sees it.
     pub sees_you_at: IpAddr,
@@ -36,12 +35,11 @@ pub struct Greeting {
     /// In an answer: some moves that the speaker has followed. Nodes that restarted,
     /// or moved at the same time, have no other way to hear of them.
     pub moves: Vec<Move>,
-    /// Version 0.3.0 sends none, and is sent none.
-    #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
+    /// A greeting without one is refused.
     pub postscript: Option<Postscript>,
 }
 
-/// The part of a [`Greeting`] that both ends agree on in the handshake.
+/// The end of a [`Greeting`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Postscript {
     /// The IP address that the speaker names as its own. `None` names the source of the call.
@@ -63,15 +61,6 @@ impl Message for Greeting {
     const MAX_BYTES: usize = 4 << 10;
 
     fn is_valid(&self) -> bool {
-        self.moves.len() <= MOST_MOVES_TOLD
+        self.moves.len() <= MOST_MOVES_TOLD && self.postscript.is_some()
     }
-}
-
-fn write_if_any(postscript: &Option<Postscript>, out: &mut impl Write) -> io::Result<()> {
-    if postscript.is_some() { postscript.serialize(out) } else { Ok(()) }
-}
-
-fn read_if_any(rest: &mut impl Read) -> io::Result<Option<Postscript>> {
-    let has_tag = u8::deserialize_reader(rest).is_ok();
-    has_tag.then(|| Postscript::deserialize_reader(rest)).transpose()
 }

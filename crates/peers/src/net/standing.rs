@@ -37,8 +37,9 @@ const FIRST_ANNOUNCEMENT_GAP: Duration = Duration::from_secs(2);
 /// Where one peer looks for the member with this node's key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Vote {
-    /// At this node, and perhaps only since this node's greeting.
-    Here { address: SocketAddr, is_new: bool },
+    /// At this node, and perhaps only since this node's greeting. The address is `None` unless this
+    /// node could confirm that it is its own: a peer's report alone moves no member, not even this one.
+    Here { address: Option<SocketAddr>, is_new: bool },
     /// At another node, which answers with that key.
     Rival,
     /// At an address that this node can't reach.
@@ -144,7 +145,10 @@ impl Greeter {
             } else if is_member {
                 let takeover = state.takeover();
                 state.set_role(Role::Member { takeover });
-                state.set_location(state.identity(), Location { address: here[0].0, takeover });
+                let known = state.location(&state.identity()).map(|at| at.address);
+                if let Some(address) = here.iter().find_map(|(address, _)| *address).or(known) {
+                    state.set_location(state.identity(), Location { address, takeover });
+                }
             } else if is_outvoted || against.contains(&Vote::Rival) {
                 state.step_down();
             }
@@ -164,32 +168,39 @@ impl Greeter {
         for ask in 0..ASKS {
             let at = self.directory.state().location(&peer)?;
             let reply = self.greet(peer, at.address, Speech::Call).await.ok()?;
-            let (advertised, takeover) = {
+            let (advertised, takeover, known) = {
                 let state = self.directory.state();
-                (state.membership.advertised_ip, state.takeover())
+                (state.membership.advertised_ip, state.takeover(), state.location(&me))
             };
             is_later_takeover = reply.moves.iter().any(|it| it.0 == me.0 && it.2 > takeover);
             if ask == 0 {
                 tokio::spawn(self.clone().follow_moves(reply.moves));
             }
             let address = reply.knows_you_at?;
-            let here = Vote::Here { address, is_new: ask > 0 };
-            if [own, (advertised.unwrap_or(reply.sees_you_at), own.port()).into()]
-                .contains(&address)
+            let here = |is_confirmed: bool| {
+                Some(Vote::Here { address: is_confirmed.then_some(address), is_new: ask > 0 })
+            };
+            if address == own {
+                return here(true);
+            }
+            // Behind a NAT, only the peer can tell where this node's calls come from.
+            let is_source = address == (advertised.unwrap_or(reply.sees_you_at), own.port()).into();
+            if is_source && (advertised.is_some() || known.is_some_and(|it| it.address == address))
             {
-                return Some(here);
+                return here(true);
             }
             // On a machine with several addresses, the node that answers there may be this one.
             if probed.replace(address).is_none()
                 && let Some(it) = self.answers(me, address, Speech::Probe).await
             {
-                return Some(if it.instance == self.directory.instance {
-                    here
-                } else {
-                    Vote::Rival
-                });
+                return match it.instance == self.directory.instance {
+                    true => here(it.address(address.ip()) == address),
+                    false => Some(Vote::Rival),
+                };
             }
-            self.directory.update(|state| state.has_found_vacancy = true);
+            if is_source {
+                return here(false);
+            }
             sleep(ASK_GAP).await;
         }
         Some(Vote::Elsewhere { is_later_takeover })

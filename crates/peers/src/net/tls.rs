@@ -33,9 +33,7 @@ use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
-const GREETING_SUFFIX: &str = "/greeting";
-/// Offered first. Version 0.3.0 does not know it, and picks the other.
-const POSTSCRIPT_SUFFIX: &str = "/postscript/greeting";
+const GREETING_SUFFIX: &str = "/postscript/greeting";
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// What a connection is for. The handshake names it, with the chain and the protocol's version.
@@ -52,7 +50,6 @@ pub enum Protocol {
 pub(super) struct Ends {
     pub local: IpAddr,
     pub remote: IpAddr,
-    pub takes_postscript: bool,
 }
 
 /// A connection whose other end has proved `key`.
@@ -80,7 +77,6 @@ impl Connection {
         let ends = Ends {
             local: socket.local_addr()?.ip().to_canonical(),
             remote: socket.peer_addr()?.ip().to_canonical(),
-            takes_postscript: name.ends_with(POSTSCRIPT_SUFFIX.as_bytes()),
         };
         Ok(Self { key, protocol, ends, stream })
     }
@@ -117,8 +113,7 @@ impl Endpoint {
         let name = |version, suffix| {
             format!("keelway/{version}/chain/{chain_version}{suffix}").into_bytes()
         };
-        let [repair, greeting, postscript] =
-            ["", GREETING_SUFFIX, POSTSCRIPT_SUFFIX].map(|it| name(version, it));
+        let [repair, greeting] = ["", GREETING_SUFFIX].map(|it| name(version, it));
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -135,9 +130,9 @@ impl Endpoint {
             )));
         client.resumption = Resumption::disabled();
         // Protocol 1 is offered only to tell such a peer from one of another chain.
-        let offers = [[repair.clone(), name(1, "")], [postscript.clone(), greeting.clone()]];
+        let offers = [vec![repair.clone(), name(1, "")], vec![greeting.clone()]];
         let connectors = offers.map(|offered| {
-            client.alpn_protocols = offered.into();
+            client.alpn_protocols = offered;
             Arc::new(client.clone()).into()
         });
 
@@ -146,7 +141,7 @@ impl Endpoint {
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![repair, postscript, greeting];
+        server.alpn_protocols = vec![repair, greeting];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 

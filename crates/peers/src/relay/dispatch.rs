@@ -151,7 +151,11 @@ impl<S: Slots> Dispatcher<S> {
         let id = fragment_id(fragment.key, fragment.position);
         if self.shared.is_own(id.slot) {
             let is_dead = |peer: &PublicKey| self.is_dead(peer);
-            return routes.first_hop(id, self.key_for(routes, id.slot).map(|_| &is_dead as _));
+            let hop = routes.first_hop(id, self.key_for(routes, id.slot).map(|_| &is_dead as _));
+            // The leader's node can be the substitute itself, and then needs no permit.
+            let is_substitute = hop == Some(Hop::Members) && !routes.relays(id);
+            self.shared.counters.add(Counter::RelaySubstituted, is_substitute.into());
+            return hop;
         }
         let is_named = |permits: &mut Permits| {
             let permit = fragment.permit.as_ref().filter(|_| routes.may_substitute(id))?;

@@ -167,6 +167,11 @@ impl Ledger {
         self.sequencer.log_late(part, now, &mut self.journal)
     }
 
+    /// See [`Sequencer::log_rival`].
+    pub fn log_rival(&mut self, proof: &keelway_reassembly::CheckedProof, now: Now) {
+        self.sequencer.log_rival(proof, now, &mut self.journal);
+    }
+
     /// Logs an `overload` event. The caller keeps them to one a second.
     pub fn note_overload(&mut self, socket_drops: u64, turned_away: u64, now: Now) {
         let event = Event::Overload { socket_drops, turned_away };

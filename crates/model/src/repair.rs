@@ -108,6 +108,10 @@ pub fn blocks(run: &Run, spread: &Spread, withheld: &[(usize, usize)]) -> Vec<Ve
 }
 
 impl Leaders for Run<'_> {
+    fn is_authentic(&self, _: u64, _: &[u8]) -> bool {
+        true
+    }
+
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         self.leaders.get(slot as usize).copied().map(identity)
     }

@@ -1,15 +1,16 @@
 //! Shows a node's own log, sequencer and schedule to repair and serving.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_fragment::{Root, Schedule, WholeSet};
+use keelway_fragment::{Authentic, Fragment, Root, Schedule, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_reassembly::{CheckedProof, ConflictKind, Lacking, Sequencer, SlotStatus, Window};
 use keelway_signature::PublicKey;
-use keelway_stream::archive::{Archive, Ending, Holdings};
+use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -64,6 +65,23 @@ impl LocalLog {
         let mut newest = self.newest.lock();
         *newest = [block.or(newest[0]), proof.or(newest[1])];
         *self.lacking.lock() = view.lacking.clone();
+    }
+
+    /// The slots among these blocks of which the log holds another version, and no proof of that yet.
+    /// Each comes with the log's id and the other. It may wait for the disk.
+    pub(crate) fn rivals_among(&self, blocks: &BTreeMap<u64, Root>) -> Vec<(u64, Root, Root)> {
+        let slots = Vec::from_iter(blocks.keys().map(|&slot| slot..slot.saturating_add(1)));
+        let pages = slots.chunks(MOST_SLOTS_PER_LOOK_UP);
+        let held = pages.filter_map(|slots| self.read(self.archive.held_among(slots)));
+        let rivals = held.flat_map(|page| page.slots).filter_map(|(slot, held)| {
+            let (mine, theirs) = (to_wire(held).id?, *blocks.get(&slot)?);
+            let is_proven = || {
+                let proofs = self.read(self.archive.proofs(slot)).unwrap_or_default();
+                proofs.iter().any(|proof| proof.kind.abandons())
+            };
+            (mine != theirs && !is_proven()).then_some((slot, mine, theirs))
+        });
+        rivals.collect()
     }
 
     fn holding(&self, slot: u64) -> Option<Holding> {
@@ -164,6 +182,10 @@ impl View {
         let tail = window.held_below.saturating_sub(window.tip_doubt);
         let start = tail.max(end.saturating_sub(MAX_POLL_SLOTS as u64));
         let polled = start..end.max(start);
+        let least_tail =
+            window.held_below.saturating_sub(window.tip.saturating_sub(window.least_tip));
+        let doubted_slots =
+            start.saturating_sub(least_tail.max(end.saturating_sub(MAX_POLL_SLOTS as u64)));
         let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
         let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));
         let lacking = sequencer.lacking(window);
@@ -181,6 +203,7 @@ impl View {
             tip: window.tip,
             slots: slots.collect(),
             polled,
+            doubted_slots,
             lacking,
             filled_bytes: sequencer.counters().filled_bytes,
             fill_limit_bytes: log_bytes / 2,
@@ -207,6 +230,13 @@ pub struct Chain {
 impl Leaders for Chain {
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         self.schedule.leader(slot).copied()
+    }
+
+    fn is_authentic(&self, slot: u64, packet: &[u8]) -> bool {
+        let fragment =
+            Fragment::parse(packet, self.version).ok().filter(|it| it.key().slot == slot);
+        let signed = fragment.zip(self.schedule.leader(slot));
+        signed.is_some_and(|(fragment, leader)| Authentic::check(fragment, leader).is_some())
     }
 
     fn check_proof(&self, slot: u64, proof: &Proof) -> Option<CheckedProof> {

@@ -11,6 +11,10 @@ use keelway_signature::PublicKey;
 struct Unlisted;
 
 impl Leaders for Unlisted {
+    fn is_authentic(&self, _: u64, _: &[u8]) -> bool {
+        true
+    }
+
     fn leader(&self, _: u64) -> Option<PublicKey> {
         Some(PublicKey([9; 32]))
     }

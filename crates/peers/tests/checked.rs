@@ -8,6 +8,10 @@ use keelway_peers::{Answer, Call, Holding, Reply, Request};
 struct Unscheduled;
 
 impl Leaders for Unscheduled {
+    fn is_authentic(&self, _: u64, _: &[u8]) -> bool {
+        true
+    }
+
     fn leader(&self, _: u64) -> Option<PublicKey> {
         None
     }

@@ -16,6 +16,10 @@ const FULL_BLOCK: u32 = 41_536;
 struct Unlisted;
 
 impl Leaders for Unlisted {
+    fn is_authentic(&self, _: u64, _: &[u8]) -> bool {
+        true
+    }
+
     fn leader(&self, _: u64) -> Option<PublicKey> {
         Some(PublicKey([255; 32]))
     }

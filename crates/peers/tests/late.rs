@@ -37,6 +37,10 @@ fn list(nodes: usize) -> Arc<PeerList> {
 struct Schedule;
 
 impl Leaders for Schedule {
+    fn is_authentic(&self, _: u64, packet: &[u8]) -> bool {
+        packet != b"junk"
+    }
+
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         Some(key(slot as usize / 100))
     }
@@ -339,7 +343,7 @@ fn only_a_partner_that_has_delivered_holds_slots_open() {
             }
             (_, answer) => answer,
         });
-        Vec::from_iter(node.repairer.coming(&node.view, node.now).within(0..TIP))
+        Vec::from_iter(node.repairer.coming(&node.view).within(0..TIP))
     };
     assert!(lack(&mut node, 5..50).is_empty());
     assert_eq!(lack(&mut node, 6..50), std::slice::from_ref(&(6..50)));

@@ -58,6 +58,8 @@ pub struct Window {
     pub tip: u64,
     /// While the host is silent, this many of the slots up to the tip rest on one leader's word.
     pub tip_doubt: u64,
+    /// The chain has surely reached this slot. It is below the tip only while the host is silent.
+    pub least_tip: u64,
     /// Slots above this one are admitted only because the host is silent.
     pub held_above: u64,
     /// The newest slot admitted.
@@ -87,6 +89,7 @@ impl Window {
         held_below: 0,
         tip: 0,
         tip_doubt: 0,
+        least_tip: u64::MAX,
         held_above: u64::MAX,
         last: u64::MAX,
         expire_below: 0,
@@ -321,6 +324,7 @@ impl WindowTracker {
             held_below: self.tail_of(tip),
             tip,
             tip_doubt: tip - self.chain_reached.clamp(least, tip),
+            least_tip: least,
             held_above: tip.saturating_add(ahead),
             last: most.saturating_add(ahead),
             expire_below: passed.min(root),

@@ -179,7 +179,7 @@ impl Member {
             self.log.refresh();
             self.log.complete(&mut view);
             self.due = self.repairer.step(&view, &chain(&self.schedule), at.now, &mut self.actions);
-            pipeline.books.hold_open(self.repairer.coming(&view, at.now));
+            pipeline.books.hold_open(self.repairer.coming(&view));
         }
         self.act(at)?;
         if self.is_ready() && !was_ready {
@@ -221,6 +221,10 @@ impl Member {
                 Action::LateProof(proof) => self.late.proofs.push(LatePart::Conflict(proof)),
                 Action::FetchLate(block) => self.late.start(block),
                 Action::CancelLate(number) => self.late.cancel(number),
+                // Comparing needs real connections, and the cluster's tests cover it.
+                Action::Compare { peer, slots } => {
+                    self.repairer.on_compared(peer, Some(slots), at.now)
+                }
                 Action::RelayProofs { slot, kinds, peers } => {
                     for proof in
                         self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)

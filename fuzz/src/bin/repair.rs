@@ -156,7 +156,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                     );
                 }
                 Action::FetchLate(block) => assert!(view.lacking.has_ended(block.slot)),
-                Action::LateProof(..) | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
+                Action::LateProof(..) | Action::Compare { .. } | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
             }
         }
     }

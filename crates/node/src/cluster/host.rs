@@ -91,6 +91,10 @@ impl Host for PeerHost {
         Some(view)
     }
 
+    fn is_stalled(&self) -> bool {
+        self.core.reader.stall().is_some()
+    }
+
     fn note_step(&self, repairer: &Repairer, now: Duration) {
         let mut tip = self.core.tip.lock();
         tip.hold_for_repair(repairer.fetching_from());
@@ -122,6 +126,10 @@ impl Host for PeerHost {
     fn log_late_proof(&self, proof: CheckedProof) {
         self.core
             .on_ledger(|core, ledger| _ = ledger.log_late(LatePart::Conflict(proof), core.now()));
+    }
+
+    fn log_rival(&self, proof: CheckedProof) {
+        self.core.on_ledger(move |core, ledger| ledger.log_rival(&proof, core.now()));
     }
 
     fn commits(&self) -> watch::Receiver<()> {

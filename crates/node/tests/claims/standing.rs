@@ -38,7 +38,6 @@ async fn readiness_of_four(names_a_slot: bool) -> Result<(), String> {
 }
 
 #[tokio::test]
-#[ignore = "not fixed yet"]
 async fn one_peer_of_three_cannot_keep_a_node_unready() {
     assert_eq!(readiness_of_four(true).await, Ok(()));
 }
@@ -49,7 +48,6 @@ async fn a_slow_peer_that_names_nothing_does_not_keep_a_node_unready() {
 }
 
 #[tokio::test]
-#[ignore = "not fixed yet"]
 async fn two_peers_of_eight_cannot_keep_a_node_unready() {
     let rig = Rig::new(9);
     for number in 1..7 {
@@ -71,13 +69,12 @@ async fn two_peers_of_eight_cannot_keep_a_node_unready() {
 async fn unready_beside_boasters(boasters: usize) -> usize {
     let rig = Rig::new(21);
     for number in 1..21 {
-        let listed_below = AtomicU64::new(1);
         mock(&rig, number, move |request| match request {
             Request::Holdings { .. } if number <= boasters => {
                 (NOW, Answer::Holdings(vec![(u64::MAX, whole([1; 32]))]))
             }
-            Request::Blocks { .. } if number <= boasters => {
-                (ms(1000), page(Vec::new(), listed_below.fetch_add(1, Relaxed)))
+            Request::Blocks { slots } if number <= boasters => {
+                (ms(1000), page(Vec::new(), slots[0].start + 1))
             }
             _ => (NOW, serve(&[], request, 8)),
         })
@@ -95,7 +92,6 @@ async fn unready_beside_boasters(boasters: usize) -> usize {
 }
 
 #[tokio::test]
-#[ignore = "not fixed yet"]
 async fn two_partners_word_does_not_make_a_node_behind() {
     assert_eq!(unready_beside_boasters(2).await, 0);
 }
@@ -146,7 +142,6 @@ async fn time_to_gap(offers_live_slots: bool) -> Option<Duration> {
 
 /// The window is 4 s long, so the slot must end within 6 s.
 #[tokio::test]
-#[ignore = "not fixed yet"]
 async fn a_peer_that_delivers_nothing_holds_no_gap_back() {
     assert!(time_to_gap(true).await.is_some_and(|took| took < ms(7000)));
 }
@@ -157,7 +152,6 @@ async fn old_offers_alone_hold_no_gap_back() {
 }
 
 #[tokio::test]
-#[ignore = "not fixed yet"]
 async fn a_peers_report_does_not_move_the_node_itself() {
     let rig = Rig::new(2);
     let (listener, elsewhere) = (TcpListener::bind(rig.peers[1].address).await, rig.address(9));

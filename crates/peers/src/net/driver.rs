@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,9 +19,7 @@ use crate::checked::{CheckedReply, OpenCalls};
 use crate::counters::Counter;
 use crate::fetch::Fetch;
 use crate::message::{Call, MAX_REPLY_BYTES, Request};
-use crate::repair::{
-    Action, Lag, LateBlock, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer,
-};
+use crate::repair::{Action, LateBlock, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer};
 use crate::serve::Store;
 
 /// The least time between two steps that commits cause: while answers are being logged, and else.
@@ -59,6 +58,8 @@ struct Driver<H> {
     events: mpsc::Sender<Event>,
     answer_memory: Arc<Semaphore>,
     late: LateTasks,
+    /// Each ends with its peer, and the slots that it compared.
+    comparisons: JoinSet<(PublicKey, Option<Range<u64>>)>,
 }
 
 /// The fetches of late blocks.
@@ -103,6 +104,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         events,
         answer_memory: Arc::new(Semaphore::new(SHARED_ANSWER_BYTES)),
         late: LateTasks::default(),
+        comparisons: JoinSet::new(),
     };
     let mut coming = SlotSet::default();
     loop {
@@ -117,7 +119,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         view.followers = directory.followers();
         let now = service.now();
         let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
-        coming = driver.repairer.coming(&view, now);
+        coming = driver.repairer.coming(&view);
         parts.counters.set(Counter::SlotsToFetch, view.count_past(&coming));
         drop(view);
         host.note_step(&driver.repairer, service.now());
@@ -138,6 +140,10 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                         driver.act(None);
                     }
                     break;
+                }
+                Some(Ok((peer, compared))) = driver.comparisons.join_next() => {
+                    driver.repairer.on_compared(peer, compared, service.now());
+                    due = due.min(soon);
                 }
                 Ok(()) = commits.changed(), if soon < due => due = soon,
                 Ok(()) = lists.changed() => {
@@ -197,6 +203,10 @@ impl<H: Host> Driver<H> {
                 Action::CancelLate(number) => {
                     self.late.by_number.remove(&number).iter().for_each(AbortHandle::abort)
                 }
+                Action::Compare { peer, slots } => {
+                    self.comparisons
+                        .spawn(async move { (peer, service.compare(peer, slots).await) });
+                }
                 Action::RelayProofs { slot, kinds, peers } => {
                     let links: Vec<_> =
                         peers.into_iter().map(|peer| self.link(peer).clone()).collect();
@@ -237,8 +247,7 @@ impl<H: Host> Driver<H> {
         if *parts.readiness.borrow() != Readiness::Ready {
             parts.readiness.send_replace(self.repairer.readiness().clone());
         }
-        let is_cut_off = matches!(self.repairer.lag(), Some(Lag::CutOff(_)));
-        self.service.is_cut_off.store(is_cut_off, Relaxed);
+        self.service.is_lagging.store(self.repairer.lag().is_some(), Relaxed);
         *self.service.partners.lock() = self.repairer.partners().collect();
         let counts = self.repairer.counters();
         for (counter, value) in [

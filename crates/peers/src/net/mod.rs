@@ -2,6 +2,7 @@
 
 mod admission;
 mod claims;
+mod compare;
 mod directory;
 mod driver;
 mod fetcher;
@@ -47,6 +48,10 @@ pub trait Host: Send + Sync + 'static {
     fn chain(&self) -> Chain;
     /// Holds the `coming` slots open, and gives the window as it is now. `None` once the node has stopped.
     fn view(&self, coming: SlotSet) -> impl Future<Output = Option<View>> + Send;
+    /// Whether its disk takes nothing now.
+    fn is_stalled(&self) -> bool {
+        false
+    }
     /// Takes [`Repairer::fetching_from`], [`Repairer::contact_at`] and [`Repairer::lag`] after each
     /// step. `now` is by the repairer's clock.
     fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
@@ -56,6 +61,8 @@ pub trait Host: Send + Sync + 'static {
     fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
     /// Gives the ledger the proof of a conflict in a slot that may have ended.
     fn log_late_proof(&self, _proof: CheckedProof) {}
+    /// Gives the ledger the proof that a block in its log has another version.
+    fn log_rival(&self, _proof: CheckedProof) {}
     /// Changes after each commit.
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.
@@ -83,7 +90,8 @@ pub struct Service<H> {
     started: Instant,
     /// Peers known to answer, which a fetch tries first.
     partners: Mutex<Vec<PublicKey>>,
-    is_cut_off: AtomicBool,
+    /// The node is cut off or behind.
+    is_lagging: AtomicBool,
     fetches: Semaphore,
     links: links::Links,
 }
@@ -98,7 +106,7 @@ impl<H: Host> Service<H> {
             greeter,
             started: Instant::now(),
             partners: Mutex::default(),
-            is_cut_off: AtomicBool::new(false),
+            is_lagging: AtomicBool::new(false),
             fetches,
             links: links::Links::new(),
         })

@@ -71,6 +71,8 @@ struct Account {
     limit: RateLimit,
     /// For requests that are not charged yet. Each connection and each such request holds a reference.
     turns: Arc<Semaphore>,
+    /// See [`Server::must_warn`].
+    was_warned: bool,
 }
 
 pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: TcpListener) {
@@ -151,6 +153,7 @@ impl<H: Host> Server<H> {
                 connections: Permits::new(CONNECTIONS_PER_PEER),
                 limit: RateLimit::default(),
                 turns: Arc::new(Semaphore::new(CONNECTIONS_PER_PEER)),
+                was_warned: false,
             };
             let account = accounts.entry(peer).or_insert_with(new);
             (account.connections.take((), 1), account.turns.clone())
@@ -238,16 +241,23 @@ impl<H: Host> Server<H> {
         frame
     }
 
-    /// A spare is cut off when its primary is. The only way to tell it is to answer a poll with
-    /// "catching up", so that is done whenever the true answer offers nothing.
+    /// A spare is not ready while its primary is cut off, behind or stalled. The only way to tell it
+    /// is to answer a poll with "catching up". If there are offers, only every other poll gets that.
     fn must_warn(&self, peer: &PublicKey, request: &Request, answer: &Answer) -> bool {
         let (Request::Holdings { first_slot, .. }, Answer::Holdings(offers)) = (request, answer)
         else {
             return false;
         };
-        self.service.is_cut_off.load(Relaxed)
-            && self.service.list().index_of(peer).is_none()
-            && offers.iter().all(|(slot, _)| slot < first_slot)
+        let is_unready =
+            self.service.is_lagging.load(Relaxed) || self.service.parts.host.is_stalled();
+        if !is_unready || self.service.list().index_of(peer).is_some() {
+            return false;
+        }
+        let has_offers = offers.iter().any(|(slot, _)| slot >= first_slot);
+        self.accounts.lock().get_mut(peer).is_some_and(|account| {
+            account.was_warned = !(account.was_warned && has_offers);
+            account.was_warned
+        })
     }
 
     fn with_limit<T: Default>(

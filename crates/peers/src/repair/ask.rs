@@ -42,9 +42,9 @@ impl Repairer {
             costs.entry(slot).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
         }
         let window_from = self.window_from(view);
-        let mut window: Vec<u64> = costs.range(window_from..).map(|(&slot, _)| slot).collect();
+        let (mut window, past): (Vec<u64>, Vec<u64>) =
+            costs.keys().partition(|&&slot| slot >= window_from || self.is_owed(slot));
         window.sort_by_key(|slot| costs[slot]);
-        let past: Vec<u64> = costs.range(..window_from).map(|(&slot, _)| slot).collect();
 
         let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));
         let past_lead: i64 =
@@ -77,7 +77,10 @@ impl Repairer {
     fn may_fill(&mut self, slot: u64, view: &View, now: Duration) -> bool {
         let window_from = self.window_from(view);
         let open: BTreeSet<u64> = self.open_requests().map(|open| open.slot).collect();
-        if open.contains(&slot) || view.slot(slot).is_some_and(SlotView::is_seen) {
+        if open.contains(&slot)
+            || self.is_owed(slot)
+            || view.slot(slot).is_some_and(SlotView::is_seen)
+        {
             return true;
         }
         let to_come = |&slot: &u64| {

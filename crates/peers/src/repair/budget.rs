@@ -25,6 +25,9 @@ pub(super) struct FillBudget {
     outage: Option<Outage>,
     /// The slots that did not fit. This run no longer looks for them.
     left_to_history: RangeSet<u64>,
+    /// While the node is catching up, the data indices of its window, held or owed. Consumers can't
+    /// read yet, so those and the old slots together must fit, or the old ones wait.
+    pub window_indices: Option<usize>,
 }
 
 impl FillBudget {
@@ -52,6 +55,9 @@ impl FillBudget {
         let used = view.filled_bytes - outage.filled_bytes_before;
         let room = view.fill_limit_bytes.saturating_sub(used);
         let bytes = (indices + open_indices) as u64 * BYTES_PER_INDEX;
+        if let Some(window) = self.window_indices {
+            return bytes + window as u64 * BYTES_PER_INDEX <= room;
+        }
         if open_indices > 0 {
             return bytes <= room;
         }

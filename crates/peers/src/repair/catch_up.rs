@@ -7,14 +7,19 @@ use std::time::Duration;
 
 use keelway_signature::PublicKey;
 
-use super::partner::Want;
+use super::partner::{OpenPoll, Want};
 use super::roster::Roster;
 use super::{Action, Repairer, View};
+use crate::message::Holding;
 
 /// A node is ready once it has all that this many peers held.
 const PEERS_NEEDED: usize = 3;
-/// With no other peer left, those that answered and then failed are tried again for this long.
-const RETRY_TIME: Duration = Duration::from_secs(30);
+/// With no other peer left, the node waits this long for those that have answered to deliver.
+const WAIT: Duration = Duration::from_secs(30);
+/// If they are few enough to be liars, each data index that comes adds only this: 1 s for 10 MB.
+const WAIT_PER_INDEX: Duration = Duration::from_micros(100);
+/// Slow partners can't be told from liars, so the node takes a further one this often.
+const WIDENING_PERIOD: Duration = Duration::from_secs(5);
 
 /// Whether a node serves consumers and peers. Once ready, it stays ready.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,19 +68,20 @@ pub(super) struct CatchUp {
     /// Peers that were replaced.
     failed: BTreeSet<PublicKey>,
     answered: BTreeSet<PublicKey>,
-    /// The slots of the first poll that was answered.
+    /// The window at the first poll that was answered, or since the tip jumped.
     owed: Option<Range<u64>>,
-    /// Since when no untried peer is left, and none of those slots has come.
-    retrying_since: Option<Duration>,
-    /// Some of those slots came in this step.
-    has_progress: bool,
+    /// The lowest slot that was polled.
+    polled_from: u64,
+    /// Set once every peer has been tried.
+    gives_up_at: Option<Duration>,
+    started_at: Duration,
 }
 
 impl CatchUp {
-    pub fn new() -> Self {
-        let (matched, failed, answered, owed, retrying_since, has_progress) = Default::default();
+    pub fn new(started_at: Duration) -> Self {
+        let (matched, failed, answered, owed, polled_from, gives_up_at) = Default::default();
         let readiness = Readiness::NoPeerReached { last_error: None };
-        Self { readiness, matched, failed, answered, owed, retrying_since, has_progress }
+        Self { readiness, matched, failed, answered, owed, polled_from, gives_up_at, started_at }
     }
 
     pub fn owed_from(&self) -> Option<u64> {
@@ -86,8 +92,10 @@ impl CatchUp {
         self.matched.contains(peer) || self.failed.contains(peer)
     }
 
-    pub fn failures(&self) -> usize {
-        self.failed.len()
+    /// How many partners to have beside the usual ones.
+    pub fn extra_partners(&self, now: Duration) -> usize {
+        let periods = (now - self.started_at).div_duration_f32(WIDENING_PERIOD);
+        self.failed.len().max(periods as usize)
     }
 
     pub fn note_failure(&mut self, peer: PublicKey) {
@@ -98,23 +106,39 @@ impl CatchUp {
 
     /// A peer has answered. Failures from before the first answer may have been this node's own
     /// network, or peers that had not started yet, so those peers are tried again.
-    pub fn note_answer(&mut self, peer: PublicKey, polled: &Range<u64>) {
+    pub fn note_answer(&mut self, peer: PublicKey, poll: &OpenPoll) {
         self.answered.insert(peer);
         if self.owed.is_none() {
-            self.owed = Some(polled.clone());
+            (self.owed, self.polled_from) = (Some(poll.slots.clone()), poll.first_slot);
             self.failed.clear();
         }
     }
 
     /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
-    pub fn note_delivery(&mut self, slot: u64) {
-        self.has_progress |= self.owed.as_ref().is_some_and(|owed| owed.contains(&slot));
+    pub fn note_delivery(&mut self, slot: u64, indices: u32, roster: &Roster, now: Duration) {
+        if self.owed.as_ref().is_none_or(|owed| !(self.polled_from..owed.end).contains(&slot)) {
+            return;
+        }
+        // A leader's node could trickle blocks that it has shown to nobody else.
+        let may_be_liars = !self.matched.is_empty() && self.awaited() <= roster.most_liars();
+        let earned = if may_be_liars { WAIT_PER_INDEX * indices } else { WAIT };
+        self.gives_up_at = self.gives_up_at.map(|at| (at + earned).min(now + WAIT));
+    }
+
+    /// The node itself is holding answers up, which is no peer's fault.
+    pub fn extend_wait(&mut self, now: Duration) {
+        self.gives_up_at = self.gives_up_at.and(Some(now + WAIT));
+    }
+
+    /// How many peers have answered, and have not given all that they held.
+    fn awaited(&self) -> usize {
+        self.answered.difference(&self.matched).count()
     }
 
     /// Addresses may have been mended, so every peer gets a new chance.
     pub fn note_new_list(&mut self, roster: &Roster) {
         self.failed.clear();
-        self.retrying_since = None;
+        self.gives_up_at = None;
         for peers in [&mut self.matched, &mut self.answered] {
             peers.retain(|peer| roster.list.index_of(peer).is_some());
         }
@@ -122,23 +146,23 @@ impl CatchUp {
 
     fn judge(&mut self, roster: &Roster, slots_behind: usize, now: Duration) -> Readiness {
         let (matched, needed) = (self.matched.len(), PEERS_NEEDED.min(roster.others()));
-        let is_any_left = |it: &Self| matched + it.failed.len() < roster.others();
+        let is_any_untried = self.answered.union(&self.failed).count() < roster.others();
         if matched >= needed {
             return Readiness::Ready;
         }
         if self.owed.is_none() {
-            if !is_any_left(self) {
+            if !is_any_untried {
                 self.failed.clear();
             }
             return Readiness::NoPeerReached { last_error: roster.last_error.clone() };
         }
-        if !is_any_left(self) && now < *self.retrying_since.get_or_insert(now) + RETRY_TIME {
+        if !is_any_untried {
+            if self.awaited() == 0 || now >= *self.gives_up_at.get_or_insert(now + WAIT) {
+                return Readiness::Ready;
+            }
             self.failed.retain(|peer| !self.answered.contains(peer));
         }
-        match is_any_left(self) {
-            true => Readiness::CatchingUp { matched, needed, slots_behind },
-            false => Readiness::Ready,
-        }
+        Readiness::CatchingUp { matched, needed, slots_behind }
     }
 }
 
@@ -158,6 +182,20 @@ impl Repairer {
         }
     }
 
+    /// Whether readiness waits for this slot.
+    pub(super) fn is_owed(&self, slot: u64) -> bool {
+        let mut debts = self.partners.iter().flat_map(|partner| &partner.debt);
+        self.catch_up.is_some() && debts.any(|debt| debt.contains_key(&slot))
+    }
+
+    /// The data indices of the window that are held, and the most that one partner owes.
+    fn window_indices(&self, view: &View) -> usize {
+        let held = view.slots.range(self.window_from(view)..).map(|(_, it)| it.holding.indices());
+        let debts = self.partners.iter().flat_map(|partner| &partner.debt);
+        let owed = debts.map(|debt| debt.values().map(Holding::indices).sum::<usize>()).max();
+        held.sum::<usize>() + owed.unwrap_or(0)
+    }
+
     pub(super) fn judge_readiness(&mut self, view: &View, now: Duration) {
         let Some(catch_up) = &mut self.catch_up else { return };
         let mut slots_behind = 0;
@@ -171,25 +209,14 @@ impl Repairer {
             }) {
                 continue;
             }
-            let owed_from = catch_up.owed_from();
-            let mut polled = partner.requests.iter().filter(|r| Some(r.slot) >= owed_from);
+            let mut polled = partner.requests.iter().filter(|r| r.slot >= catch_up.polled_from);
             if owed.is_empty() && polled.all(|r| !matches!(r.want, Want::Proofs(_))) {
                 catch_up.failed.remove(&partner.identity);
                 catch_up.matched.insert(partner.identity);
             }
         }
-        // A peer that is still giving what it owes gets the whole time again.
-        let mut unmatched =
-            self.partners.iter().filter(|it| !catch_up.matched.contains(&it.identity));
-        if std::mem::take(&mut catch_up.has_progress) && unmatched.any(|it| it.has_delivered) {
-            catch_up.retrying_since = None;
-        }
-        // Those that wait on the bench for another try don't get it once the time is up.
-        if catch_up.retrying_since.is_some_and(|since| now >= since + RETRY_TIME) {
-            let absent = |peer: &&PublicKey| self.partners.iter().all(|it| it.identity != **peer);
-            catch_up.failed.extend(catch_up.answered.difference(&catch_up.matched).filter(absent));
-        }
         catch_up.readiness = catch_up.judge(&self.roster, slots_behind, now);
         self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
+        self.budget.window_indices = self.catch_up.as_ref().map(|_| self.window_indices(view));
     }
 }

@@ -10,7 +10,9 @@
 //! that the sequencer has ended meanwhile is fetched whole, as a late block.
 //!
 //! A partner is judged by the node's own log, never by its word: if what it was asked for is not
-//! durable soon after its answer, it is replaced.
+//! durable soon after its answer, it is replaced. Three modules say what follows from partners'
+//! claims, however the bytes move: `catch_up` when the node is ready, `lag` when it is behind, and
+//! `hold` which slots must not end yet.
 //!
 //! The driver calls [`Repairer::step`] after each reply or failure, when the view has changed, and
 //! at the time that `step` returns. Calls to one peer must arrive in order or not at all.
@@ -19,7 +21,10 @@ mod allowance;
 mod ask;
 mod budget;
 mod catch_up;
+mod compare;
 mod contact;
+mod hold;
+mod lag;
 mod late;
 mod partner;
 mod poll;
@@ -30,6 +35,7 @@ mod sweep;
 mod view;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,13 +43,17 @@ use bytes::Bytes;
 use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 pub use self::allowance::{MAX_OPEN_REQUESTS, REQUEST_INDICES};
 use self::budget::FillBudget;
 use self::catch_up::CatchUp;
 pub use self::catch_up::Readiness;
+use self::compare::Comparisons;
 use self::contact::Contact;
-pub use self::contact::Lag;
+use self::hold::Holds;
+pub use self::lag::Lag;
+use self::lag::Witnesses;
 pub use self::late::LateBlock;
 use self::late::LateFetches;
 pub use self::partner::PATIENCE;
@@ -82,6 +92,14 @@ pub enum Action {
     FetchLate(LateBlock),
     /// Drop the fetch with this number.
     CancelLate(u64),
+    /// Compare the first of these slots' blocks with the peer's, log the proof of any other version,
+    /// and then call [`Repairer::on_compared`].
+    Compare {
+        /// With whom.
+        peer: PublicKey,
+        /// They have left the window.
+        slots: Range<u64>,
+    },
     /// Send each of these proofs from the log to each peer, as a [`crate::Request::TakeProof`] with id 0.
     /// Whoever misses one finds it by polling.
     RelayProofs {
@@ -98,6 +116,8 @@ pub enum Action {
 pub trait Leaders {
     /// The slot's scheduled leader.
     fn leader(&self, slot: u64) -> Option<PublicKey>;
+    /// Whether `packet` is a fragment that the slot's leader signed.
+    fn is_authentic(&self, slot: u64, packet: &[u8]) -> bool;
     /// The part of the proof that shows its kind of conflict in the slot, if any does.
     fn check_proof(&self, _slot: u64, _proof: &Proof) -> Option<CheckedProof> {
         None
@@ -133,6 +153,10 @@ pub struct Repairer {
     /// `None` once the node is ready.
     catch_up: Option<CatchUp>,
     contact: Contact,
+    witnesses: Witnesses,
+    lag: Option<Lag>,
+    holds: Holds,
+    comparisons: Comparisons,
     pace: Pace,
     sweep: Sweep,
     late: LateFetches,
@@ -151,8 +175,12 @@ impl Repairer {
             roster,
             partners: Vec::new(),
             plans: BTreeMap::new(),
-            catch_up: Some(CatchUp::new()),
+            catch_up: Some(CatchUp::new(now)),
             contact: Contact::new(now),
+            witnesses: Witnesses::default(),
+            lag: None,
+            holds: Holds::default(),
+            comparisons: Comparisons::default(),
             pace: Pace::new(now),
             late: LateFetches::default(),
             budget: FillBudget::default(),
@@ -168,7 +196,7 @@ impl Repairer {
 
     /// Why a node that is ready is not up to date, as of the last step.
     pub fn lag(&self) -> Option<&Lag> {
-        self.contact.lag.as_ref()
+        self.lag.as_ref()
     }
 
     /// When a member last answered, for
@@ -204,7 +232,7 @@ impl Repairer {
     /// Whether a reply or a failure has left anything for a step to do. Most polls find nothing.
     pub fn has_news(&self) -> bool {
         self.catch_up.is_some()
-            || self.contact.lag.is_some()
+            || self.lag.is_some()
             || self.partners.len() < PARTNERS.min(self.roster.others())
             || self.partners.iter().any(|p| !p.offers.is_empty() || !p.survey.is_finished())
     }
@@ -212,6 +240,7 @@ impl Repairer {
     /// Takes the node's new key, and hangs up on all partners, who knew it by the old one.
     pub fn set_identity(&mut self, me: PublicKey, out: &mut Vec<Action>) {
         if std::mem::replace(&mut self.roster.me, me) != me {
+            self.witnesses = Witnesses::default();
             out.extend(self.partners.drain(..).map(|partner| Action::HangUp(partner.identity)));
         }
     }
@@ -222,6 +251,8 @@ impl Repairer {
         let moved =
             |p: &mut Partner| address(&list, p.identity) != address(&self.roster.list, p.identity);
         out.extend(self.partners.extract_if(.., moved).map(|p| Action::HangUp(p.identity)));
+        self.comparisons.keep_only(|peer| list.index_of(peer).is_some());
+        self.witnesses = Witnesses::default();
         self.roster.set_list(list);
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_new_list(&self.roster));
     }
@@ -253,6 +284,7 @@ impl Repairer {
         let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
         if poll.is_some() {
             partner.is_serving = !matches!(reply.answer, Answer::CatchingUp);
+            self.contact.note_poll(partner.is_serving);
         }
         self.contact.note_answer(partner, &mut self.roster, now);
         if let Some(poll) = poll {
@@ -263,8 +295,8 @@ impl Repairer {
             };
             partner.note_answer(reply.id, now);
             partner.note_round_trip(now - poll.sent_at);
-            partner.set_offers(&poll, offers);
-            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(peer, &poll.slots));
+            partner.set_offers(&poll, offers, leaders);
+            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(peer, &poll));
             return;
         }
         if partner.survey.open_id.take_if(|id| *id == reply.id).is_some() {
@@ -300,8 +332,17 @@ impl Repairer {
         }
         open.answered_at = Some(now);
         partner.waiting_since = now;
+        // The relay or another partner may bring the same sets, and junk must earn no credit for
+        // that. The workers check every fragment, so a sample is enough here.
+        let sample = fragments.choose(&mut self.roster.rng);
+        let is_junk = !matches!(open.want, Want::Proofs(_))
+            && sample.is_some_and(|packet| !leaders.is_authentic(open.slot, packet));
         self.counters.fragments += fragments.len() as u64;
         out.push(Action::Ingest(fragments));
+        if is_junk {
+            self.plans.entry(open.slot).and_modify(|plan| plan.note_failure(peer));
+            self.replace(at, Fault::Fruitless, "it sent what the leader did not sign", now, out);
+        }
     }
 
     /// An old slot may have been trimmed since it was offered. Anything else is withheld.
@@ -335,7 +376,8 @@ impl Repairer {
         self.relay_new_proofs(view, out);
         self.renew_stale_debts(view, now, out);
         self.judge_readiness(view, now);
-        self.contact.judge(&self.partners, &self.roster, view, now);
+        self.judge_lag(view, now, out);
+        self.compare(view, now, out);
         self.sweep(view, now, out);
         self.survey(view, now, out);
         let next_poll = self.keep_pace(view, now, out);
@@ -344,6 +386,7 @@ impl Repairer {
             self.ask(view, now, out);
             self.nudge(view, leaders, now, out);
         }
+        self.renew_holds(view, now);
 
         let polled = self.plans.range(view.polled.clone());
         let open_slots = polled.filter(|(slot, _)| view.slot(**slot).is_some_and(|it| !it.ended));
@@ -354,7 +397,12 @@ impl Repairer {
         let reservations = self.open_requests().map(|open| open.reserved_until());
         let is_busy = self.is_fetching() || view.congested || !view.full_slots.is_empty();
         let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain(self.late.next_start());
-        let timers = [self.pace.next_pick, self.sweep.next_visit(), self.contact.cut_off_at()];
+        let timers = [
+            self.pace.next_pick,
+            self.sweep.next_visit(),
+            self.witnesses.next_visit,
+            self.contact.cut_off_at(),
+        ];
         let deadlines = nudges.chain(stalls).chain(answers).chain(reservations);
         deadlines.chain(recheck).chain(timers).filter(|&at| at > now).fold(next_poll, Duration::min)
     }
@@ -365,9 +413,16 @@ impl Repairer {
 
     fn settle_requests(&mut self, view: &View, now: Duration) {
         for partner in &mut self.partners {
-            if let Some(slot) = partner.settle(view, now) {
+            for (slot, indices) in partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
-                self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_delivery(slot));
+                if let Some(catch_up) = &mut self.catch_up {
+                    catch_up.note_delivery(slot, indices, &self.roster, now);
+                    // Old slots may have to wait for the window, and no consumer waits for their end.
+                    partner.believed_from = Some(0);
+                }
+            }
+            if let Some(slot) = partner.old_delivery.take() {
+                self.comparisons.note_old_block(partner.identity, slot, now);
             }
             // A slot that is begun is finished, whatever it costs.
             let is_begun = |slot| view.slot(slot).is_some_and(SlotView::is_seen);
@@ -386,6 +441,7 @@ impl Repairer {
                 open.answered_at.is_some() && view.full_slots.contains(&open.slot)
             };
             if view.congested || partner.requests.iter().any(waits) {
+                self.catch_up.iter_mut().for_each(|catch_up| catch_up.extend_wait(now));
                 let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
                 answered.for_each(|answered_at| *answered_at = now);
                 // Its next answers are not read until the owners have had those.
@@ -422,7 +478,10 @@ impl Repairer {
             return;
         }
         match fault {
-            Fault::Silent => self.counters.silent_partners += 1,
+            Fault::Silent => {
+                self.counters.silent_partners += 1;
+                self.comparisons.note_silence(identity);
+            }
             Fault::Fruitless => self.counters.fruitless_partners += 1,
         }
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_failure(identity));

@@ -7,10 +7,10 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
-use super::Action;
 use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS};
 use super::survey::Survey;
 use super::view::View;
+use super::{Action, Leaders};
 use crate::checked::Offers;
 use crate::message::{Call, Holding, Request};
 
@@ -79,6 +79,11 @@ impl OpenRequest {
 pub(super) struct OpenPoll {
     pub id: u64,
     pub slots: Range<u64>,
+    /// Where it starts. That is below `slots` if the true window may be.
+    pub first_slot: u64,
+    /// The host is silent, or the tip has jumped. Otherwise a partner that names a slot beyond the
+    /// poll time after time is not believed.
+    pub is_tip_unsure: bool,
     pub sent_at: Duration,
 }
 
@@ -110,9 +115,12 @@ pub(super) struct Partner {
     pub round_trip: Duration,
     /// It has answered a poll, and was not catching up.
     pub is_serving: bool,
-    /// Something that it was asked for is durable. Until then, its offers hold no slot open.
-    pub has_delivered: bool,
-    /// Old slots that it offered and then did not give, since it last delivered.
+    /// Its offers hold slots open from this one on, because of what it has delivered since it last
+    /// failed one: the window's if that was in the window, and all if it was older.
+    pub believed_from: Option<u64>,
+    /// A slot behind the window that it has delivered since the last step.
+    pub old_delivery: Option<u64>,
+    /// Old slots that it offered and then did not give, since it last delivered one.
     pub failed_offers: usize,
     /// The newest complete block that it has told of.
     pub newest_block: u64,
@@ -143,7 +151,8 @@ impl Partner {
             open_poll: None,
             round_trip: PATIENCE,
             is_serving: false,
-            has_delivered: false,
+            believed_from: None,
+            old_delivery: None,
             failed_offers: 0,
             newest_block: 0,
             offers: BTreeMap::new(),
@@ -176,14 +185,17 @@ impl Partner {
     }
 
     pub fn note_delivery(&mut self, slot: u64, now: Duration) {
-        (self.has_delivered, self.failed_offers) = (true, 0);
-        if slot < self.survey.tail() {
-            self.survey.delivered_at = Some(now);
+        let mut from = self.survey.tail();
+        if slot < from {
+            (from, self.failed_offers) = (0, 0);
+            (self.survey.delivered_at, self.old_delivery) = (Some(now), Some(slot));
         }
+        self.believed_from = Some(self.believed_from.map_or(from, |before| before.min(from)));
     }
 
     /// Counts an old slot that it offered and did not give. Returns whether it may stay.
     pub fn excuse_failed_offer(&mut self) -> bool {
+        self.believed_from = None;
         self.failed_offers += 1;
         self.failed_offers <= MOST_FAILED_OFFERS
     }
@@ -227,16 +239,16 @@ impl Partner {
         }
     }
 
-    /// Closes the requests that are met and trims the offers. Returns the lowest slot of one that was met.
-    pub fn settle(&mut self, view: &View, now: Duration) -> Option<u64> {
+    /// Closes the requests that are met and trims the offers. Returns each one's slot and size.
+    pub fn settle(&mut self, view: &View, now: Duration) -> Vec<(u64, u32)> {
         let is_done = |open: &mut OpenRequest| open.answered_at.is_some() && open.is_met(view);
-        let mut lowest = None;
+        let mut delivered = Vec::new();
         for met in self.requests.extract_if(.., is_done) {
-            lowest = Some(lowest.map_or(met.slot, |lowest: u64| lowest.min(met.slot)));
+            delivered.push((met.slot, met.indices()));
             let took = now.saturating_sub(met.sent_at);
             self.allowance.note_met(met.indices(), took, self.round_trip);
         }
-        lowest.inspect(|&slot| self.note_delivery(slot, now));
+        delivered.iter().for_each(|&(slot, _)| self.note_delivery(slot, now));
         let has_ended = |slot: &u64| view.lacking.has_ended(*slot);
         self.late_offers
             .extend(self.offers.extract_if(.., |slot, it| has_ended(slot) && !it.is_conflicted()));
@@ -248,22 +260,30 @@ impl Partner {
         let is_asked_for = |slot: &u64, owed: &Holding| !has_ended(slot) || owed.is_conflicted();
         let owed = self.debt.iter_mut();
         owed.for_each(|owed| owed.retain(|slot, it| trim(slot, it) && is_asked_for(slot, it)));
-        lowest
+        delivered
     }
 
     /// Takes the answer to a poll.
-    pub fn set_offers(&mut self, poll: &OpenPoll, answer: Offers) {
-        let polled = &poll.slots;
+    pub fn set_offers(&mut self, poll: &OpenPoll, answer: Offers, leaders: &impl Leaders) {
+        let polled = &(poll.first_slot..poll.slots.end);
         let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
         self.newest_block = blocks.fold(self.newest_block, u64::max);
         let beyond = answer.range(polled.end..).next().map(|(slot, _)| *slot);
+        // Below this node's window, only what lies in the partner's own counts.
+        let newest = answer.range(polled.clone()).rfind(|(_, held)| held.id.is_some());
+        let its_tail =
+            newest.map_or(0, |(slot, _)| slot.saturating_sub(poll.slots.end - poll.slots.start));
+        let is_in_window = |slot: u64| {
+            poll.slots.contains(&slot)
+                || (polled.contains(&slot) && slot >= its_tail && leaders.leader(slot).is_some())
+        };
         let offers: BTreeMap<_, _> =
-            answer.into_iter().filter(|(slot, _)| polled.contains(slot)).collect();
+            answer.into_iter().filter(|(slot, _)| is_in_window(*slot)).collect();
         let is_of_whole_window = self.polled_at == Some(poll.sent_at);
         let has_got_there = self.beyond_poll.is_some_and(|newest| newest < polled.end);
         if self.debt.is_none() || (is_of_whole_window && has_got_there) {
             self.debt.get_or_insert_default().extend(offers.clone());
-            self.beyond_poll = beyond;
+            self.beyond_poll = beyond.filter(|_| self.beyond_poll.is_none() || poll.is_tip_unsure);
         }
         // It can't owe what it no longer offers: it has trimmed its log, or it lied.
         self.debt.get_or_insert_default().retain(|slot, owed| {

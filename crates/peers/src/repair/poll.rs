@@ -85,7 +85,7 @@ impl Repairer {
         let offering = self.partners.iter().filter(|it| it.offers.len() > BACKLOG_SLOTS);
         let farthest_ms = self.farthest_round_trip().as_millis() as usize;
         let is_believed = offering.clone().count() > 1;
-        let believed = offering.filter(|it| is_believed || it.has_delivered);
+        let believed = offering.filter(|it| is_believed || it.believed_from.is_some());
         let indices = believed.map(|it| it.offers.values().map(Holding::indices).sum::<usize>());
         let by_size = indices.max().unwrap_or(0).div_ceil(BACKLOG_INDICES_PER_PARTNER);
         by_size.min(PARTNERS + farthest_ms / MS_PER_PARTNER)
@@ -117,9 +117,11 @@ impl Repairer {
             let is_new = now < p.since + PATIENCE;
             let has_had_its_turn =
                 !is_new || (p.has_answered() && (is_trying || p.kind != Kind::Standing));
-            let is_needed = p.survey.open_id.is_some()
+            // Or liars that never finish their lists would in time be the only partners.
+            let may_list = p.kind != Kind::Standing
+                || now < p.survey.delivered_at.unwrap_or(p.since) + ROTATION;
+            let is_needed = (may_list && (p.survey.open_id.is_some() || !p.late_offers.is_empty()))
                 || !p.requests.is_empty()
-                || !p.late_offers.is_empty()
                 || p.lowest_slot()
                     .is_some_and(|slot| has_backlog || is_new || slot < p.survey.tail());
             has_had_its_turn && !is_needed && Some(p.identity) != nearest
@@ -149,7 +151,8 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let usual = PARTNERS + self.catch_up.as_ref().map_or(0, |catch_up| catch_up.failures());
+        let usual =
+            PARTNERS + self.catch_up.as_ref().map_or(0, |catch_up| catch_up.extra_partners(now));
         let most = usual.min(MOST_SOUGHT) + for_backlog;
         while self.standing() < most.min(MAX_PARTNERS) && now >= self.pace.next_pick {
             let peer = self.roster.pick(view.tip, now, |peer| {
@@ -211,17 +214,24 @@ impl Repairer {
             return;
         }
         let slots = if partner.has_answered() { slots.clone() } else { view.polled.clone() };
+        let is_whole = slots == view.polled;
+        // Two leaders who sign early can move a silent host's tip, so the true window may lie lower.
+        let doubted = if is_whole && self.catch_up.is_some() { view.doubted_slots } else { 0 };
+        let first_slot = slots.start - doubted;
+        let is_tip_unsure = view.doubted_slots > 0
+            || view.lacking.slots.end > view.polled.end
+            || slots.end > partner.polled_below.saturating_add(RECENT_SLOTS);
         let salt = self.roster.rng.random();
         let fingerprint = |slot| view.slots.get(&slot).map_or(0, |s| s.holding.fingerprint(salt));
-        let fingerprints = slots.clone().map(fingerprint).collect();
-        let request = Request::Holdings { first_slot: slots.start, salt, fingerprints };
+        let fingerprints = (first_slot..slots.end).map(fingerprint).collect();
+        let request = Request::Holdings { first_slot, salt, fingerprints };
 
         self.counters.polls += 1;
-        if slots == view.polled {
+        if is_whole {
             (partner.polled_at, partner.polled_below) = (Some(now), slots.end);
         }
-        partner.open_poll =
-            Some(OpenPoll { id: partner.call(request, now, out), slots, sent_at: now });
+        let id = partner.call(request, now, out);
+        partner.open_poll = Some(OpenPoll { id, slots, first_slot, is_tip_unsure, sent_at: now });
     }
 
     /// Polls ahead of time for slots that are stalled, unless much of them is on its way.

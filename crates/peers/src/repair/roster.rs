@@ -69,6 +69,11 @@ impl Roster {
         self.list.peers().len() - usize::from(!self.is_spare())
     }
 
+    /// The most peers that can lie, if liars are under a third of the members.
+    pub fn most_liars(&self) -> usize {
+        self.others() / 3
+    }
+
     /// A node under an unlisted key has one peer, its primary.
     pub fn is_spare(&self) -> bool {
         self.list.index_of(&self.me).is_none()

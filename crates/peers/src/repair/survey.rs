@@ -7,8 +7,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_reassembly::SlotSet;
-
 use super::partner::Partner;
 use super::{Action, Leaders, Repairer, View};
 use crate::checked::Offers;
@@ -18,8 +16,6 @@ use crate::message::{MAX_SURVEY_RANGES, Request};
 const FILLING_PERIOD: Duration = Duration::from_secs(1);
 /// The next page is asked for when fewer offers than this are left.
 const OFFERS_AHEAD: usize = 64;
-/// A partner that has run out of offers has this long to list more, before slots may end.
-const LISTING_TIME: Duration = Duration::from_secs(4);
 
 /// How far one partner has told what it holds.
 #[derive(Debug, Default)]
@@ -45,6 +41,10 @@ impl Survey {
         self.slots.end
     }
 
+    pub fn listed_below(&self) -> u64 {
+        self.listed_below
+    }
+
     pub fn is_finished(&self) -> bool {
         self.listed_below == u64::MAX
     }
@@ -67,7 +67,7 @@ impl Partner {
     }
 
     /// The slots that it offers, as ranges or as late blocks.
-    fn offered(&self) -> impl Iterator<Item = u64> {
+    pub fn offered(&self) -> impl Iterator<Item = u64> {
         self.offers.keys().chain(self.late_offers.keys()).copied()
     }
 }
@@ -124,21 +124,5 @@ impl Repairer {
             survey.page_end = holes.next().map_or(u64::MAX, |next| next.start);
             partner.survey.open_id = Some(partner.call(Request::Blocks { slots }, now, out));
         }
-    }
-
-    /// The slots that must not end now, as of the last step: what partners that deliver have
-    /// offered, and the lacking slots that they are yet to list.
-    pub fn coming(&self, view: &View, now: Duration) -> SlotSet {
-        let delivering = self.partners.iter().filter(|partner| partner.has_delivered);
-        let mut coming: SlotSet = delivering.clone().flat_map(Partner::offered).collect();
-        let is_listing = |it: &&Partner| {
-            it.offered().any(|slot| slot < it.survey.tail())
-                || it.survey.delivered_at.is_some_and(|at| now < at + LISTING_TIME)
-        };
-        let unlisted_from = delivering.filter(is_listing).map(|it| it.survey.listed_below).min();
-        let unlisted =
-            view.holes(unlisted_from.unwrap_or(u64::MAX)..view.polled.start, &self.budget);
-        unlisted.for_each(|hole| coming.insert_run(hole));
-        coming
     }
 }

@@ -77,7 +77,7 @@ impl Repairer {
         }
     }
 
-    fn visit(
+    pub(super) fn visit(
         &mut self,
         peer: PublicKey,
         kind: Kind,

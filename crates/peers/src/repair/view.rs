@@ -20,6 +20,8 @@ pub struct View {
     pub tip: u64,
     /// The regular window, which polls cover.
     pub polled: Range<u64>,
+    /// While the host is silent, the true window may start this many slots lower.
+    pub doubted_slots: u64,
     /// Each scheduled slot of `polled` that takes packets, and each other slot that is tracked.
     pub slots: BTreeMap<u64, SlotView>,
     /// The node can't take more now. Nothing is asked for, and no peer is blamed for the wait.

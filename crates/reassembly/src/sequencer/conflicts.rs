@@ -11,7 +11,8 @@ use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
 use crate::proof::pick_proof;
 use crate::{
-    AbandonReason, Claim, Command, ConflictKind, Event, Tag, decode_fragments, encode_fragments,
+    AbandonReason, CheckedProof, Claim, Command, ConflictKind, Event, Now, Tag, decode_fragments,
+    encode_fragments,
 };
 
 /// Past this many dropped sets in a slot, a root under two names shows only when one is recovered.
@@ -147,6 +148,25 @@ impl Sequencer {
         }
         if kind.abandons() {
             self.abandon(key.slot, AbandonReason::Conflict, turn);
+        }
+    }
+
+    /// Reports that a block in the log has another version. The block stays as it is. For a closed
+    /// slot, the caller has checked that the slot's own records hold no such report.
+    pub fn log_rival(&mut self, proof: &CheckedProof, now: Now, store: &mut dyn Store) {
+        let (SetKey { slot, index: set }, kind) = (proof.key(), proof.kind());
+        let is_new = match self.slots.get(&slot) {
+            Some(state) => {
+                state.block_id().is_some() && !state.conflicts.iter().any(|it| it.abandons())
+            }
+            None => self.is_closed(slot) && !self.rivals_reported.contains(slot),
+        };
+        if is_new {
+            self.rivals_reported.insert(slot);
+            self.counters.conflicts += 1;
+            let (conflict, blob) =
+                (Event::Conflict { slot, set, kind }, encode_fragments(proof.fragments()));
+            self.emit(conflict, blob, &mut Turn { now, store });
         }
     }
 

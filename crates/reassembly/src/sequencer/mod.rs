@@ -89,6 +89,8 @@ pub struct Sequencer {
     /// The name under which each unrecovered set's root was first seen. A recovered set needs no
     /// entry: all of its leaves are known, and they agree on one name.
     roots: BTreeMap<Tag, SetKey>,
+    /// The slots that [`Self::log_rival`] has reported in this run.
+    rivals_reported: SlotSet,
     /// Slots with more to deliver than one turn allowed.
     backlog: FairQueue<()>,
     /// `None` if the backlog has no limit.

@@ -183,11 +183,13 @@ fn a_peer_that_always_names_the_next_slot_keeps_no_node_unready() {
 fn a_node_whose_tip_is_in_doubt_is_owed_its_peers_own_window_and_no_more() {
     let mut node = Node::new(0, 4, 0, 800);
     (node.view.doubted_slots, node.view.fill_limit_bytes) = (190, 0);
+    let mut asked = BTreeSet::new();
     while !node.is_ready() {
+        asked.extend(node.asked.drain(..));
         node.step(|_, request| serve(800..900, 32, request));
     }
     assert!(node.now.as_secs() < 5);
-    assert_eq!(BTreeSet::from_iter(node.asked), BTreeSet::from_iter(887..900));
+    assert_eq!(asked, BTreeSet::from_iter(887..900));
 }
 
 #[test]
@@ -254,7 +256,7 @@ fn a_peer_that_gives_only_live_sets_holds_no_old_slot_open() {
         });
         assert!(!node.holds_open(949));
     }
-    assert!(node.asked.contains(&900) && node.asked.last() > Some(&(TIP + 200)));
+    assert!(node.asked.contains(&900) && node.asked.iter().max() > Some(&(TIP + 200)));
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Host for PeerHost {
                     ledger.sequencer(),
                     core.window(),
                     &core.schedule(),
-                    core.settings.log_limit.0,
+                    core.reader.room().capacity_bytes(),
                 )
             })
             .await?;

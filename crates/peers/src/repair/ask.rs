@@ -155,8 +155,15 @@ impl Repairer {
                 self.counters.requests += 1;
                 let reservation = partner.reservation(is_repair);
                 let id = partner.call(request, now, out);
-                let open =
-                    OpenRequest { id, slot, want, sent_at: now, reservation, answered_at: None };
+                let open = OpenRequest {
+                    id,
+                    slot,
+                    want,
+                    sent_at: now,
+                    reservation,
+                    answered_at: None,
+                    is_junk: false,
+                };
                 partner.requests.push(open);
             }
         }

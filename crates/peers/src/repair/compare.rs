@@ -12,9 +12,11 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
-use super::{Action, PATIENCE, Repairer, View};
+use super::{Action, Repairer, View};
 
 const MOST_RUNNING: usize = 4;
+/// The blocks that the node lacks go first: a comparison waits until the peer has given none for this long.
+const DELAY: Duration = Duration::from_secs(2);
 /// A peer that is not a partner is called at most this often.
 const RETRY: Duration = Duration::from_secs(30);
 /// An old block is a sign that the peers are back that fell silent up to this many windows before it.
@@ -74,11 +76,10 @@ impl Comparisons {
         let Range { start: window_from, end } = self.window;
         let reach = end - window_from;
         let around = slot.saturating_sub(reach)..slot.saturating_add(reach).min(window_from);
-        // Not while it is busy filling an outage.
-        self.add(peer, around, now + PATIENCE);
+        self.add(peer, around, now + DELAY);
         let lately = Some(slot.saturating_sub(WINDOWS_BACK * reach));
         for due in self.due.values_mut().filter(|due| due.silent_from >= lately) {
-            due.wake(window_from, due.failed_at.map_or(now, |at| at + RETRY));
+            due.wake(window_from, due.failed_at.map_or(now + DELAY, |at| at + RETRY));
         }
     }
 }
@@ -92,7 +93,7 @@ impl Repairer {
         }
         for partner in self.partners.iter().filter(|partner| partner.is_serving) {
             let Some(due) = due.get_mut(&partner.identity) else { continue };
-            due.wake(window.start, due.failed_at.map_or(now, |at| at + PATIENCE));
+            due.wake(window.start, now + DELAY);
         }
         due.retain(|_, it| it.is_running || it.silent_from.is_some() || !it.slots.is_empty());
         let running = due.values().filter(|it| it.is_running).count();

@@ -335,12 +335,11 @@ impl Repairer {
         // The relay or another partner may bring the same sets, and junk must earn no credit for
         // that. The workers check every fragment, so a sample is enough here.
         let sample = fragments.choose(&mut self.roster.rng);
-        let is_junk = !matches!(open.want, Want::Proofs(_))
+        open.is_junk = !matches!(open.want, Want::Proofs(_))
             && sample.is_some_and(|packet| !leaders.is_authentic(open.slot, packet));
         self.counters.fragments += fragments.len() as u64;
         out.push(Action::Ingest(fragments));
-        if is_junk {
-            self.plans.entry(open.slot).and_modify(|plan| plan.note_failure(peer));
+        if open.is_junk && !partner.excuse_failed_offer() {
             self.replace(at, Fault::Fruitless, "it sent what the leader did not sign", now, out);
         }
     }

@@ -50,6 +50,8 @@ pub(super) struct OpenRequest {
     /// For how long other partners leave it to this one.
     pub reservation: Duration,
     pub answered_at: Option<Duration>,
+    /// Its answer had a packet that the leader did not sign.
+    pub is_junk: bool,
 }
 
 impl OpenRequest {
@@ -120,7 +122,7 @@ pub(super) struct Partner {
     pub believed_from: Option<u64>,
     /// A slot behind the window that it has delivered since the last step.
     pub old_delivery: Option<u64>,
-    /// Old slots that it offered and then did not give, since it last delivered one.
+    /// Offers that it has failed to give, since it last delivered an old slot.
     pub failed_offers: usize,
     /// The newest complete block that it has told of.
     pub newest_block: u64,
@@ -239,11 +241,12 @@ impl Partner {
         }
     }
 
-    /// Closes the requests that are met and trims the offers. Returns each one's slot and size.
+    /// Closes the requests that are met and trims the offers. Returns the slot and size of each
+    /// that this partner delivered.
     pub fn settle(&mut self, view: &View, now: Duration) -> Vec<(u64, u32)> {
         let is_done = |open: &mut OpenRequest| open.answered_at.is_some() && open.is_met(view);
         let mut delivered = Vec::new();
-        for met in self.requests.extract_if(.., is_done) {
+        for met in self.requests.extract_if(.., is_done).filter(|met| !met.is_junk) {
             delivered.push((met.slot, met.indices()));
             let took = now.saturating_sub(met.sent_at);
             self.allowance.note_met(met.indices(), took, self.round_trip);

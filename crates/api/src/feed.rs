@@ -12,6 +12,9 @@ use crate::client::Caller;
 use crate::progress::Consumers;
 use crate::{Latencies, Subscriber};
 
+/// Bounds the work of opening one subscription.
+const MOST_FILLED: usize = 1024;
+
 /// The arguments for [`Subscription::expire_below`] and [`Subscription::abandon_below`].
 #[derive(Clone, Copy, Default)]
 pub(crate) struct EndedBelow {
@@ -135,8 +138,12 @@ impl Feed {
     pub(crate) async fn subscribe_as(
         &self,
         caller: Caller,
-        request: SubscribeRequest,
+        mut request: SubscribeRequest,
     ) -> Result<Subscriber, Refusal> {
+        let filled = std::mem::take(&mut request.filled);
+        if filled.len() > MOST_FILLED {
+            return Err(Refusal::Invalid(format!("`filled` has over {MOST_FILLED} blocks")));
+        }
         let if_too_old = if request.gap_if_too_old { IfTooOld::Gap } else { IfTooOld::Refuse };
         let start = Start::from(request);
         self.check_serving()?;
@@ -144,7 +151,9 @@ impl Feed {
         self.wait_out_delays().await?;
         let log = self.log.clone();
         let opening = keelway_pool::run(Queue::Host, move || {
-            Subscription::open_with(log, &start, if_too_old)
+            let mut subscription = Subscription::open_with(log, &start, if_too_old)?;
+            filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
+            Ok::<_, Refusal>(subscription)
         });
         let subscription = opening.await?;
         Ok(Subscriber::new(

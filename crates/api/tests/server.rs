@@ -231,6 +231,23 @@ async fn a_clean_stop_sends_the_last_events_and_removes_the_socket() {
 }
 
 #[tokio::test]
+async fn a_subscription_may_name_any_filled_blocks_but_only_so_many() {
+    let (_folder, socket, client) = socket();
+    let node = TestNode::new(ROOMY_BYTES);
+    let _running = Running::ready(&socket, &node);
+    let mut stub = Stub::new(client.channel().await.unwrap());
+    let request = |count| {
+        let filled =
+            vec![proto::FilledBlock { slot: u64::MAX, parent_slot: Some(u64::MAX) }; count];
+        proto::SubscribeRequest { filled, ..Default::default() }
+    };
+    let mut batches = stub.subscribe(request(1024)).await.unwrap().into_inner();
+    assert!(batches.message().await.unwrap().unwrap().events.is_empty());
+    let refused = stub.subscribe(request(1025)).await;
+    assert!(matches!(refusal(refused.map_err(Into::into)), Refusal::Invalid(_)));
+}
+
+#[tokio::test]
 async fn subscribers_are_bounded_and_a_seat_comes_back() {
     let (_folder, socket, client) = socket();
     let node = TestNode::new(ROOMY_BYTES);

@@ -210,6 +210,34 @@ async fn a_client_that_fills_gaps_gets_the_events_of_the_old_log_from_any_cursor
 }
 
 #[tokio::test]
+async fn a_live_fill_that_fails_over_gets_the_parent_that_lies_between_its_open_slots() {
+    let chain = Chain::signed_by(&leader(), 1..=4);
+    let pair = pair(11, &leader(), async |old: &Client| chain.lead(old, 1..=4).await, "").await;
+    let first = Node::start(pair.folder.path(), "first", own_address(13), 4, WINDOW).await;
+    for slot in [2, 4] {
+        submit(&first.client, &chain.0[&slot].1[..1]).await;
+    }
+    chain.lead(&first.client, [3]).await;
+    let mut live = first.client.subscribe(Start::Live).fill_gaps();
+    let (mut begun, mut cursor) = (0, String::new());
+    while begun < 2 {
+        let event = next(&mut live).await;
+        begun += usize::from(matches!(event.kind, Some(Kind::Range(_))));
+        cursor = event.cursor;
+    }
+
+    let mut moved = pair.new.client.subscribe(Start::Cursor(cursor)).fill_gaps();
+    let mut blocks = Vec::new();
+    while blocks.len() < 3 {
+        if let Some(Kind::Block(block)) = next(&mut moved).await.kind {
+            blocks.push(block.slot);
+        }
+    }
+    blocks.sort();
+    assert_eq!(blocks, [2, 3, 4]);
+}
+
+#[tokio::test]
 async fn a_client_that_fills_gaps_gets_what_its_node_has_trimmed() {
     let chain = Chain::signed_by(&leader(), TIP - 120..=TIP);
     let pair = pair(7, &leader(), async |_: &Client| {}, "--log-limit 1MiB").await;

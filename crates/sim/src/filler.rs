@@ -63,9 +63,10 @@ impl Filler {
         log: &LogReader,
         at: &mut Surroundings<'_>,
     ) -> Result<(), Refusal> {
-        let Some(_filled) = self.fill.report(at.now) else { return Ok(()) };
+        let Some(filled) = self.fill.report(at.now) else { return Ok(()) };
         at.tally.note("fill reported its blocks");
         *subscription = Subscription::open_with(log.clone(), &self.resume, IfTooOld::Gap)?;
+        filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
         Ok(())
     }
 

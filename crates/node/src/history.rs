@@ -7,7 +7,7 @@ use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_peers::history::{self, BlockName, Listing, Scope, Sources, Step};
 use keelway_pool::Queue;
-use keelway_reassembly::SlotSet;
+use keelway_reassembly::{FarLink, SlotSet};
 
 use crate::{NodeHandle, fetch};
 
@@ -89,6 +89,13 @@ impl Sources for LogAndPeers {
         let held = keelway_pool::run(Queue::Host, move || archive.held_in(slot..slot + 1)).await;
         let (_, held) = held.ok()?.slots.into_iter().next()?;
         held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
+    }
+
+    async fn far_links(&self, peer: Option<PublicKey>, first_slot: u64) -> Vec<FarLink> {
+        match peer {
+            Some(peer) => self.0.cluster.far_links(peer, first_slot).await,
+            None => self.0.core.archive.far_links(first_slot),
+        }
     }
 
     fn far_parents(&self) -> SlotSet {

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use keelway_fragment::{Authentic, Fragment, Root, Schedule, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
-use keelway_reassembly::{CheckedProof, ConflictKind, Lacking, Sequencer, SlotStatus, Window};
+use keelway_reassembly::{
+    CheckedProof, ConflictKind, FarLink, Lacking, Sequencer, SlotStatus, Window,
+};
 use keelway_signature::PublicKey;
 use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
 use parking_lot::Mutex;
@@ -162,6 +164,10 @@ impl Store for LocalLog {
     fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet> {
         let sets = self.read(self.archive.chain(slot, *root, indices)).into_iter().flatten();
         sets.map_while(|set| self.read(set)).collect()
+    }
+
+    fn far_links(&self, first_slot: u64) -> Vec<FarLink> {
+        self.archive.far_links(first_slot)
     }
 
     fn proofs(&self, slot: u64) -> Vec<Proof> {

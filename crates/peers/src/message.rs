@@ -10,6 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root};
+use keelway_reassembly::FarLink;
 use sha2::{Digest, Sha256};
 
 /// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.
@@ -152,6 +153,15 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// "Which of your blocks name a parent far below them, from this slot on?"
+    ///
+    /// It is a request for proofs of no kind. Version 0.4.0 knows that, and answers with none.
+    pub fn far_links(first_slot: u64) -> Self {
+        Self::Proofs { slot: first_slot, kinds: 0 }
+    }
+}
+
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
@@ -178,6 +188,8 @@ pub enum Answer {
         /// The node's log has trimmed no slot from this one on.
         reaches_from: u64,
     },
+    /// For [`Request::far_links`], which version 0.4.0 never sends.
+    FarLinks(#[borsh(deserialize_with = "at_most::<{ FarLink::MOST }, _, _>")] Vec<FarLink>),
 }
 
 /// A request with the number that its reply will carry.
@@ -273,6 +285,7 @@ impl Message for Reply {
             Answer::Proofs(proofs) => {
                 proofs.len() <= PROOF_KINDS && proofs.iter().all(Proof::is_valid)
             }
+            Answer::FarLinks(links) => links.len() <= FarLink::MOST,
             Answer::Chain(sets) => sets.len() <= MAX_REPLY_SETS,
         }
     }

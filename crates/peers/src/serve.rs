@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
+use keelway_reassembly::FarLink;
 use keelway_reassembly::LeakyBucket;
 
 use crate::message::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
@@ -28,6 +29,10 @@ pub trait Store {
     fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet>;
     /// The slot's proofs, one of each kind.
     fn proofs(&self, slot: u64) -> Vec<Proof>;
+    /// The far links to parents from this slot on, lowest first.
+    fn far_links(&self, _first_slot: u64) -> Vec<FarLink> {
+        Vec::new()
+    }
 }
 
 /// The answer of a node that is ready. The caller feeds a [`Request::TakeProof`] to its owners.
@@ -50,6 +55,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
         Request::Sets { slot, indices, held } => {
             join_sets(rebuild_sets(store, *slot, indices.clone(), held))
         }
+        Request::Proofs { slot, kinds: 0 } => Answer::FarLinks(store.far_links(*slot)),
         Request::Proofs { slot, kinds } => {
             let mut proofs = store.proofs(*slot);
             proofs.retain(|proof| kinds >> proof.kind & 1 == 1);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use keelway_peers::history::{BlockName, History, Listing, Scope, Sources, Step};
-use keelway_reassembly::{ANCHOR_SLOTS, SlotSet};
+use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
 use keelway_signature::PublicKey;
 
 const PAGE: usize = 32;
@@ -48,6 +48,8 @@ enum Peer {
 struct Cluster {
     log: Blocks,
     peers: Vec<Peer>,
+    /// Every peer lists these too.
+    false_links: Vec<FarLink>,
     calls: AtomicUsize,
     seconds: AtomicUsize,
 }
@@ -65,6 +67,16 @@ impl Sources for &Cluster {
     }
 
     fn cut_off(&self) {}
+
+    async fn far_links(&self, peer: Option<PublicKey>, _: u64) -> Vec<FarLink> {
+        let Some(Peer::Holds(blocks)) = peer.map(|key| &self.peers[usize::from(key.0[0])]) else {
+            return Vec::new();
+        };
+        let far = blocks.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
+        far.map(|(&child, &parent)| FarLink { parent, child })
+            .chain(self.false_links.clone())
+            .collect()
+    }
 
     fn far_parents(&self) -> SlotSet {
         let far = self.log.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
@@ -238,6 +250,31 @@ async fn a_fork_of_any_length_hides_no_parent_that_the_log_names() {
         let found = Cluster::new(log, peers).history(10..13).await;
         assert_eq!(found, [Step::Block(name(12, 0))]);
     }
+}
+
+#[tokio::test]
+async fn a_fork_of_any_length_hides_no_parent_that_only_a_peers_block_names() {
+    for fork_slots in [33, 500] {
+        let child = 13 + fork_slots;
+        let mut held = chain((1..10).chain(13..child));
+        held.insert(name(child, 0), name(12, 0));
+        let mut peers = vec![Peer::Holds(held); 20];
+        let found = Cluster::new(Blocks::new(), peers.clone()).history(10..13).await;
+        assert_eq!(found, [missing(10..13, Some(name(12, 0)))]);
+        peers[19] = Peer::Holds(chain([9, 12]));
+        let found = Cluster::new(Blocks::new(), peers).history(10..13).await;
+        assert_eq!(found, [Step::Block(name(12, 0))]);
+    }
+}
+
+#[tokio::test]
+async fn a_far_link_that_no_signed_block_bears_out_causes_no_gap() {
+    let mut cluster = Cluster::new(Blocks::new(), [Peer::Holds(chain((1..10).chain(13..900)))]);
+    let link = |child| FarLink { parent: name(12, 0), child };
+    cluster.false_links =
+        (100..800).flat_map(|slot| [name(slot, 0), name(slot - 1, 9)]).map(link).collect();
+    assert_eq!(cluster.history(10..13).await, []);
+    assert!(cluster.calls.load(Relaxed) < 100);
 }
 
 #[tokio::test]

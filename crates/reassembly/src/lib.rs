@@ -39,8 +39,8 @@ pub use proof::{
 };
 pub use record::{AbandonReason, DropReason, Event, LoggedSet, Record};
 pub use sequencer::{
-    IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, ROW_BYTES, Sequencer,
-    SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
+    FarLink, IncompleteSet, Lacking, LateBlocks, LatePart, MOST_ROWS_PER_SLOT, Missed, ROW_BYTES,
+    Sequencer, SequencerCounters, SequencerSnapshot, SlotNeeds, SlotStatus, Store,
 };
 pub use set_table::SetTable;
 pub use strum::VariantArray;

@@ -131,6 +131,16 @@ impl Cluster {
         self.member.as_ref()?.run(|service| service.list_blocks(peer, slots)).await?
     }
 
+    /// The far links that a peer claims to parents from this slot on.
+    pub async fn far_links(
+        &self,
+        peer: PublicKey,
+        first_slot: u64,
+    ) -> Vec<keelway_reassembly::FarLink> {
+        let Some(member) = &self.member else { return Vec::new() };
+        member.run(|service| service.far_links(peer, first_slot)).await.unwrap_or_default()
+    }
+
     fn set_routes(&self) {
         // Held throughout, so that an older view can't be set after a newer one.
         let forward_to = self.forward_to.lock();

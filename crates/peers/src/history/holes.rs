@@ -8,6 +8,7 @@ use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block};
 use keelway_fragment::Root;
 use rangemap::RangeSet;
 
+use super::far::FarLinks;
 use super::search::{Search, Wanted};
 use super::{BlockName, Sources, Step};
 
@@ -26,13 +27,15 @@ pub struct History<S: Sources> {
     pub(super) search: Search,
     pub(super) wanted: BTreeMap<BlockName, Wanted>,
     /// What the caller was told. A block that was named as missing counts as given.
-    ancestry: Ancestry,
+    pub(super) ancestry: Ancestry,
     /// Gaps that are yet to be given.
     gaps: VecDeque<Step<S::Block>>,
     /// How many blocks past the range have had their links read.
     blocks_past_end: u64,
     /// The last block that had to wait for its parent, and that parent.
     pub(super) waiting: Option<(BlockName, Linked<S::Block>)>,
+    /// `None` until the rest of the range is done.
+    pub(super) far_links: Option<FarLinks>,
     is_done: bool,
 }
 
@@ -43,7 +46,18 @@ impl<S: Sources> History<S> {
         let ancestry = Ancestry::from_floor(slots.start);
         let (wanted, gaps, blocks_past_end, waiting) = Default::default();
         let is_done = slots.is_empty();
-        Self { store, slots, search, wanted, ancestry, gaps, blocks_past_end, waiting, is_done }
+        Self {
+            store,
+            slots,
+            search,
+            wanted,
+            ancestry,
+            gaps,
+            blocks_past_end,
+            waiting,
+            far_links: None,
+            is_done,
+        }
     }
 
     /// The next block or hole, or `None` at the end.
@@ -61,11 +75,7 @@ impl<S: Sources> History<S> {
                         return Ok(Some(Step::Block(block)));
                     }
                 }
-                None if !is_tail_unknown => match self.untold_far_parent() {
-                    Some(slot) if self.find_holder(slot..slot + 1).await => {}
-                    Some(slot) => self.name_gap(slot, None).await?,
-                    None => self.is_done = true,
-                },
+                None if !is_tail_unknown => self.follow_far_link().await?,
                 None if self.find_holder(tail.start..u64::MAX).await => {}
                 None => {
                     self.check_contact(tail.start).await?;
@@ -75,6 +85,21 @@ impl<S: Sources> History<S> {
             }
         }
         Ok(self.gaps.pop_front())
+    }
+
+    /// Takes on the next parent that is named from far above the range, or else ends the call.
+    async fn follow_far_link(&mut self) -> Result<(), S::Error> {
+        if let Some(parent) = self.next_far_parent().await? {
+            self.wanted.entry(parent).or_default().is_parent = true;
+            return Ok(());
+        }
+        // The log remembers a far parent's slot for longer than its child.
+        match self.untold_far_parent() {
+            Some(slot) if self.find_holder(slot..slot + 1).await => {}
+            Some(slot) => self.name_gap(slot, None).await?,
+            None => self.is_done = true,
+        }
+        Ok(())
     }
 
     /// Fetches the lowest wanted block, and returns it if it is to be given. It is put back if its

@@ -6,8 +6,10 @@
 //!
 //! For example, slots 5 to 7 are asked for and nobody lists them. If block 8 names 4 as its parent
 //! they look skipped, but 8 may be a fork. So the links of the next blocks are read too, and if one
-//! names 7, all three are a gap. Above a longer fork, the log knows of the link. No gap is named unless a peer answers at that time.
+//! names 7, all three are a gap. Above a longer fork, the log or a peer lists the link.
+//! No gap is named unless a peer answers at that time.
 
+mod far;
 mod holes;
 mod search;
 
@@ -16,7 +18,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_fragment::Root;
-use keelway_reassembly::SlotSet;
+use keelway_reassembly::{FarLink, SlotSet};
 use keelway_signature::PublicKey;
 
 pub use self::holes::History;
@@ -69,6 +71,14 @@ pub trait Sources {
         peer: Option<PublicKey>,
         slots: Range<u64>,
     ) -> impl Future<Output = Option<Listing>> + Send;
+    /// The far links that a peer, or with `None` the log, claims to parents from `first_slot` on.
+    fn far_links(
+        &self,
+        _peer: Option<PublicKey>,
+        _first_slot: u64,
+    ) -> impl Future<Output = Vec<FarLink>> + Send {
+        async { Vec::new() }
+    }
     /// The parent that a block of the log names, if that can be told without reading the block.
     fn logged_parent(&self, _: BlockName) -> impl Future<Output = Option<BlockName>> + Send {
         async { None }

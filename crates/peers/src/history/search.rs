@@ -182,6 +182,12 @@ impl<S: Sources> History<S> {
         self.search.sources[number].is_followed = true;
     }
 
+    /// The log and the peers that are followed, by their numbers.
+    pub(super) fn followed(&self) -> Vec<(usize, Option<PublicKey>)> {
+        let followed = self.sources_where(|source| source.is_followed && source.answers());
+        followed.into_iter().map(|number| (number, self.search.sources[number].peer)).collect()
+    }
+
     fn sources_where(&self, test: impl Fn(&Source) -> bool) -> Vec<usize> {
         (0..self.search.sources.len())
             .filter(|&number| test(&self.search.sources[number]))
@@ -192,6 +198,12 @@ impl<S: Sources> History<S> {
         for name in Vec::from_iter(blocks.into_iter().filter(|&name| !self.is_told(name))) {
             self.wanted.entry(name).or_default().holders.push(holder);
         }
+    }
+}
+
+impl Wanted {
+    pub fn held_by(sources: impl Iterator<Item = usize>) -> Self {
+        Self { holders: sources.collect(), is_parent: false }
     }
 }
 

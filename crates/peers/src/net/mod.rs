@@ -5,6 +5,7 @@ mod claims;
 mod compare;
 mod directory;
 mod driver;
+mod far_links;
 mod fetcher;
 mod greeter;
 mod greeting;

@@ -27,6 +27,20 @@ use crate::{
 const MOST_HOLES: usize = 65_536;
 const MOST_FAR_PARENTS: usize = 4096;
 
+/// A block that names a parent over [`ANCHOR_SLOTS`] slots below it. Each is given by slot and id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct FarLink {
+    /// The block that is named.
+    pub parent: (u64, Root),
+    /// The block that names it.
+    pub child: (u64, Root),
+}
+
+impl FarLink {
+    /// How many a log remembers.
+    pub const MOST: usize = 1024;
+}
+
 /// One step in logging a late block.
 #[derive(Debug)]
 pub enum LatePart {
@@ -67,20 +81,27 @@ pub struct LateBlocks {
     pub unread_below: u64,
     /// Only the sequencer keeps these up.
     pub(super) links: Links,
+    /// The latest links behind `far_parents`. Version 0.4.0 did not write them.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    pub far_links: BTreeSet<FarLink>,
 }
 
 impl LateBlocks {
     /// Takes on what a record says. Reading a stretch of the log again changes nothing.
     pub fn note(&mut self, record: &Record, position: Position) {
         if let Record::Event { event, .. } = *record
-            && let Event::Block { slot, parent_slot, parent_id, .. }
-            | Event::Late { slot, parent_slot, parent_id, .. } = event
+            && let Event::Block { slot, id, parent_slot, parent_id, .. }
+            | Event::Late { slot, id, parent_slot, parent_id } = event
             && slot.saturating_sub(parent_slot) > ANCHOR_SLOTS
             && parent_id != Root::default()
         {
             self.far_parents.insert(parent_slot);
             let oldest = self.far_parents.start_of_newest_runs(MOST_FAR_PARENTS);
             self.far_parents.remove_run(0..oldest);
+            self.far_links.insert(FarLink { parent: (parent_slot, parent_id), child: (slot, id) });
+            if self.far_links.len() > FarLink::MOST {
+                self.far_links.pop_first();
+            }
         }
         match *record {
             Record::GivenUp { start, end } => self.wanted.insert_run(start..end),

@@ -30,7 +30,7 @@ use keelway_fragment::{FragmentBuf, Positions, SetKey, SignedSet};
 use keelway_log::Position;
 
 use self::late::Arriving;
-pub use self::late::{LateBlocks, LatePart};
+pub use self::late::{FarLink, LateBlocks, LatePart};
 pub use self::missed::Missed;
 pub use self::needs::{IncompleteSet, Lacking, SlotNeeds, SlotStatus};
 pub use self::restore::SequencerSnapshot;

@@ -41,7 +41,9 @@ pub struct SequencerSnapshot {
 }
 
 /// A snapshot is the last field of a checkpoint, and an earlier version's ends sooner.
-fn read_if_present<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+pub(super) fn read_if_present<T: BorshDeserialize + Default>(
+    reader: &mut impl Read,
+) -> io::Result<T> {
     let mut first = [0];
     match reader.read(&mut first)? {
         0 => Ok(T::default()),

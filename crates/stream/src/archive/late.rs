@@ -7,10 +7,20 @@ use std::ops::ControlFlow;
 use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
-use keelway_reassembly::{Claim, Event, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
+use keelway_reassembly::{Claim, Event, FarLink, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
 
 use super::{read_fragments, unless_overtaken};
 use crate::walk::{first_segment_of, walk};
+
+impl super::Archive {
+    /// The far links of logged blocks to parents from `first_slot` on, by the last refresh.
+    pub fn far_links(&self, first_slot: u64) -> Vec<FarLink> {
+        let links = self.with_slots(|slots| {
+            slots.late.far_links.iter().filter(|it| it.parent.0 >= first_slot).copied().collect()
+        });
+        links.unwrap_or_default()
+    }
+}
 
 /// Holds a late block's sets, in index order, against what the log has of their slot.
 pub struct LateCheck {

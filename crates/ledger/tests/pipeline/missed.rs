@@ -635,3 +635,23 @@ fn a_lost_block_under_a_long_fork_is_named_once_its_child_comes_and_until_then_t
     rig.move_window(Window::around(1_300));
     assert_eq!((rig.story(1_050), gaps(&rig)), ("L".into(), vec![(1_050, 1_051), (1_001, 1_002)]));
 }
+
+/// Blocks 1,000 and 1,005 are closed, and the second names slot 1,004.
+#[test]
+fn a_checkpoint_of_version_0_4_0_still_owes_its_missing_parent() {
+    let (mut rig, none, empty) = (rig_at(1_300), SlotSet::default(), Vec::<u8>::new());
+    rig.disk = SimDisk::new(2);
+    let mut log = Log::open(Arc::new(rig.disk.clone()), Options::new(CHAIN, 1 << 30)).unwrap();
+    let closed = SlotSet::from_iter([1_000, 1_005]);
+    let slots = (&empty, 1u64, &none, &none, &closed, None::<u64>, 0u64);
+    let (owed, ids) = (vec![(1_004u64, vec![ID])], vec![(1_005u64, ID)]);
+    let missed = (Some(1_000u64), 1_000u64, &none, owed, &empty, ids, HostSlots::default(), 0u64);
+    let late = Some((&none, &empty, &empty, &none, 0u64, (&empty, &empty, &none, None::<u8>)));
+    log.start_segment(borsh::to_vec(&(slots, missed, late)).unwrap().into());
+    let position = log.append(&Record::Stopped.encode(), Default::default());
+    rig.logged.push(Logged { position, record: Record::Stopped });
+    log.commit().unwrap();
+    drop(log);
+    rig.crash_and_start();
+    assert_eq!(gaps(&rig), [(1_001, 1_005)]);
+}

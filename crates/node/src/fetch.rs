@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
-use keelway_fragment::{PublicKey, Root};
+use keelway_fragment::Root;
 use keelway_peers::draft::{Drafts, Found, Unfound};
-use keelway_peers::history::Scope;
+use keelway_peers::transfer::{Limit, Plan, Report, Scope};
 use keelway_pool::{Queue, run};
 
 use crate::NodeHandle;
@@ -20,27 +20,28 @@ pub fn drafts(core: &Core) -> Drafts {
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.
 pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-    find_within(node, slot, id, Scope::Everyone, &mut Vec::new()).await
+    let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+    find_within(node, slot, id, plan, &mut Report::default()).await
 }
 
-/// Asks the log, and then the peers in `scope` for what it lacks. Those that did not answer go in `stalled`.
+/// Asks the log, and then peers for what it lacks. What they did goes in `report`.
 pub async fn find_within(
     node: &NodeHandle,
     slot: u64,
     id: Root,
-    scope: Scope,
-    stalled: &mut Vec<PublicKey>,
+    plan: Plan,
+    report: &mut Report,
 ) -> Result<WaitingBlock, Refusal> {
     let core = &node.core;
     let drafts = drafts(core);
     core.wait_for_schedule(Some(slot)).await;
     let leader = core.schedule().leader(slot).copied();
-    let found = match leader.filter(|_| scope != Scope::Holders(Vec::new())) {
+    let found = match leader.filter(|_| plan.scope != Scope::Holders(Vec::new())) {
         Some(leader) => {
             let draft =
                 run(Queue::Host, move || Arc::new(drafts.for_caller((slot, id), leader))).await;
             if draft.wanted().is_some() {
-                *stalled = node.cluster.fetch(draft.clone(), scope).await;
+                *report = node.cluster.fetch(draft.clone(), plan).await;
             }
             run(Queue::Host, move || draft.finish()).await
         }

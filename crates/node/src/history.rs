@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
-use keelway_peers::history::{self, BlockName, Listing, Scope, Sources, Step};
+use keelway_peers::history::{self, BlockName, Listing, Sources, Step};
+use keelway_peers::transfer::{Plan, Report};
 use keelway_pool::Queue;
 use keelway_reassembly::{FarLink, SlotSet};
 
@@ -119,10 +120,10 @@ impl Sources for LogAndPeers {
     async fn fetch(
         &self,
         (slot, id): BlockName,
-        scope: Scope,
-        stalled: &mut Vec<PublicKey>,
+        plan: Plan,
+        report: &mut Report,
     ) -> Result<Option<(WaitingBlock, BlockName)>, Refusal> {
-        match fetch::find_within(&self.0, slot, id, scope, stalled).await {
+        match fetch::find_within(&self.0, slot, id, plan, report).await {
             Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);

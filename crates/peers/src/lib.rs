@@ -1,6 +1,6 @@
 //! What makes nodes a cluster: relay, repair, catching up, history and fetch by id.
 //!
-//! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`fetch`] do no I/O and read no clock, so a
+//! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`transfer`] do no I/O and read no clock, so a
 //! simulator can drive them. [`net`] runs them over TLS, and [`relay`] sends fragments over UDP.
 
 pub mod checked;
@@ -16,6 +16,7 @@ pub mod net;
 pub mod relay;
 pub mod repair;
 pub mod serve;
+pub mod transfer;
 mod tree;
 mod upload;
 

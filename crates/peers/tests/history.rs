@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use keelway_peers::history::{BlockName, History, Listing, Scope, Sources, Step};
+use keelway_peers::history::{BlockName, History, Listing, Sources, Step};
+use keelway_peers::transfer::{Plan, Report, Scope};
 use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
 use keelway_signature::PublicKey;
 
@@ -110,8 +111,8 @@ impl Sources for &Cluster {
     async fn fetch(
         &self,
         block: BlockName,
-        scope: Scope,
-        stalled: &mut Vec<PublicKey>,
+        Plan { scope, .. }: Plan,
+        Report { stalled, .. }: &mut Report,
     ) -> Result<Option<(BlockName, BlockName)>, ()> {
         self.calls.fetch_add(1, Relaxed);
         let asked = match scope {

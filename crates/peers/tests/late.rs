@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_peers::repair::{Action, Lag, LateBlock, Leaders, Readiness, Repairer, SlotView, View};
+use keelway_peers::repair::{
+    Action, Lag, LateBlock, LateEnd, Leaders, Readiness, Repairer, SlotView, View,
+};
 use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
 use keelway_reassembly::{Lacking, SlotSet};
 use keelway_signature::PublicKey;
@@ -133,8 +135,9 @@ impl Node {
     }
 
     fn end_fetch(&mut self, is_logged: bool) -> u64 {
-        let LateBlock { number, slot, .. } = self.fetches.pop().expect("a fetch");
-        self.repairer.on_late_done(number, is_logged, self.now, &mut Vec::new());
+        let LateBlock { number, slot, holders, .. } = self.fetches.pop().expect("a fetch");
+        let end = LateEnd { number, is_logged, givers: holders.into_iter().collect() };
+        self.repairer.on_late_done(end, self.now, &mut Vec::new());
         slot
     }
 
@@ -228,6 +231,19 @@ fn small_late_blocks_from_far_away_come_side_by_side() {
 }
 
 #[test]
+fn small_late_blocks_come_side_by_side_after_a_holder_died_in_mid_fetch() {
+    let ended = [1, 2, 3, 4];
+    let mut node = Node::new(0, list(5), 0, &ended);
+    node.round_trip = Duration::from_millis(200);
+    assert!(node.run_until(secs(5), |_, request| holding(&ended, request), Node::has_fetch));
+    let dead = node_of(node.fetches[0].holders[0]);
+    node.end_fetch(false);
+    node.run(Duration::from_millis(300), |peer, it| holding(&ended, it).filter(|_| peer != dead));
+    let slots = BTreeSet::from_iter(node.fetches.iter().map(|block| block.slot));
+    assert!(slots.len() >= 3, "{slots:?}");
+}
+
+#[test]
 fn a_late_block_whose_fetch_fails_is_tried_again_for_ever() {
     let mut node = Node::new(0, list(2), 0, &[5]);
     for _ in 0..200 {
@@ -242,7 +258,7 @@ fn peers_that_trickle_late_blocks_do_not_hold_up_an_honest_one() {
     let ended: Vec<u64> = (0..=10).collect();
     let mut node = Node::new(11, list(12), 0, &ended);
     node.run(secs(60), |peer, request| holding(&[peer as u64], request).filter(|_| peer != 10));
-    assert_eq!(node.fetches.len() - node.cancelled.len(), 4);
+    assert_eq!((node.fetches.len(), node.cancelled.len()), (10, 0));
     let has_honest = |node: &Node| node.fetches.iter().any(|block| block.slot == 10);
     let all = |peer: usize, request: &_| holding(&[peer as u64], request);
     assert!(node.run_until(secs(25), all, has_honest));

@@ -9,15 +9,12 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
-use keelway_peers::fetch::Outcome;
+use keelway_peers::transfer::{FIRST_PATIENCE, Outcome};
 use keelway_peers::{Answer, Call, PeerList, Request};
 use parking_lot::Mutex;
 
 use crate::network::{Delivery, Link};
 use crate::world::Moment;
-
-/// How long the node waits for an answer.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A future that the simulator polls in each step.
 pub(crate) struct Task<T>(Pin<Box<dyn Future<Output = T>>>);
@@ -91,15 +88,25 @@ impl Caller {
     }
 
     pub async fn call(&self, peer: PublicKey, request: Request) -> Result<Answer, Outcome> {
+        self.call_patiently(peer, request, FIRST_PATIENCE).await
+    }
+
+    /// An answer comes all at once here, so it stands still until then.
+    pub async fn call_patiently(
+        &self,
+        peer: PublicKey,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Answer, Outcome> {
         let (number, deadline) = {
             let State { last_number, unsent, now, .. } = &mut *self.0.lock();
             *last_number += 1;
             unsent.push((*last_number, peer, request));
-            (*last_number, *now + PATIENCE)
+            (*last_number, *now + patience)
         };
         self.wait(|state| match state.answers.remove(&number) {
             Some(answer) => Some(answer.ok_or(Outcome::Refused)),
-            None => (state.now >= deadline).then_some(Err(Outcome::Interrupted)),
+            None => (state.now >= deadline).then_some(Err(Outcome::Stalled)),
         })
         .await
     }

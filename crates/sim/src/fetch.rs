@@ -1,17 +1,14 @@
 //! Runs the production fetch by id and History for one node, as its API does.
 
 use std::ops::Range;
-use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::{Either, pending, select};
-use futures_util::stream::FuturesUnordered;
 use keelway_fragment::{PublicKey, Root};
 use keelway_peers::checked::Page;
 use keelway_peers::draft::{Draft, Drafts, Found, Unfound};
-use keelway_peers::fetch::{Ask, Fetch, Outcome};
-use keelway_peers::history::{BlockName, Listing, Scope, Sources};
+use keelway_peers::history::{BlockName, Listing, Sources};
+use keelway_peers::transfer::{Ask, Outcome, Plan, Report, Route, Transfers};
 use keelway_peers::{Answer, Request};
 use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
@@ -25,6 +22,7 @@ use crate::scenario::CHAIN_VERSION;
 #[derive(Clone)]
 pub(crate) struct Fetcher {
     pub caller: Caller,
+    pub transfers: Arc<Transfers>,
     pub archive: Archive,
     pub schedule: Loaded,
     /// The other members, in the order in which they are asked.
@@ -37,21 +35,17 @@ impl Fetcher {
         load(block, self.drafts().read_log(block))
     }
 
-    pub async fn find(&self, block: BlockName, scope: Scope) -> Option<FetchedBlock> {
-        self.find_within(block, scope, &mut Vec::new()).await
-    }
-
-    async fn find_within(
+    pub async fn find(
         &self,
         block: BlockName,
-        scope: Scope,
-        stalled: &mut Vec<PublicKey>,
+        plan: Plan,
+        report: &mut Report,
     ) -> Option<FetchedBlock> {
         let Some(leader) = self.schedule.get().leader(block.0).copied() else {
             return self.read_log(block);
         };
         let draft = self.drafts().for_caller(block, leader);
-        *stalled = self.ask_peers(block.0, &draft, scope).await;
+        *report = self.ask_peers(block.0, &draft, plan).await;
         load(block, draft.finish())
     }
 
@@ -64,36 +58,38 @@ impl Fetcher {
     }
 
     /// Adds what peers have to the draft, until its fetch is over.
-    pub async fn ask_peers(&self, slot: u64, draft: &Draft, scope: Scope) -> Vec<PublicKey> {
-        let mut fetch = match scope {
-            Scope::Everyone => Fetch::new(self.peers.clone(), false, self.now()),
-            Scope::Holders(holders) => Fetch::new(holders, true, self.now()),
-        };
-        let outcome_of = |Ask { peer, root, indices }| async move {
-            let outcome = match self.caller.call(peer, Request::Chain { slot, root, indices }).await
-            {
-                Ok(Answer::Chain(images)) => Outcome::Gain(draft.add_images(images, root)),
-                Ok(_) => Outcome::Refused,
-                Err(outcome) => outcome,
-            };
-            (peer, outcome)
-        };
-        let (mut asks, mut open) = (Vec::new(), FuturesUnordered::new());
-        while let Some(due) = fetch.step(draft.wanted(), self.now(), &mut asks) {
-            open.extend(asks.drain(..).map(outcome_of));
-            let next = async {
-                match open.next().await {
-                    Some(outcome) => outcome,
-                    None => pending().await,
-                }
-            };
-            if let Either::Left(((peer, outcome), _)) =
-                select(pin!(next), pin!(self.caller.sleep_until(due))).await
-            {
-                fetch.on_outcome(peer, outcome, self.now());
-            }
+    pub async fn ask_peers(&self, slot: u64, draft: &Draft, plan: Plan) -> Report {
+        let route = SimRoute { caller: &self.caller, slot, draft };
+        self.transfers.run(&route, plan, || self.peers.clone()).await
+    }
+}
+
+struct SimRoute<'a> {
+    caller: &'a Caller,
+    slot: u64,
+    draft: &'a Draft,
+}
+
+impl Route for SimRoute<'_> {
+    fn now(&self) -> Duration {
+        self.caller.now()
+    }
+
+    async fn sleep_until(&self, time: Duration) {
+        self.caller.sleep_until(time).await;
+    }
+
+    fn wanted(&self) -> Option<Root> {
+        self.draft.wanted()
+    }
+
+    async fn ask(&self, Ask { peer, root, indices, patience }: Ask) -> Outcome {
+        let request = Request::Chain { slot: self.slot, root, indices };
+        match self.caller.call_patiently(peer, request, patience).await {
+            Ok(Answer::Chain(images)) => Outcome::Gain(self.draft.add_images(images, root)),
+            Ok(_) => Outcome::Refused,
+            Err(outcome) => outcome,
         }
-        fetch.stalled_peers()
     }
 }
 
@@ -146,10 +142,10 @@ impl Sources for Fetcher {
     async fn fetch(
         &self,
         block: BlockName,
-        scope: Scope,
-        stalled: &mut Vec<PublicKey>,
+        plan: Plan,
+        report: &mut Report,
     ) -> Result<Option<(FetchedBlock, BlockName)>, Refusal> {
-        Ok(self.find_within(block, scope, stalled).await.map(|fetched| {
+        Ok(self.find(block, plan, report).await.map(|fetched| {
             let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
             let parent = (fetched.block.parent_slot, parent_id);
             (fetched, parent)

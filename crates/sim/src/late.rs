@@ -1,11 +1,11 @@
 //! Fetches the late blocks that repair asks for, and gives them to the ledger, as the node does.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
 use keelway_peers::draft::Draft;
-use keelway_peers::history::Scope;
-use keelway_peers::repair::LateBlock;
+use keelway_peers::repair::{LateBlock, LateEnd};
 use keelway_reassembly::{LatePart, Now};
 use rand::Rng;
 
@@ -22,9 +22,9 @@ type Parts = Box<dyn Iterator<Item = Option<LatePart>>>;
 pub(crate) struct LateFetches {
     pub proofs: Vec<LatePart>,
     fetcher: Fetcher,
-    running: BTreeMap<u64, Task<Draft>>,
+    running: BTreeMap<u64, Task<(Draft, BTreeSet<PublicKey>)>>,
     /// The ledger takes one block at a time.
-    fetched: VecDeque<(u64, Parts)>,
+    fetched: VecDeque<(LateEnd, Parts)>,
 }
 
 impl LateFetches {
@@ -32,36 +32,32 @@ impl LateFetches {
         Self { proofs: Vec::new(), fetcher, running: BTreeMap::new(), fetched: VecDeque::new() }
     }
 
-    pub fn start(&mut self, LateBlock { number, slot, id, leader, holders }: LateBlock) {
+    pub fn start(&mut self, block: LateBlock) {
+        let LateBlock { number, slot, id, leader, .. } = block;
         let fetcher = self.fetcher.clone();
         let task = Task::new(async move {
             let draft = fetcher.drafts().for_log((slot, id), leader);
-            fetcher.ask_peers(slot, &draft, Scope::Holders(holders)).await;
-            draft
+            let givers = fetcher.ask_peers(slot, &draft, block.plan()).await.givers;
+            (draft, givers)
         });
         self.running.insert(number, task);
     }
 
     pub fn cancel(&mut self, number: u64) {
         self.running.remove(&number);
-        self.fetched.retain(|(fetched, _)| *fetched != number);
+        self.fetched.retain(|(fetched, _)| fetched.number != number);
     }
 
-    /// If a fetch has ended, returns its number and whether its block was logged.
-    pub fn step(
-        &mut self,
-        ledger: &mut Ledger,
-        now: Now,
-        rng: &mut impl Rng,
-    ) -> Option<(u64, bool)> {
+    /// If a fetch has ended, returns how.
+    pub fn step(&mut self, ledger: &mut Ledger, now: Now, rng: &mut impl Rng) -> Option<LateEnd> {
         self.proofs.drain(..).for_each(|proof| _ = ledger.log_late(proof, now));
         self.running.retain(|&number, task| {
-            let Some(draft) = task.poll() else { return true };
+            let Some((draft, givers)) = task.poll() else { return true };
             let parts: Parts = match draft.finish_late() {
                 Ok(parts) => Box::new(parts.map(Result::ok)),
                 Err(_) => Box::new(std::iter::once(None)),
             };
-            self.fetched.push_back((number, parts));
+            self.fetched.push_back((LateEnd { number, is_logged: false, givers }, parts));
             false
         });
         let (_, parts) = self.fetched.front_mut()?;
@@ -72,6 +68,6 @@ impl LateFetches {
                 }
                 None => Some(true),
             })?;
-        self.fetched.pop_front().map(|(number, _)| (number, is_logged))
+        self.fetched.pop_front().map(|(end, _)| LateEnd { is_logged, ..end })
     }
 }

@@ -150,8 +150,8 @@ impl Member {
 
     /// Call it after [`Self::repair`], whose view must be of a ledger that has committed all.
     pub fn log_late_blocks(&mut self, pipeline: &mut Pipeline, now: Now, at: &mut Moment<'_>) {
-        if let Some((number, is_logged)) = self.late.step(&mut pipeline.books, now, at.rng) {
-            self.repairer.on_late_done(number, is_logged, at.now, &mut self.actions);
+        if let Some(end) = self.late.step(&mut pipeline.books, now, at.rng) {
+            self.repairer.on_late_done(end, at.now, &mut self.actions);
             self.due = at.now;
         }
     }

@@ -311,8 +311,13 @@ impl Node {
         peers.shuffle(at.rng);
         let (archive, schedule) =
             (Archive::new(ledger.log().reader()), Loaded::at_start(self.index, at));
-        let fetcher =
-            Fetcher { caller: Default::default(), archive, schedule: schedule.clone(), peers };
+        let fetcher = Fetcher {
+            caller: Default::default(),
+            transfers: Default::default(),
+            archive,
+            schedule: schedule.clone(),
+            peers,
+        };
         self.api = Some((fetcher.clone(), Requests::default()));
         let join = |list| Member::new(self.index, list, fetcher, at);
         let member = self.peers.clone().map(join);

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use keelway_peers::history::{BlockName, History, Scope, Step};
+use keelway_peers::history::{BlockName, History, Step};
+use keelway_peers::transfer::{Limit, Plan, Report, Scope};
 use keelway_stream::Refusal;
 use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem};
 use keelway_testnet::traffic::Lie;
@@ -167,5 +168,6 @@ fn check_given(fetched: &FetchedBlock, at: &Surroundings<'_>) -> Result<()> {
 
 pub(crate) fn by_id(fetcher: &Fetcher, block: BlockName) -> FetchCall {
     let fetcher = fetcher.clone();
-    Task::new(async move { fetcher.find(block, Scope::Everyone).await })
+    let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+    Task::new(async move { fetcher.find(block, plan, &mut Report::default()).await })
 }

@@ -15,9 +15,10 @@ use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_peers::Counters;
 use keelway_peers::draft::Draft;
-use keelway_peers::history::{Listing, Scope};
+use keelway_peers::history::Listing;
 use keelway_peers::net::Role;
 use keelway_peers::relay::{Relay, Routes};
+use keelway_peers::transfer::{Plan, Report};
 use keelway_reassembly::Origin;
 use parking_lot::Mutex;
 
@@ -115,10 +116,10 @@ impl Cluster {
         }
     }
 
-    /// Adds to `draft` what the peers in `scope` have of it. Returns those that did not answer.
-    pub async fn fetch(&self, draft: Arc<Draft>, scope: Scope) -> Vec<PublicKey> {
-        let Some(member) = &self.member else { return Vec::new() };
-        member.run(|service| service.fetch(draft, scope)).await.unwrap_or_default()
+    /// Adds to `draft` what peers have of it.
+    pub async fn fetch(&self, draft: Arc<Draft>, plan: Plan) -> Report {
+        let Some(member) = &self.member else { return Report::default() };
+        member.run(|service| service.fetch(draft, plan)).await.unwrap_or_default()
     }
 
     /// The other members, likeliest to answer first.

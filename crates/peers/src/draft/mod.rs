@@ -15,8 +15,9 @@ use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
 
 pub use self::spool::Spool;
-use crate::fetch::{BlockCheck, Gain, proven_sets};
+use crate::fetch::{BlockCheck, proven_sets};
 use crate::history::BlockName;
+use crate::transfer::Gain;
 
 /// The end of a block, as far back as it has been found.
 pub struct Draft {
@@ -40,7 +41,6 @@ struct Work {
     batch_ends: Vec<u32>,
     /// Last first.
     sets: Vec<SetEnd>,
-    indices: u32,
     log_error: Option<LedgerError>,
 }
 
@@ -119,7 +119,6 @@ impl Drafts {
             bytes: 0,
             batch_ends: Vec::new(),
             sets: Vec::new(),
-            indices: 0,
             log_error: None,
         };
         work.log_error = work.add_from_log(&self.archive, slot).err();
@@ -165,19 +164,21 @@ impl Draft {
     pub fn add_images(&self, images: Vec<Bytes>, root: Root) -> Gain {
         let sets: Vec<_> = proven_sets(images, root, self.leader).collect();
         let proven = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
-        Gain { proven, added: if sets.is_empty() { 0 } else { self.add(&sets) } }
+        Gain { proven, ..if sets.is_empty() { Gain::default() } else { self.add(&sets) } }
     }
 
-    /// Adds the sets that nobody gave first, and returns how many indices they cover. Then it goes
+    /// Adds the sets that nobody gave first, and returns what they added. Then it goes
     /// on from the log, since two versions of a block often share their first sets.
-    fn add(&self, sets: &[SignedSet]) -> u32 {
-        let Some(work) = &mut *self.work.lock() else { return 0 };
-        let before = work.indices;
-        sets.iter().for_each(|set| work.add_signed(set));
-        let added = work.indices - before;
+    fn add(&self, sets: &[SignedSet]) -> Gain {
+        let Some(work) = &mut *self.work.lock() else { return Gain::default() };
+        let mut gain = Gain::default();
+        for set in sets.iter().filter(|set| work.add_signed(set)) {
+            gain.added += u32::from(set.coding().shape.k);
+            gain.added_bytes += set.image().len() as u64;
+        }
         work.log_error = work.add_from_log(&self.archive, self.slot).err();
         *self.wanted.lock() = work.wanted();
-        added
+        gain
     }
 
     pub(crate) fn slot(&self) -> u64 {
@@ -200,12 +201,12 @@ impl Work {
         Ok(Found { parent_slot, parent_id, bytes: self.bytes, batch_ends, sets, parts })
     }
 
-    fn add_signed(&mut self, set: &SignedSet) {
-        if self.add(set)
-            && let Some(to_log) = &mut self.to_log
-        {
+    fn add_signed(&mut self, set: &SignedSet) -> bool {
+        let is_added = self.add(set);
+        if is_added && let Some(to_log) = &mut self.to_log {
             to_log.checksums.push(set.checksum());
         }
+        is_added
     }
 
     /// Returns whether the set was the next one needed.
@@ -222,7 +223,6 @@ impl Work {
             self.batch_ends.extend(batch_ends.iter().rev().map(|end| self.bytes - end));
             let (root, batches) = (set.root().to_vec().into(), batch_ends.len() as u32);
             self.sets.push(SetEnd { end: set.end(), root, bytes, batches });
-            self.indices += u32::from(set.coding().shape.k);
             return true;
         }
         false
@@ -237,7 +237,7 @@ impl Work {
             match &self.to_log {
                 None => _ = self.add(&set?),
                 Some(ToLog { leader, .. }) => match SignedSet::check(set?, leader) {
-                    Some(set) => self.add_signed(&set),
+                    Some(set) => _ = self.add_signed(&set),
                     None => break,
                 },
             }

@@ -29,7 +29,7 @@ pub struct History<S: Sources> {
     /// What the caller was told. A block that was named as missing counts as given.
     pub(super) ancestry: Ancestry,
     /// Gaps that are yet to be given.
-    gaps: VecDeque<Step<S::Block>>,
+    pub(super) gaps: VecDeque<Step<S::Block>>,
     /// How many blocks past the range have had their links read.
     blocks_past_end: u64,
     /// The last block that had to wait for its parent, and that parent.

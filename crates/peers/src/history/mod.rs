@@ -23,6 +23,7 @@ use keelway_signature::PublicKey;
 
 pub use self::holes::History;
 use crate::checked::Page;
+use crate::transfer::{Plan, Report};
 
 /// A block's slot and id.
 pub type BlockName = (u64, Root);
@@ -41,15 +42,6 @@ impl From<Page> for Listing {
         let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
         Self { blocks: blocks.collect(), next: listed_below }
     }
-}
-
-/// Which peers to ask for a block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Scope {
-    /// Any of them.
-    Everyone,
-    /// Only those that say that they hold it.
-    Holders(Vec<PublicKey>),
 }
 
 /// A node's log and its peers.
@@ -85,13 +77,13 @@ pub trait Sources {
     }
     /// The slots that blocks of the log name as their parents from over [`keelway_reassembly::ANCHOR_SLOTS`] slots above.
     fn far_parents(&self) -> SlotSet;
-    /// The block and the parent that it names, from the log or else from peers. Peers that
-    /// did not answer go in `stalled`.
+    /// The block and the parent that it names, from the log or else from peers. What those
+    /// did goes in `report`.
     fn fetch(
         &self,
         block: BlockName,
-        scope: Scope,
-        stalled: &mut Vec<PublicKey>,
+        plan: Plan,
+        report: &mut Report,
     ) -> impl Future<Output = Result<Option<(Self::Block, BlockName)>, Self::Error>> + Send;
 }
 

@@ -8,7 +8,8 @@ use keelway_reassembly::ANCHOR_SLOTS;
 use keelway_signature::PublicKey;
 
 use super::holes::{History, Linked};
-use super::{BlockName, Listing, Scope, Sources};
+use super::{BlockName, Listing, Sources, Step};
+use crate::transfer::{Limit, Plan, Report, Scope, VERSIONS_TIME};
 
 /// Peers whose listings are followed from the start.
 const FIRST_FOLLOWED: usize = 8;
@@ -28,6 +29,8 @@ const LEAST_USEFUL_PAGE: usize = 16;
 /// The log and the peers, and how far each has listed.
 pub(super) struct Search {
     sources: Vec<Source>,
+    /// The last slot of which a signed version was seen, and the time that its others may still take.
+    versions: Option<(u64, Duration)>,
 }
 
 impl Search {
@@ -41,7 +44,7 @@ impl Search {
             has_stalled: false,
             waste: Duration::ZERO,
         };
-        Self { sources: peers.enumerate().map(source).collect() }
+        Self { sources: peers.enumerate().map(source).collect(), versions: None }
     }
 }
 
@@ -96,20 +99,59 @@ impl<S: Sources> History<S> {
         let scope = match asked.len() {
             0 => return Ok(None),
             all if wanted.is_parent && all == self.search.sources.len() => Scope::Everyone,
-            _ => Scope::Holders(
-                asked.iter().filter_map(|&number| self.search.sources[number].peer).collect(),
-            ),
+            _ => {
+                let peers = asked.iter().filter_map(|&number| self.search.sources[number].peer);
+                Scope::Holders(peers.collect())
+            }
         };
-        let (began, mut stalled) = (self.store.now(), Vec::new());
-        let fetched = self.store.fetch(name, scope, &mut stalled).await?;
+        let limit = match self.search.versions {
+            _ if wanted.is_parent => Limit::Needed,
+            Some((slot, time_left)) if slot == name.0 => Limit::Within(time_left),
+            _ => Limit::Listed,
+        };
+        let (began, mut report) = (self.store.now(), Report::default());
+        let fetched = self.store.fetch(name, Plan { scope, limit }, &mut report).await?;
+        let time = self.store.now() - began;
+        let is_signed = fetched.is_some() || !report.givers.is_empty();
+        let time_left = match limit {
+            Limit::Within(time_left) => time_left,
+            _ => VERSIONS_TIME,
+        };
+        if is_signed && (fetched.is_none() || limit != Limit::Needed) {
+            // A slot's first whole version is no delay, however long it took.
+            let delay =
+                if fetched.is_some() && limit == Limit::Listed { Duration::ZERO } else { time };
+            self.search.versions = Some((name.0, time_left.saturating_sub(delay)));
+        }
         if fetched.is_none() {
             for source in &mut self.search.sources {
-                source.has_stalled |= source.peer.is_some_and(|peer| stalled.contains(&peer));
+                source.has_stalled |= source.peer.is_some_and(|it| report.stalled.contains(&it));
             }
-            let time = self.store.now() - began;
-            wanted.holders.iter().for_each(|&number| self.search.sources[number].charge(time));
+            let was_untried = limit == Limit::Within(Duration::ZERO);
+            // One that gave signed sets may be honest, and the only holder of later blocks.
+            for &number in wanted.holders.iter().filter(|_| !was_untried) {
+                let source = &mut self.search.sources[number];
+                if !source
+                    .peer
+                    .is_some_and(|it| report.is_out_of_time && report.givers.contains(&it))
+                {
+                    source.charge(time);
+                }
+            }
+            if report.is_out_of_time && !wanted.is_parent && (is_signed || was_untried) {
+                self.give_way(name).await?;
+            }
         }
         Ok(fetched.map(|(block, parent)| (Some(block), parent)))
+    }
+
+    /// Names a version that took too long as a gap. It still comes if a later block names it.
+    async fn give_way(&mut self, (slot, id): BlockName) -> Result<(), S::Error> {
+        if slot < self.slots.end {
+            self.check_contact(slot).await?;
+            self.gaps.push_back(Step::Missing { slots: slot..slot + 1, id: Some(id) });
+        }
+        Ok(())
     }
 
     /// Fails unless a peer that answered during the search still does. A node without peers passes.

@@ -17,9 +17,10 @@ use tokio::time::sleep_until;
 use super::{Host, Parts, Service};
 use crate::checked::{CheckedReply, OpenCalls};
 use crate::counters::Counter;
-use crate::fetch::Fetch;
 use crate::message::{Call, MAX_REPLY_BYTES, Request};
-use crate::repair::{Action, LateBlock, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer};
+use crate::repair::{
+    Action, LateBlock, LateEnd, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer,
+};
 use crate::serve::Store;
 
 /// The least time between two steps that commits cause: while answers are being logged, and else.
@@ -65,8 +66,7 @@ struct Driver<H> {
 /// The fetches of late blocks.
 #[derive(Default)]
 struct LateTasks {
-    /// Each ends with its number, and whether the block was logged.
-    tasks: JoinSet<(u64, bool)>,
+    tasks: JoinSet<LateEnd>,
     by_number: HashMap<u64, AbortHandle>,
     /// The ledger takes one late block at a time.
     ledger: Arc<Mutex<()>>,
@@ -74,15 +74,15 @@ struct LateTasks {
 
 impl LateTasks {
     fn start<H: Host>(&mut self, service: Arc<Service<H>>, block: LateBlock) {
-        let (LateBlock { number, slot, id, leader, holders }, ledger) =
-            (block, self.ledger.clone());
+        let LateBlock { number, slot, id, leader, .. } = block;
+        let ledger = self.ledger.clone();
         let task = self.tasks.spawn(async move {
             let drafts = service.parts.host.drafts();
             let draft = move || Arc::new(drafts.for_log((slot, id), leader));
             let draft = keelway_pool::run(keelway_pool::Queue::Host, draft).await;
-            service.run_fetch(Fetch::new(holders, true, service.now()), &draft).await;
+            let givers = service.clone().fetch(draft.clone(), block.plan()).await.givers;
             let _turn = ledger.lock().await;
-            (number, service.parts.host.log_late(draft).await)
+            LateEnd { number, is_logged: service.parts.host.log_late(draft).await, givers }
         });
         self.by_number.retain(|_, task| !task.is_finished());
         self.by_number.insert(number, task);
@@ -135,8 +135,8 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                     }
                 }
                 Some(ended) = driver.late.tasks.join_next() => {
-                    if let Ok((number, is_logged)) = ended {
-                        driver.repairer.on_late_done(number, is_logged, service.now(), &mut driver.actions);
+                    if let Ok(end) = ended {
+                        driver.repairer.on_late_done(end, service.now(), &mut driver.actions);
                         driver.act(None);
                     }
                     break;

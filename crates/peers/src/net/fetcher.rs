@@ -1,90 +1,77 @@
-//! Runs a [`Fetch`] against real connections, and asks peers which blocks they have.
+//! Runs transfers over real connections, and asks peers which blocks they have.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use keelway_fragment::PARITY_BYTES;
+use futures_util::future::OptionFuture;
+use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use rand::seq::SliceRandom;
-use tokio::sync::Semaphore;
-use tokio::time::{sleep_until, timeout};
 
+use super::links::Stalled;
 use super::{Host, Service};
 use crate::checked::Page;
 use crate::draft::Draft;
-use crate::fetch::{Ask, Fetch, Gain, Outcome};
-use crate::history::{Listing, Scope};
+use crate::history::Listing;
 use crate::message::{Answer, Request};
 use crate::repair::Leaders;
+use crate::transfer::{Ask, Outcome, Plan, Report, Route, Scope};
 
-/// No fetch that a caller waits for takes longer, however slowly a sole holder trickles.
-const TOTAL_TIME: Duration = Duration::from_secs(300);
 /// An answer's last set may reach this far beyond the indices asked for.
-const OVERSHOOT: u32 = keelway_fragment::MAX_SHARDS as u32 - 1;
-/// The answers of one fetch may together be this many indices longer than that.
-const EXCESS_INDICES: usize = 384;
+const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
 /// Twice what a full page takes.
 const LARGEST_LISTING_BYTES: usize = 32 << 10;
 
-impl<H: Host> Service<H> {
-    /// Adds to `draft` what the peers in `scope` have, until it wants no more or none gives any.
-    /// Returns the [stalled peers](Fetch::stalled_peers).
-    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, scope: Scope) -> Vec<PublicKey> {
-        let _turn = self.fetches.acquire().await;
-        let fetch = match scope {
-            Scope::Everyone => {
-                let leader = self.parts.host.chain().leader(draft.slot());
-                Fetch::new(self.peers_to_ask(leader), false, self.now())
-            }
-            Scope::Holders(mut holders) => {
-                holders.shuffle(&mut rand::rng());
-                Fetch::new(holders, true, self.now())
-            }
-        };
-        timeout(TOTAL_TIME, self.run_fetch(fetch, &draft)).await.unwrap_or_default()
+struct NetRoute<'a, H> {
+    service: &'a Service<H>,
+    draft: &'a Arc<Draft>,
+}
+
+impl<H: Host> Route for NetRoute<'_, H> {
+    fn now(&self) -> Duration {
+        self.service.now()
     }
 
-    pub(super) async fn run_fetch(&self, mut fetch: Fetch, draft: &Arc<Draft>) -> Vec<PublicKey> {
+    async fn sleep_until(&self, time: Duration) {
+        tokio::time::sleep_until(self.service.started + time).await;
+    }
+
+    fn wanted(&self) -> Option<Root> {
+        self.draft.wanted()
+    }
+
+    async fn ask(&self, Ask { peer, root, indices, patience }: Ask) -> Outcome {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
-        let excess = Semaphore::new(EXCESS_INDICES);
-        let outcome_of =
-            async |ask: Ask| match self.ask(ask, draft, &excess).await.map_err(|it| it.kind()) {
-                Ok(gain) => (ask.peer, Outcome::Gain(gain)),
-                Err(TimedOut | UnexpectedEof | ConnectionReset | BrokenPipe) => {
-                    (ask.peer, Outcome::Interrupted)
-                }
-                Err(_) => (ask.peer, Outcome::Refused),
-            };
-        let (mut asks, mut open) = (Vec::new(), FuturesUnordered::new());
-        while let Some(due) = fetch.step(draft.wanted(), self.now(), &mut asks) {
-            open.extend(asks.drain(..).map(&outcome_of));
-            tokio::select! {
-                Some((peer, outcome)) = open.next() => fetch.on_outcome(peer, outcome, self.now()),
-                () = sleep_until(self.started + due) => {}
+        // Even a set of one index is shorter, as an image, than a parity fragment.
+        let most_bytes = (indices as usize + OVERSHOOT) * PARITY_BYTES;
+        let room_for = |bytes| (bytes <= most_bytes).then_some(());
+        let request = Request::Chain { slot: self.draft.slot(), root, indices };
+        match self.service.call_patiently(peer, request, patience, room_for).await {
+            Ok((Answer::Chain(images), ())) => {
+                let draft = self.draft.clone();
+                let add = move || draft.add_images(images, root);
+                Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
             }
+            Ok(_) => Outcome::Refused,
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<Stalled>()) => Outcome::Stalled,
+            Err(error) => match error.kind() {
+                TimedOut | UnexpectedEof | ConnectionReset | BrokenPipe => Outcome::Interrupted,
+                _ => Outcome::Refused,
+            },
         }
-        fetch.stalled_peers()
     }
+}
 
-    async fn ask(&self, ask: Ask, draft: &Arc<Draft>, excess: &Semaphore) -> io::Result<Gain> {
-        let (Ask { peer, root, indices }, slot) = (ask, draft.slot());
-        let room_for = |bytes: usize| {
-            // Even a set of one index is shorter, as an image, than a parity fragment.
-            let needed = bytes.div_ceil(PARITY_BYTES) as u32;
-            excess.try_acquire_many(needed.saturating_sub(indices + OVERSHOOT)).ok()
-        };
-        let request = Request::Chain { slot, root, indices };
-        let (answer, _room) = self.call(peer, request, room_for).await?;
-        let Answer::Chain(images) = answer else {
-            return Err(io::ErrorKind::NotFound.into());
-        };
-        let draft = draft.clone();
-        Ok(keelway_pool::run(Queue::Host, move || draft.add_images(images, root)).await)
+impl<H: Host> Service<H> {
+    /// Adds to `draft` what peers have, until it wants no more or none gives any.
+    pub async fn fetch(self: Arc<Self>, draft: Arc<Draft>, plan: Plan) -> Report {
+        let is_search = plan.scope == Scope::Everyone;
+        let _turn = OptionFuture::from(is_search.then(|| self.searches.acquire())).await;
+        let everyone = || self.peers_to_ask(self.parts.host.chain().leader(draft.slot()));
+        self.transfers.run(&NetRoute { service: &self, draft: &draft }, plan, everyone).await
     }
 
     /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.

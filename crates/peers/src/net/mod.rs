@@ -37,9 +37,10 @@ use crate::list::PeerList;
 use crate::local::{Chain, LocalLog};
 use crate::message::{Call, Reply};
 use crate::repair::{Readiness, Repairer, View};
+use crate::transfer::Transfers;
 
-/// Blocks fetched from peers at one time.
-const CONCURRENT_FETCHES: usize = 2;
+/// Blocks that every peer is asked for at one time. More would slow each other's search.
+const CONCURRENT_SEARCHES: usize = 2;
 
 /// The node that a [`Service`] works for.
 pub trait Host: Send + Sync + 'static {
@@ -93,7 +94,8 @@ pub struct Service<H> {
     partners: Mutex<Vec<PublicKey>>,
     /// The node is cut off or behind.
     is_lagging: AtomicBool,
-    fetches: Semaphore,
+    transfers: Transfers,
+    searches: Semaphore,
     links: links::Links,
 }
 
@@ -101,14 +103,14 @@ impl<H: Host> Service<H> {
     /// Does nothing until [`Self::run`]. Peers compare their stakes from the `tip` on.
     pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
         let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
-        let fetches = Semaphore::new(CONCURRENT_FETCHES);
         Arc::new(Self {
             parts,
             greeter,
             started: Instant::now(),
             partners: Mutex::default(),
             is_lagging: AtomicBool::new(false),
-            fetches,
+            transfers: Transfers::default(),
+            searches: Semaphore::new(CONCURRENT_SEARCHES),
             links: links::Links::new(),
         })
     }

@@ -29,8 +29,8 @@ use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
 
 /// TLS buffers up to 50 kB for each.
 const CONNECTIONS: usize = 192;
-/// One for repair, and one for each fetch.
-const CONNECTIONS_PER_PEER: usize = 1 + super::CONCURRENT_FETCHES;
+/// One for repair, and the rest for transfers.
+const CONNECTIONS_PER_PEER: usize = 1 + super::links::LINKS_PER_PEER;
 /// Long calls that wait to be worked on, and answers that wait for a peer to read them.
 const WAITING_BYTES: usize = 5 << 20;
 /// What TLS may buffer of an answer, which is counted with it.

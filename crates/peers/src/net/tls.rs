@@ -277,6 +277,11 @@ impl<M: Message> Receiver<M> {
         }
     }
 
+    /// How much has come of the next message.
+    pub(super) fn buffered_bytes(&self) -> usize {
+        self.frame.len()
+    }
+
     async fn fill_to(&mut self, bytes: usize) -> io::Result<()> {
         while let lacking @ 1.. = bytes.saturating_sub(self.frame.len()) {
             self.frame.reserve_exact(lacking);

@@ -5,7 +5,7 @@
 //! holders: after a second, other partners get a fetch beside it. Small blocks from far away take a
 //! round trip each and hardly any of the link, so they come side by side, from one holder each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_fragment::Root;
@@ -13,20 +13,18 @@ use keelway_signature::PublicKey;
 
 use super::partner::Partner;
 use super::{Action, Fault, Leaders, REQUEST_INDICES, Repairer, View};
+use crate::transfer::{Limit, MOST_BACKGROUND_BLOCKS, Plan, Scope};
 
 /// How long the newest fetch runs before another may start.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// The same for a small block whose holders are all farther than `NEAR`.
 const SHORT_HEAD_START: Duration = Duration::from_millis(10);
 const NEAR: Duration = Duration::from_millis(20);
-/// With this many fetches, the newest makes way after its turn. The others always run to their end.
-const MOST_FETCHES: usize = 4;
-const TURN: Duration = Duration::from_secs(3);
 
 /// A block to fetch whole and to log.
 #[derive(Clone, Debug)]
 pub struct LateBlock {
-    /// Names this fetch in [`Action::CancelLate`] and [`Repairer::on_late_done`].
+    /// Names this fetch in [`Action::CancelLate`] and [`LateEnd`].
     pub number: u64,
     /// Its slot.
     pub slot: u64,
@@ -38,6 +36,24 @@ pub struct LateBlock {
     pub holders: Vec<PublicKey>,
 }
 
+impl LateBlock {
+    /// The plan for its transfer.
+    pub fn plan(&self) -> Plan {
+        Plan { scope: Scope::Holders(self.holders.clone()), limit: Limit::Background }
+    }
+}
+
+/// How the fetch of a [`LateBlock`] ended.
+#[derive(Clone, Debug)]
+pub struct LateEnd {
+    /// The fetch's number.
+    pub number: u64,
+    /// The ledger took the whole block.
+    pub is_logged: bool,
+    /// The holders that gave checked sets.
+    pub givers: BTreeSet<PublicKey>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct LateFetches {
     /// Oldest first, each with when it began.
@@ -47,41 +63,39 @@ pub(super) struct LateFetches {
     head_start: Duration,
     /// The number of each leader's latest fetch, while any block waits.
     turns: BTreeMap<PublicKey, u64>,
-    /// The peers whose latest fetch failed or had to make way, with its number.
-    failures: BTreeMap<PublicKey, u64>,
 }
 
 impl LateFetches {
     /// When a step may start another fetch beside the running ones.
     pub fn next_start(&self) -> Option<Duration> {
-        let wait = if self.running.len() < MOST_FETCHES { self.head_start } else { TURN };
-        self.running.last().map(|(_, began)| *began + wait)
+        self.running.last().map(|(_, began)| *began + self.head_start)
     }
 
-    /// The next block and its data indices. Partners that have failed come last, in turn.
-    fn choose(&self, partners: &[Partner], leaders: &impl Leaders) -> Option<(LateBlock, usize)> {
+    /// The next block and its data indices. Partners come last whose offers have failed most.
+    fn choose(
+        &self,
+        partners: &[Partner],
+        leaders: &impl Leaders,
+        now: Duration,
+    ) -> Option<(LateBlock, usize)> {
         let is_busy = |peer| self.running.iter().any(|(block, _)| block.holders.contains(peer));
         let mut free: Vec<_> = partners.iter().filter(|it| !is_busy(&it.identity)).collect();
-        free.sort_by_key(|partner| partner.round_trip);
-        let turn = |slot| leaders.leader(slot).and_then(|leader| self.turns.get(&leader));
-        let offers = free.iter().flat_map(|it| it.late_offers.iter().map(move |offer| (it, offer)));
-        let offers = offers.filter(|(_, (slot, _))| leaders.leader(**slot).is_some());
-        let (_, (&slot, offer)) = offers.min_by_key(|(it, (slot, _))| {
-            (self.failures.get(&it.identity), turn(**slot), **slot)
-        })?;
+        free.sort_by_key(|partner| (partner.failed_offers, partner.round_trip));
+        let has_head_start = |slot| {
+            self.running.iter().any(|(it, began)| it.slot == slot && now < *began + HEAD_START)
+        };
+        let offers = free.iter().flat_map(|partner| {
+            let open = partner.late_offers.iter().filter(|(slot, _)| !has_head_start(**slot));
+            open.filter_map(|(&slot, offer)| {
+                Some((partner.failed_offers, leaders.leader(slot)?, slot, offer))
+            })
+        });
+        let (_, leader, slot, offer) = offers
+            .min_by_key(|&(failures, leader, slot, _)| (failures, self.turns.get(&leader), slot))?;
         let holders =
             free.iter().filter(|it| it.late_offers.get(&slot).is_some_and(|it| it.id == offer.id));
-        let holders = holders.map(|partner| partner.identity).collect();
-        Some((
-            LateBlock {
-                number: self.last_number + 1,
-                slot,
-                id: offer.id?,
-                leader: leaders.leader(slot)?,
-                holders,
-            },
-            offer.indices(),
-        ))
+        let (number, holders) = (self.last_number + 1, holders.map(|it| it.identity).collect());
+        Some((LateBlock { number, slot, id: offer.id?, leader, holders }, offer.indices()))
     }
 }
 
@@ -96,25 +110,23 @@ impl Repairer {
         let unwanted = self.late.running.extract_if(.., |(it, _)| !view.lacking.has_ended(it.slot));
         out.extend(unwanted.map(|(block, _)| Action::CancelLate(block.number)));
         self.late.running.iter().for_each(|(it, _)| self.budget.note_fetching(it.slot, now));
-        if view.congested || self.late.next_start().is_some_and(|at| now < at) {
+        for partner in &mut self.partners {
+            partner.late_offers.retain(|&slot, _| leaders.leader(slot).is_some());
+        }
+        // One more than the most may start. The slowest transfer then makes way by itself.
+        let is_full = self.late.running.len() > MOST_BACKGROUND_BLOCKS;
+        if view.congested || is_full || self.late.next_start().is_some_and(|at| now < at) {
             return;
         }
-        let Some((mut block, indices)) = self.late.choose(&self.partners, leaders) else {
+        let Some((mut block, indices)) = self.late.choose(&self.partners, leaders, now) else {
             return self.late.turns.retain(|_, _| !self.late.running.is_empty());
         };
         if !self.budget.admits((block.slot, indices), 0, self.window_from(view), view, now) {
             return;
         }
-        if let Some(number) = self.late.running.get(MOST_FETCHES - 1).map(|(it, _)| it.number) {
-            out.push(Action::CancelLate(number));
-            self.on_late_done(number, false, now, out);
-        }
         let nearest = self.position(&block.holders[0]).map(|at| self.partners[at].round_trip);
         self.late.head_start = HEAD_START;
-        if indices <= REQUEST_INDICES as usize
-            && nearest > Some(NEAR)
-            && self.late.failures.is_empty()
-        {
+        if indices <= REQUEST_INDICES as usize && nearest > Some(NEAR) {
             block.holders.truncate(1);
             self.late.head_start = SHORT_HEAD_START;
         }
@@ -125,27 +137,17 @@ impl Repairer {
     }
 
     /// The fetch of a [`LateBlock`] has ended. If it failed, a later survey offers the block again.
-    pub fn on_late_done(
-        &mut self,
-        number: u64,
-        is_logged: bool,
-        now: Duration,
-        out: &mut Vec<Action>,
-    ) {
-        let Some(at) = self.late.running.iter().position(|(it, _)| it.number == number) else {
+    pub fn on_late_done(&mut self, end: LateEnd, now: Duration, out: &mut Vec<Action>) {
+        let Some(at) = self.late.running.iter().position(|(it, _)| it.number == end.number) else {
             return;
         };
         let (LateBlock { slot, holders, .. }, _) = self.late.running.remove(at);
         for holder in holders {
-            match is_logged {
-                true => self.late.failures.remove(&holder),
-                false => self.late.failures.insert(holder, number),
-            };
             let Some(at) = self.position(&holder) else { continue };
             self.partners[at].late_offers.remove(&slot);
-            if is_logged {
+            if end.is_logged && end.givers.contains(&holder) {
                 self.partners[at].note_delivery(slot, now);
-            } else if !self.partners[at].excuse_failed_offer() {
+            } else if !end.is_logged && !self.partners[at].excuse_failed_offer() {
                 self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
             }
         }

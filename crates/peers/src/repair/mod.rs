@@ -54,8 +54,8 @@ use self::contact::Contact;
 use self::hold::Holds;
 pub use self::lag::Lag;
 use self::lag::Witnesses;
-pub use self::late::LateBlock;
 use self::late::LateFetches;
+pub use self::late::{LateBlock, LateEnd};
 pub use self::partner::PATIENCE;
 use self::partner::{Kind, OpenRequest, Partner, Want};
 use self::poll::{PARTNERS, PICK_PAUSE, Pace};
@@ -87,7 +87,7 @@ pub enum Action {
     Ingest(Vec<Bytes>),
     /// Pass this to the ledger, which takes it only if the slot has ended.
     LateProof(CheckedProof),
-    /// Run a [`Fetch`](crate::fetch::Fetch) for this block, give it to the ledger, and then call
+    /// Run a [transfer](crate::transfer) for this block, give it to the ledger, and then call
     /// [`Repairer::on_late_done`].
     FetchLate(LateBlock),
     /// Drop the fetch with this number.

@@ -153,3 +153,32 @@ fn a_released_folder_and_its_cursors_go_on_exactly() {
         assert_eq!((&block["slot"], &block["bytes"]), (&14.into(), &3000.into()));
     }
 }
+
+/// Version 0.4.0 wrote this folder in log format 1, and printed these events. Never make them anew.
+#[test]
+fn a_folder_of_the_last_format_goes_on_exactly_and_is_raised() {
+    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released-0.4.0");
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let copy = Command::new("cp").arg("-r").arg(released.join("data")).arg(folder).status();
+    assert!(copy.unwrap().success());
+    let schedule = Schedule::from_leaders([(0, leader().public())]);
+    schedule.write_file(folder.join("schedule.json")).unwrap();
+    let format = || std::fs::read(folder.join("data/log/identity")).unwrap()[16];
+    assert!(keelway(folder, "log verify").output().unwrap().status.success());
+    assert_eq!(format(), 1);
+
+    let run = "run --listen 127.0.0.1:0 --schedule schedule.json --chain-version 4242 \
+               --genesis-unix-ms 0 --tip host --log-level error";
+    let _node = Running(keelway(folder, run).spawn().unwrap());
+    let mut tail = Tail::start(folder, "tail --json");
+    for event in std::fs::read_to_string(released.join("events.jsonl")).unwrap().lines() {
+        let event: Value = event.parse().unwrap();
+        let [line] = tail.expect([event["event"].as_str().unwrap()]);
+        for (name, value) in event.as_object().unwrap().iter().filter(|it| it.0 != "cursor") {
+            assert_eq!(line[name], *value, "{name} of {event}");
+        }
+    }
+    assert_eq!(format(), 2);
+    assert!(keelway(folder, "log verify").output().unwrap().status.success());
+}

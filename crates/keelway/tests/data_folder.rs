@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use keelway_capture::Writer;
@@ -118,4 +119,44 @@ fn reset_makes_way_for_a_new_chain_and_deletes_nothing() {
     folder.run(&format!("{REPLAY} 8"), 0);
     assert_eq!(folder.slot(1)["verdict"], "unseen");
     assert!(folder.run("slot 1 --data-dir data/old-1", 0).contains("Slot 1 completed"));
+}
+
+/// The disk is a tmpfs in a namespace of the test's own, with no inode left for a folder or a socket.
+#[test]
+fn a_full_disk_stops_neither_a_reset_nor_the_next_start() {
+    const SCRIPT: &str = r#"
+        mkdir disk && mount -t tmpfs -o nr_inodes=32 tmpfs disk || exit 77
+        set -ex
+        fill() { for n in $(seq 32); do true > disk/filler-$n || break; done; }
+        wait_for() { for _ in $(seq 600); do if "$@"; then return; fi; sleep 0.1; done; false; }
+        cp -r data disk; fill
+        "$0" log reset --data-dir disk/data
+        "$0" slot 1 --data-dir disk/data/old-1 | grep "Slot 1 completed"
+        "$0" run --data-dir disk/data --listen 127.0.0.1:0 --schedule schedule.json \
+            --chain-version 8 --genesis-unix-ms 0 --tip host > /dev/null 2> said &
+        trap "kill $!; cat said" EXIT
+        wait_for grep -q "the start waits for room" said
+        rm disk/filler-1
+        wait_for grep -q "the API waits for room" said
+        rm disk/filler-*
+        wait_for test -S disk/data/api.sock
+        wait_for test -s disk/data/log/0000000000.segment
+    "#;
+    let folder = Folder::replayed();
+    let unshare = |words: &[&str]| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--mount"]).args(words).current_dir(&folder.0).output()
+    };
+    if !unshare(&["true"]).is_ok_and(|output| output.status.success()) {
+        return eprintln!("skipped: this machine gives no mount namespace");
+    }
+    let output = unshare(&["sh", "-c", SCRIPT, env!("CARGO_BIN_EXE_keelway")]).unwrap();
+    if output.status.code() == Some(77) {
+        return eprintln!("skipped: this machine lets no tmpfs be mounted");
+    }
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+    );
 }

@@ -103,6 +103,10 @@ impl Room {
         self.0.was_refused.store(true, SeqCst);
     }
 
+    pub(crate) fn was_refused(&self) -> bool {
+        self.0.was_refused.load(SeqCst)
+    }
+
     pub(crate) fn shares(&self) -> Shares {
         *self.0.shares.lock()
     }

@@ -279,7 +279,6 @@ impl Log {
     fn may_shrink(&mut self) -> bool {
         self.folder.room.note_refusal();
         self.measure_room(self.measured_at);
-        self.keeper.finish();
         !self.sealed_sizes.is_empty()
             && self.file_bytes() + self.keeper.spare_bytes() > self.folder.room.shares().floor_bytes
     }
@@ -288,8 +287,13 @@ impl Log {
     /// [trim](Self::segment_to_trim) due. Call it a few times a second.
     pub fn measure_room(&mut self, now: Duration) {
         self.measured_at = now;
+        let was_refused = self.folder.room.was_refused();
         if self.sealed_sizes.is_measured() {
             self.keeper.assign(Chore::Measure { log_bytes: self.file_bytes(), now });
+        }
+        // The refused writer may be waiting on the pool's only thread.
+        if was_refused {
+            self.keeper.finish();
         }
     }
 

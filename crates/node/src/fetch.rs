@@ -13,8 +13,7 @@ use crate::core::Core;
 
 /// What the node's fetches start from.
 pub fn drafts(core: &Core) -> Drafts {
-    let (folder, chain_version) = (core.settings.data_dir.clone(), core.settings.chain_version);
-    Drafts { archive: core.archive.clone(), folder, chain_version }
+    Drafts { archive: core.archive.clone(), chain_version: core.settings.chain_version }
 }
 
 /// Finds and checks the whole block. Its bytes stay on the disk until they are read.

@@ -82,8 +82,7 @@ impl Node {
                 self.ailments.sync_may_fail += 1;
             }
             Fault::FullDisk => {
-                self.disk
-                    .set_capacity(Some(self.disk.used_bytes() + at.rng.random_range(0..50_000)));
+                self.crowding.begin(&self.disk, at.rng.random_range(0..50_000), at.scenario);
                 self.ailments.full_until = until;
             }
             Fault::SlowDisk => self.ailments.slow_until = until,

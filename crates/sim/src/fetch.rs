@@ -50,11 +50,7 @@ impl Fetcher {
     }
 
     pub fn drafts(&self) -> Drafts {
-        Drafts {
-            archive: self.archive.clone(),
-            folder: std::env::temp_dir(),
-            chain_version: CHAIN_VERSION,
-        }
+        Drafts { archive: self.archive.clone(), chain_version: CHAIN_VERSION }
     }
 
     /// Adds what peers have to the draft, until its fetch is over.

@@ -10,6 +10,7 @@ mod cases;
 mod cluster;
 mod conduct;
 mod consumer;
+mod crowding;
 mod drops;
 mod epochs;
 mod expiry;

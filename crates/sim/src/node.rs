@@ -22,6 +22,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::consumer::{Consumer, Surroundings};
+use crate::crowding::{self, Crowding};
 use crate::epochs::Loaded;
 use crate::faults::Ailments;
 use crate::fetch::Fetcher;
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     pub history: History,
     pub snapshot: Option<(Snapshot, History)>,
     pub ailments: Ailments,
+    pub crowding: Crowding,
     /// All but the first may stall.
     pub consumers: Vec<Consumer>,
     pub run: Option<Run>,
@@ -70,6 +72,7 @@ impl Node {
             history: History::fresh(lineage, false),
             snapshot: None,
             ailments: Ailments::default(),
+            crowding: Crowding::default(),
             consumers: [(); 2].map(|()| Consumer::new(Start::Oldest, lineage)).into(),
             run: None,
             api: None,
@@ -91,7 +94,7 @@ impl Node {
 
     /// Does one step's work on what has arrived. A node that is not awake loses it.
     pub fn step(&mut self, at: &mut Moment<'_>) -> Result<()> {
-        self.make_room_if_due(at.now);
+        self.crowd_disk(at);
         self.reload_if_due(at);
         let by_clock = self.clock(at).unix.div_duration_f64(SLOT_DURATION) as u64;
         let is_misled = by_clock != at.scenario.tip(at.now)
@@ -249,7 +252,7 @@ impl Node {
 
     pub fn stop(&mut self, until: Duration, at: &mut Moment<'_>) -> Result<()> {
         let now = self.clock(at);
-        self.make_room_if_due(at.now);
+        self.crowd_disk(at);
         if let Some(run) = &mut self.run {
             run.expiry.read_clock(now, at.scenario.tip(at.now));
             run.pipeline.shared.shut_down();
@@ -266,9 +269,10 @@ impl Node {
         Ok(())
     }
 
-    fn make_room_if_due(&self, now: Duration) {
-        if now >= self.ailments.full_until {
-            self.disk.set_capacity(None);
+    fn crowd_disk(&self, at: &Moment<'_>) {
+        match at.now < self.ailments.full_until {
+            true => self.crowding.step(&self.disk, at.scenario, at.now),
+            false => self.disk.set_capacity(None),
         }
     }
 
@@ -292,7 +296,7 @@ impl Node {
         let mut tracker =
             WindowTracker::new(scenario.window, source, now).with_peers(self.peers.is_some());
         let window = tracker.window(now);
-        let log = scenario.log_options();
+        let log = crowding::log_options(scenario);
         let settings = LedgerSettings { log, memory: scenario.memory, mark: at.rng.random() };
         let ledger = match Ledger::open(Arc::new(self.disk.clone()), settings, window, now) {
             Ok(ledger) => ledger,
@@ -398,6 +402,9 @@ impl Node {
                 }
                 _ => {}
             }
+        }
+        if self.crowding.check(&self.disk, at.scenario, self.history.lineage)? {
+            at.tally.note("log trimmed for another program");
         }
         let (used, limit) = (self.disk.used_bytes(), at.scenario.log_bytes);
         ensure!(

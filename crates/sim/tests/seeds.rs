@@ -44,6 +44,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "drop: pressure",
         "flood from an upcoming leader",
         "only the version with a false parent sent",
+        "log trimmed for another program",
         "overload",
         "partition of 30 s",
         "peer list reloaded",

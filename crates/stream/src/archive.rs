@@ -79,6 +79,11 @@ impl Archive {
         Self { reader, slots: Arc::default() }
     }
 
+    /// The log that it reads.
+    pub fn reader(&self) -> &LogReader {
+        &self.reader
+    }
+
     /// Takes in the records that have become durable.
     pub fn refresh(&self) -> Result<(), LedgerError> {
         unless_overtaken(|| {

@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_ledger::{Logged, decode_record};
-use keelway_log::{CommitWrite, Position};
+use keelway_log::{CommitWrite, LogError, LogReader, Position};
 use keelway_reassembly::{Load, Now, Record};
 use rand::Rng;
 
@@ -106,4 +107,43 @@ fn writes_that_end_in_any_order_and_crashes_lose_repeat_and_strand_nothing() {
         }
     }
     assert!(overlapped > 50 && trimmed_in_flight > 10, "{overlapped} and {trimmed_in_flight}");
+}
+
+#[test]
+fn a_second_after_commits_that_overlapped_no_damage_to_them_passes_for_a_torn_tail() {
+    let (mut rig, mut writes) =
+        (Rig::with(Setup { log_bytes: LOG_BYTES, ..Setup::default() }), Vec::new());
+    let mut readings = (0..).map(|reading| Duration::from_millis(2 * reading));
+    rig.disk.set_clock(move || readings.next().unwrap());
+    // Commits overlap once the log has wrapped.
+    for set in (0..200).flat_map(|n| block(10 + 2 * n, &[EVEN; 3])) {
+        send(&mut rig, &set);
+        step(&mut rig, &mut writes);
+        if writes.len() > 1 {
+            break;
+        }
+        if rig.pipeline.books.log().reader().segments().start == 0 {
+            writes.drain(..).for_each(|write| write.run());
+        }
+    }
+    assert!(writes.len() > 1);
+    let (seen, until) = (rig.logged.len(), rig.now.monotonic + Duration::from_secs(1));
+    while rig.now.monotonic < until {
+        writes.drain(..).for_each(|write| write.run());
+        step(&mut rig, &mut writes);
+        rig.now.monotonic = rig
+            .now
+            .monotonic
+            .max(rig.pipeline.books.next_step().min(until) * u32::from(writes.is_empty()));
+    }
+    let sets = rig.logged[seen..].iter().filter(|it| matches!(it.record, Record::Set(_)));
+    let (sets, intact): (Vec<_>, _) = (sets.collect(), rig.disk.snapshot());
+    assert!(sets.len() > 1);
+    for Logged { position, .. } in sets {
+        rig.disk.rollback(&intact);
+        let name = format!("{:010}.segment", position.segment());
+        rig.disk.rot_at(&name, u64::from(position.offset()) + 1000);
+        let read = LogReader::open(Arc::new(rig.disk.clone())).unwrap().blob(*position);
+        assert!(matches!(read, Err(LogError::Damaged { .. })), "{read:?}");
+    }
 }

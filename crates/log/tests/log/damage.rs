@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use keelway_log::{Disk, Log, LogError, Options, Position, SimDisk};
+use keelway_log::{Blocks, Disk, Log, LogError, LogReader, Options, Position, SimDisk};
 
 use crate::model::{Model, Records, TINY, open, read_all, segment_name};
 
@@ -134,4 +134,23 @@ fn after_a_seal_no_damage_passes_for_a_torn_tail() {
         }
     }
     assert!(named > 0);
+}
+
+#[test]
+fn a_reader_refuses_what_a_start_refuses_and_an_overwritten_segment_is_damage() {
+    let garbage = Blocks::holding(&[0xa5; 64 << 10]);
+    for seed in 0..10 {
+        let (disk, _, last_commit) = written(seed);
+        let (newest, intact) = (last_commit.segment(), disk.snapshot());
+        for overwritten in [&[newest][..], &[newest, newest - 1], &[newest + 1], &[newest - 1]] {
+            disk.rollback(&intact);
+            for &segment in overwritten {
+                let file = disk.open_or_create(&segment_name(segment)).unwrap();
+                file.write_durably(0, &garbage).unwrap();
+            }
+            let read = LogReader::open(Arc::new(disk.clone())).err().map(|it| it.to_string());
+            assert_eq!(read, open(&disk).err().map(|it| it.to_string()), "{overwritten:?}");
+            assert_eq!(read.is_some(), overwritten[0] == newest, "{overwritten:?}");
+        }
+    }
 }

@@ -6,3 +6,4 @@ mod in_flight;
 mod limits;
 mod model;
 mod real_disk;
+mod room;

@@ -16,6 +16,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let readiness = readiness(core);
     let stall = core.reader.stall();
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
+    let lacks_room = core.reader.room().is_lacking();
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),
@@ -44,7 +45,7 @@ pub fn of(core: &Core) -> NodeStatus {
         memory_bytes: incomplete_bytes as u64,
         memory_limit_bytes: core.settings.memory_limit.0,
         socket_buffer_bytes: core.port.buffer_bytes.into(),
-        log: Some(proto::LogStatus { disk_stalled, write_hangs, ..history.log }),
+        log: Some(proto::LogStatus { disk_stalled, write_hangs, lacks_room, ..history.log }),
         stall_reason: stall.map(|stall| stall.to_string()).unwrap_or_default(),
         log_latency: Some(history.log_latency.quantiles()),
         sync_latency: Some(history.sync_latency.quantiles()),

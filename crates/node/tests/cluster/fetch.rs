@@ -197,16 +197,9 @@ async fn a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now() {
     let (rig, block) = (Rig::new(1), Block::new(SLOT, 10, 0));
     rig.preload(0, &[&block]).await;
     let (folder, disk) = (tempfile::tempdir().unwrap(), Arc::new(rig.disks[0].clone()));
-    let [data_dir, link, real] = ["data", "link", "real"].map(|name| folder.path().join(name));
-    let lead_to = |target: &str| {
-        std::os::unix::fs::symlink(target, &link).unwrap();
-        std::fs::rename(&link, &data_dir).unwrap();
-    };
-    std::fs::create_dir(real).unwrap();
-    lead_to("real");
     let settings = Settings {
         listen: rig.peers[0].address,
-        data_dir: data_dir.clone(),
+        data_dir: folder.path().into(),
         peers: None,
         ..rig.settings.clone()
     };
@@ -215,9 +208,9 @@ async fn a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now() {
         Node::start_with(settings, Host { schedule, disk: Some(disk), ..Host::default() }).unwrap();
     crate::until("it is ready", || node.readiness().is_ok()).await;
 
-    lead_to("nowhere");
+    rig.disks[0].set_capacity(Some(0));
     let refused = node.fetch_block(SLOT, block.id()).await;
-    lead_to("real");
+    rig.disks[0].set_capacity(None);
     assert!(matches!(refused, Err(Refusal::Busy(_))), "{:?}", refused.err());
     assert!(node.fetch_block(SLOT, block.id()).await.unwrap().pieces.concat() == block.bytes);
 }

@@ -37,7 +37,7 @@ pub struct Rig {
     pub disks: Vec<SimDisk>,
     pub nodes: BTreeMap<usize, Node>,
     pub settings: Settings,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Rig {

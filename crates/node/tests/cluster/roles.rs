@@ -152,6 +152,20 @@ async fn a_takeover_outranks_an_earlier_one_after_a_restart() {
 }
 
 #[tokio::test]
+async fn a_takeover_has_its_room_in_advance_and_is_stored_once_it_can_be() {
+    let net = Cuttable::new().await;
+    let file = net.rig.folder.path().join(format!("{SPARE}/takeover"));
+    let text = || std::fs::read_to_string(&file).unwrap_or_default();
+    until("the file has its block", || text().len() == 4096).await;
+
+    std::fs::remove_file(&file).unwrap();
+    std::fs::create_dir(&file).unwrap();
+    net.fail_over().await;
+    std::fs::remove_dir(&file).unwrap();
+    until("it is stored", || text().starts_with(&key(PRIMARY).public().to_string())).await;
+}
+
+#[tokio::test]
 async fn a_node_that_has_not_caught_up_takes_over_only_if_forced() {
     let mut rig = Rig::running(3).await;
     // Its primary does not name it, so it can't catch up.

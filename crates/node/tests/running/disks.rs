@@ -9,7 +9,7 @@ use keelway_node::proto::Kind;
 use keelway_node::settings::{MemoryPlan, Size};
 use keelway_node::{NodeError, Refusal, Start};
 
-use crate::rig::{Rig, TIP, delivered, events_until, is_block, read_until, wait_for};
+use crate::rig::{PATIENCE, Rig, TIP, delivered, events_until, is_block, read_until, wait_for};
 use crate::slow_disk::{Device, SlowDisk};
 
 fn rig_with_disk() -> (Rig, SimDisk) {
@@ -149,4 +149,39 @@ async fn commits_overlap_on_a_slow_disk_and_nobody_learns_of_one_before_it_is_du
     }
     assert!(device.most_in_flight.load(SeqCst) >= 3);
     node.stop().unwrap();
+}
+
+#[tokio::test]
+async fn a_subscription_that_waits_for_a_root_is_refused_while_the_disk_is_full() {
+    let (rig, disk) = rig_with_disk();
+    let node = rig.start();
+    node.flush().await.unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    rig.send(&node, &rig.block(TIP, 40).fragments());
+    let stalled = wait_for(&node, |status| status.log.unwrap().disk_stalled);
+    assert!(stalled.log.unwrap().lacks_room);
+    node.set_root(Some(TIP - 500));
+    let answer = tokio::time::timeout(PATIENCE, node.subscribe(Start::Slot(TIP - 499))).await;
+    assert!(matches!(answer, Ok(Err(Refusal::CatchingUp(why))) if why.contains("is full")));
+    disk.set_capacity(None);
+    wait_for(&node, |status| status.ready && !status.log.unwrap().lacks_room);
+    node.subscribe(Start::Slot(TIP - 499)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_folder_that_comes_over_the_path_is_left_alone_and_the_status_says_so() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(4);
+    let (node, path) = (rig.start(), &rig.settings.data_dir);
+    std::fs::rename(path, rig.folder.path().join("moved")).unwrap();
+    std::fs::create_dir_all(path.join("log")).unwrap();
+    std::fs::write(path.join("api.sock"), "").unwrap();
+    for slot in TIP - 20..TIP {
+        node.submit_fragments(rig.block(slot, 10).fragments()).await.unwrap();
+    }
+    wait_for(&node, |it| it.blocks == 20 && it.not_ready_reason.contains("no longer leads"));
+    node.stop().unwrap();
+    let count = |folder: &std::path::Path| std::fs::read_dir(folder).unwrap().count();
+    assert_eq!((count(path), count(&path.join("log"))), (2, 0));
+    assert!(!rig.folder.path().join("moved/api.sock").exists());
 }

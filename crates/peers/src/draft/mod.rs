@@ -4,7 +4,6 @@
 mod spool;
 
 use std::io;
-use std::path::PathBuf;
 
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
@@ -55,8 +54,6 @@ struct ToLog {
 pub struct Drafts {
     /// Its log.
     pub archive: Archive,
-    /// Where the bytes wait.
-    pub folder: PathBuf,
     /// Its chain.
     pub chain_version: u16,
 }
@@ -115,7 +112,7 @@ impl Drafts {
         let mut work = Work {
             check: BlockCheck::new(self.chain_version, slot, id),
             to_log,
-            spool: Ok(Spool::new(self.folder.clone())),
+            spool: Ok(Spool::new(self.archive.reader().clone())),
             bytes: 0,
             batch_ends: Vec::new(),
             sets: Vec::new(),

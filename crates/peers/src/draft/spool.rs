@@ -2,32 +2,31 @@
 //!
 //! The rest waits in a file without a name, so nothing is left of it after a crash.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 
 use bytes::Bytes;
+use keelway_log::{LogReader, TemporaryFile};
 use twox_hash::XxHash3_64;
 
 const PART_BYTES: usize = 128 << 10;
 
 /// As an iterator it gives the bytes back, part by part. Both ways may wait for the disk.
 pub struct Spool {
-    folder: PathBuf,
+    /// The file is beside this log's, and gets its room from it.
+    log: LogReader,
     /// The first bytes are `front[room..]`.
     front: Vec<u8>,
     room: usize,
     /// Made when the first part is full.
-    file: Option<File>,
+    file: Option<TemporaryFile>,
     /// One for each part in the file, last part first.
     checksums: Vec<u64>,
 }
 
 impl Spool {
-    pub(super) fn new(folder: PathBuf) -> Self {
+    pub(super) fn new(log: LogReader) -> Self {
         let front = vec![0; PART_BYTES];
-        Self { folder, front, room: PART_BYTES, file: None, checksums: Vec::new() }
+        Self { log, front, room: PART_BYTES, file: None, checksums: Vec::new() }
     }
 
     pub(super) fn prepend(&mut self, mut bytes: &[u8]) -> io::Result<()> {
@@ -47,7 +46,7 @@ impl Spool {
         let offset = self.end_of_parts();
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(tempfile::tempfile_in(&self.folder)?),
+            None => self.file.insert(self.log.temporary_file()?),
         };
         file.write_all_at(&self.front, offset)?;
         self.checksums.push(XxHash3_64::oneshot(&self.front));
@@ -55,7 +54,7 @@ impl Spool {
         Ok(())
     }
 
-    fn read_part(&self, file: &File, checksum: u64) -> io::Result<Bytes> {
+    fn read_part(&self, file: &TemporaryFile, checksum: u64) -> io::Result<Bytes> {
         let mut part = vec![0; PART_BYTES];
         file.read_exact_at(&mut part, self.end_of_parts())?;
         match XxHash3_64::oneshot(&part) == checksum {
@@ -83,10 +82,15 @@ impl Iterator for Spool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use keelway_log::{Log, Options, SimDisk};
+
     use super::*;
 
     fn spool_of(bytes: &[u8]) -> Spool {
-        let mut spool = Spool::new(std::env::temp_dir());
+        let log = Log::open(Arc::new(SimDisk::new(1)), Options::new(7, 1 << 20)).unwrap();
+        let mut spool = Spool::new(log.reader());
         bytes.rchunks(30_011).for_each(|piece| spool.prepend(piece).unwrap());
         spool
     }

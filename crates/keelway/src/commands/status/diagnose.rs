@@ -39,6 +39,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
     }
     let troubles = [
         not_ready(status),
+        disk_crowded(status),
         filling(status),
         no_consumer(status),
         slow_consumer(status),
@@ -52,7 +53,9 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
-    let fix = if is_spare(status) {
+    let fix = if status.not_ready_reason.contains("no longer leads") {
+        "have the service start after the mount, with RequiresMountsFor"
+    } else if is_spare(status) {
         "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
     } else {
         "wait; if it lasts, check the peer list and that the peers' TCP ports are open"
@@ -67,6 +70,12 @@ fn stall(status: &NodeStatus) -> Option<Finding> {
         false => ("disk_full", "free room, or descriptors; the node goes on by itself"),
     };
     Some(Finding::fail(name, format!("nothing is being logged: {}", status.stall_reason), fix))
+}
+
+fn disk_crowded(status: &NodeStatus) -> Option<Finding> {
+    let detail = "the disk is nearly full, so late blocks and fetches may fail";
+    let fix = "free room, or lower `log-limit`";
+    status.log?.lacks_room.then(|| Finding::warn("disk_crowded", detail, fix))
 }
 
 fn filling(status: &NodeStatus) -> Option<Finding> {

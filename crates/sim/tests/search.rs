@@ -62,7 +62,36 @@ fn sets_that_are_not_dear_but_together_fill_the_relays_upload() {
     assert_within_bounds("2009.2108.2130", Cost::Relayed, 83_136);
 }
 
+/// The attack asks for more than the upload carries, so rebuilt parity is late: docs/worst-cases.md.
 #[test]
 fn small_sets_that_cost_the_relay_less_than_blocks_without_parity() {
-    assert_within_bounds("2009.2108", Cost::UnsentParityDelayMs, 50);
+    let costs = Finding::new("2009.2108".parse().unwrap()).costs.unwrap();
+    assert_eq!(costs.excesses().collect::<Vec<_>>(), [Cost::RelayDelayMs]);
+}
+
+#[test]
+fn backlogs_beside_a_block_without_parity_while_many_slots_are_open() {
+    assert_within_bounds("5008", Cost::OpenSlots, 295);
+}
+
+#[test]
+fn full_blocks_that_come_as_data_and_then_parity() {
+    assert_within_bounds("97", Cost::LogBytes, 40_000_000);
+}
+
+#[test]
+fn a_sync_of_a_second_at_full_load() {
+    assert_within_bounds("184", Cost::LogBytes, 40_000_000);
+}
+
+#[test]
+fn honest_sets_as_relays_send_them_beside_slightly_cheaper_ones() {
+    assert_within_bounds("130.11", Cost::Relayed, 40_000);
+}
+
+#[test]
+fn the_smallest_honest_sets_alone() {
+    let costs = Finding::new("318.9".parse().unwrap()).costs.unwrap();
+    assert_eq!(costs.excesses().count(), 0);
+    assert!((1..=50).contains(&costs[Cost::SmallSetDelayMs]), "{costs:?}");
 }

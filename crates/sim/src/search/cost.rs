@@ -19,7 +19,7 @@ pub enum Cost {
     /// The same in a run with slow syncs, less the time of one such sync.
     #[strum(to_string = "delay beyond a slow sync's own, ms")]
     DelayAfterSlowSyncMs,
-    /// From an honest fragment's arrival until its last copy is on the wire, at p99.
+    /// From an honest fragment's arrival or recovery until its last copy is on the wire, at p99.
     #[strum(to_string = "honest relay's delay, ms")]
     RelayDelayMs,
     /// The most that a consumer has begun and not ended. Its cursor names each.
@@ -64,9 +64,16 @@ pub enum Cost {
     /// Virtual time until a node that was down is ready and has every honest block.
     #[strum(to_string = "catching up, ms")]
     CatchUpMs,
-    /// The relay's delay for parity that an honest leader left out, and the node rebuilt.
-    #[strum(to_string = "relay's delay for unsent parity, ms")]
-    UnsentParityDelayMs,
+    /// The relay's delay for only those fragments that the leader sent.
+    #[strum(to_string = "relay's delay for sent fragments, ms")]
+    SentRelayDelayMs,
+    /// The longest wait, at p99, that an honest block causes itself on the relay's link or in the
+    /// consumer. It is measured only where it can be long: for other shapes than 32:32.
+    #[strum(to_string = "honest block's wait for itself, ms")]
+    OwnWaitMs,
+    /// The longest of all those delays, for honest sets of four data fragments or fewer.
+    #[strum(to_string = "small honest sets' delay, ms")]
+    SmallSetDelayMs,
 }
 
 impl Cost {
@@ -75,10 +82,13 @@ impl Cost {
     pub fn bound(self) -> Option<u64> {
         Some(match self {
             Self::CpuMs | Self::CpuPercent | Self::CpuNsPerForgery => return None,
-            // Full load's packets without parity would make twice what an upload is planned for.
-            Self::UnsentParityDelayMs => return None,
+            // No order shortens it. The tree gives one relay a position of every small set in a run, and
+            // a block with little parity, sent last, becomes deliverable all at once.
+            Self::OwnWaitMs => return None,
+            // Real nodes lack the CPU to give these 50 ms at full load. They must still lose no block.
+            Self::SmallSetDelayMs => return None,
             Self::BlocksLost => 0,
-            Self::ConsumerDelayMs | Self::RelayDelayMs => 50,
+            Self::ConsumerDelayMs | Self::RelayDelayMs | Self::SentRelayDelayMs => 50,
             // The backlog of the longest sync must clear in less time than it took to build up.
             Self::DelayAfterSlowSyncMs => 1_000,
             // A window's length, and 128.

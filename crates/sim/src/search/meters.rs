@@ -12,7 +12,7 @@ use keelway_fragment::SetKey;
 use keelway_log::{LogReader, SimDisk};
 use keelway_peers::relay::{RelayQueue, Routes, Uplink};
 use keelway_peers::{Peer, PeerList};
-use keelway_reassembly::Relayed;
+use keelway_reassembly::{LeakyBucket, Relayed};
 use keelway_stream::{Event, Kind, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use keelway_testnet::traffic::{BlockPlan, Chain, Seed};
@@ -91,6 +91,19 @@ impl Consumer {
         Ok(())
     }
 
+    /// For honest sets in the order in which they became deliverable, each with that time and its
+    /// bytes: how long it would wait for the others at a consumer that had nothing else to read.
+    pub fn own_waits(
+        sets: impl Iterator<Item = (Duration, usize)>,
+    ) -> impl Iterator<Item = Duration> {
+        let mut work = LeakyBucket::default();
+        sets.map(move |(ready_at, bytes)| {
+            let wait = work.debt(ready_at);
+            work.charge(nanos(EVENT_NS + bytes as f64 * DATA_BYTE_NS), ready_at);
+            wait
+        })
+    }
+
     fn take(&mut self, event: &Event, chain: &Chain) {
         if let Some((_, &durable_at)) = self.durable_at.range(..=event.seq).next_back() {
             self.free_at = self.free_at.max(durable_at);
@@ -122,8 +135,19 @@ pub(super) struct Relay {
     queue: RelayQueue,
     uplink: Uplink,
     free_at: Duration,
-    /// For each honest fragment: when the node could have had it, and when its last copy was on the wire.
-    pub honest: HashMap<(SetKey, u8), (Duration, Option<Duration>)>,
+    /// The same link, if it carried only the honest fragments, each as soon as it came.
+    honest_uplink: Uplink,
+    pub honest: HashMap<(SetKey, u8), Passage>,
+}
+
+/// One honest fragment's way through the relay.
+pub(super) struct Passage {
+    /// When the node could have had it.
+    pub since: Duration,
+    /// What the honest fragments before it would have cost it on any link of this speed.
+    pub own_wait: Duration,
+    /// When its last copy was on the wire.
+    pub left_at: Option<Duration>,
 }
 
 impl Relay {
@@ -141,6 +165,7 @@ impl Relay {
             queue: RelayQueue::default(),
             uplink: Uplink::default(),
             free_at: Duration::ZERO,
+            honest_uplink: Uplink::default(),
             honest: HashMap::new(),
         })
     }
@@ -153,8 +178,12 @@ impl Relay {
         since: Duration,
         now: Duration,
     ) {
-        let honest = fragments.iter().filter(|it| chain.is_honest(it.key.slot));
-        self.honest.extend(honest.map(|it| ((it.key, it.position), (since, None))));
+        for fragment in fragments.iter().filter(|it| chain.is_honest(it.key.slot)) {
+            let own_wait = self.honest_uplink.free_at().saturating_sub(now);
+            self.honest_uplink.reserve(self.copies, self.routes.upload(), now);
+            let passage = Passage { since, own_wait, left_at: None };
+            self.honest.insert((fragment.key, fragment.position), passage);
+        }
         self.queue.push(fragments, &self.routes, |_| false, now);
     }
 
@@ -167,8 +196,8 @@ impl Relay {
         self.uplink.reserve(round.len() as u64 * self.copies, upload, now);
         self.free_at = now + self.uplink.reserve(0, upload, now);
         for fragment in round {
-            if let Some((_, left_at)) = self.honest.get_mut(&(fragment.key, fragment.position)) {
-                *left_at = Some(self.uplink.free_at());
+            if let Some(passage) = self.honest.get_mut(&(fragment.key, fragment.position)) {
+                passage.left_at = Some(self.uplink.free_at());
             }
         }
     }

@@ -75,7 +75,13 @@ pub fn ordinary_costs() -> Result<Costs> {
     let mut costs = trial::honest_block()?;
     costs[Cost::CpuNsPerForgery] = trial::forgeries(&Forged::SINGLE)?[Cost::CpuNsPerForgery];
     let timed = timed::run(&rivals::Rivals::none())?;
-    for cost in [Cost::BlocksLost, Cost::ConsumerDelayMs, Cost::RelayDelayMs, Cost::OpenSlots] {
+    for cost in [
+        Cost::ConsumerDelayMs,
+        Cost::RelayDelayMs,
+        Cost::SentRelayDelayMs,
+        Cost::OpenSlots,
+        Cost::BlocksLost,
+    ] {
         costs[cost] = timed[cost];
     }
     Ok(costs)

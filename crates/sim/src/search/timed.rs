@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use keelway_fragment::{Schedule, SetKey, Verifier};
+use keelway_fragment::{Schedule, SetKey, Shape, Verifier};
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
 use keelway_log::{Options, Position, SimDisk};
 use keelway_reassembly::{
@@ -100,10 +100,17 @@ pub(super) fn run(rivals: &Rivals) -> Result<Costs> {
         trial.step(now).with_context(|| format!("at {now:?}"))?;
         now += TICK;
     }
-    let mut costs = trial.costs(end);
+    let mut costs = trial.costs(end, rivals.blocks.shape() == Shape::STANDARD);
     if let Some(&sync_ms) = rivals.slow_syncs_ms.iter().max() {
         let delay_ms = std::mem::take(&mut costs[Cost::ConsumerDelayMs]);
         costs[Cost::DelayAfterSlowSyncMs] = delay_ms.saturating_sub(sync_ms);
+    }
+    if rivals.blocks.shape().k <= 4 {
+        use Cost::{ConsumerDelayMs, DelayAfterSlowSyncMs, RelayDelayMs, SentRelayDelayMs};
+        for cost in [ConsumerDelayMs, DelayAfterSlowSyncMs, RelayDelayMs, SentRelayDelayMs] {
+            let delay_ms = std::mem::take(&mut costs[cost]);
+            costs.raise(Cost::SmallSetDelayMs, delay_ms);
+        }
     }
     Ok(costs)
 }
@@ -290,7 +297,7 @@ impl Trial {
         Ok(())
     }
 
-    fn costs(self, end: Duration) -> Costs {
+    fn costs(self, end: Duration, is_standard: bool) -> Costs {
         let (mut costs, Consumer { got_at, rules, most_open, .. }) =
             (Costs::default(), self.consumer);
         let lost = self
@@ -299,16 +306,32 @@ impl Trial {
             .clone()
             .filter(|&slot| self.chain.is_honest(slot) && !rules.has_block(slot));
         costs[Cost::BlocksLost] = lost.count() as u64;
-        let delay = |(key, &ready_at)| got_at.get(key).unwrap_or(&end).saturating_sub(ready_at);
-        costs[Cost::ConsumerDelayMs] = p99_ms(self.ready_at.iter().map(delay));
-        let was_sent = |&(key, position): &(SetKey, u8)| {
+        let spec = |key: &SetKey| {
             let sets = &self.plans[&key.slot].sets;
-            sets[sets.partition_point(|set| set.index < key.index)].sent.contains(&position)
+            &sets[sets.partition_point(|set| set.index < key.index)]
         };
-        for (cost, is_sent) in [(Cost::RelayDelayMs, true), (Cost::UnsentParityDelayMs, false)] {
-            let relayed = self.relay.honest.iter().filter(|(id, _)| was_sent(id) == is_sent);
-            costs[cost] =
-                p99_ms(relayed.map(|(_, &(since, left_at))| left_at.unwrap_or(end) - since));
+        // Each is a delay, and the wait that the block caused itself.
+        let mut ready: Vec<_> = self.ready_at.iter().map(|(key, at)| (*at, *key)).collect();
+        ready.sort_unstable();
+        let own_waits = Consumer::own_waits(ready.iter().map(|(at, key)| (*at, spec(key).bytes)));
+        let got = ready.iter().map(|(at, key)| got_at.get(key).unwrap_or(&end).saturating_sub(*at));
+        let (mut relayed, mut sent) = (Vec::new(), Vec::new());
+        for ((key, position), passage) in &self.relay.honest {
+            let delay = (passage.left_at.unwrap_or(end) - passage.since, passage.own_wait);
+            relayed.push(delay);
+            sent.extend(spec(key).sent.contains(position).then_some(delay));
+        }
+        for (cost, mut delays) in [
+            (Cost::ConsumerDelayMs, got.zip(own_waits).collect()),
+            (Cost::RelayDelayMs, relayed),
+            (Cost::SentRelayDelayMs, sent),
+        ] {
+            if !is_standard {
+                costs.raise(Cost::OwnWaitMs, p99_ms(delays.iter().map(|(_, own)| *own)));
+                // Twice, since other slots have their share for as long as the wait lasts.
+                delays.iter_mut().for_each(|(delay, own)| *delay = delay.saturating_sub(*own * 2));
+            }
+            costs[cost] = p99_ms(delays.into_iter().map(|(delay, _)| delay));
         }
         costs[Cost::OpenSlots] = most_open as u64;
         let most = |by_slot: &BTreeMap<u64, u64>| by_slot.values().copied().max().unwrap_or(0);

@@ -18,3 +18,28 @@ must start, so no faster parser was tried.
 Of 22 ways to re-save a small file, 14 read the same. The other 8 are refused with the cause and, but
 for an empty file, the line: a Markdown fence, a comment, a trailing comma, NaN, Infinity, and slots
 written as text or with a decimal point. None was misread.
+
+## Forty epochs
+
+History needs old epochs' schedules. With 40 files of 432,000 slots and 2,500 leaders, 0.4.0 took 10 s to start and 587 MiB to reload: each merge copied every slot, and sorted them if the names were out of order (`10.json` before `2.json`).
+The files are 1.8 GB, so no parser reads them in a second.
+
+| Option | Outcome |
+| --- | --- |
+| A compact copy in the data folder | Reasoned. The first start is still slow, and it is one more writer to a disk that may be full |
+| Read a file when a slot of it is asked for | Reasoned. Any peer could then hold a thread for 0.2 s with an old slot, and a bad file would show only when it is needed |
+| **Read the two epochs at the tip, and the rest on a thread** | Chosen. A file's place is guessed from its first entry. History, and fetches of unknown slots, wait for the thread, or they would say `unscheduled` |
+| **Packed tables that schedules share** | Chosen. One number of 12 bits for each turn of four slots, and the keys: 0.24 MB an epoch, from 1.8 |
+| **A reload skips files whose inode, size and change time are the same** | Chosen. A file changed in the last 2 s is always read, since it could change again within its time's step |
+
+On a VM at a load of 30 to 40, at the smallest limit (175 MiB) and at the default:
+
+| | Time | Peak resident |
+| --- | --- | --- |
+| Listening | 0.38 and 0.53 s | 18 and 20 MiB |
+| All 40 read | 7.5 and 7.7 s | 31 and 34 MiB |
+| A reload with nothing changed | 0.01 s | the same |
+| A reload after every file was touched | 10.1 and 7.6 s | 43 and 49 MiB, before a file that reads the same shared its old table |
+
+The price is that a bad old file no longer refuses a start. It is left out, and shown as a refused reload is. Up to two files, or 64 MiB of them, are still read before the start.
+Leaders that change in every slot take 0.73 MB an epoch. Of 21 ways to re-save a file, 13 read the same, and 8 are refused with their cause, as before.

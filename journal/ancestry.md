@@ -61,6 +61,11 @@ The halt had a second cause. The timer of a coming slot ran out during the halt,
 A hole of the consumer's that the new log had ended and trimmed counted as a lost slot. It now counts only if the consumer has no slot that this log ended later.
 The log will never name such a hole again, so the subscription keeps those holes, and names one as soon as it is owed.
 
+## A deadline for the cursor's own debts
+
+A parent that only an earlier log or a fill has named used to end once it had left the window. Reading showed that a host which lacks that parent keeps its root below it, so it never left.
+A subscription now also gives it up after a window's length on the slots' clock, unless repair is fetching that far back. The wait starts again with each subscription, because a cursor can't carry a reading of one node's clock to another.
+
 ## History's far links
 
 Each log remembers its newest 1,024 blocks whose parent is over 32 slots back. History asks the peers that it follows for theirs, and fetches the child by id before it believes one.

@@ -15,10 +15,11 @@ use crate::{Latencies, Subscriber};
 /// Bounds the work of opening one subscription.
 const MOST_FILLED: usize = 1024;
 
-/// The arguments for [`Subscription::expire_below`] and [`Subscription::abandon_below`].
+/// The arguments for [`Subscription::expire_below`], [`Subscription::abandon_below`] and [`Subscription::run_parent_timer`].
 #[derive(Clone, Copy, Default)]
 pub(crate) struct EndedBelow {
     pub expired: u64,
+    pub parent_timer: keelway_stream::ParentTimer,
     pub abandoned: u64,
 }
 
@@ -62,6 +63,11 @@ impl Feed {
     pub fn expire_below(&self, slot: u64) {
         self.ended_below
             .send_if_modified(|below| std::mem::replace(&mut below.expired, slot) != slot);
+    }
+
+    /// Passes the timer on to each [`Subscription::run_parent_timer`].
+    pub fn run_parent_timer(&self, now: keelway_stream::ParentTimer) {
+        self.ended_below.send_if_modified(|it| std::mem::replace(&mut it.parent_timer, now) != now);
     }
 
     /// As [`expire_below`](Self::expire_below), but it ends only begun slots, and gives up on no parent.

@@ -80,6 +80,7 @@ impl Subscriber {
             let below = *self.ended_below.borrow_and_update();
             subscription.expire_below(below.expired);
             subscription.abandon_below(below.abandoned);
+            subscription.run_parent_timer(below.parent_timer);
             let stopping = *self.serving.borrow() == Err(Refusal::Stopping);
             match subscription.poll_memory() {
                 Polled::Batch(batch) => return Ok((batch, subscription.progress())),

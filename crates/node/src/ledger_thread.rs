@@ -123,6 +123,8 @@ impl LedgerThread {
             self.once_durable(Box::new(move || {
                 feed.expire_below(window.lost_below);
                 feed.abandon_below(window.abandon_below);
+                let keelway_reassembly::Window { owed_below, waited, patience, .. } = window;
+                feed.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
             }));
         }
         self.announce(stepped);

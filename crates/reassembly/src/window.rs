@@ -70,7 +70,9 @@ pub struct Window {
     pub gap_below: u64,
     /// A consumer's slots below this one that the log lacks are lost to it. Never by the clock alone.
     pub lost_below: u64,
-    /// Those that it has begun are also lost below this one, even while only one leader has signed.
+    /// A parent that only a consumer knows to be missing ends below this slot, once its timer has run out.
+    pub owed_below: u64,
+    /// The slots that a consumer has begun are also lost below this one, even while only one leader has signed.
     pub abandon_below: u64,
     /// The clock of the slots' timers: monotonic time, less that in which a member reached no peer.
     pub waited: Duration,
@@ -95,6 +97,7 @@ impl Window {
         expire_below: 0,
         gap_below: 0,
         lost_below: 0,
+        owed_below: 0,
         abandon_below: 0,
         waited: Duration::ZERO,
         patience: Duration::ZERO,
@@ -330,6 +333,7 @@ impl WindowTracker {
             expire_below: passed.min(root),
             gap_below,
             lost_below: if has_waited { passed.min(gap_below).min(first) } else { 0 },
+            owed_below: gap_below.min(self.repair_from.unwrap_or(u64::MAX)),
             abandon_below: if is_steady { passed.min(self.newest_signed).min(first) } else { 0 },
             waited: self.waited,
             patience,

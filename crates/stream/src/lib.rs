@@ -15,4 +15,4 @@ mod walk;
 pub use cursor::Cursor;
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
 pub use start::IfTooOld;
-pub use subscription::{Polled, Subscription};
+pub use subscription::{ParentTimer, Polled, Subscription};

@@ -1,5 +1,7 @@
 //! Reads the log for one consumer, a batch at a time.
 
+use std::time::Duration;
+
 use keelway_ancestry::SlotSet;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
@@ -31,6 +33,17 @@ pub enum Polled {
     NeedsDisk,
 }
 
+/// The part of a node's window that times the parents which its log does not know to be missing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ParentTimer {
+    /// The window's `owed_below`.
+    pub owed_below: u64,
+    /// The window's `waited`.
+    pub waited: Duration,
+    /// The window's `patience`.
+    pub patience: Duration,
+}
+
 /// One consumer's view of a log: each durable event once and in order, each slot from index 0.
 ///
 /// Opening one from any cursor that it gave out yields the events that followed that cursor.
@@ -42,6 +55,10 @@ pub struct Subscription {
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
     abandoned_below_slot: u64,
+    /// As it stood when the running wait began.
+    parent_timer: Option<ParentTimer>,
+    /// Missing parents below this slot have been waited for long enough.
+    overdue_below_slot: u64,
     /// The log will give no slot below this. Records before `floor_as_of` are out of date.
     floor: u64,
     floor_as_of: Position,
@@ -95,6 +112,8 @@ impl Subscription {
             greeting,
             expired_below_slot: 0,
             abandoned_below_slot: 0,
+            parent_timer: None,
+            overdue_below_slot: 0,
             floor,
             floor_as_of,
             unread,
@@ -124,6 +143,19 @@ impl Subscription {
     /// As [`expire_below`](Self::expire_below), but it ends only begun slots, and gives up on no parent.
     pub fn abandon_below(&mut self, slot: u64) {
         self.abandoned_below_slot = slot;
+    }
+
+    /// Ends the parents that only the cursor knows to be missing, after a window's length. A host that
+    /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
+    pub fn run_parent_timer(&mut self, now: ParentTimer) {
+        // A wait counts only for the slots that the chain had passed when it began.
+        let began = self.parent_timer.filter(|it| it.owed_below > 0).unwrap_or(now);
+        self.parent_timer = Some(began);
+        if now.waited >= began.waited + now.patience {
+            self.overdue_below_slot = began.owed_below;
+            self.parent_timer = Some(now);
+        }
+        self.overdue_below_slot = self.overdue_below_slot.min(now.owed_below);
     }
 
     /// The next events, or `None` until the next commit. It may read the disk.
@@ -190,9 +222,10 @@ impl Subscription {
                     return Ok(false);
                 }
             }
+            let given_up_below = self.expired_below_slot.max(self.overdue_below_slot);
             match self.lookahead.refill(log, &self.cursor) {
                 Ok(true) => {}
-                Ok(false) if self.cursor.expire_orphaned_parents(self.expired_below_slot) => {}
+                Ok(false) if self.cursor.expire_orphaned_parents(given_up_below) => {}
                 Ok(false) => {
                     self.abandon_expired_orphans(batch);
                     return Ok(true);

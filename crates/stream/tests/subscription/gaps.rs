@@ -293,3 +293,19 @@ fn a_cursor_of_version_0_4_0_is_still_owed_its_missing_parent() {
         (vec![5..=7], vec![10, 11])
     );
 }
+
+#[test]
+fn a_parent_that_only_the_old_log_named_is_a_gap_after_a_window_though_a_root_holds_its_slot() {
+    let chain = Chain::of(1..20);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 7..=7]);
+    chain.after_a_wipe(&mut node, 3..=4);
+    let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+    // At 70 s, repair is fetching slot 6.
+    for (owed_below, seconds) in [(8, 10), (8, 69), (6, 70), (8, 71), (8, 130), (8, 190)] {
+        assert_eq!(consumer.gaps, []);
+        let [waited, patience] = [seconds, 60].map(std::time::Duration::from_secs);
+        subscription.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+        drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
+    }
+    assert_eq!(consumer.gaps, [5..=6]);
+}

@@ -69,7 +69,7 @@ impl LocalLog {
         *self.lacking.lock() = view.lacking.clone();
     }
 
-    /// The slots among these blocks of which the log holds another version, and no proof of that yet.
+    /// The slots among these blocks of which the log holds another version.
     /// Each comes with the log's id and the other. It may wait for the disk.
     pub(crate) fn rivals_among(&self, blocks: &BTreeMap<u64, Root>) -> Vec<(u64, Root, Root)> {
         let slots = Vec::from_iter(blocks.keys().map(|&slot| slot..slot.saturating_add(1)));
@@ -77,11 +77,7 @@ impl LocalLog {
         let held = pages.filter_map(|slots| self.read(self.archive.held_among(slots)));
         let rivals = held.flat_map(|page| page.slots).filter_map(|(slot, held)| {
             let (mine, theirs) = (to_wire(held).id?, *blocks.get(&slot)?);
-            let is_proven = || {
-                let proofs = self.read(self.archive.proofs(slot)).unwrap_or_default();
-                proofs.iter().any(|proof| proof.kind.abandons())
-            };
-            (mine != theirs && !is_proven()).then_some((slot, mine, theirs))
+            (mine != theirs).then_some((slot, mine, theirs))
         });
         rivals.collect()
     }

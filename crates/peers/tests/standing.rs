@@ -143,7 +143,7 @@ fn seconds_beside_tricklers(members: usize, liars: Range<usize>, seed: u64) -> u
     let mut node = Node::new(0, members, seed, TIP - 10);
     while !node.is_ready() && node.now.as_secs() < 200 {
         node.step(|peer, request| match liars.contains(&peer) {
-            true => serve(TIP - 10..TIP, 65_536, request),
+            true => serve(TIP - 5..TIP, 65_536, request),
             false => hold_nothing(request),
         });
         node.now += 9 * STEP;

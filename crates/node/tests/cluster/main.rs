@@ -10,6 +10,7 @@ mod roles;
 mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;
+mod versions;
 
 use std::collections::BTreeSet;
 

@@ -206,3 +206,14 @@ async fn a_spare_is_not_ready_while_its_primary_is_cut_off() {
     net.cut_primary_from(&[]);
     net.rig.until_ready().await;
 }
+
+#[tokio::test]
+async fn a_spare_is_not_ready_while_its_primary_is_behind() {
+    let (net, later) = (Cuttable::new().await, TIP + 100);
+    (0..2).for_each(|node| _ = net.rig.nodes[&node].set_tip(Some(later)));
+    net.rig.nodes[&0].submit_fragments(Block::new(later, 1, 0).fragments()).await.unwrap();
+    let says_why = || net.rig.nodes[&SPARE].readiness().is_err_and(|it| it.contains("primary"));
+    until("the spare says so", says_why).await;
+    net.rig.nodes.values().for_each(|node| _ = node.set_tip(Some(later)));
+    net.rig.until_ready().await;
+}

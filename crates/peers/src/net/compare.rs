@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root, SignedSet, WholeSet};
 use keelway_pool::{Queue, run};
-use keelway_reassembly::{Claim, LatePart};
+use keelway_reassembly::{Claim, ConflictKind, LatePart};
 use keelway_signature::PublicKey;
 
 use super::{Host, Service};
@@ -50,16 +50,21 @@ impl<H: Host> Service<H> {
             return None;
         };
         let service = self.clone();
-        let conflict = run(Queue::Peers, move || {
+        run(Queue::Peers, move || {
             let (host, image) = (&service.parts.host, images.into_iter().next()?);
             let theirs = SignedSet::check(WholeSet::from_image(image).ok()?, &leader)?;
             let is_asked_for =
                 theirs.key().slot == slot && theirs.chain_version() == host.chain().version;
             let mine = host.log().chain(slot, &mine, 1).pop().filter(|_| is_asked_for)?;
-            LatePart::conflict(&theirs, Claim::witnesses_of(&mine))
-        });
-        let LatePart::Conflict(proof) = conflict.await? else { return None };
-        self.parts.host.log_rival(proof);
-        Some(())
+            let conflict = LatePart::conflict(&theirs, Claim::witnesses_of(&mine));
+            let LatePart::Conflict(proof) = conflict? else { return None };
+            // This can read a window's records, so it comes only after the evidence.
+            let known = host.log().proofs(slot);
+            if known.iter().all(|known| known.kind == ConflictKind::ParentRoot as u8) {
+                host.log_rival(proof);
+            }
+            Some(())
+        })
+        .await
     }
 }

@@ -13,7 +13,7 @@ Two draws in five have no liar. Two have liars whose sets mimic the honest shape
 
 ## On 0.4.0
 
-At eba7404 the core is that of 0.4.0. Of the 160 such seeds below 512, 66 passed a bound, with no round of variation.
+At eba7404 the core is that of 0.4.0. Of the 160 such seeds below 512, 67 passed a bound, with no round of variation.
 
 | Input | Seed | On 0.4.0 | With one pool (323150e) |
 | --- | --- | --- | --- |

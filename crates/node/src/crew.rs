@@ -5,9 +5,9 @@
 //! done for a while, be it for a flood or because other programs have the reader's core. Helpers are
 //! then called, and stay *on watch* for a while: they wake by themselves whenever it would be late again.
 //!
-//! Each helper sleeps on cores of its own. The kernel would otherwise wake them all on the caller's
-//! core when none is idle, where together they would get no more than that one core's share. Once
-//! awake it may move, or a program that takes its core would hold up its batch or the owner's lock.
+//! Each helper keeps to cores of its own. The kernel would otherwise wake them all on the caller's
+//! core when none is idle, where together they would get no more than that one core's share. It may
+//! leave them during a step, or a program that takes its core would hold up its batch or the owner's lock.
 
 use std::io;
 use std::net::UdpSocket;
@@ -106,25 +106,19 @@ impl Crew {
         self.helpers.iter().for_each(|helper| helper.unparker.unpark());
     }
 
-    /// Makes the calling thread that helper.
-    pub fn join(&self, helper: usize) {
+    /// Makes the calling thread that helper, and pins it.
+    pub fn join(&self, helper: usize) -> Pinning {
         self.helpers[helper].unparker.register();
+        // A refusal only leaves the choice of core to the kernel.
+        Pinning(sched_getaffinity(None).ok().map(|allowed| {
+            let own = share_of(&allowed, helper, self.helpers.len());
+            let _ = sched_setaffinity(None, &own);
+            (own, allowed)
+        }))
     }
 
     /// For a helper that has nothing to do: naps if it is on watch, and else sleeps until it is called.
     pub fn rest(&self, helper: usize, now: Duration) {
-        // A refusal only leaves the choice of core to the kernel.
-        let allowed = sched_getaffinity(None).ok();
-        let own = allowed.map(|allowed| share_of(&allowed, helper, self.helpers.len()));
-        let _ = own.map(|own| sched_setaffinity(None, &own));
-        self.park(helper, now);
-        // An operator may have given the thread other cores meanwhile.
-        if let Some(allowed) = allowed.filter(|_| sched_getaffinity(None).ok() == own) {
-            let _ = sched_setaffinity(None, &allowed);
-        }
-    }
-
-    fn park(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
                 let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US;
@@ -181,6 +175,23 @@ impl Crew {
     }
 }
 
+/// A helper's own cores, and all that the process may use.
+pub struct Pinning(Option<(CpuSet, CpuSet)>);
+
+impl Pinning {
+    /// Runs `work` on any core, unless an operator has given the thread other cores than its own.
+    pub fn lifted<T>(&self, work: impl FnOnce() -> T) -> T {
+        let Some((own, allowed)) = self.0.filter(|(own, _)| sched_getaffinity(None) == Ok(*own))
+        else {
+            return work();
+        };
+        let _ = sched_setaffinity(None, &allowed);
+        let result = work();
+        let _ = sched_setaffinity(None, &own);
+        result
+    }
+}
+
 /// Deals the allowed cores out to so many helpers. With more helpers than cores, some share one.
 fn share_of(allowed: &CpuSet, helper: usize, helpers: usize) -> CpuSet {
     let shares = helpers.min(allowed.count() as usize);
@@ -209,23 +220,16 @@ mod tests {
 
     #[test]
     fn a_helper_sleeps_on_its_own_cores_and_works_on_any() {
-        let (crew, allowed) = (Crew::new(3).unwrap(), sched_getaffinity(None).unwrap());
-        let (joined, has_joined) = std::sync::mpsc::channel();
-        std::thread::scope(|scope| {
-            let helper = scope.spawn(|| {
-                crew.join(1);
-                joined.send(rustix::thread::gettid()).unwrap();
-                crew.rest(1, Duration::ZERO);
-                sched_getaffinity(None).unwrap()
-            });
-            let (thread, own) = (has_joined.recv().unwrap(), share_of(&allowed, 1, 2));
-            let was_pinned = (0..10_000).any(|_| {
-                std::thread::sleep(Duration::from_millis(1));
-                sched_getaffinity(Some(thread)) == Ok(own)
-            });
-            crew.wake_all();
-            assert_eq!((was_pinned, helper.join().unwrap()), (true, allowed));
-        });
+        let cores = || sched_getaffinity(None).unwrap();
+        let helper = move || {
+            let (allowed, pinning) = (cores(), Crew::new(3).unwrap().join(1));
+            let own = share_of(&allowed, 1, 2);
+            assert_eq!([cores(), pinning.lifted(cores), cores()], [own, allowed, own]);
+            let operators = share_of(&allowed, 0, 2);
+            sched_setaffinity(None, &operators).unwrap();
+            assert_eq!([pinning.lifted(cores), cores()], [operators; 2]);
+        };
+        std::thread::spawn(helper).join().unwrap();
     }
 
     #[test]

@@ -120,18 +120,23 @@ impl WorkerThread {
 
     fn help(&mut self, helper: usize) -> io::Result<()> {
         let core = self.core.clone();
-        core.crew.join(helper);
+        let pinning = core.crew.join(helper);
         while !core.is_stopping() {
             let now = self.now();
-            if core.crew.is_late(now) {
-                self.step()?;
-            } else if !core.crew.are_checks_due(now) {
+            let is_late = core.crew.is_late(now);
+            if !is_late && !core.crew.are_checks_due(now) {
                 core.crew.rest(helper, now);
                 continue;
-            } else if !self.check_unverified() {
-                core.crew.note_checked(now);
             }
-            core.wake_for_deadline();
+            pinning.lifted(|| -> io::Result<()> {
+                if is_late {
+                    self.step()?;
+                } else if !self.check_unverified() {
+                    core.crew.note_checked(now);
+                }
+                core.wake_for_deadline();
+                Ok(())
+            })?;
         }
         Ok(())
     }

@@ -37,7 +37,10 @@ pub(crate) struct Wiretap {
     /// Those that have not answered since.
     hung_up: BTreeSet<PublicKey>,
     held_below: u64,
-    /// The slots of each peer's last poll.
+    /// Where the regular window starts, with the slots that one leader's word has taken off it.
+    tail: u64,
+    /// The slots of each peer's last poll that lie in the regular window or the true one. While the
+    /// host is silent, a poll also reaches below both.
     polled: BTreeMap<PublicKey, Range<u64>>,
     /// The past slots of the chain's true window, if the node can know them.
     pub true_window: Range<u64>,
@@ -52,7 +55,8 @@ impl Wiretap {
             let unasked =
                 self.unasked.entry(peer).or_insert_with(|| self.true_window.clone().collect());
             unasked.retain(|slot| !polled.contains(slot));
-            self.polled.insert(peer, polled);
+            let tail = self.true_window.clone().next().unwrap_or(u64::MAX).min(self.tail);
+            self.polled.insert(peer, polled.start.max(tail)..polled.end);
         }
         if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
             self.unmet.entry(peer).or_default().insert(call.id, slot);
@@ -106,6 +110,7 @@ impl Wiretap {
     /// Nothing is promised of a slot that has been out of the window, or unscheduled.
     pub fn keep_to(&mut self, window: Window, schedule: &Schedule) {
         self.held_below = window.held_below;
+        self.tail = window.held_below.saturating_sub(window.tip_doubt);
         let slots = window.first..=window.last;
         self.first_offers.values_mut().for_each(|first| first.retain(|slot| slots.contains(slot)));
         let owed = self.first_offers.values_mut().chain(self.unasked.values_mut());

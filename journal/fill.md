@@ -41,6 +41,11 @@ A resumed search used to go back 32 blocks in case they were a fork. It now star
 A block that is being given is in the cursor by its id, so a resume fetches that very version. If its slot has already ended and nobody has the block any more, its ranges just stop, and the fill keeps asking.
 A second `abandoned` would let the consumer free them, but no timer can tell "gone" from "not yet", and a slot ends once. If only another version turns up, the consumer gets `late` for it.
 
+## Fetches that search
+
+Late blocks were fetched strictly in turn. The simulator's seed 1190 failed that: after a wipe, the queue began with blocks of the old log that nobody had, each of which cost 50 s among silent peers,
+and a block of the new log waited behind them. A fetch that has taken 2 s now gives way to any that has not, and goes on without a limit once none is left. A second call at once would only move the queue, and uses up the node's few turns.
+
 ## Bare cursors
 
 The fill of 0.3.0 left the node's cursor bare once it was done, whatever the node's version. So did 0.4.0's while it had nothing to record, and so does every plain subscription. Nothing tells these apart.

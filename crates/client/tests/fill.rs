@@ -53,6 +53,8 @@ struct Node {
     parents: BTreeMap<u64, u64>,
     /// Blocks that History finds only through a child.
     unlisted: Vec<u64>,
+    /// A fetch of these never ends.
+    searched_for: Vec<u64>,
     /// Calls fail until then.
     cut_off_until: Duration,
     /// History has only a gap until then.
@@ -123,7 +125,9 @@ impl Node {
             }
             if fill.fetch().is_some() && now < self.cut_off_until {
                 fill.on_fetch(Err(Refusal::CatchingUp(String::new()).into()), now);
-            } else if let Some((slot, _)) = fill.fetch() {
+            } else if let Some((slot, _)) =
+                fill.fetch().filter(|it| !self.searched_for.contains(&it.0))
+            {
                 let found = self.parents.get(&slot).map(|&parent| block(slot, parent));
                 fill.on_fetch(found.ok_or(Refusal::NotFound(String::new()).into()), now);
             } else if call.is_some() && now < self.cut_off_until {
@@ -166,6 +170,13 @@ fn a_late_block_comes_whole_and_what_can_not_be_filled_is_passed_on() {
     let node = Node::with_chain(1..=2, (1..).zip(stream).collect());
     let expected = ["expired 2", "maybe 1", "range 2.0", "range 2.1", "block 2", "late 9"];
     assert_eq!(node.story(""), expected);
+}
+
+#[test]
+fn a_late_block_does_not_wait_for_the_search_for_another() {
+    let mut node = Node::with_chain([3], (1..=3).map(|slot| (slot, late(slot, false))).collect());
+    node.searched_for = vec![1, 2];
+    assert_eq!(without_ranges(node.story("")), ["block 3"]);
 }
 
 #[test]

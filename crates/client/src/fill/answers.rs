@@ -70,7 +70,9 @@ impl Fill {
 
     /// Takes what came of the running FetchBlock call.
     pub fn on_fetch(&mut self, fetched: Result<FetchedBlock, Error>, now: Duration) {
-        let Some(Fetch { slot, id, late }) = self.progress.fetches.front().cloned() else { return };
+        let Some(Fetch { slot, id, late, .. }) = self.progress.fetches.front().cloned() else {
+            return;
+        };
         match fetched {
             Ok(fetched) => {
                 let is_a_parent = late.is_none() && !self.progress.open.contains_key(&slot);
@@ -116,7 +118,7 @@ impl Fill {
         wanted.note_missing(slot..=slot);
         let has_room = fetches.len() < MOST_FETCHES;
         if has_room {
-            fetches.push_front(Fetch { slot, id: block.parent_id.to_vec(), late: None });
+            fetches.push_front(Fetch::new(slot, block.parent_id.to_vec(), None));
         }
         has_room
     }
@@ -166,7 +168,7 @@ impl Fill {
     fn give_ranges(&mut self, fetched: FetchedBlock, from: u32) {
         let slot = fetched.block.slot;
         // A fill that resumes in the middle fetches this very version.
-        self.progress.fetches.push_front(Fetch { slot, id: fetched.block.id.to_vec(), late: None });
+        self.progress.fetches.push_front(Fetch::new(slot, fetched.block.id.to_vec(), None));
         for range in ranges_of(fetched).filter(|range| range.end > from) {
             let last_root = range.root.iter().copied().take(ROOT_PREFIX_BYTES).collect();
             self.progress.open.insert(slot, OpenSlot { next_index: range.end, last_root });

@@ -37,6 +37,8 @@ const HOLD_EVENTS: Duration = Duration::from_millis(400);
 const HOLD_ENDINGS: Duration = Duration::from_secs(2);
 /// With this many blocks to fetch, later events wait as they do for a gap.
 const FEW_FETCHES: usize = 8;
+/// A fetch that takes this long is searching peers, and gives way to the others.
+const SLOW_FETCH: Duration = Duration::from_secs(2);
 /// Bounds the cursor. Past it a `late` is passed on as it is.
 const MOST_FETCHES: usize = 64;
 /// A leader can cause many of the log's endings. Past this many they wait with the unlikely slots.
@@ -63,6 +65,8 @@ pub struct Fill {
     search: Option<Search>,
     turns: Turns,
     fetch_retry_at: Option<Duration>,
+    /// The slot of the running fetch, and when that will count as slow.
+    slow_at: Option<(u64, Duration)>,
     /// Since when it has been holding something back without getting a block.
     waiting_since: Option<Duration>,
     is_holding_events: bool,
@@ -128,7 +132,8 @@ impl Fill {
         let may_search = self.search.is_none() && !self.is_history_paused();
         let turn = self.turns.deadline(&self.progress.wanted, self.is_awaiting_history());
         let turn = turn.filter(|_| may_search);
-        [hold_end, turn, self.fetch_retry_at, self.report_at()].into_iter().flatten().min()
+        let fetch = self.fetch_retry_at.or(self.slow_at.map(|(_, at)| at));
+        [hold_end, turn, fetch, self.report_at()].into_iter().flatten().min()
     }
 
     /// The consumer's next events, if there is any news. Each cursor resumes a fill.
@@ -138,6 +143,7 @@ impl Fill {
         if self.ready.is_none() {
             self.pass_events_on(now);
         }
+        self.choose_fetch(now);
         let (is_paused, is_awaited) = (self.is_history_paused(), self.is_awaiting_history());
         let Progress { wanted, untold, .. } = &self.progress;
         // Held events wait for no call but their own.
@@ -150,9 +156,26 @@ impl Fill {
         Some(EventBatch { cursor: self.progress.cursor(&self.node_cursor), ..batch })
     }
 
+    /// Puts the first block that is not slow in front, and times its call.
+    fn choose_fetch(&mut self, now: Duration) {
+        let fetches = &mut self.progress.fetches;
+        let overdue = self.slow_at.take_if(|(_, at)| *at <= now);
+        if let (Some(first), Some((slot, _))) = (fetches.front_mut(), overdue) {
+            first.is_slow |= first.slot == slot;
+        }
+        let quick = fetches.iter().position(|fetch| !fetch.is_slow);
+        if let Some(fetch) = quick.and_then(|place| fetches.remove(place)) {
+            fetches.push_front(fetch);
+        }
+        let timed = fetches.front().filter(|it| !it.is_slow && self.fetch_retry_at.is_none());
+        let is_timing = |slot| self.slow_at.filter(|(running, _)| *running == slot);
+        self.slow_at = timed.map(|it| is_timing(it.slot).unwrap_or((it.slot, now + SLOW_FETCH)));
+    }
+
     fn is_history_paused(&self) -> bool {
         let Progress { fetches, unreported, .. } = &self.progress;
-        fetches.front().is_some_and(|it| it.late.is_none()) || unreported.len() >= MOST_UNREPORTED
+        fetches.iter().any(|it| it.late.is_none() && !it.is_slow)
+            || unreported.len() >= MOST_UNREPORTED
     }
 
     /// Whether it holds back the ending of a slot that History has yet to reach.
@@ -168,7 +191,8 @@ impl Fill {
         }
         loop {
             let Progress { untold, fetches, unreported, .. } = &self.progress;
-            let is_waiting = !untold.is_empty() || fetches.len() >= FEW_FETCHES;
+            let is_waiting = !untold.is_empty()
+                || fetches.iter().filter(|it| !it.is_slow).count() >= FEW_FETCHES;
             self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(now));
             self.is_holding_events = unreported.len() < MOST_UNREPORTED
                 && self.waiting_since.is_some_and(|since| now < since + HOLD_EVENTS);
@@ -249,7 +273,7 @@ impl Fill {
         let is_taken = !late.maybe_had && !self.takes_no_more && fetches.len() < MOST_FETCHES;
         if is_taken {
             let parent = (late.parent_slot, late.parent_id.to_vec());
-            fetches.push_back(Fetch { slot, id: late.id.to_vec(), late: Some(parent) });
+            fetches.push_back(Fetch::new(slot, late.id.to_vec(), Some(parent)));
         } else {
             self.tell(slot..=slot);
         }

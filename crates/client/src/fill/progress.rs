@@ -48,6 +48,15 @@ pub(super) struct Fetch {
     /// The parent's slot and id, if a `late` announced the block. Any other block is half given, or
     /// is the parent of History's next, so History waits for it.
     pub late: Option<(u64, Vec<u8>)>,
+    /// A call for it took so long that the block can't be in the node's log. Nothing waits for it.
+    #[serde(skip)]
+    pub is_slow: bool,
+}
+
+impl Fetch {
+    pub fn new(slot: u64, id: Vec<u8>, late: Option<(u64, Vec<u8>)>) -> Self {
+        Self { slot, id, late, is_slow: false }
+    }
 }
 
 impl Progress {
@@ -95,7 +104,7 @@ impl Progress {
         for (slots, _) in searches {
             (!slots.is_empty()).then(|| wanted.unasked.extend(given.gaps(&slots)))?;
         }
-        let fetch = |((slot, id), parent)| Fetch { slot, id, late: Some(parent) };
+        let fetch = |((slot, id), parent)| Fetch::new(slot, id, Some(parent));
         let fetches = lates.into_iter().map(fetch).collect();
         let doubted_below = forgotten.map_or(0, |slots| slots.end().saturating_add(1));
         let unreported = Vec::new();

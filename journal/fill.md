@@ -58,3 +58,8 @@ have had a block from History just before the same log announces it, and a block
 
 `fill_seeds.rs` drives the fill against a model of nodes that fail over, go down, fall silent and are partitioned, on chains with forks, second versions and lost blocks. A quarter of the seeds resume from every cursor.
 The driver polls only on news or at the fill's deadline, so a deadline that is missing or already past fails too.
+
+Seed 357 found a fault that the first 200 seeds had passed: a block from an unlikely slot reset the pause to zero, which doubling never left. Those calls then ran back to back, and starved the missing slots.
+The test now also bounds the time spent asking.
+
+The simulator's seed 1414 ended with a half-given block that every log had trimmed. Its check that no slot stays open now leaves out slots that had ended before. Its check that every kept block arrives still covers them.

@@ -332,6 +332,7 @@ fn run(seed: u64) {
     let resume_chance = [0.0, 0.02, 0.3, 1.0][seed as usize % 4];
     let (mut now, mut way) = (Duration::ZERO, Way::Open);
     let mut process = Process::start(Start::Slot(1), &mut nodes, now);
+    let mut busy_time = Duration::ZERO;
     while now < END {
         if now >= CALM {
             way = Way::Open;
@@ -372,6 +373,8 @@ fn run(seed: u64) {
         assert!(now <= process.flowed_at + LONGEST_HOLD, "events are held up for a search");
         assert!(fill.deadline().is_none_or(|deadline| deadline > now), "its driver would spin");
         let is_busy = fill.history().is_some() || fill.fetch().is_some() || !fill.wants_batch();
+        busy_time += TICK * u32::from(is_busy);
+        assert!(busy_time < END / 4, "it asks without a pause");
         now = match now < CALM || is_busy || process.greets || nodes.has_work() {
             true => now + TICK,
             false => fill.deadline().unwrap_or(END),

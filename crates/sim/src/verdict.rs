@@ -93,9 +93,12 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
 }
 
 /// No consumer has a slot open, of those that fill or of the others. A fill may be at work at any time.
+/// A slot that has ended does not end again, even if a fill has begun its block and nobody has the rest.
 pub(crate) fn check_none_open(node: &Node, fills: bool) -> Result<()> {
     let consumers = node.consumers.iter().filter(|consumer| consumer.fills == fills);
-    for open in consumers.map(|consumer| consumer.rules.open_slots()) {
+    for rules in consumers.map(|consumer| &consumer.rules) {
+        let mut open = rules.open_slots();
+        open.retain(|&slot| !rules.is_settled(slot));
         ensure!(open.is_empty(), "a consumer still waits for {open:?}");
     }
     Ok(())

@@ -108,7 +108,8 @@ pub(super) struct Turns {
     missing_since: Duration,
     /// The round over the unlikely slots runs downward from here, since new slots matter most.
     unlikely_below: Option<u64>,
-    unlikely_pause: Duration,
+    /// Calls for unlikely slots since asking again last brought a block.
+    fruitless_calls: u32,
     last: Option<Prospect>,
 }
 
@@ -139,8 +140,7 @@ impl Turns {
         if wanted.unlikely.is_empty() || !asks_again {
             self.unlikely_at = None;
         } else if self.unlikely_at.is_none() {
-            self.unlikely_pause = self.unlikely_pause.max(*UNLIKELY_PAUSE.start());
-            self.unlikely_at = Some(now + self.unlikely_pause);
+            self.unlikely_at = Some(now + self.unlikely_pause());
         }
 
         let is_due = |at: Option<Duration>| at.is_some_and(|at| at <= now);
@@ -188,14 +188,19 @@ impl Turns {
             }
             Prospect::Unlikely => {
                 self.unlikely_below = Some(*search.slots.start());
-                self.unlikely_pause = (self.unlikely_pause * 2).min(*UNLIKELY_PAUSE.end());
-                self.unlikely_at = Some(now + self.unlikely_pause);
+                self.fruitless_calls = self.fruitless_calls.saturating_add(1);
+                self.unlikely_at = Some(now + self.unlikely_pause());
             }
         }
     }
 
     /// Notes that asking again has brought a block, so more may be within reach.
     pub fn note_find(&mut self, now: Duration) {
-        (self.missing_since, self.unlikely_pause, self.unlikely_at) = (now, Duration::ZERO, None);
+        (self.missing_since, self.fruitless_calls, self.unlikely_at) = (now, 0, None);
+    }
+
+    fn unlikely_pause(&self) -> Duration {
+        let factor = 2u32.saturating_pow(self.fruitless_calls);
+        UNLIKELY_PAUSE.start().saturating_mul(factor).min(*UNLIKELY_PAUSE.end())
     }
 }

@@ -144,6 +144,10 @@ fn a_reader_refuses_what_a_start_refuses_and_an_overwritten_segment_is_damage() 
         let (newest, intact) = (last_commit.segment(), disk.snapshot());
         for overwritten in [&[newest][..], &[newest, newest - 1], &[newest + 1], &[newest - 1]] {
             disk.rollback(&intact);
+            if seed % 2 == 0 {
+                // The next file is not always made in advance.
+                _ = disk.remove(&segment_name(newest + 1));
+            }
             for &segment in overwritten {
                 let file = disk.open_or_create(&segment_name(segment)).unwrap();
                 file.write_durably(0, &garbage).unwrap();

@@ -207,6 +207,7 @@ impl View {
             polled,
             doubted_slots,
             lacking,
+            disputed_parents: sequencer.disputed_parents(),
             filled_bytes: sequencer.counters().filled_bytes,
             fill_limit_bytes: log_bytes / 2,
             ..Self::default()

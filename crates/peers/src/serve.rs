@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
 use keelway_reassembly::FarLink;
-use keelway_reassembly::LeakyBucket;
+use keelway_reassembly::{LatePart, LeakyBucket};
 
 use crate::message::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
 
@@ -109,6 +109,16 @@ pub(crate) fn join_sets(mut sets: Vec<(u32, Vec<Bytes>)>) -> Answer {
     sets.dedup_by_key(|(index, _)| *index);
     let fragments = sets.into_iter().flat_map(|(_, fragments)| fragments);
     Answer::Fragments(fragments.take(MAX_REPLY_FRAGMENTS).collect())
+}
+
+/// What the workers must be fed in place of a fetched part, if its slot has not ended.
+pub fn packets_of(part: &LatePart) -> Vec<Bytes> {
+    match part {
+        LatePart::Set { set, .. } => completing(set, Positions::default()),
+        LatePart::Conflict(proof) => {
+            proof.fragments().iter().cloned().map(Bytes::from_owner).collect()
+        }
+    }
 }
 
 /// The fewest fragments that bring `held` to k positions. One is parity, so that the asker need not

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
 use keelway_peers::draft::Draft;
 use keelway_peers::repair::{LateBlock, LateEnd};
-use keelway_reassembly::{LatePart, Now};
+use keelway_peers::serve::packets_of;
+use keelway_reassembly::{LatePart, Now, Window};
 use rand::Rng;
 
 use crate::caller::Task;
@@ -21,6 +23,8 @@ type Parts = Box<dyn Iterator<Item = Option<LatePart>>>;
 /// Fetches go by the numbers that repair gave them.
 pub(crate) struct LateFetches {
     pub proofs: Vec<LatePart>,
+    /// For the workers: the blocks whose slots had not ended.
+    pub packets: Vec<Bytes>,
     fetcher: Fetcher,
     running: BTreeMap<u64, Task<(Draft, BTreeSet<PublicKey>)>>,
     /// The ledger takes one block at a time.
@@ -29,7 +33,13 @@ pub(crate) struct LateFetches {
 
 impl LateFetches {
     pub fn new(fetcher: Fetcher) -> Self {
-        Self { proofs: Vec::new(), fetcher, running: BTreeMap::new(), fetched: VecDeque::new() }
+        Self {
+            proofs: Vec::new(),
+            packets: Vec::new(),
+            fetcher,
+            running: BTreeMap::new(),
+            fetched: VecDeque::new(),
+        }
     }
 
     pub fn start(&mut self, block: LateBlock) {
@@ -49,11 +59,21 @@ impl LateFetches {
     }
 
     /// If a fetch has ended, returns how.
-    pub fn step(&mut self, ledger: &mut Ledger, now: Now, rng: &mut impl Rng) -> Option<LateEnd> {
+    pub fn step(
+        &mut self,
+        ledger: &mut Ledger,
+        window: Window,
+        now: Now,
+        rng: &mut impl Rng,
+    ) -> Option<LateEnd> {
         self.proofs.drain(..).for_each(|proof| _ = ledger.log_late(proof, now));
         self.running.retain(|&number, task| {
             let Some((draft, givers)) = task.poll() else { return true };
             let parts: Parts = match draft.finish_late() {
+                Ok(parts) if !ledger.sequencer().lacking(window).has_ended(draft.slot()) => {
+                    self.packets.extend(parts.flatten().flat_map(|part| packets_of(&part)));
+                    Box::new(std::iter::empty())
+                }
                 Ok(parts) => Box::new(parts.map(Result::ok)),
                 Err(_) => Box::new(std::iter::once(None)),
             };

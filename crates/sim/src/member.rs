@@ -149,11 +149,19 @@ impl Member {
     }
 
     /// Call it after [`Self::repair`], whose view must be of a ledger that has committed all.
-    pub fn log_late_blocks(&mut self, pipeline: &mut Pipeline, now: Now, at: &mut Moment<'_>) {
-        if let Some(end) = self.late.step(&mut pipeline.books, now, at.rng) {
+    pub fn log_late_blocks(
+        &mut self,
+        pipeline: &mut Pipeline,
+        window: Window,
+        now: Now,
+        at: &mut Moment<'_>,
+    ) {
+        if let Some(end) = self.late.step(&mut pipeline.books, window, now, at.rng) {
             self.repairer.on_late_done(end, at.now, &mut self.actions);
             self.due = at.now;
         }
+        let packets = std::mem::take(&mut self.late.packets);
+        self.ingest(packets, at);
     }
 
     /// Call it in each step in which the ledger has committed all that it had.

@@ -158,7 +158,7 @@ impl Node {
             // As in a real node, repair waits for the ledger's thread to take its view.
             if is_logged {
                 member.repair(pipeline, *window, has_news, can_know_tip, at)?;
-                member.log_late_blocks(pipeline, now, at);
+                member.log_late_blocks(pipeline, *window, now, at);
             }
         }
         if let (Some((fetcher, _)), Some(list)) = (&self.api, &self.peers) {

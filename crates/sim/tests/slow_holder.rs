@@ -18,7 +18,6 @@ const SEARCH: Duration = Duration::from_secs(25);
 const WIRE_OVERHEAD: f64 = 1.3;
 
 #[test]
-#[ignore = "a holder of 128 kbit/s or less is not waited for yet"]
 fn the_block_takes_25_s_and_its_transfer_on_any_link_of_64_kbit() {
     (0..32).into_par_iter().for_each(|seed| {
         let rng = &mut Seed(seed).rng("slow holder", 0);

@@ -155,7 +155,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                         now,
                     );
                 }
-                Action::FetchLate(block) => assert!(view.lacking.has_ended(block.slot)),
+                Action::FetchLate(block) => assert_eq!(SCHEDULE.leader(block.slot), Some(&block.leader)),
                 Action::LateProof(..) | Action::Compare { .. } | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
             }
         }

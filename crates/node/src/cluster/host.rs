@@ -9,6 +9,7 @@ use keelway_peers::draft::{Draft, Drafts, Unfound};
 use keelway_peers::local::{Chain, LocalLog};
 use keelway_peers::net::Host;
 use keelway_peers::repair::{Repairer, View};
+use keelway_peers::serve::packets_of;
 use keelway_pool::{Queue, run};
 use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
 use tokio::sync::{Mutex, watch};
@@ -31,6 +32,10 @@ pub struct PeerHost {
 impl PeerHost {
     /// Returns whether the ledger took every part.
     async fn feed_late(&self, draft: Arc<Draft>) -> Result<bool, Unfound> {
+        let (core, slot) = (self.core.clone(), draft.slot());
+        let has_ended =
+            move |ledger: &mut Ledger| ledger.sequencer().lacking(core.window()).has_ended(slot);
+        let has_ended = self.core.with_ledger(has_ended).await != Some(false);
         let mut rest = run(Queue::Host, move || draft.finish_late()).await?;
         loop {
             let _turn = self.late_turn.lock().await;
@@ -40,10 +45,16 @@ impl PeerHost {
             let (parts, unread) = run(Queue::Host, read).await;
             let (parts, core) = (parts?, self.core.clone());
             let is_last = parts.len() < LATE_SETS_AT_ONCE;
-            let log = move |ledger: &mut Ledger| {
-                parts.into_iter().all(|it| ledger.log_late(it, core.now()))
+            let is_taken = if has_ended {
+                let log = move |ledger: &mut Ledger| {
+                    parts.into_iter().all(|it| ledger.log_late(it, core.now()))
+                };
+                self.core.with_ledger(log).await == Some(true)
+            } else {
+                let packets = move || parts.iter().flat_map(packets_of).collect();
+                self.ingest(run(Queue::Host, packets).await).await;
+                true
             };
-            let is_taken = self.core.with_ledger(log).await == Some(true);
             if is_last || !is_taken {
                 return Ok(is_taken);
             }

@@ -131,7 +131,8 @@ async fn a_leaders_trickled_versions_do_not_hold_up_history() {
     let subject = Subject::start(&rig, leaders.unwrap(), 150, 1000);
     subject.ready().await;
     let began = Instant::now();
-    let (blocks, _) = subject.history(500..512).await;
+    let (blocks, gaps) = subject.history(500..512).await;
+    assert_eq!(gaps, [500..501]);
     assert_eq!(blocks.iter().filter(|(slot, _)| *slot > 500).count(), 11);
     assert!(began.elapsed() < ms(8000), "{} blocks took {:?}", blocks.len(), began.elapsed());
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_node::Schedule;
 use keelway_node::proto::Kind;
-use keelway_peers::Request;
+use keelway_peers::{Answer, Request};
 
 use crate::rig::{Rig, key};
 
@@ -88,4 +88,37 @@ async fn a_leaders_second_version_does_not_shut_out_the_late_parent() {
     };
     let took = within(40, || !subject.find(is_settled).is_empty()).await;
     assert!(took.is_some(), "late {:?}, conflicts {:?}", subject.late_slots(), subject.conflicts());
+}
+
+/// Each answer with sets takes the only holder longer than repair waits. Slot 997 has ended in a
+/// gap by then, and slot 1200 is in the window.
+#[tokio::test]
+async fn a_slow_holders_block_comes_whether_or_not_its_slot_has_ended() {
+    let comes = async |slot: u64, window_behind, tip| {
+        let (rig, offers) = (Rig::new(2), Arc::new(AtomicBool::new(false)));
+        let (blocks, is_offering) = ([Served::honest(slot, [3; 32], 8, b"slow")], offers.clone());
+        mock(&rig, 1, move |request| match request {
+            _ if !is_offering.load(Relaxed) => (NOW, serve(&[], request, 8)),
+            Request::Holdings { .. } => (NOW, Answer::Holdings(vec![blocks[0].offer()])),
+            Request::Sets { .. } => (ms(3000), Answer::Fragments(blocks[0].fragments.clone())),
+            Request::Chain { .. } => (ms(3000), serve(&blocks, request, 8)),
+            _ => (NOW, serve(&blocks, request, 8)),
+        })
+        .await;
+        let mut subject = Subject::start(&rig, schedule(0..3000), window_behind, tip);
+        subject.node.set_root(Some(slot - 1));
+        subject.run_chain();
+        subject.ready().await;
+        within(20, || slot == 1200 || subject.has_gap(slot)).await.expect("a gap");
+        offers.store(true, Relaxed);
+        let is_given = |event: &Kind| match event {
+            Kind::Block(block) if block.slot == slot => Some("block"),
+            Kind::Late(late) if late.slot == slot => Some("late"),
+            _ => None,
+        };
+        within(40, || !subject.find(is_given).is_empty()).await;
+        subject.find(is_given)
+    };
+    let given = tokio::join!(comes(997, 10, 1000), comes(1200, 150, 1203));
+    assert_eq!(given, (vec!["late"], vec!["block"]));
 }

@@ -74,9 +74,5 @@ async fn a_late_proof_names_the_set_that_broke_the_rule() {
     let two = Served::honest(930, [3; 32], 1, b"two").fragments;
     let fragments = [&other_slot[..], &one[..1], &two[..1], &one[124..]].concat();
     let conflicts = conflicts_from(vec![(930, Proof { kind: 0, fragments })]).await;
-    // Refusing a padded proof is right too.
-    assert!(
-        conflicts.is_empty() || conflicts == [(930, 0, "equivocation".into(), 2)],
-        "{conflicts:?}"
-    );
+    assert_eq!(conflicts, [(930, 0, "equivocation".into(), 2)]);
 }

@@ -123,6 +123,6 @@ async fn fetch_block_gives_no_unsigned_parent() {
     within(5, || !blocks().is_empty()).await.unwrap();
     let id = blocks()[0].parent_id[..].try_into().unwrap();
     assert_eq!(subject.history(999..1000).await, (vec![], vec![999..1000]));
-    let fetched = subject.node.fetch_block(blocks()[0].parent_slot, id).await.ok();
-    assert_eq!(fetched.map(|it| String::from_utf8_lossy(&it.pieces.concat()).into_owned()), None);
+    let fetched = subject.node.fetch_block(blocks()[0].parent_slot, id).await;
+    assert!(fetched.err().is_some_and(|why| why.to_string().contains("unscheduled")));
 }

@@ -178,7 +178,8 @@ impl Draft {
         gain
     }
 
-    pub(crate) fn slot(&self) -> u64 {
+    /// The block's slot.
+    pub fn slot(&self) -> u64 {
         self.slot
     }
 }

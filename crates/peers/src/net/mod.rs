@@ -59,7 +59,8 @@ pub trait Host: Send + Sync + 'static {
     fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
     /// What its drafts start from.
     fn drafts(&self) -> Drafts;
-    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, and returns whether that took it.
+    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, or to the workers if its
+    /// slot has not ended. Returns whether they took it.
     fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
     /// Gives the ledger the proof of a conflict in a slot that may have ended.
     fn log_late_proof(&self, _proof: CheckedProof) {}

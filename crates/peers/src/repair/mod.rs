@@ -210,7 +210,12 @@ impl Repairer {
     pub fn fetching_from(&self) -> Option<u64> {
         let polls = self.partners.iter().filter_map(|partner| partner.open_poll.as_ref());
         let owed = polls.map(|poll| poll.slots.start).filter(|_| self.catch_up.is_some());
-        self.partners.iter().filter_map(Partner::lowest_slot).chain(owed).min()
+        self.partners
+            .iter()
+            .filter_map(Partner::lowest_slot)
+            .chain(owed)
+            .chain(self.late.open_slots())
+            .min()
     }
 
     /// Counts since the start.
@@ -412,6 +417,11 @@ impl Repairer {
 
     fn settle_requests(&mut self, view: &View, now: Duration) {
         for partner in &mut self.partners {
+            for (&slot, offer) in &partner.offers {
+                if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
+                    self.comparisons.add(partner.identity, slot..slot + 1, now);
+                }
+            }
             for (slot, indices) in partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
                 if let Some(catch_up) = &mut self.catch_up {
@@ -458,6 +468,7 @@ impl Repairer {
                 self.plans.entry(open.slot).and_modify(|plan| plan.note_failure(partner.identity));
                 self.replace(at, Fault::Fruitless, "its answer came to nothing", now, out);
             } else if partner.answer_deadline().is_some_and(|deadline| now >= deadline) {
+                self.late.note_timeout(partner);
                 self.replace(at, Fault::Silent, "no answer within 2 s", now, out);
             }
         }

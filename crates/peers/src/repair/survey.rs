@@ -115,7 +115,7 @@ impl Repairer {
             if outside >= OFFERS_AHEAD && survey.listed_below > 0 {
                 continue;
             }
-            let mut holes = view.holes(survey.listed_below..survey.end, &self.budget);
+            let mut holes = view.surveyed(survey.listed_below..survey.end, &self.budget);
             let slots: Vec<_> = holes.by_ref().take(MAX_SURVEY_RANGES).collect();
             if slots.is_empty() {
                 survey.listed_below = u64::MAX;

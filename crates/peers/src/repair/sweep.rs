@@ -63,7 +63,7 @@ impl Repairer {
         let is_due = now >= self.sweep.member_at.min(self.sweep.followers_at);
         if !is_due
             || self.catch_up.is_some()
-            || view.holes(0..view.past_below(), &self.budget).next().is_none()
+            || view.surveyed(0..view.past_below(), &self.budget).next().is_none()
         {
             return;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use keelway_fragment::Positions;
+use keelway_fragment::{Positions, Root};
 use keelway_reassembly::{Lacking, SlotSet};
 use keelway_signature::PublicKey;
 
@@ -30,6 +30,8 @@ pub struct View {
     pub full_slots: Vec<u64>,
     /// The slots without a block, from where the log begins.
     pub lacking: Lacking,
+    /// The slots and ids of logged blocks of which a child names another version.
+    pub disputed_parents: BTreeMap<u64, Root>,
     /// What this run has logged of slots behind the regular window.
     pub filled_bytes: u64,
     /// The most that one outage may take of the log.
@@ -58,6 +60,11 @@ impl View {
         self.slots.get(&slot).or_else(untracked)
     }
 
+    /// Whether the slot's sets are still wanted as fragments.
+    pub(super) fn is_open(&self, slot: u64) -> bool {
+        self.slot(slot).is_some_and(|mine| !mine.ended)
+    }
+
     /// The stretches among `slots` whose blocks are looked for.
     pub(super) fn holes(
         &self,
@@ -66,6 +73,26 @@ impl View {
     ) -> impl Iterator<Item = Range<u64>> {
         let holes = self.lacking.ranges(slots.start).take_while(move |hole| hole.start < slots.end);
         holes.flat_map(move |hole| budget.wanted_of(hole.start..hole.end.min(slots.end)))
+    }
+
+    /// The stretches among `slots` that surveys ask about: the holes, and the disputed parents.
+    pub(super) fn surveyed(
+        &self,
+        slots: Range<u64>,
+        budget: &FillBudget,
+    ) -> impl Iterator<Item = Range<u64>> {
+        let disputed = self.disputed_parents.range(slots.start..slots.end.max(slots.start));
+        let mut disputed = disputed.map(|(&slot, _)| slot..slot + 1).peekable();
+        let mut holes = self.holes(slots, budget).peekable();
+        std::iter::from_fn(move || {
+            let next_hole = holes.peek().map_or(u64::MAX, |hole| hole.start);
+            let Some(slot) = disputed.next_if(|slot| slot.start < next_hole) else {
+                let hole = holes.next()?;
+                while disputed.next_if(|slot| slot.start < hole.end).is_some() {}
+                return Some(hole);
+            };
+            Some(slot)
+        })
     }
 
     /// The slots of the regular window that should have come by now and have not ended, newest first.

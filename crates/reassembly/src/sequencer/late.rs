@@ -187,6 +187,12 @@ impl Sequencer {
         }
     }
 
+    /// The slots and ids of closed blocks of which a child names another version. Whichever peer
+    /// holds that version has the evidence of a conflict.
+    pub fn disputed_parents(&self) -> BTreeMap<u64, Root> {
+        self.late.links.disputed_parents()
+    }
+
     /// See [`LateBlocks::unread_below`].
     pub fn unread_below(&self) -> u64 {
         self.late.unread_below

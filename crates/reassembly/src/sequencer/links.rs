@@ -76,7 +76,6 @@ impl Links {
             (Record::Event { event: Event::Conflict { slot, kind, .. }, .. }, _) => {
                 self.lasts.remove(&slot);
                 if kind == ConflictKind::ParentRoot {
-                    self.firsts.remove(&slot);
                     self.reported.insert(slot);
                     let oldest = self.reported.start_of_newest_runs(MOST_REPORTED_RUNS);
                     self.reported.fill_holes_below(oldest);
@@ -84,6 +83,15 @@ impl Links {
             }
             _ => {}
         }
+    }
+
+    /// The blocks of which a child names another version, and that have no conflict yet.
+    pub fn disputed_parents(&self) -> BTreeMap<u64, Root> {
+        let parents = self
+            .firsts
+            .values()
+            .filter_map(|first| self.lasts.get(&first.parent).filter(|last| last.id != first.id));
+        parents.map(|last| (last.parent, last.id)).collect()
     }
 
     /// Forgets the sets that a trim has taken.
@@ -94,9 +102,7 @@ impl Links {
     }
 
     fn keep(&mut self, slot: u64, first: Option<Link>, last: Option<Link>) {
-        if self.reported.contains(slot) {
-            return;
-        }
+        let last = last.filter(|_| !self.reported.contains(slot));
         self.firsts.extend(first.filter(|it| it.parent < slot).map(|it| (slot, it)));
         self.lasts.extend(last.map(|it| (slot, it)));
         self.firsts.retain(|_, first| {

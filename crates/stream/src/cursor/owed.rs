@@ -223,8 +223,8 @@ impl Cursor {
         let mut holes = SlotSet::default();
         holes.insert_slots(first..=last);
         self.ancestry.ended().runs().for_each(|run| holes.remove_slots(run));
-        let doubted = self.ancestry.doubt().slots.runs();
-        doubted.for_each(|run| holes.insert_slots(first.max(*run.start())..=last.min(*run.end())));
+        let forgotten = first..last.saturating_add(1).min(self.ancestry.forgotten_below());
+        self.ancestry.doubt().slots.within(forgotten).for_each(|run| holes.insert_run(run));
         self.open.keys().for_each(|&slot| holes.remove_slots(slot..=slot));
         holes
     }

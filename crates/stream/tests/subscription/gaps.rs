@@ -248,12 +248,18 @@ fn a_parent_in_a_hole_that_the_cursor_has_forgotten_is_named_on_another_log() {
 
 #[test]
 fn no_missing_parent_is_forgotten_however_many_there_are() {
-    let chain = Chain::of(1..=299);
-    let odd = Vec::from_iter((1..=299).step_by(2).map(|slot| slot..=slot));
-    let (mut node, mut consumer) = with_slots(&chain, &odd);
-    chain.after_a_wipe(&mut node, 299..=299);
-    consumer.catch_up(&node);
-    assert_eq!(consumer.gaps, Vec::from_iter((2..299).step_by(2).map(|slot| slot..=slot)));
+    let chain = Chain::of(1..=599);
+    let odd = Vec::from_iter((1..=599).step_by(2).map(|slot| slot..=slot));
+    let (mut node, consumer) = with_slots(&chain, &odd);
+    chain.after_a_wipe(&mut node, 599..=599);
+    let events = node.read(&consumer.start).unwrap();
+    let gaps = events.into_iter().filter_map(|event| match event.kind {
+        Some(keelway_stream::Kind::Gap(gap)) => Some(gap.first_slot..=gap.last_slot),
+        _ => None,
+    });
+    let (missed, had): (Vec<_>, Vec<_>) = gaps.flatten().partition(|slot| slot % 2 == 0);
+    assert_eq!(missed, Vec::from_iter((2..599).step_by(2)));
+    assert!(had.iter().all(|&slot| slot < 599 - 2 * (128 + 95)), "it remembers these: {had:?}");
 }
 
 #[test]

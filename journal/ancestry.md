@@ -32,6 +32,8 @@ These choices were reasoned about, and only the chosen ones were built.
 A first version let a missing parent above the floor make the holes under it due at once, and kept those holes from being filled. Two old tests refused that: it named skipped slots
 before the parent had had its chance to name its own.
 
+The simulator found one fault in it. A debt on an abandoned slot was skipped if no hole lay under it above the floor, but a new log's floor falls only at the next tick, after repair has brought older slots.
+
 ## The two rare cases
 
 Walk down from any given block. The first ancestor that was not given is named by one that was, so it is owed exactly, and ends. A lost block under a lost child and 32 slots of a fork is

@@ -6,7 +6,7 @@
 //! | whether an old slot has ended | that slot, in [doubt](Doubt), once a block names it |
 //! | one of too many missing parents | a range of slots around it, in doubt |
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use crate::{Ancestry, Doubt, SlotSet};
@@ -29,6 +29,12 @@ impl Ancestry {
     /// The slots that are owed in doubt.
     pub fn doubt(&self) -> &Doubt {
         &self.doubt
+    }
+
+    /// Ends the doubt about these slots, once the reader is known to have been told of each.
+    pub fn dismiss_doubt(&mut self, slots: RangeInclusive<u64>) {
+        self.doubt.slots.remove_slots(slots);
+        self.doubt.since.take_if(|_| self.doubt.slots.is_empty());
     }
 
     /// Puts back what [`Self::doubt`] gave.

@@ -153,8 +153,7 @@ impl Ancestry {
     /// Notes that the reader was told how these slots ended. A debt on one stays, for the holes under it.
     pub fn note_ended(&mut self, slots: RangeInclusive<u64>) {
         self.begun.remove_slots(slots.clone());
-        self.doubt.slots.remove_slots(slots.clone());
-        self.doubt.since.take_if(|_| self.doubt.slots.is_empty());
+        self.dismiss_doubt(slots.clone());
         self.ended.insert_slots(slots);
     }
 
@@ -288,9 +287,9 @@ impl Ancestry {
         known.map_or(0, |slot| slot + 1).max(self.floor)..end
     }
 
-    /// It counts the slot just under the floor too, which stands for all lower ones.
+    /// It counts holes under the floor too, since that may fall.
     fn has_holes_under(&self, slot: u64) -> bool {
-        self.holes_between(self.floor.saturating_sub(1), slot).next().is_some()
+        self.holes_between(0, slot).next().is_some()
     }
 
     fn holes_between(&self, floor: u64, slot: u64) -> impl Iterator<Item = Range<u64>> {

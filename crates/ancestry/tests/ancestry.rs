@@ -57,3 +57,14 @@ fn live_blocks_do_not_push_out_the_last_block_before_an_outage() {
     chain.note_block(block(4), Some(block(3)));
     assert_eq!(Vec::from_iter(chain.owed().map(|(slot, _)| slot)), [9_998]);
 }
+
+#[test]
+fn an_abandoned_parent_under_the_floor_owes_its_holes_once_the_floor_falls() {
+    let mut chain = Ancestry::from_floor(78);
+    chain.note_block(Block::in_slot(67), None);
+    chain.note_ended(69..=69);
+    chain.note_block(Block::in_slot(70), Some(Block::new(69, &[1; 32])));
+    chain.set_floor(67);
+    let owed = Vec::from_iter(chain.owed().map(|(slot, _)| slot));
+    assert_eq!(Vec::from_iter(chain.settle(&owed, &SlotSet::default()).runs()), [68..=68]);
+}

@@ -192,10 +192,18 @@ impl Cursor {
     pub(crate) fn next_loss(&mut self) -> Option<Loss> {
         loop {
             let slots = self.unavailable.runs().next()?;
-            match self.losses_in(slots.clone()).into_iter().next() {
-                None => self.unavailable.remove_slots(slots),
-                loss => return loss,
+            let loss = self.losses_in(slots.clone()).into_iter().next();
+            // The slots below the first loss are known to have ended, and the cursor may soon forget that.
+            let last_known = match &loss {
+                Some(Loss::OpenSlot(slot)) => slot.checked_sub(1),
+                Some(Loss::Gap(gap)) => gap.start().checked_sub(1),
+                None => Some(*slots.end()),
+            };
+            last_known.inspect(|&last| self.ancestry.dismiss_doubt(*slots.start()..=last));
+            if loss.is_some() {
+                return loss;
             }
+            self.unavailable.remove_slots(slots);
         }
     }
 

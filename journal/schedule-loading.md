@@ -41,5 +41,7 @@ On a VM at a load of 30 to 40, at the smallest limit (175 MiB) and at the defaul
 | A reload with nothing changed | 0.01 s | the same |
 | A reload after every file was touched | 10.1 and 7.6 s | 43 and 49 MiB, before a file that reads the same shared its old table |
 
+With the shared tables that last reload peaked at 34 MiB. In that run, beside the search and other builds, listening took 0.79 s and reading all files 23 s.
+
 The price is that a bad old file no longer refuses a start. It is left out, and shown as a refused reload is. Up to two files, or 64 MiB of them, are still read before the start.
 Leaders that change in every slot take 0.73 MB an epoch. Of 21 ways to re-save a file, 13 read the same, and 8 are refused with their cause, as before.

@@ -26,7 +26,9 @@ At eba7404 the core is that of 0.4.0. Of the 160 such seeds below 512, 67 passed
 | 2:2 sets beside a liar's 2:1 | 50 | 833 ms | 813 ms |
 | the backlog beside 295 open slots | 5008 | 333 ms | within the bounds |
 
-Small sets alone lose no block in the model, as they did on a real node. There they ran out of saved checks and of CPU, and the model has six workers that check every packet.
+After the pool, 128 attacks from seed 0 and about 130 chosen ones left two findings in the core. Seed 190 loses 3 blocks: 2:2 sets with parity last, and a sync of 1 s. Seed 73 has 54 ms at the consumer.
+
+On 0.4.0, small sets alone lose no block in the model, as they did on a real node. There they ran out of saved checks and of CPU, and the model has six workers that check every packet.
 
 ## The relay's bound counts rebuilt parity again
 

@@ -62,6 +62,9 @@ fn a_node_without_the_old_schedule_logs_no_block_that_a_member_signed() {
     for seed in 0..12 {
         let (boundary, halt) = (FIRST_SLOT + 8, FIRST_SLOT + 11);
         let mut scenario = scenario(seed, 3, 72, FIRST_SLOT + 100);
+        // No honest node has a block to offer for those slots.
+        scenario.chain.parents.extend((boundary - 4..boundary).map(|slot| (slot, None)));
+        scenario.chain.parents.insert(boundary, Some(boundary - 1));
         scenario.conduct.push(Conduct::Lies);
         scenario.peer_lies = vec![PeerLie::Resigns];
         scenario.epochs = Some(Epochs { boundary, stop: boundary - 4..boundary });

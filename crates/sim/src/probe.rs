@@ -39,11 +39,14 @@ impl Probe {
     /// `None` if no node is ready.
     pub fn start(honest: &mut [Node], at: &mut Moment<'_>) -> Option<Self> {
         let (held, slots) = (served(honest, at), &at.scenario.chain.slots);
+        // History may give an error that can be retried while no honest peer serves.
+        let is_alone = honest.iter().filter(|node| node.is_ready()).count() == 1;
         let node = honest.iter_mut().filter(|node| node.is_ready()).choose(at.rng)?;
         let (fetcher, requests) = node.api.as_mut()?;
         let is_lacked = |&(slot, id): &BlockName| node.history.block_id(slot) != Some(id);
         let fetched = held.iter().copied().filter(is_lacked).choose_multiple(at.rng, FETCHES);
         *requests = Requests::default();
+        requests.retries_history = is_alone;
         fetched.iter().for_each(|&block| requests.ask_by_id(fetcher, block));
         requests.ask_history(fetcher, slots.start..=slots.end - 1);
         let consumer = node.consumers.len();

@@ -110,6 +110,8 @@ pub(crate) struct Requests {
     fetches: Vec<(BlockName, FetchCall)>,
     pub from_history: BTreeSet<BlockName>,
     pub by_id: BTreeSet<BlockName>,
+    /// Whether a call of History that is refused is made again.
+    pub retries_history: bool,
 }
 
 impl Requests {
@@ -130,6 +132,9 @@ impl Requests {
             loop {
                 match call.poll(at)? {
                     Some(Ok(Some(_))) => continue,
+                    Some(Err(_)) if self.retries_history => {
+                        self.ask_history(at.fetcher, call.slots)
+                    }
                     Some(_) => self.from_history.extend(call.given),
                     None => self.histories.push(call),
                 }

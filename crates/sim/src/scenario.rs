@@ -341,7 +341,7 @@ impl Scenario {
 
 /// The kinds that the product does not withstand yet are drawn only if `KEELWAY_SIM_WITH` names them.
 pub(crate) fn is_on(kind: &str) -> bool {
-    !["RunsAhead", "Sides"].contains(&kind)
+    !["Sides"].contains(&kind)
         || std::env::var("KEELWAY_SIM_WITH")
             .is_ok_and(|kinds| kinds == "all" || kinds.contains(kind))
 }

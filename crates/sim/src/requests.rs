@@ -53,6 +53,11 @@ impl HistoryCall {
             Ok(None) => Ok(None),
             Err(refusal) => {
                 at.tally.note("History refused while cut off");
+                crate::trace(
+                    at.node,
+                    at.now,
+                    format_args!("History of {:?}: {refusal}", self.slots),
+                );
                 Err(refusal)
             }
         };

@@ -15,6 +15,7 @@ mod message;
 pub mod net;
 pub mod relay;
 pub mod repair;
+mod rivals;
 pub mod serve;
 pub mod transfer;
 mod tree;

@@ -71,7 +71,7 @@ impl LocalLog {
 
     /// The slots among these blocks of which the log holds another version.
     /// Each comes with the log's id and the other. It may wait for the disk.
-    pub(crate) fn rivals_among(&self, blocks: &BTreeMap<u64, Root>) -> Vec<(u64, Root, Root)> {
+    pub fn rivals_among(&self, blocks: &BTreeMap<u64, Root>) -> Vec<(u64, Root, Root)> {
         let slots = Vec::from_iter(blocks.keys().map(|&slot| slot..slot.saturating_add(1)));
         let pages = slots.chunks(MOST_SLOTS_PER_LOOK_UP);
         let held = pages.filter_map(|slots| self.read(self.archive.held_among(slots)));

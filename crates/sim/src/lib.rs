@@ -8,6 +8,7 @@ mod caller;
 #[cfg(test)]
 mod cases;
 mod cluster;
+mod compare;
 mod conduct;
 mod consumer;
 mod crowding;

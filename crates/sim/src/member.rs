@@ -19,6 +19,7 @@ use keelway_reassembly::{LatePart, Now, Origin, RelayFilter, Window};
 use keelway_testnet::traffic::Liar;
 use rand::Rng;
 
+use crate::compare::Comparisons;
 use crate::conduct::Conduct;
 use crate::epochs::Loaded;
 use crate::fetch::Fetcher;
@@ -38,6 +39,7 @@ pub(crate) struct Member {
     pub repairer: Repairer,
     log: LocalLog,
     late: LateFetches,
+    comparisons: Comparisons,
     links: BTreeMap<PublicKey, Link>,
     open_calls: BTreeMap<PublicKey, OpenCalls>,
     actions: Vec<Action>,
@@ -61,6 +63,7 @@ impl Member {
             list,
             log: LocalLog::new(fetcher.archive.clone()),
             schedule: fetcher.schedule.clone(),
+            comparisons: Comparisons::new(fetcher.clone()),
             late: LateFetches::new(fetcher),
             links: BTreeMap::new(),
             open_calls: BTreeMap::new(),
@@ -156,6 +159,9 @@ impl Member {
         now: Now,
         at: &mut Moment<'_>,
     ) {
+        if self.comparisons.step(&mut self.repairer, &mut pipeline.books, now, at.tally) {
+            self.due = at.now;
+        }
         if let Some(end) = self.late.step(&mut pipeline.books, window, now, at.rng) {
             self.repairer.on_late_done(end, at.now, &mut self.actions);
             self.due = at.now;
@@ -229,10 +235,7 @@ impl Member {
                 Action::LateProof(proof) => self.late.proofs.push(LatePart::Conflict(proof)),
                 Action::FetchLate(block) => self.late.start(block),
                 Action::CancelLate(number) => self.late.cancel(number),
-                // Comparing needs real connections, and the cluster's tests cover it.
-                Action::Compare { peer, slots } => {
-                    self.repairer.on_compared(peer, Some(slots), at.now)
-                }
+                Action::Compare { peer, slots } => self.comparisons.start(peer, slots),
                 Action::RelayProofs { slot, kinds, peers } => {
                     for proof in
                         self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)

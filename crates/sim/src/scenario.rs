@@ -136,7 +136,7 @@ impl Scenario {
             scenario.make_log_wrap_within_window();
         }
         let is_cut = scenario.outage.as_ref().is_some_and(|it| it.kind == OutageKind::CutOff);
-        if is_cut && scenario.conduct.len() > 1 && seed.rng("sides", 0).random() && is_on("Sides") {
+        if is_cut && scenario.conduct.len() > 1 && seed.rng("sides", 0).random() {
             scenario.chain.lies = vec![Lie::Split];
         }
         scenario.choose_leaders(rng);
@@ -160,14 +160,11 @@ impl Scenario {
             self.peer_lies = PeerLie::ALL.choose_multiple(rng, count).copied().collect();
             // Only a forgery can show that a set went unchecked.
             self.peer_lies.extend(rng.random_ratio(1, 4).then_some(PeerLie::Resigns));
-            self.peer_lies.retain(|lie| is_on(&format!("{lie:?}")));
-            if !self.peer_lies.is_empty() {
-                self.conduct.truncate(honest);
-                self.conduct.resize(honest + (honest - 1) / 2, Conduct::Lies);
-                let odds = pick(rng, &[0.0, 0.0, 0.3]);
-                let stormy = FIRST_SLOT..self.storm_ends;
-                self.hoarded = stormy.filter(|_| rng.random_bool(odds)).collect();
-            }
+            self.conduct.truncate(honest);
+            self.conduct.resize(honest + (honest - 1) / 2, Conduct::Lies);
+            let odds = pick(rng, &[0.0, 0.0, 0.3]);
+            let stormy = FIRST_SLOT..self.storm_ends;
+            self.hoarded = stormy.filter(|_| rng.random_bool(odds)).collect();
         }
         // A block is not owed while it is unscheduled, and a gentle outage owes every block.
         let is_gentle = self.outage.as_ref().is_some_and(|outage| outage.is_gentle);
@@ -337,13 +334,6 @@ impl Scenario {
     pub(crate) fn calm_slots(&self) -> Range<u64> {
         self.storm_ends + SETTLING_SLOTS..self.chain.slots.end
     }
-}
-
-/// The kinds that the product does not withstand yet are drawn only if `KEELWAY_SIM_WITH` names them.
-pub(crate) fn is_on(kind: &str) -> bool {
-    !["Sides"].contains(&kind)
-        || std::env::var("KEELWAY_SIM_WITH")
-            .is_ok_and(|kinds| kinds == "all" || kinds.contains(kind))
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {

@@ -47,7 +47,7 @@ pub(crate) fn are_liars_few(conduct: &[Conduct]) -> bool {
 
 /// After a partition, each node that keeps its side's version of a block reports the other side's.
 pub(crate) fn check_sides_compared(honest: &[Node], at: &Moment<'_>) -> Result<()> {
-    let Some(cut) = at.scenario.outage.as_ref().filter(|_| crate::scenario::is_on("Sides")) else {
+    let Some(cut) = at.scenario.outage.as_ref() else {
         return Ok(());
     };
     for slot in cut.slots.clone().filter(|&slot| cut.splits(&at.scenario.chain, slot)) {

@@ -3,15 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root, SignedSet, WholeSet};
+use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::{Queue, run};
-use keelway_reassembly::{Claim, ConflictKind, LatePart};
 use keelway_signature::PublicKey;
 
 use super::{Host, Service};
 use crate::message::{Answer, Request};
 use crate::repair::Leaders;
-use crate::serve::Store;
 
 /// No set's image is longer.
 const LARGEST_SET_BYTES: usize = MAX_SHARDS as usize * PARITY_BYTES;
@@ -52,17 +50,9 @@ impl<H: Host> Service<H> {
         let service = self.clone();
         run(Queue::Peers, move || {
             let (host, image) = (&service.parts.host, images.into_iter().next()?);
-            let theirs = SignedSet::check(WholeSet::from_image(image).ok()?, &leader)?;
-            let is_asked_for =
-                theirs.key().slot == slot && theirs.chain_version() == host.chain().version;
-            let mine = host.log().chain(slot, &mine, 1).pop().filter(|_| is_asked_for)?;
-            let conflict = LatePart::conflict(&theirs, Claim::witnesses_of(&mine));
-            let LatePart::Conflict(proof) = conflict? else { return None };
-            // This can read a window's records, so it comes only after the evidence.
-            let known = host.log().proofs(slot);
-            if known.iter().all(|known| known.kind == ConflictKind::ParentRoot as u8) {
-                host.log_rival(proof);
-            }
+            let proof =
+                host.log().judge_rival((slot, mine), image, &leader, host.chain().version)?;
+            proof.into_iter().for_each(|proof| host.log_rival(proof));
             Some(())
         })
         .await

@@ -24,7 +24,7 @@ A leader who sends a large version at that rate, and is tried first, still holds
 | Case | 0.4.0 | Now |
 | --- | --- | --- |
 | Real nodes, 120 kB from a sole holder at 128 kbit/s; at 64 | never | 7 s; 14 s |
-| Beside three tricklers and a liar, a block that takes 5 s | lost in two runs of three | 6 to 17 s in five runs, most of it the sweep |
+| Beside three tricklers and a liar, a block that takes 5 s | lost in two runs of three | 6 to 20 s in ten runs, most of it the sweep |
 | Simulator, 300 kB at 64 kbit/s, which is 37.5 s on the wire | never | 46 to 51 s |
 
 A wrong guess: that late blocks were all that a slow link broke. With the transfer alone, 19 of the simulator's 32 seeds still failed, all those at 128 kbit/s or less.

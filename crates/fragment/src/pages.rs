@@ -14,7 +14,7 @@ use std::ptr::NonNull;
 use std::{io, slice};
 
 use bytes::Bytes;
-use memmap2::{MmapMut, MmapRaw};
+use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -92,16 +92,15 @@ fn is_full(taken: u128, cells: u8) -> bool {
     (taken.count_ones() as usize + 1) * usize::from(cells) > PAGE_CELLS
 }
 
-fn map_page() -> MmapMut {
-    MmapMut::map_anon(PAGE_BYTES)
+fn map_page(options: &mut MmapOptions) -> MmapMut {
+    (options.len(PAGE_BYTES).map_anon())
         .unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; PAGE_BYTES]>()))
 }
 
-/// Makes spare pages resident, so that the first traffic does not wait for the system.
+/// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
 pub fn reserve_pages(bytes: usize) {
     while PAGES.lock().spare.len() < (bytes / PAGE_BYTES).min(MOST_SPARE_PAGES) {
-        let mut page = map_page();
-        page.fill(0);
+        let page = map_page(MmapOptions::new().populate());
         PAGES.lock().spare.push(page.into());
     }
 }
@@ -121,7 +120,7 @@ impl Buffer {
         let taken = PAGES.lock().take(cells);
         let (place, start) = taken.unwrap_or_else(|| {
             // Other threads don't wait for the system call.
-            let (page, mut pages) = (map_page(), PAGES.lock());
+            let (page, mut pages) = (map_page(&mut MmapOptions::new()), PAGES.lock());
             pages.spare.push(page.into());
             pages.take(cells).expect("there is a spare page")
         });
@@ -235,7 +234,7 @@ mod tests {
     #[test]
     fn an_empty_page_serves_any_size_and_all_but_a_few_go_back() {
         let mut pages = Pages::new();
-        pages.spare.extend((0..100).map(|_| map_page().into()));
+        pages.spare.extend((0..100).map(|_| map_page(&mut MmapOptions::new()).into()));
         let fragments: Vec<_> = std::iter::from_fn(|| pages.take(1)).collect();
         assert_eq!(fragments.len(), 100 * PAGE_CELLS);
         fragments.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));

@@ -52,3 +52,21 @@ impl Room {
         Some(pages * rustix::param::page_size() as isize)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn sets_get_the_rows_that_were_never_used_and_what_the_process_leaves_free() {
+        let plan = MemoryPlan::new(&Settings::default()).unwrap();
+        let free = |limit| Room::new(plan, limit).measure().free_bytes.unwrap();
+        assert!(free(1 << 20) < 0 && (14 << 30..15 << 30).contains(&free(16 << 30)));
+
+        let room = Room::new(plan, 512 << 20);
+        assert!(room.measure().reserved_bytes > plan.sets.set_bytes + (120 << 20));
+        [plan.sets.rows, 0].into_iter().for_each(|rows| room.note_rows(rows));
+        assert_eq!(room.measure().reserved_bytes, plan.sets.set_bytes);
+    }
+}

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelway_peers::relay::Relay;
-use keelway_reassembly::{Load, Origin, Packet, Worker};
+use keelway_reassembly::{Filling, Load, Origin, Packet, Worker};
 use tokio::sync::mpsc;
 
 use crate::core::Core;
@@ -47,6 +47,8 @@ pub struct WorkerThread {
     relay: Relay,
     batch: Batch,
     saturation: Saturation,
+    /// How full its last batch left the sockets and how long it waited, until the owner is told.
+    sockets: Option<(f32, Duration)>,
     /// Whether its last step left submissions or the owner's work undone.
     has_backlog: bool,
 }
@@ -69,6 +71,7 @@ impl WorkerThread {
             relay,
             batch,
             saturation: Saturation::default(),
+            sockets: None,
             has_backlog: false,
         }
     }
@@ -162,7 +165,9 @@ impl WorkerThread {
         if let Some((first, last)) = packets.first().zip(packets.last()) {
             core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
             let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
-            load = self.saturation.load(fullness, now.unix.saturating_sub(first.received_unix));
+            let delay = now.unix.saturating_sub(first.received_unix);
+            load = self.saturation.load(fullness, delay);
+            self.sockets = Some((fullness, delay));
         }
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
         self.worker.step(&packets, now, load);
@@ -203,6 +208,9 @@ impl WorkerThread {
     fn publish(&mut self) -> bool {
         let (core, now) = (&self.core, self.now());
         let mut owner = core.shared.owner();
+        if let Some((fullness, delay)) = self.sockets.take() {
+            owner.note_sockets(fullness, delay);
+        }
         let has_report = std::mem::take(&mut owner.has_urgent_report);
         let (unverified, deadline) = (owner.unverified(), owner.next_deadline());
         let must_measure = owner.measure_due().is_some_and(|due| due <= now);
@@ -229,12 +237,8 @@ impl Drop for WorkerThread {
     }
 }
 
-/// Tells sockets that are filling from those that a pause has left full, and that are emptying.
 #[derive(Default)]
-struct Saturation {
-    /// The shortest wait of a batch since the sockets became nearly full.
-    least_delay: Option<Duration>,
-}
+struct Saturation(Filling);
 
 impl Saturation {
     /// More than the waits of batches differ by while a backlog shrinks.
@@ -242,11 +246,10 @@ impl Saturation {
 
     /// For a batch that waited for `delay`, and left the sockets this full.
     fn load(&mut self, fullness: f32, delay: Duration) -> Load {
-        self.least_delay =
-            (fullness > NEARLY_FULL).then(|| self.least_delay.map_or(delay, |it| it.min(delay)));
-        match self.least_delay {
-            Some(least) if delay > least + Self::GROWTH => Load::Saturated,
-            _ => Load::Busy,
+        if self.0.note(fullness > NEARLY_FULL, delay) > Self::GROWTH {
+            Load::Saturated
+        } else {
+            Load::Busy
         }
     }
 }

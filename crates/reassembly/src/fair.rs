@@ -43,8 +43,11 @@ impl<T> Lane<T> {
 
     /// What is held does not count, or a slow sync would make an honest slot dear as its packets fade.
     fn cost_per_arrival(&self) -> f32 {
-        let arrivals = self.recent_packets + self.recent_duplicates.get();
-        self.recent_cost as f32 / (arrivals + FREE_PACKETS) as f32
+        self.recent_cost as f32 / (self.arrivals() + FREE_PACKETS) as f32
+    }
+
+    fn arrivals(&self) -> usize {
+        self.recent_packets + self.recent_duplicates.get()
     }
 }
 
@@ -185,6 +188,11 @@ impl<T> FairQueue<T> {
     /// A slot's recent packets, and those of all slots.
     pub fn packets(&self, slot: u64) -> (usize, usize) {
         (self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets), self.recent_packets)
+    }
+
+    /// A slot's recent packets, with its duplicates.
+    pub fn arrivals(&self, slot: u64) -> usize {
+        self.lanes.get(&slot).map_or(0, Lane::arrivals)
     }
 
     /// Whether a slot may add to a queue of items that can't be dropped, once `coming` is in it.

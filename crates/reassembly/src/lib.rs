@@ -33,7 +33,7 @@ pub use limits::{MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT
 pub use memory::{MemoryLimits, SetMemory};
 pub use message::{Command, KnownSet, Report, Witnessed};
 pub use outcome::{Counters, Outcome};
-pub use owner::{Owner, RelayFilter, RelaySource, Relayed};
+pub use owner::{Filling, Owner, RelayFilter, RelaySource, Relayed};
 pub use proof::{
     CheckedProof, ProofError, authenticate_all, decode_fragments, encode_fragments, verify_proof,
 };

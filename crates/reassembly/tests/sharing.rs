@@ -25,7 +25,8 @@ fn longest_wait(mut lie: impl FnMut(&mut FairQueue<u64>, u64)) -> u64 {
         }
         for _ in 0..130 {
             let Some(slot) = queue.next(|_| true) else { break };
-            let (_, came) = queue.pop_of(slot).unwrap();
+            let (cost, came) = queue.pop_of(slot).unwrap();
+            queue.note_turn(slot, cost);
             longest = longest.max(if slot == HONEST { ms - came } else { 0 });
         }
     }
@@ -49,6 +50,25 @@ fn work_that_the_next_leader_multiplies_does_not_delay_a_block() {
         (0..3 * 68).for_each(|_| queue.push(HONEST + 1, 1_000, ms));
     });
     assert!(wait <= 5, "{wait} ms");
+}
+
+#[test]
+fn a_slot_that_is_a_little_dearer_than_a_flood_is_not_starved() {
+    let (mut queue, mut served) = (FairQueue::default(), 0);
+    for ms in 0..1_000 {
+        queue.advance(Duration::from_millis(ms));
+        for (slot, items, cost) in [(HONEST - 20, 200, 1_000), (HONEST, 10, 1_200)] {
+            queue.credit(slot, items);
+            (0..items).for_each(|_| queue.push(slot, cost, ()));
+        }
+        for _ in 0..130 {
+            let slot = queue.next(|_| true).unwrap();
+            let (cost, ()) = queue.pop_of(slot).unwrap();
+            queue.note_turn(slot, cost);
+            served += u64::from(slot == HONEST);
+        }
+        assert!(served >= 10 * ms, "{served} items after {ms} ms");
+    }
 }
 
 #[test]

@@ -191,6 +191,23 @@ fn a_backlog_of_full_load_is_checked_whole_unless_the_sockets_are_about_to_overf
 }
 
 #[test]
+fn small_sets_and_full_loads_forgeries_do_not_use_up_the_saved_checks() {
+    let blocks = [9, 11].map(|slot| block(slot, &[Shape { k: 2, m: 2 }; 16_384]));
+    let forged = bogus_groups(2 * 16_384, 1, 1);
+    let sets = blocks.iter().flatten().zip(&forged);
+    let packets = sets.flat_map(|(set, forged)| set.parity().iter().chain([forged]));
+    let (packets, mut rig) = (packets.cloned().collect::<Vec<_>>(), Rig::new());
+    // 50,000 sets and as many forgeries a second, in batches that cut no set in two.
+    for batch in packets.chunks(240) {
+        feed_backlog(&mut rig, batch, Duration::from_nanos(6_667), Load::Busy);
+        rig.commit();
+    }
+    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0);
+    rig.send(&[]);
+    blocks.iter().for_each(|sets| rig.assert_delivered(sets));
+}
+
+#[test]
 fn a_flood_that_overflows_the_queue_gets_one_check_for_128_packets_however_long_it_takes() {
     let (forged, mut rig) = (bogus_groups(62_000, 2, 1), Rig::new());
     let [start, rest] = [&forged[..30_000], &forged[30_000..]].map(|packets| {

@@ -8,6 +8,7 @@ mod memory;
 mod missed;
 mod overlap;
 mod pace;
+mod pool;
 mod restart;
 mod rig;
 mod room;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use keelway_fragment::Shape;
 use keelway_reassembly::{
-    DropReason, Event, Load, MAX_SETS_PER_SLOT, Record, SLOT_DURATION, SlotStatus, Window,
+    DropReason, Event, Load, MAX_SETS_PER_SLOT, Record, SLOT_DURATION, SetMemory, SlotStatus,
+    Window,
 };
 use rand::seq::SliceRandom;
 
@@ -68,8 +69,11 @@ fn a_block_that_is_seconds_late_loses_nothing_to_a_liar_whose_sets_are_all_dropp
 
 #[test]
 fn drops_that_wait_for_their_pace_leave_room_for_a_block() {
-    let mut rig = rig_with(48);
+    let mut rig = rig_with(64);
     rig.send(&first_parity(&block(950, &[PAIR; 7_500])));
+    // Most of their memory is now borrowed, and no later measurement is due.
+    let memory = SetMemory { reserved_bytes: 8 << 20, free_bytes: Some(8 << 20) };
+    rig.pipeline.shared.owner().note_memory(memory, Duration::from_secs(3_600));
     rig.pass(SLOT_DURATION);
     // These packets pay for their reports, and each set pushes out seven of the small ones.
     let large = block(TIP + 1, &[EVEN; 1_000]);
@@ -82,7 +86,7 @@ fn drops_that_wait_for_their_pace_leave_room_for_a_block() {
 
 #[test]
 fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
-    let released = |shuffle: bool| {
+    let released = |(shuffle, is_on_disk): (bool, bool)| {
         let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
         let sets = block(TIP + 1, &[SINGLE; 8_000]);
         let mut packets = first_parity(&sets);
@@ -92,13 +96,15 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
         rig.send(&packets[1..]);
         rig.pass(2 * SLOT_DURATION);
         // The next commit takes the sets out of the log's memory.
-        rig.disk.set_time(Duration::from_secs(3_600));
+        rig.disk.set_time(Duration::from_secs(3_600) * is_on_disk.into());
         rig.send(&first_parity(&block(TIP, &[SINGLE])));
         let commits = run(&mut rig, 500, &[(&packets[..1], 1)]);
         rig.assert_delivered(&sets);
         most_in_50_ms(&commits)
     };
-    let [in_order, scattered] = [false, true].map(released);
+    let [in_order, scattered, in_memory] =
+        [(false, true), (true, true), (true, false)].map(released);
+    assert_eq!(in_memory, in_order);
     assert!(
         (4_500..6_000).contains(&in_order) && scattered < 1_500,
         "{in_order} and {scattered} ranges"
@@ -116,6 +122,16 @@ fn sets_of_one_packet_each_give_events_no_faster_than_a_consumer_reads_them() {
         let most = most_in_50_ms(&commits);
         assert!((1_000..4_000).contains(&most), "{most} events");
     }
+}
+
+#[test]
+fn small_sets_keep_moving_beside_a_liar_whose_larger_ones_take_the_whole_pace() {
+    let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
+    let lies = block(TIP - 20, &[Shape { k: 8, m: 1 }; 7_500]);
+    let lies: Vec<_> = lies.iter().flat_map(|set| set.fragments[1..].to_vec()).collect();
+    let honest = block(TIP, &[PAIR; 600]);
+    run(&mut rig, 130, &[(&lies, 456), (&everything(&honest), 20)]);
+    rig.assert_delivered(&honest);
 }
 
 #[test]

@@ -90,10 +90,33 @@ fn slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_st
         assert!(turned_away > 0);
 
         let honest = block(9, &[EVEN; 12]);
+        let recoveries = rig.pipeline.counters().recoveries;
         honest.iter().for_each(|set| step(&mut rig, &set.fragments));
+        assert!(rig.pipeline.counters().recoveries > recoveries, "it has no more room than they");
         assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
         rig.send(&[b"noise".to_vec()]);
         rig.assert_delivered(&honest);
+    }
+}
+
+#[test]
+fn filling_sockets_stop_the_smallest_sets_first_and_a_pause_stops_none() {
+    let (tiny, small) = (block(20, &[Shape { k: 1, m: 1 }; 1_000]), block(9, &[SMALL; 1_000]));
+    // How long two batches in a row have waited in sockets that are half full.
+    for (waits_ms, is_filling) in [([20, 150], true), ([190, 160], false)] {
+        let mut rig = Rig::new();
+        for ms in waits_ms {
+            rig.pipeline.shared.owner().note_sockets(0.5, Duration::from_millis(ms));
+        }
+        rig.feed(&first_parity(&tiny), Load::Normal);
+        rig.feed(&everything(&small[..900]), Load::Normal);
+        // The ledger may be the first to see that time has passed.
+        rig.now.monotonic += Duration::from_millis(100);
+        assert!(rig.pipeline.shared.owner().take_reports(0, Some(rig.now.monotonic)).is_empty());
+        rig.send(&everything(&small[900..]));
+        rig.assert_delivered(&small);
+        let turned_away = rig.pipeline.counters()[Outcome::TurnedAway];
+        assert!(if is_filling { turned_away > 800 } else { turned_away == 0 }, "{turned_away}");
     }
 }
 

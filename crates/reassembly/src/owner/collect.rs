@@ -87,7 +87,13 @@ impl Owner {
         // Only a slot that breaks a rule has more leaves than indices.
         let is_far_behind =
             || self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
-        (origin.is_network() && (is_far_behind() || !self.reports.has_room_for_claims(slot)))
+        let recent = || {
+            let sets = self.sets.slots.get(&slot).map_or(0, |it| it.recent_openings);
+            (sets, self.reports.queue.arrivals(slot))
+        };
+        let has_time = || self.sockets.has_room(recent) || self.sets.is_incomplete(key);
+        (origin.is_network()
+            && (is_far_behind() || !has_time() || !self.reports.has_room_for_claims(slot)))
             || !self.sets.has_room_for(key, origin, || self.reports.queue.packets(slot))
     }
 

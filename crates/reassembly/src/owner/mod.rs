@@ -5,6 +5,7 @@
 //! most once. [`Worker`](crate::Worker)s hash, check signatures and recover, and lock the owner
 //! only to file what comes of it.
 
+mod backlog;
 mod collect;
 mod reports;
 mod sets;
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 
+pub use self::backlog::Filling;
+use self::backlog::SocketBacklog;
 pub(crate) use self::collect::Standing;
 use self::reports::Reports;
 use self::sets::{Incomplete, Sets};
@@ -108,6 +111,7 @@ pub struct Owner {
     coming_bytes: usize,
     quiet_timers: VecDeque<(Duration, SetKey)>,
     searches: SearchQueue,
+    sockets: SocketBacklog,
 }
 
 impl Owner {
@@ -134,6 +138,11 @@ impl Owner {
         self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
     }
 
+    /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
+    pub fn note_sockets(&mut self, fullness: f32, delay: Duration) {
+        self.sockets.note(fullness, delay);
+    }
+
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
     pub fn admit_every_set(&mut self) {
         self.sets.least_life = Duration::ZERO;
@@ -158,6 +167,8 @@ impl Owner {
     /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one
     /// slot, and must be judged together. Given the time, those that no packets paid for are paced.
     pub fn take_reports(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
+        // A slot's packets must fade at the same moment as its sets, or it would look twice as dear.
+        paced_at.inspect(|&now| self.advance(now));
         self.reports.take(bytes, paced_at)
     }
 
@@ -205,11 +216,11 @@ impl Owner {
     pub(crate) fn advance(&mut self, now: Duration) {
         self.reports.queue.advance(now);
         if let halvings @ 1.. = self.recoverable.advance(now) {
-            // Or a leader could save packets up for the relay.
-            self.sets
-                .slots
-                .values()
-                .for_each(|it| it.packets_since_relay.update(|it| it >> halvings));
+            for slot in self.sets.slots.values_mut() {
+                slot.recent_openings >>= halvings;
+                // Or a leader could save packets up for the relay.
+                *slot.packets_since_relay.get_mut() >>= halvings;
+            }
         }
         for (slot, packets) in self.accepted.drain(..) {
             self.reports.queue.credit(slot, packets);

@@ -71,7 +71,6 @@ impl Reports {
     pub fn take(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
         let (now, rest) = (paced_at.unwrap_or_default(), self.queue.cost().saturating_sub(bytes));
         self.paced_at = paced_at;
-        self.queue.advance(now);
         let next = || {
             let (_, slot) =
                 self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;

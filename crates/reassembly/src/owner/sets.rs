@@ -64,6 +64,8 @@ pub(crate) struct Slot {
     incomplete_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
+    /// The same, but they fade as a [`FairQueue`](crate::FairQueue)'s packets do.
+    pub recent_openings: usize,
 }
 
 impl Slot {
@@ -223,6 +225,7 @@ impl Sets {
         let slot = self.slots.entry(key.slot).or_default();
         slot.rows.insert(key.index, row);
         slot.openings += 1;
+        slot.recent_openings += 1;
         let set = Incomplete {
             partial: Arc::new(PartialSet::new(first)),
             repaired: 0,

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
-use keelway_fragment::{Schedule, Signature, Verifier, Workspace};
+use keelway_fragment::{CELL_BYTES, Schedule, Signature, Verifier, Workspace, reserve_pages};
 
 use self::unverified::Buffers;
 pub use self::unverified::UNVERIFIED_BYTES;
@@ -108,7 +108,7 @@ impl Shared {
     /// enough that they would need many more.
     pub fn reserve_buffers(&self) {
         self.owner().unverified.reserve(RESERVED_BYTES);
-        keelway_fragment::reserve_pages(RESERVED_BYTES);
+        reserve_pages(RESERVED_BYTES);
     }
 
     /// See [`Owner::unverified`].
@@ -185,6 +185,8 @@ impl Worker {
     /// from repair are all settled on return.
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
         for batch in packets.chunks(BATCH) {
+            // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
+            reserve_pages(2 * batch.len() * CELL_BYTES);
             self.take_batch(batch, now.monotonic, load);
             // The kernel's stamp on the clock that can't jump. Submissions don't queue in the sockets.
             let waited = now.unix.saturating_sub(batch[0].received_unix);

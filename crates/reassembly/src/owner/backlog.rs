@@ -1,0 +1,54 @@
+//! Sharing the workers' time once they fall behind the sockets.
+//!
+//! Opening a set costs as much as about twenty packets of one that is open. Leaders who send tiny sets
+//! can thus overflow the sockets, where the kernel drops every slot's packets alike. So the sockets get
+//! the rule of the other queues: the dearer a slot is, the sooner it has no room for new sets.
+
+use std::time::Duration;
+
+/// For each this much that the packets' wait has grown, a slot must send one packet more for each set.
+const GROWTH_PER_PACKET: Duration = Duration::from_millis(15);
+/// Sets of 4:4 always have room, since full load in such sets fits in four cores.
+const MOST_PACKETS_PER_SET: f32 = 6.0;
+/// Emptier sockets are no backlog.
+const LEAST_FULLNESS: f32 = 0.05;
+/// A slot may always have opened so many lately. That is about 400 a second.
+const FREE_SETS: usize = 64;
+
+/// Tells sockets that are filling from those that a pause has left full, and that are emptying.
+#[derive(Default)]
+pub struct Filling {
+    /// The shortest wait of a batch since the sockets became full enough to matter.
+    least_delay: Option<Duration>,
+}
+
+impl Filling {
+    /// Takes a batch that waited for `delay`, and says by how much the wait has grown.
+    pub fn note(&mut self, is_full_enough: bool, delay: Duration) -> Duration {
+        self.least_delay =
+            is_full_enough.then(|| self.least_delay.map_or(delay, |it| it.min(delay)));
+        delay - self.least_delay.unwrap_or(delay)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SocketBacklog {
+    filling: Filling,
+    least_packets_per_set: f32,
+}
+
+impl SocketBacklog {
+    pub fn note(&mut self, fullness: f32, delay: Duration) {
+        let growth = self.filling.note(fullness > LEAST_FULLNESS, delay);
+        self.least_packets_per_set =
+            growth.div_duration_f32(GROWTH_PER_PACKET).min(MOST_PACKETS_PER_SET);
+    }
+
+    /// `recent` gives the sets that a slot has lately opened, and its packets.
+    pub fn has_room(&self, recent: impl Fn() -> (usize, usize)) -> bool {
+        self.least_packets_per_set <= 1.0 || {
+            let (sets, packets) = recent();
+            sets.saturating_sub(FREE_SETS) as f32 * self.least_packets_per_set <= packets as f32
+        }
+    }
+}

@@ -10,6 +10,7 @@ use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use rand::seq::SliceRandom;
+use tokio::sync::Semaphore;
 
 use super::links::Stalled;
 use super::{Host, Service};
@@ -22,12 +23,15 @@ use crate::transfer::{Ask, Outcome, Plan, Report, Route, Scope};
 
 /// An answer's last set may reach this far beyond the indices asked for.
 const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
+/// The answers of one transfer may together be this many indices longer than that.
+const EXCESS_INDICES: usize = 384;
 /// Twice what a full page takes.
 const LARGEST_LISTING_BYTES: usize = 32 << 10;
 
 struct NetRoute<'a, H> {
     service: &'a Service<H>,
     draft: &'a Arc<Draft>,
+    excess: Semaphore,
 }
 
 impl<H: Host> Route for NetRoute<'_, H> {
@@ -46,11 +50,13 @@ impl<H: Host> Route for NetRoute<'_, H> {
     async fn ask(&self, Ask { peer, root, indices, patience }: Ask) -> Outcome {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
         // Even a set of one index is shorter, as an image, than a parity fragment.
-        let most_bytes = (indices as usize + OVERSHOOT) * PARITY_BYTES;
-        let room_for = |bytes| (bytes <= most_bytes).then_some(());
+        let room_for = |bytes: usize| {
+            let excess = bytes.div_ceil(PARITY_BYTES).saturating_sub(indices as usize + OVERSHOOT);
+            self.excess.try_acquire_many(excess as u32).ok()
+        };
         let request = Request::Chain { slot: self.draft.slot(), root, indices };
         match self.service.call_patiently(peer, request, patience, room_for).await {
-            Ok((Answer::Chain(images), ())) => {
+            Ok((Answer::Chain(images), _room)) => {
                 let draft = self.draft.clone();
                 let add = move || draft.add_images(images, root);
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
@@ -71,7 +77,9 @@ impl<H: Host> Service<H> {
         let is_search = plan.scope == Scope::Everyone;
         let _turn = OptionFuture::from(is_search.then(|| self.searches.acquire())).await;
         let everyone = || self.peers_to_ask(self.parts.host.chain().leader(draft.slot()));
-        self.transfers.run(&NetRoute { service: &self, draft: &draft }, plan, everyone).await
+        let route =
+            NetRoute { service: &self, draft: &draft, excess: Semaphore::new(EXCESS_INDICES) };
+        self.transfers.run(&route, plan, everyone).await
     }
 
     /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.

@@ -48,3 +48,14 @@ slow holders' blocks came too late, all on links of 128 kbit/s or less.
 | --- | --- |
 | Ready without a block that a liar had offered, under a forged id and over indices that the node had. | A liar's offer is owed only if its id is real. Other peers are judged as before. |
 | History lacked a block. Every honest peer was catching up and the liar answered nonsense, so the call had ended with the error that can be retried. | The call is made again, only if no other honest node was ready when it began. |
+
+## With every kind on
+
+At 7b2d7ea, 3,497 of seeds 0 to 3,499 passed. A further batch, which was cut short, had two more failures. None gave a wrong byte, and no check was changed for them.
+
+| Seed | Failure |
+| --- | --- |
+| 539 | Two nodes are cut off from their start, and each completes its own version of a block. Neither reports it after the heal. |
+| 742 | A log ends a slot early, a live consumer starts, and the disk rolls back. That consumer's gap then names the current slot. |
+| 3146 | A History call with many holes, beside a peer that leaves requests unanswered, has not ended after 300 s. |
+| 4891, 6207 | In large clusters with liars, the sequencer still tracks one or three sets after the window has passed. |

@@ -90,13 +90,23 @@ fn slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_st
         assert!(turned_away > 0);
 
         let honest = block(9, &[EVEN; 12]);
-        let recoveries = rig.pipeline.counters().recoveries;
         honest.iter().for_each(|set| step(&mut rig, &set.fragments));
-        assert!(rig.pipeline.counters().recoveries > recoveries, "it has no more room than they");
         assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
         rig.send(&[b"noise".to_vec()]);
         rig.assert_delivered(&honest);
     }
+}
+
+#[test]
+fn duplicates_earn_room_while_the_log_is_stalled() {
+    let [just_k, all] = [33, 64].map(|end| {
+        let mut rig = rig_with(|limits| limits.set_bytes = 22 << 20);
+        for set in (20..50).flat_map(|slot| block(slot, &[EVEN; 25])) {
+            step(&mut rig, &set.fragments[1..end]);
+        }
+        rig.pipeline.counters().recoveries
+    });
+    assert!(all > just_k, "{all} and {just_k} sets");
 }
 
 #[test]

@@ -51,3 +51,19 @@ So the log's format is unchanged, peers are not offered the proof, and a restart
 
 It failed with 472 packets and 15 substituted, against a bound of 384 + 5 for each substitute. The relay was right and its counter wrong: when the leader's own node
 was the substitute, nothing was counted, though the slow relay sent its five copies too. The test's bound is unchanged.
+
+## Later: the slow lone holder
+
+The price named under "Readiness" was worse than 0.4.0: with three of four nodes wiped and the fourth under 10 MB/s, they were ready after 30 s without its blocks.
+For a block that its only holder has also signed, the spec's two demands do conflict. An honest slow leader and a lying one send the same bytes at the same times, so any rule treats them alike,
+and we follow the sentence that names the case ("blocks that only they offer"). For other blocks there is evidence: the leader's signature.
+
+| Rule | Verdict |
+| --- | --- |
+| Wait unless a peer that is not catching up lacks the block | Reasoned only. When a cluster starts all at once, one liar keeps everybody unready |
+| Trust the holder once it has given one block of another member | Reasoned only. One live block buys it the right to trickle its own for ever |
+| **Count the block's leader among those who would have to lie** | Chosen. It is judged block by block, and doubted blocks are asked for last, so they can't use up the wait |
+
+Leaders outside the peer list are not counted, since the third of the members says nothing of them.
+
+A tip in doubt by more than one poll's 16,384 slots needed no longer poll: each answer names the peer's newest block, so a second poll asks for the window that ends there.

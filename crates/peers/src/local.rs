@@ -186,8 +186,7 @@ impl View {
         let polled = start..end.max(start);
         let least_tail =
             window.held_below.saturating_sub(window.tip.saturating_sub(window.least_tip));
-        let doubted_slots =
-            start.saturating_sub(least_tail.max(end.saturating_sub(MAX_POLL_SLOTS as u64)));
+        let doubted_slots = start.saturating_sub(least_tail);
         let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
         let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));
         let lacking = sequencer.lacking(window);

@@ -11,6 +11,8 @@ use keelway_reassembly::{Lacking, SlotSet};
 use keelway_signature::PublicKey;
 
 const TIP: u64 = 1000;
+/// From here on, members 3, 2, 1 and 0 lead two slots each in turn. Before, no member leads.
+const LED_BY_MEMBERS: u64 = 8000;
 const STEP: Duration = Duration::from_millis(100);
 const SIGNED: &[u8] = b"signed";
 
@@ -25,8 +27,11 @@ fn node_of(key: PublicKey) -> usize {
 struct Schedule;
 
 impl Leaders for Schedule {
-    fn leader(&self, _: u64) -> Option<PublicKey> {
-        Some(key(9999))
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        Some(key(match slot {
+            LED_BY_MEMBERS.. => 3 - slot as usize / 2 % 4,
+            _ => 9999,
+        }))
     }
 
     fn is_authentic(&self, _: u64, packet: &[u8]) -> bool {
@@ -164,6 +169,36 @@ fn a_node_waits_for_slow_peers_that_are_too_many_to_be_liars() {
     assert!(seconds_beside_tricklers(4, 2..4, 0) >= 200);
 }
 
+/// Member 3 of four gives these blocks slowly, and the others have nothing. Returns the node once ready.
+fn ready_beside_lone_holder(held: Range<u64>, indices: u32) -> Node {
+    let mut node = Node::new(0, 4, 0, LED_BY_MEMBERS);
+    node.view.slots.clear();
+    node.set_tip(LED_BY_MEMBERS + 10);
+    while !node.is_ready() {
+        assert!(node.now.as_secs() < 10_000);
+        node.step(|peer, request| match peer {
+            3 => serve(held.clone(), indices, request),
+            _ => Some(Answer::CatchingUp),
+        });
+        node.now += 9 * STEP;
+    }
+    node
+}
+
+#[test]
+fn a_node_waits_for_a_slow_lone_holder_of_other_members_blocks() {
+    let node = ready_beside_lone_holder(LED_BY_MEMBERS..LED_BY_MEMBERS + 8, 16_384);
+    for slot in LED_BY_MEMBERS + 2..LED_BY_MEMBERS + 8 {
+        assert_eq!(node.view.slots[&slot].holding.ranges, block(16_384).ranges, "{:?}", node.now);
+    }
+}
+
+#[test]
+fn a_member_that_trickles_its_own_blocks_keeps_no_node_unready() {
+    let node = ready_beside_lone_holder(LED_BY_MEMBERS..LED_BY_MEMBERS + 2, 65_536);
+    assert!((30..60).contains(&node.now.as_secs()));
+}
+
 #[test]
 fn a_peer_that_always_names_the_next_slot_keeps_no_node_unready() {
     let mut node = Node::new(0, 4, 0, TIP - 10);
@@ -187,6 +222,27 @@ fn a_node_whose_tip_is_in_doubt_is_owed_its_peers_own_window_and_no_more() {
     while !node.is_ready() {
         asked.extend(node.asked.drain(..));
         node.step(|_, request| serve(800..900, 32, request));
+    }
+    assert!(node.now.as_secs() < 5);
+    assert_eq!(asked, BTreeSet::from_iter(887..900));
+}
+
+#[test]
+fn a_node_whose_tip_is_in_doubt_by_more_than_one_poll_is_owed_its_peers_window() {
+    let mut node = Node::new(0, 4, 0, 800);
+    node.view.slots.clear();
+    node.set_tip(50_000);
+    (node.view.doubted_slots, node.view.fill_limit_bytes) = (49_190, 0);
+    let mut asked = BTreeSet::new();
+    while !node.is_ready() {
+        asked.extend(node.asked.drain(..));
+        node.step(|_, request| match request {
+            // A peer names its newest block in each answer.
+            Request::Holdings { first_slot: 900.., .. } => {
+                Some(Answer::Holdings(vec![(899, block(32))]))
+            }
+            _ => serve(800..900, 32, request),
+        });
     }
     assert!(node.now.as_secs() < 5);
     assert_eq!(asked, BTreeSet::from_iter(887..900));

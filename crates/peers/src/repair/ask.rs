@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 
 use super::partner::{OpenRequest, Partner, Want, span};
 use super::view::{SlotView, View};
-use super::{Action, Repairer};
+use super::{Action, Leaders, Repairer};
 use crate::message::{Holding, Request};
 
 /// A partner with this many indices of a slot open is getting through it quickly.
@@ -34,7 +34,13 @@ enum Sharing {
 }
 
 impl Repairer {
-    pub(super) fn ask(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+    pub(super) fn ask(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
         let mut costs = BTreeMap::new();
         for (&slot, offer) in self.partners.iter().flat_map(|partner| &partner.offers) {
             let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
@@ -44,7 +50,12 @@ impl Repairer {
         let window_from = self.window_from(view);
         let (mut window, past): (Vec<u64>, Vec<u64>) =
             costs.keys().partition(|&&slot| slot >= window_from || self.is_owed(slot));
-        window.sort_by_key(|slot| costs[slot]);
+        // Catching up gives up on blocks that may be lies, so they must not hold up the others.
+        let may_be_a_lie = |slot| {
+            let catch_up = self.catch_up.as_ref();
+            catch_up.is_some_and(|it| it.may_be_a_lie(leaders.leader(slot), &self.roster))
+        };
+        window.sort_by_cached_key(|&slot| (may_be_a_lie(slot), costs[&slot]));
 
         let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));
         let past_lead: i64 =

@@ -16,7 +16,7 @@ use crate::message::Holding;
 const PEERS_NEEDED: usize = 3;
 /// With no other peer left, the node waits this long for those that have answered to deliver.
 const WAIT: Duration = Duration::from_secs(30);
-/// If they are few enough to be liars, each data index that comes adds only this: 1 s for 10 MB.
+/// For a block that may be liars' work, each data index that comes adds only this: 1 s for 10 MB.
 const WAIT_PER_INDEX: Duration = Duration::from_micros(100);
 /// Slow partners can't be told from liars, so the node takes a further one this often.
 const WIDENING_PERIOD: Duration = Duration::from_secs(5);
@@ -109,20 +109,37 @@ impl CatchUp {
     pub fn note_answer(&mut self, peer: PublicKey, poll: &OpenPoll) {
         self.answered.insert(peer);
         if self.owed.is_none() {
-            (self.owed, self.polled_from) = (Some(poll.slots.clone()), poll.first_slot);
+            (self.owed, self.polled_from) = (Some(poll.slots.clone()), poll.doubted_from);
             self.failed.clear();
         }
     }
 
     /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
-    pub fn note_delivery(&mut self, slot: u64, indices: u32, roster: &Roster, now: Duration) {
+    pub fn note_delivery(
+        &mut self,
+        (slot, leader): (u64, Option<PublicKey>),
+        indices: u32,
+        roster: &Roster,
+        now: Duration,
+    ) {
         if self.owed.as_ref().is_none_or(|owed| !(self.polled_from..owed.end).contains(&slot)) {
             return;
         }
-        // A leader's node could trickle blocks that it has shown to nobody else.
-        let may_be_liars = !self.matched.is_empty() && self.awaited() <= roster.most_liars();
-        let earned = if may_be_liars { WAIT_PER_INDEX * indices } else { WAIT };
+        let earned =
+            if self.may_be_a_lie(leader, roster) { WAIT_PER_INDEX * indices } else { WAIT };
         self.gives_up_at = self.gives_up_at.map(|at| (at + earned).min(now + WAIT));
+    }
+
+    /// Liars could trickle blocks that they have signed and shown to nobody else. So a block is in
+    /// doubt if its leader and the awaited peers together are few enough to be liars. Nothing
+    /// limits how many leaders outside the list lie, so those don't count.
+    pub fn may_be_a_lie(&self, leader: Option<PublicKey>, roster: &Roster) -> bool {
+        let is_further_member = leader.is_some_and(|leader| {
+            let is_awaited = self.answered.contains(&leader) && !self.matched.contains(&leader);
+            !is_awaited && roster.list.index_of(&leader).is_some()
+        });
+        let involved = self.awaited() + usize::from(is_further_member);
+        !self.matched.is_empty() && involved <= roster.most_liars()
     }
 
     /// The node itself is holding answers up, which is no peer's fault.
@@ -168,7 +185,8 @@ impl CatchUp {
 
 impl Repairer {
     /// A tip from before a restart can be far behind. Once it has caught up with a partner's newest
-    /// slot, that partner also owes what it holds of the window as it is then.
+    /// slot, that partner also owes what it holds of the window as it is then. A tip that liars have
+    /// moved can be far ahead, and a partner then owes the window that ends at its newest block.
     pub(super) fn renew_stale_debts(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         for at in 0..self.partners.len() {
             let (Some(catch_up), partner) = (&mut self.catch_up, &mut self.partners[at]) else {
@@ -178,6 +196,9 @@ impl Repairer {
                 catch_up.owed = Some(view.polled.clone());
                 catch_up.matched.remove(&partner.identity);
                 self.poll(at, &view.polled, view, now, out);
+            } else if let Some(newest) = partner.below_poll {
+                let from = newest.saturating_sub(view.polled.end - view.polled.start);
+                self.poll(at, &(from..newest + 1), view, now, out);
             }
         }
     }
@@ -204,9 +225,10 @@ impl Repairer {
             slots_behind = slots_behind.max(owed.len());
             let may_give_more = !partner.survey.is_finished()
                 || partner.offers.range(view.polled.end..).next().is_some();
-            if partner.beyond_poll.is_some_and(|newest| {
+            let is_ahead = partner.beyond_poll.is_some_and(|newest| {
                 newest < view.polled.end || (newest < view.lacking.slots.end && may_give_more)
-            }) {
+            });
+            if is_ahead || partner.below_poll.is_some() {
                 continue;
             }
             let mut polled = partner.requests.iter().filter(|r| r.slot >= catch_up.polled_from);

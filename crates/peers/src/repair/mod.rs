@@ -374,7 +374,7 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) -> Duration {
-        self.settle_requests(view, now);
+        self.settle_requests(view, leaders, now);
         self.judge_partners(view, now, out);
         self.update_plans(view, now);
         self.relay_new_proofs(view, out);
@@ -387,7 +387,7 @@ impl Repairer {
         let next_poll = self.keep_pace(view, now, out);
         self.fetch_late(view, leaders, now, out);
         if !view.congested {
-            self.ask(view, now, out);
+            self.ask(view, leaders, now, out);
             self.nudge(view, leaders, now, out);
         }
         self.renew_holds(view, now);
@@ -415,7 +415,7 @@ impl Repairer {
         self.partners.iter().position(|partner| partner.identity == *peer)
     }
 
-    fn settle_requests(&mut self, view: &View, now: Duration) {
+    fn settle_requests(&mut self, view: &View, leaders: &impl Leaders, now: Duration) {
         for partner in &mut self.partners {
             for (&slot, offer) in &partner.offers {
                 if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
@@ -425,7 +425,12 @@ impl Repairer {
             for (slot, indices) in partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
                 if let Some(catch_up) = &mut self.catch_up {
-                    catch_up.note_delivery(slot, indices, &self.roster, now);
+                    catch_up.note_delivery(
+                        (slot, leaders.leader(slot)),
+                        indices,
+                        &self.roster,
+                        now,
+                    );
                     // Old slots may have to wait for the window, and no consumer waits for their end.
                     partner.believed_from = Some(0);
                 }

@@ -83,6 +83,8 @@ pub(super) struct OpenPoll {
     pub slots: Range<u64>,
     /// Where it starts. That is below `slots` if the true window may be.
     pub first_slot: u64,
+    /// The lowest that the true window may start. One poll may not reach that far.
+    pub doubted_from: u64,
     /// The host is silent, or the tip has jumped. Otherwise a partner that names a slot beyond the
     /// poll time after time is not believed.
     pub is_tip_unsure: bool,
@@ -134,6 +136,8 @@ pub(super) struct Partner {
     pub debt: Option<BTreeMap<u64, Holding>>,
     /// A slot beyond the poll that it named in that answer. If there is one, the node's tip may be stale.
     pub beyond_poll: Option<u64>,
+    /// Its newest block, if that lay below the poll and the true window may too. `None` once polled.
+    pub below_poll: Option<u64>,
     pub requests: Vec<OpenRequest>,
     pub survey: Survey,
     pub allowance: Allowance,
@@ -160,6 +164,7 @@ impl Partner {
             offers: BTreeMap::new(),
             debt: None,
             beyond_poll: None,
+            below_poll: None,
             requests: Vec::new(),
             survey: Survey::default(),
             allowance: Allowance::new(),
@@ -272,6 +277,10 @@ impl Partner {
         let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
         self.newest_block = blocks.fold(self.newest_block, u64::max);
         let beyond = answer.range(polled.end..).next().map(|(slot, _)| *slot);
+        if self.debt.is_none() {
+            let below = answer.range(poll.doubted_from..poll.first_slot).next_back();
+            self.below_poll = below.map(|(slot, _)| *slot);
+        }
         // Below this node's window, only what lies in the partner's own counts.
         let newest = answer.range(polled.clone()).rfind(|(_, held)| held.id.is_some());
         let its_tail =
@@ -287,6 +296,9 @@ impl Partner {
         if self.debt.is_none() || (is_of_whole_window && has_got_there) {
             self.debt.get_or_insert_default().extend(offers.clone());
             self.beyond_poll = beyond.filter(|_| self.beyond_poll.is_none() || poll.is_tip_unsure);
+        }
+        if self.below_poll.take_if(|newest| polled.contains(newest)).is_some() {
+            self.debt.get_or_insert_default().extend(offers.clone());
         }
         // It can't owe what it no longer offers: it has trimmed its log, or it lied.
         self.debt.get_or_insert_default().retain(|slot, owed| {

@@ -11,7 +11,7 @@ use super::partner::{Kind, OpenPoll, PATIENCE, Partner, RESERVATION};
 use super::roster::Roster;
 use super::slot_plan::{NEW_PARTNERS, Nudge};
 use super::{Action, Leaders, Repairer, View};
-use crate::message::{Holding, Request};
+use crate::message::{Holding, MAX_POLL_SLOTS, Request};
 
 pub(super) const PARTNERS: usize = 4;
 /// How often the longest-serving partner is swapped for a new one.
@@ -217,7 +217,8 @@ impl Repairer {
         let is_whole = slots == view.polled;
         // Two leaders who sign early can move a silent host's tip, so the true window may lie lower.
         let doubted = if is_whole && self.catch_up.is_some() { view.doubted_slots } else { 0 };
-        let first_slot = slots.start - doubted;
+        let doubted_from = slots.start - doubted;
+        let first_slot = doubted_from.max(slots.end.saturating_sub(MAX_POLL_SLOTS as u64));
         let is_tip_unsure = view.doubted_slots > 0
             || view.lacking.slots.end > view.polled.end
             || slots.end > partner.polled_below.saturating_add(RECENT_SLOTS);
@@ -231,7 +232,8 @@ impl Repairer {
             (partner.polled_at, partner.polled_below) = (Some(now), slots.end);
         }
         let id = partner.call(request, now, out);
-        partner.open_poll = Some(OpenPoll { id, slots, first_slot, is_tip_unsure, sent_at: now });
+        partner.open_poll =
+            Some(OpenPoll { id, slots, first_slot, doubted_from, is_tip_unsure, sent_at: now });
     }
 
     /// Polls ahead of time for slots that are stalled, unless much of them is on its way.

@@ -199,8 +199,9 @@ fn bench_does_the_same_work_as_replay_in_every_run() {
     let folder = Folder::new();
     folder.capture(&[fragments(1000, &payload(1, 10_000)), vec![b"noise".into()]].concat());
     let summary = folder.lines(&REPLAY).pop().unwrap();
-    let runs = folder.lines(&["bench", "core", "in.pcap", "--runs", "2", "--json"]);
-    assert_eq!(runs.len(), 2);
+    let mut runs = folder.lines(&["bench", "core", "in.pcap", "--runs", "2", "--json"]);
+    runs.extend(folder.lines(&["bench", "core", "in.pcap", "--batch", "1", "--json"]));
+    assert_eq!(runs.len(), 3);
     for run in runs {
         assert_eq!((&run["packets"], &run["sets"]), (&25.into(), &3.into()));
         assert_eq!(run["outcomes"], summary["outcomes"]);

@@ -14,7 +14,7 @@ use keelway_ledger::Unlogged;
 use serde::Serialize;
 
 use super::chain::ChainArgs;
-use super::playback::{self, MEMORY, Playback};
+use super::playback::{self, MEMORY, Playback, STEP_PACKETS};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +33,9 @@ enum Part {
         /// Time it this often, each time from a fresh state
         #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
         runs: u32,
+        /// Feed in at most this many packets at a time, as one read of a socket would
+        #[arg(long, value_name = "PACKETS", default_value_t = STEP_PACKETS, value_parser = clap::value_parser!(u16).range(1..=i64::from(STEP_PACKETS)))]
+        batch: u16,
         /// Print one JSON object for each run
         #[arg(long)]
         json: bool,
@@ -50,7 +53,7 @@ struct Timing {
 }
 
 pub fn run(
-    Args { part: Part::Core { capture, chain, runs, json } }: Args,
+    Args { part: Part::Core { capture, chain, runs, batch: step_packets, json } }: Args,
 ) -> anyhow::Result<ExitCode> {
     let schedule = Arc::new(chain.load_schedule()?);
     let (mut reader, mut batch) = (Reader::open(&capture)?, Batch::default());
@@ -67,7 +70,7 @@ pub fn run(
         let mut playback = Playback::new(schedule.clone(), chain.chain_version, books)?;
         let mut left = &packets[..];
         while !left.is_empty() {
-            playback.step(&mut left);
+            playback.step(&mut left, step_packets);
         }
         playback.finish_work();
         let seconds = started.elapsed().as_secs_f64();

@@ -20,7 +20,7 @@ pub const MEMORY: MemoryLimits = MemoryLimits { set_bytes: 1 << 30, rows: usize:
 /// After a silence this long, all work in flight finishes before the next packet.
 const PAUSE: Duration = Duration::from_millis(100);
 /// Packets that go in together: about what one read of a busy socket gives.
-const STEP_PACKETS: usize = 128;
+pub const STEP_PACKETS: u16 = 128;
 const STEP_SPAN: Duration = Duration::from_millis(1);
 
 pub struct Playback<B> {
@@ -43,8 +43,8 @@ impl<B: Books> Playback<B> {
         Ok(Self { pipeline, now: Now::default() })
     }
 
-    /// Takes the first few packets off the list and feeds them in.
-    pub fn step(&mut self, packets: &mut &[Packet]) {
+    /// Takes the first few packets off the list, `most` at most, and feeds them in.
+    pub fn step(&mut self, packets: &mut &[Packet], most: u16) {
         let Some(first) = packets.first().map(|packet| packet.received_unix) else { return };
         if first.saturating_sub(self.now.unix) >= PAUSE {
             self.finish_work();
@@ -53,7 +53,7 @@ impl<B: Books> Playback<B> {
         self.pipeline.tick(self.now);
 
         let is_near = |packet: &&Packet| packet.received_unix.abs_diff(first) < STEP_SPAN;
-        let count = packets.iter().take(STEP_PACKETS).take_while(is_near).count();
+        let count = packets.iter().take(most.into()).take_while(is_near).count();
         let step;
         (step, *packets) = packets.split_at(count);
         self.advance_to(step[count - 1].received_unix);

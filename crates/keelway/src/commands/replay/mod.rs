@@ -127,7 +127,7 @@ impl Replay {
         for (batch, fraction_read) in reads {
             let mut packets = &playback::packets(&batch)[..];
             while !packets.is_empty() {
-                self.playback.step(&mut packets);
+                self.playback.step(&mut packets, playback::STEP_PACKETS);
                 if self.playback.pipeline.books.commit_is_due() {
                     self.commit()?;
                 }

@@ -6,9 +6,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use keelway_fragment::{Root, WholeSet};
 use keelway_peers::checked::CheckedReply;
-use keelway_peers::repair::{Action, Leaders, Repairer, SlotView, View};
-use keelway_peers::serve::{self, Store};
 use keelway_peers::{Answer, Call, Holding, Proof, Reply, Request};
+use keelway_repair::serve::{self, Store};
+use keelway_repair::{Action, Leaders, Repairer, SlotView, View};
 use keelway_signature::PublicKey;
 
 use crate::network::{identity, mix, node_of};

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use keelway_fragment::{Positions, SetKey};
 use keelway_peers::duty::WIRE_BYTES;
-use keelway_peers::relay::{
+use keelway_peers::{FragmentId, Upload};
+use keelway_relay::{
     ECHO_WAIT, Echoes, Hop, LONGEST_ROUND, Liveness, MAX_WAIT, PROBE_INTERVAL, PROBE_SLOTS_AHEAD,
     Routes, batching_wait,
 };
-use keelway_peers::{FragmentId, Upload};
 use keelway_signature::PublicKey;
 
 use crate::network::{REORDER_MS, identity, mix};

@@ -7,7 +7,7 @@ use keelway_fragment::ScheduleError;
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_peers::PeerListError;
-use keelway_peers::relay::OldKernel;
+use keelway_relay::OldKernel;
 use keelway_signature::KeypairError;
 
 use crate::SettingsError;

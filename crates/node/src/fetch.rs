@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
 use keelway_fragment::Root;
-use keelway_peers::draft::{Drafts, Found, Unfound};
-use keelway_peers::transfer::{Limit, Plan, Report, Scope};
 use keelway_pool::{Queue, run};
+use keelway_transfer::draft::{Drafts, Found, Unfound};
+use keelway_transfer::{Limit, Plan, Report, Scope};
 
 use crate::NodeHandle;
 use crate::core::Core;

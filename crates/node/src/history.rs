@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
-use keelway_peers::history::{self, BlockName, Listing, Sources, Step};
-use keelway_peers::transfer::{Plan, Report};
 use keelway_pool::Queue;
 use keelway_reassembly::{FarLink, SlotSet};
+use keelway_transfer::history::{self, BlockName, Listing, Sources, Step};
+use keelway_transfer::{Plan, Report};
 
 use crate::{NodeHandle, fetch};
 

@@ -68,7 +68,7 @@ impl Node {
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
         settings.validate()?;
         let plan = MemoryPlan::new(&settings)?;
-        keelway_peers::relay::check_kernel()?;
+        keelway_relay::check_kernel()?;
         let is_small = footprint::is_small(&settings);
         keelway_pool::reserve(footprint::pool_threads(&settings)).map_err(NodeError::Thread)?;
         let signer = match (&host.signer, &settings.identity) {

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelway_peers::relay::Relay;
 use keelway_reassembly::{Filling, Load, Origin, Packet, Worker};
+use keelway_relay::Relay;
 use tokio::sync::mpsc;
 
 use crate::core::Core;

@@ -10,12 +10,24 @@ use std::ops::{Deref, Range};
 use bytes::Bytes;
 use keelway_fragment::{MAX_SHARDS, peek_key};
 use keelway_reassembly::CheckedProof;
+use keelway_signature::PublicKey;
 
-use crate::message::{Answer, Call, Holding, Reply, Request};
-use crate::repair::Leaders;
+use crate::message::{Answer, Call, Holding, Proof, Reply, Request};
 
 /// Beside the polled slots, a peer names its newest block and its newest proof.
 const MOST_UNPOLLED: usize = 2;
+
+/// What checks need to know of slots' leaders.
+pub trait Leaders {
+    /// The slot's scheduled leader.
+    fn leader(&self, slot: u64) -> Option<PublicKey>;
+    /// Whether `packet` is a fragment that the slot's leader signed.
+    fn is_authentic(&self, slot: u64, packet: &[u8]) -> bool;
+    /// The part of the proof that shows its kind of conflict in the slot, if any does.
+    fn check_proof(&self, _slot: u64, _proof: &Proof) -> Option<CheckedProof> {
+        None
+    }
+}
 
 /// A [`Reply`] that was held against its call.
 #[derive(Clone, Debug)]
@@ -88,7 +100,7 @@ impl From<Fragments> for Vec<Bytes> {
 
 impl Reply {
     /// Holds the reply against its call's `request`. Sets for a [`Request::Chain`] need their
-    /// leader's key, so they go to their [`Draft`](crate::draft::Draft) and are wrong here.
+    /// leader's key, so they go to their draft and are wrong here.
     pub fn check(self, request: &Request, leaders: &impl Leaders) -> CheckedReply {
         let answer = check(request, self.answer, leaders).unwrap_or(CheckedAnswer::Wrong);
         CheckedReply { id: self.id, answer }

@@ -52,11 +52,13 @@ pub enum Counter {
 pub struct Counters([AtomicU64; Counter::COUNT]);
 
 impl Counters {
-    pub(crate) fn add(&self, counter: Counter, amount: usize) {
+    /// Adds to one count.
+    pub fn add(&self, counter: Counter, amount: usize) {
         self.0[counter as usize].fetch_add(amount as u64, Relaxed);
     }
 
-    pub(crate) fn set(&self, counter: Counter, value: u64) {
+    /// Replaces one count.
+    pub fn set(&self, counter: Counter, value: u64) {
         self.0[counter as usize].store(value, Relaxed);
     }
 

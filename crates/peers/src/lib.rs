@@ -1,23 +1,12 @@
-//! What makes nodes a cluster: relay, repair, catching up, history and fetch by id.
-//!
-//! [`PeerList`], [`Tree`], [`repair`], [`serve`] and [`transfer`] do no I/O and read no clock, so a
-//! simulator can drive them. [`net`] runs them over TLS, and [`relay`] sends fragments over UDP.
+//! Who is in the cluster, and how members talk: the peer list and its relay tree, the messages and
+//! their checks, and in [`net`] the TLS connections and the greetings that follow moves.
 
 pub mod checked;
 mod counters;
-pub mod draft;
 pub mod duty;
-pub mod fetch;
-pub mod history;
 mod list;
-pub mod local;
 mod message;
 pub mod net;
-pub mod relay;
-pub mod repair;
-mod rivals;
-pub mod serve;
-pub mod transfer;
 mod tree;
 mod upload;
 

@@ -30,9 +30,9 @@ pub const MAX_SURVEY_SLOTS: usize = 256;
 /// Data indices lie below this.
 const INDEX_LIMIT: u32 = 65_536;
 /// A set has at most this many fragments.
-pub(crate) const MAX_SET_FRAGMENTS: usize = 134;
+const MAX_SET_FRAGMENTS: usize = 134;
 /// A reply's first and last set may each reach 66 indices beyond the range asked for.
-pub(crate) const MAX_REPLY_FRAGMENTS: usize = MAX_REQUEST_INDICES as usize + MAX_SET_FRAGMENTS;
+pub const MAX_REPLY_FRAGMENTS: usize = MAX_REQUEST_INDICES as usize + MAX_SET_FRAGMENTS;
 const MAX_REPLY_SETS: usize = MAX_REQUEST_INDICES as usize;
 const PROOF_KINDS: usize = 8;
 
@@ -65,7 +65,7 @@ impl Holding {
 
     /// What is worth telling a peer. Whoever gets a conflicted slot's proof wants none of its sets,
     /// and nodes would otherwise differ on such a slot at every poll.
-    pub(crate) fn into_offer(self) -> Self {
+    pub fn into_offer(self) -> Self {
         match self.is_conflicted() {
             true => Self { proof_kinds: self.proof_kinds, ..Self::default() },
             false => self,

@@ -1,8 +1,8 @@
 //! What is left of a peer's answer once it is held against its request.
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, PublicKey, Shape};
+use keelway_peers::checked::Leaders;
 use keelway_peers::checked::{CheckedAnswer, OpenCalls};
-use keelway_peers::repair::Leaders;
 use keelway_peers::{Answer, Call, Holding, Reply, Request};
 
 struct Unscheduled;

@@ -9,8 +9,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
-use keelway_peers::transfer::{FIRST_PATIENCE, Outcome};
 use keelway_peers::{Answer, Call, PeerList, Request};
+use keelway_transfer::{FIRST_PATIENCE, Outcome};
 use parking_lot::Mutex;
 
 use crate::network::{Delivery, Link};

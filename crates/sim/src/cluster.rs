@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_peers::repair::Repairer;
 use keelway_reassembly::Origin;
+use keelway_repair::Repairer;
 use keelway_stream::Start;
 use keelway_testnet::traffic::{Chain, PeerLie};
 use rand_chacha::ChaCha8Rng;

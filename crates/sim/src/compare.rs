@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
-use keelway_peers::history::Sources;
-use keelway_peers::local::LocalLog;
-use keelway_peers::repair::Repairer;
 use keelway_peers::{Answer, Request};
 use keelway_reassembly::{CheckedProof, Now};
+use keelway_repair::Repairer;
+use keelway_repair::local::LocalLog;
+use keelway_transfer::history::Sources;
 
 use crate::Tally;
 use crate::caller::Task;

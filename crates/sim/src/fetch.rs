@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use keelway_fragment::{PublicKey, Root};
 use keelway_peers::checked::Page;
-use keelway_peers::draft::{Draft, Drafts, Found, Unfound};
-use keelway_peers::history::{BlockName, Listing, Sources};
-use keelway_peers::transfer::{Ask, Outcome, Plan, Report, Route, Transfers};
 use keelway_peers::{Answer, Request};
 use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::{Block, FetchedBlock};
+use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
+use keelway_transfer::history::{BlockName, Listing, Sources};
+use keelway_transfer::{Ask, Outcome, Plan, Report, Route, Transfers};
 
 use crate::caller::Caller;
 use crate::epochs::Loaded;

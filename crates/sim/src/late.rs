@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
-use keelway_peers::draft::Draft;
-use keelway_peers::repair::{LateBlock, LateEnd};
-use keelway_peers::serve::packets_of;
 use keelway_reassembly::{LatePart, Now, Window};
+use keelway_repair::serve::packets_of;
+use keelway_repair::{LateBlock, LateEnd};
+use keelway_transfer::draft::Draft;
 use rand::Rng;
 
 use crate::caller::Task;

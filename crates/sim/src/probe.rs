@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use keelway_peers::history::BlockName;
 use keelway_stream::Start;
+use keelway_transfer::history::BlockName;
 use rand::seq::IteratorRandom;
 
 use crate::consumer::Consumer;

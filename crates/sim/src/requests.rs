@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use keelway_peers::history::{BlockName, History, Step};
-use keelway_peers::transfer::{Limit, Plan, Report, Scope};
 use keelway_stream::Refusal;
 use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem};
 use keelway_testnet::traffic::Lie;
+use keelway_transfer::history::{BlockName, History, Step};
+use keelway_transfer::{Limit, Plan, Report, Scope};
 
 use crate::caller::Task;
 use crate::consumer::Surroundings;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_peers::repair::POLLS_PER_SLOT;
+use keelway_repair::POLLS_PER_SLOT;
 use keelway_sim::{CHAIN_VERSION, Cluster, Conduct};
 use keelway_testnet::traffic::{Chain, FULL_BLOCK_BYTES, Lie, Seed};
 

@@ -1,7 +1,7 @@
 //! The decoders of the peer protocol and of probes.
 #![no_main]
 
-use keelway_peers::relay::Probe;
+use keelway_relay::Probe;
 use keelway_peers::{Call, Message, Reply};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelway_ledger::Ledger;
-use keelway_peers::draft::{Draft, Drafts, Unfound};
-use keelway_peers::local::{Chain, LocalLog};
-use keelway_peers::net::Host;
-use keelway_peers::repair::{Repairer, View};
-use keelway_peers::serve::packets_of;
 use keelway_pool::{Queue, run};
 use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
+use keelway_repair::local::{Chain, LocalLog};
+use keelway_repair::net::Host;
+use keelway_repair::serve::packets_of;
+use keelway_repair::{Repairer, View};
+use keelway_transfer::draft::{Draft, Drafts, Unfound};
 use tokio::sync::{Mutex, watch};
 
 use crate::core::Core;

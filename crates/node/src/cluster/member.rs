@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use keelway_api::proto::{MemberStatus, PeerStatus};
 use keelway_fragment::Signer;
-use keelway_peers::local::LocalLog;
-use keelway_peers::net::{Directory, Endpoint, Membership, Parts, Service};
-use keelway_peers::repair::Readiness;
+use keelway_peers::net::{Directory, Endpoint, Membership};
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
+use keelway_repair::Readiness;
+use keelway_repair::local::LocalLog;
+use keelway_repair::net::{Parts, Service};
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};

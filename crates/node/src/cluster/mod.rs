@@ -14,12 +14,12 @@ use bytes::Bytes;
 use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_peers::Counters;
-use keelway_peers::draft::Draft;
-use keelway_peers::history::Listing;
 use keelway_peers::net::Role;
-use keelway_peers::relay::{Relay, Routes};
-use keelway_peers::transfer::{Plan, Report};
 use keelway_reassembly::Origin;
+use keelway_relay::{Relay, Routes};
+use keelway_transfer::draft::Draft;
+use keelway_transfer::history::Listing;
+use keelway_transfer::{Plan, Report};
 use parking_lot::Mutex;
 
 pub use self::member::listen_on;

@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 
 use keelway_api::proto::RelayStatus;
 use keelway_fragment::PublicKey;
-use keelway_peers::relay::{Relay, Routes, Slots};
 use keelway_peers::{Counter, Counters};
+use keelway_relay::{Relay, Routes, Slots};
 
 use crate::core::Core;
 use crate::footprint;

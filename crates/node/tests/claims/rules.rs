@@ -7,7 +7,7 @@ use keelway_fragment::{
     BlockEncoder, BlockPlan, END_OF_BLOCK, SetPlan, Shape, Stage, WholeSet, encode_set_with,
 };
 use keelway_peers::Request;
-use keelway_peers::fetch::proven_sets;
+use keelway_transfer::fetch::proven_sets;
 
 use crate::rig::{CHAIN, Rig, key};
 

@@ -19,7 +19,7 @@ use keelway_log::SimDisk;
 use keelway_node::proto::Kind;
 use keelway_node::settings::Size;
 use keelway_node::{Refusal, Settings, Start};
-use keelway_peers::repair::POLLS_PER_SLOT;
+use keelway_repair::POLLS_PER_SLOT;
 use rig::{Block, CHAIN, PATIENCE, Rig, TIP, events_until, until};
 
 #[tokio::test]

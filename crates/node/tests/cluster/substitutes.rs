@@ -5,8 +5,8 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use keelway_fragment::Fragment;
-use keelway_peers::relay::{ECHO_WAIT, Probe};
 use keelway_peers::{FragmentId, PeerList};
+use keelway_relay::{ECHO_WAIT, Probe};
 
 use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, key, until};
 

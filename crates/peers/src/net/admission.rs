@@ -23,7 +23,8 @@ const PACE: Duration = Duration::from_millis(1);
 const BURST: u32 = 100;
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
-pub(super) struct Admission {
+/// The permits for handshakes, by address.
+pub struct Admission {
     /// The list that `peers_at` came from.
     list: Weak<PeerList>,
     peers_at: HashMap<IpAddr, u32>,
@@ -87,12 +88,14 @@ impl Lane {
     }
 }
 
-impl Admission {
-    pub fn new() -> Self {
+impl Default for Admission {
+    fn default() -> Self {
         let ((list, peers_at), now) = (Default::default(), Instant::now());
         Self { list, peers_at, listed: Lane::new(now), others: Lane::new(now) }
     }
+}
 
+impl Admission {
     /// Waiting holds up the kernel's queue, so only a listed address waits, and only until it has
     /// had one handshake for each of its peers.
     pub async fn permit_for(&mut self, from: IpAddr, list: Arc<PeerList>) -> Option<Permit> {

@@ -345,7 +345,7 @@ impl Directory {
     }
 
     /// The peers that repair may ask, and their changes. A new key counts as a change.
-    pub(super) fn sources(&self) -> watch::Receiver<Arc<PeerList>> {
+    pub fn sources(&self) -> watch::Receiver<Arc<PeerList>> {
         self.sources.subscribe()
     }
 
@@ -382,17 +382,23 @@ impl Directory {
         }
     }
 
-    pub(super) fn endpoint(&self) -> Endpoint {
+    /// What proves the key that the node has now.
+    pub fn endpoint(&self) -> Endpoint {
         self.state().membership.endpoint.clone()
     }
 
     /// Whether `key` is served.
-    pub(super) fn admits(&self, key: &PublicKey) -> bool {
+    pub fn admits(&self, key: &PublicKey) -> bool {
         let state = self.state();
         state.membership.list.find(key).is_some() || state.has_spare(key)
     }
 
     /// For reading. Changes go through [`Self::update`].
+    /// Where a member or a follower is now.
+    pub fn address_of(&self, peer: &PublicKey) -> Option<SocketAddr> {
+        self.state().address_of(peer)
+    }
+
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock()
     }

@@ -39,15 +39,17 @@ pub(super) enum Speech {
     Answer,
 }
 
-pub(super) struct Greeter {
-    pub directory: Arc<Directory>,
-    pub tip: Box<dyn Fn() -> u64 + Send + Sync>,
-    pub announced: Mutex<Option<Announcement>>,
+/// One node's greetings.
+pub struct Greeter {
+    pub(super) directory: Arc<Directory>,
+    pub(super) tip: Box<dyn Fn() -> u64 + Send + Sync>,
+    pub(super) announced: Mutex<Option<Announcement>>,
     claims: Mutex<Claims>,
     checks: Mutex<Permits<PublicKey>>,
 }
 
 impl Greeter {
+    /// Peers compare their stakes from the `tip` on.
     pub fn new(directory: Arc<Directory>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         let (claims, announced) = Default::default();
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
@@ -56,7 +58,7 @@ impl Greeter {
 
     /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
     /// most one more call made than the news that it gave.
-    pub async fn follow_moves(self: Arc<Self>, mut moves: Vec<Move>) {
+    pub(super) async fn follow_moves(self: Arc<Self>, mut moves: Vec<Move>) {
         moves.retain(|&(key, address, _)| self.directory.state().is_news(PublicKey(key), address));
         let mut followed = 0;
         while followed < moves.len() {
@@ -71,7 +73,7 @@ impl Greeter {
 
     /// Follows `member` to a reported address if it names that address itself. A member behind a NAT
     /// can't, and greets back instead. Returns false if the report is news and does not hold.
-    pub async fn follow_report(&self, member: PublicKey, address: SocketAddr) -> bool {
+    pub(super) async fn follow_report(&self, member: PublicKey, address: SocketAddr) -> bool {
         if !self.directory.state().is_news(member, address) {
             return true;
         }
@@ -114,7 +116,7 @@ impl Greeter {
     }
 
     /// What the node at `address` says, if it has `member`'s key and is no spare.
-    pub async fn answers(
+    pub(super) async fn answers(
         &self,
         member: PublicKey,
         address: SocketAddr,
@@ -123,7 +125,7 @@ impl Greeter {
         self.greet(member, address, speech).await.ok().filter(|reply| reply.role != Role::Spare)
     }
 
-    pub async fn greet(
+    pub(super) async fn greet(
         &self,
         peer: PublicKey,
         address: SocketAddr,

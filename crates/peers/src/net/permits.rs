@@ -7,7 +7,8 @@ use std::hash::Hash;
 
 use tokio::sync::oneshot;
 
-pub(super) struct Permits<Party> {
+/// The permits that parties hold.
+pub struct Permits<Party> {
     /// For the sum of the permits' sizes.
     capacity: usize,
     taken: VecDeque<Taken<Party>>,
@@ -20,9 +21,10 @@ struct Taken<Party> {
 }
 
 /// Resolves when its holder must leave. Dropping it frees the permit.
-pub(super) type Permit = oneshot::Receiver<()>;
+pub type Permit = oneshot::Receiver<()>;
 
 impl<Party: Copy + Eq + Hash> Permits<Party> {
+    /// The sizes of all permits together stay within `capacity`.
     pub fn new(capacity: usize) -> Self {
         Self { capacity, taken: VecDeque::new() }
     }

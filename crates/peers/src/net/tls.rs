@@ -269,7 +269,7 @@ impl<M: Message> Receiver<M> {
     }
 
     /// The size of the next message, before it takes any memory. Safe to cancel.
-    pub(super) async fn next_size(&mut self) -> io::Result<usize> {
+    pub async fn next_size(&mut self) -> io::Result<usize> {
         self.fill_to(LENGTH_BYTES).await?;
         match (&self.frame[..]).get_u32() as usize {
             size if size <= M::MAX_BYTES => Ok(size),
@@ -278,7 +278,7 @@ impl<M: Message> Receiver<M> {
     }
 
     /// How much has come of the next message.
-    pub(super) fn buffered_bytes(&self) -> usize {
+    pub fn buffered_bytes(&self) -> usize {
         self.frame.len()
     }
 

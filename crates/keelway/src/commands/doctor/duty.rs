@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use keelway_node::{Settings, settings::TipSource};
 use keelway_peers::PeerList;
 use keelway_peers::duty::WIRE_BYTES;
-use keelway_peers::relay::Routes;
+use keelway_relay::Routes;
 use keelway_signature::Keypair;
 
 use crate::commands::findings::{self, Finding};

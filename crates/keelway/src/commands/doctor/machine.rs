@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use keelway_kernels::CpuPath;
 use keelway_node::SOCKET_BUFFER_BYTES;
-use keelway_peers::relay::{SEND_BUFFER_BYTES, check_kernel};
+use keelway_relay::{SEND_BUFFER_BYTES, check_kernel};
 use socket2::{Domain, Socket, Type};
 
 use crate::commands::findings::Finding;

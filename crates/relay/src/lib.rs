@@ -1,0 +1,256 @@
+//! Passes fragments on, from threads of their own, so that owners never wait for the network.
+//!
+//! Slots share one queue fairly. It is bounded in length and in age, and what does not fit is
+//! counted and left to the erasure code and to repair.
+
+mod dispatch;
+mod echoes;
+mod liveness;
+mod outlet;
+mod permit;
+mod queue;
+mod round;
+mod route;
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use keelway_fragment::{Fragment, SetKey};
+use keelway_reassembly::{Packet, RelayFilter, Relayed};
+use keelway_signature::PublicKey;
+use parking_lot::{Condvar, Mutex};
+
+use self::dispatch::Dispatcher;
+pub use self::echoes::{ECHO_WAIT, Echoes};
+pub use self::liveness::{Liveness, PROBE_INTERVAL, PROBE_SLOTS_AHEAD, Probe};
+use self::outlet::Outlet;
+pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
+pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, Uplink, batching_wait};
+use self::round::Round;
+use self::route::fragment_id;
+pub use self::route::{Hop, Routes};
+use keelway_peers::{Counter, Counters};
+
+/// How many of the host's own slots are remembered.
+const OWN_SLOTS: usize = 32;
+
+/// A flood of probes then costs little more than reading it. A limit for each asker would let a
+/// trickle of spoofed ones make the node look dead.
+const ANSWERS_PER_BATCH: usize = 8;
+
+/// What the relay asks of its node.
+pub trait Slots: Send + 'static {
+    /// The current slot.
+    fn tip(&self) -> u64;
+    /// The slot's scheduled leader.
+    fn leader(&self, slot: u64) -> Option<PublicKey>;
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: RelayQueue,
+    is_closed: bool,
+}
+
+struct Shared {
+    routes: ArcSwap<Routes>,
+    /// Slot `s` is at `s % OWN_SLOTS`.
+    own_slots: [AtomicU64; OWN_SLOTS],
+    queue: Mutex<Queue>,
+    changed: Condvar,
+    liveness: Mutex<Liveness>,
+    echoes: Mutex<Echoes<Relayed>>,
+    uplink: Mutex<Uplink>,
+    started: Instant,
+    counters: Arc<Counters>,
+}
+
+impl Shared {
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn own_slot(&self, slot: u64) -> &AtomicU64 {
+        &self.own_slots[slot as usize % OWN_SLOTS]
+    }
+
+    fn is_own(&self, slot: u64) -> bool {
+        self.own_slot(slot).load(Relaxed) == slot
+    }
+
+    fn wants(&self, key: SetKey, position: u8) -> bool {
+        let routes = self.routes.load();
+        routes.wants(key, position) || routes.list.is_some() && self.is_own(key.slot)
+    }
+
+    /// Waits for a change, a due round or `deadline`. Returns whether the relay is still open.
+    fn wait(&self, deadline: Option<Duration>) -> bool {
+        let mut queue = self.queue.lock();
+        match deadline.into_iter().chain(queue.waiting.due_at).min() {
+            _ if queue.is_closed => {}
+            Some(until) if until <= self.now() => {}
+            Some(until) => _ = self.changed.wait_until(&mut queue, self.started + until),
+            None => self.changed.wait(&mut queue),
+        }
+        !queue.is_closed
+    }
+
+    /// Sends shares of `round` until none is left.
+    fn send(&self, round: &Round, outlet: &mut Outlet) {
+        let upload = self.routes.load().upload();
+        while let Some(share) = round.take_share() {
+            let paced = share.iter().filter(|(batch, _)| batch.is_paced);
+            let datagrams = paced.map(|(batch, _)| batch.datagrams() as u64).sum::<u64>();
+            let wait = self.uplink.lock().reserve(datagrams, upload, self.now());
+            std::thread::sleep(wait);
+            outlet.send(&share);
+        }
+    }
+}
+
+/// Ends the threads when the last handle goes.
+struct Handle {
+    shared: Arc<Shared>,
+    answers: Mutex<Outlet>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.shared.queue.lock().is_closed = true;
+        self.shared.changed.notify_one();
+    }
+}
+
+/// A handle to the relay's threads, which end when the last clone is dropped.
+#[derive(Clone)]
+pub struct Relay(Arc<Handle>);
+
+impl Relay {
+    /// Starts `threads`, at least one, which send from the address `listen`. All but the first
+    /// sleep unless a round is large.
+    pub fn start(
+        routes: Routes,
+        threads: usize,
+        listen: IpAddr,
+        slots: impl Slots,
+        counters: Arc<Counters>,
+    ) -> io::Result<Self> {
+        let new_outlet = || Outlet::new(listen, counters.clone());
+        let shared = Arc::new(Shared {
+            routes: ArcSwap::from_pointee(routes),
+            own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
+            queue: Mutex::default(),
+            changed: Condvar::new(),
+            liveness: Mutex::default(),
+            echoes: Mutex::default(),
+            uplink: Mutex::default(),
+            started: Instant::now(),
+            counters: counters.clone(),
+        });
+        let handle = Handle { shared: shared.clone(), answers: Mutex::new(new_outlet()?) };
+        let thread = |number| std::thread::Builder::new().name(format!("kw-relay-{number}"));
+        let mut helpers = Vec::new();
+        for number in 1..threads {
+            let (helper, rounds) = mpsc::sync_channel::<Arc<Round>>(1);
+            let (shared, mut outlet) = (shared.clone(), new_outlet()?);
+            thread(number)
+                .spawn(move || rounds.iter().for_each(|it| shared.send(&it, &mut outlet)))?;
+            helpers.push(helper);
+        }
+        let (outlet, permits) = (new_outlet()?, Default::default());
+        thread(0).spawn(|| Dispatcher { shared, slots, outlet, helpers, permits }.run())?;
+        Ok(Self(Arc::new(handle)))
+    }
+
+    /// Tells owners which fragments to hand over. It follows reloads.
+    pub fn filter(&self) -> RelayFilter {
+        let shared = self.0.shared.clone();
+        Arc::new(move |key, position| shared.wants(key, position))
+    }
+
+    /// Takes all of `fragments`. Never waits.
+    pub fn pass_on(&self, fragments: &mut Vec<Relayed>) {
+        let shared = &self.0.shared;
+        fragments.retain(|it| {
+            it.permit.is_none()
+                || shared.wants(it.key, it.position)
+                || shared.routes.load().may_substitute(fragment_id(it.key, it.position))
+        });
+        if fragments.is_empty() {
+            return;
+        }
+        let (routes, now, mut queue) = (shared.routes.load(), shared.now(), shared.queue.lock());
+        let was_due_at = queue.waiting.due_at;
+        let dropped = queue.waiting.push(fragments, &routes, |slot| shared.is_own(slot), now);
+        let is_sooner = queue.waiting.due_at != was_due_at;
+        drop(queue);
+        shared.counters.add(Counter::RelayDropped, dropped);
+        if is_sooner {
+            shared.changed.notify_one();
+        }
+    }
+
+    /// Sees what came from the network before the owner does. It notes the echoes of the node's own
+    /// fragments, takes out the probes, and returns how many there were. Never waits.
+    pub fn inspect(&self, packets: &mut Vec<Packet>, chain_version: u16) -> usize {
+        let (shared, before) = (&self.0.shared, packets.len());
+        let mut answers_left = ANSWERS_PER_BATCH;
+        let mut take = |probe| self.on_probe(probe, &mut answers_left);
+        packets.retain(|it| Probe::parse(it.bytes).map(&mut take).is_none());
+        let mut echoes = shared.echoes.lock();
+        if echoes.next_deadline().is_some() {
+            let fragments =
+                packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());
+            fragments.for_each(|fragment| echoes.on_echo(fragment.key(), fragment.position()));
+        }
+        before - packets.len()
+    }
+
+    fn on_probe(&self, probe: Probe, answers_left: &mut usize) {
+        let routes = self.0.shared.routes.load();
+        let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
+            return self.0.shared.liveness.lock().on_answer(&probe);
+        };
+        if let Some(asker) = routes.list.as_ref().and_then(|list| list.find(&probe.sender()))
+            && *answers_left > 0
+        {
+            *answers_left -= 1;
+            self.0.answers.lock().send_probe(answer.to_bytes(), asker.address);
+        }
+    }
+
+    /// Call before the host's fragments of `slot` are fed. Each goes to its relay once it is
+    /// verified or recovered.
+    pub fn lead(&self, slot: u64) {
+        self.0.shared.own_slot(slot).store(slot, Relaxed);
+    }
+
+    /// Whether the host should wait before it submits more.
+    pub fn is_backed_up(&self) -> bool {
+        self.0.shared.queue.lock().waiting.is_backed_up(|slot| self.0.shared.is_own(slot))
+    }
+
+    /// What the relay has done.
+    pub fn counters(&self) -> &Counters {
+        &self.0.shared.counters
+    }
+
+    /// The routes in force.
+    pub fn routes(&self) -> Arc<Routes> {
+        self.0.shared.routes.load_full()
+    }
+
+    /// Takes effect at once, for queued fragments too.
+    pub fn set_routes(&self, routes: Routes) {
+        let shared = &self.0.shared;
+        shared.routes.store(Arc::new(routes));
+        // An empty round, so that the first thread sees them.
+        shared.queue.lock().waiting.due_at = Some(Duration::ZERO);
+        shared.changed.notify_one();
+    }
+}

@@ -1,0 +1,145 @@
+//! How a leader finds dead relays, without I/O.
+//!
+//! Only the leader needs to know, so a node probes the others only just before its own slots.
+//! However large the cluster, each member then answers a few probes a second.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+
+use keelway_peers::{PeerIndex, PeerList};
+
+/// A node probes while it leads any of this many slots after the tip.
+pub const PROBE_SLOTS_AHEAD: u64 = 3;
+/// Probes leave in small bursts, so that their answers fit any socket buffer.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const PROBES_PER_BURST: usize = 64;
+const RETRY: Duration = Duration::from_millis(200);
+/// Time for a lost probe, a second one, and the longest round trip on Earth.
+const DEAD_AFTER: Duration = Duration::from_millis(600);
+/// What was found out longer ago says nothing.
+const STALE: Duration = Duration::from_secs(2);
+
+const PROBE_BYTES: usize = 64;
+const QUESTION: &[u8; 8] = b"keelway?";
+const ANSWER: &[u8; 8] = b"keelway!";
+
+/// A question or its answer. An answer goes to the asker's listed address and is no longer than
+/// the question, so probes can't be used to flood anyone.
+#[derive(Clone, Copy, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Probe {
+    kind: [u8; 8],
+    from: [u8; 32],
+    /// The start of the identity that is meant.
+    to: [u8; 8],
+    asked_at_ms: u64,
+    /// Only one who has seen the question can know it.
+    tag: u64,
+}
+
+impl Probe {
+    /// `None` for any other datagram.
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        let bytes: &[u8; PROBE_BYTES] = datagram.try_into().ok()?;
+        borsh::from_slice(bytes).ok().filter(|it: &Self| [QUESTION, ANSWER].contains(&&it.kind))
+    }
+
+    /// The datagram.
+    pub fn to_bytes(self) -> Vec<u8> {
+        borsh::to_vec(&self).expect("a vector takes any write")
+    }
+
+    /// Who claims to have sent it.
+    pub fn sender(&self) -> PublicKey {
+        PublicKey(self.from)
+    }
+
+    /// The answer, if this is a question for `me`.
+    pub fn answer(self, me: &PublicKey) -> Option<Self> {
+        let answer = Self { kind: *ANSWER, from: me.0, to: short(&self.sender()), ..self };
+        (self.kind == *QUESTION && self.to == short(me)).then_some(answer)
+    }
+}
+
+fn short(identity: &PublicKey) -> [u8; 8] {
+    std::array::from_fn(|at| identity.0[at])
+}
+
+struct Probed {
+    at: Duration,
+    unanswered_since: Option<Duration>,
+}
+
+/// What one node knows of the others' liveness. A peer is alive until it is found dead.
+#[derive(Default)]
+pub struct Liveness {
+    probed: HashMap<PublicKey, Probed>,
+    next_peer: usize,
+    secret: RandomState,
+}
+
+impl Liveness {
+    /// The probes that `me` should send now. Call it every [`PROBE_INTERVAL`].
+    pub fn due(
+        &mut self,
+        list: &PeerList,
+        me: &PublicKey,
+        now: Duration,
+    ) -> Vec<(PeerIndex, Probe)> {
+        let peers = list.peers();
+        // A large cluster is probed once before a slot, and a small one all the time.
+        let refresh = Duration::from_millis((peers.len() as u64).clamp(100, 1400));
+        let mut probes = Vec::new();
+        for _ in 0..peers.len() {
+            let index = self.next_peer % peers.len();
+            self.next_peer = index + 1;
+            let peer = &peers[index].identity;
+            let last = self.probed.get(peer).filter(|last| now < last.at + STALE);
+            let silent_since = last.and_then(|last| last.unanswered_since);
+            let wait = if silent_since.is_some() { RETRY } else { refresh };
+            if peer == me || last.is_some_and(|last| now < last.at + wait) {
+                continue;
+            }
+            self.probed
+                .insert(*peer, Probed { at: now, unanswered_since: silent_since.or(Some(now)) });
+            let asked_at_ms = now.as_millis() as u64;
+            let tag = self.secret.hash_one((peer, asked_at_ms));
+            let probe = Probe { kind: *QUESTION, from: me.0, to: short(peer), asked_at_ms, tag };
+            probes.push((index as PeerIndex, probe));
+            if probes.len() == PROBES_PER_BURST {
+                break;
+            }
+        }
+        probes
+    }
+
+    /// Takes an answer. One that is forged or old changes nothing.
+    pub fn on_answer(&mut self, answer: &Probe) {
+        let peer = answer.sender();
+        if answer.kind == *ANSWER
+            && answer.tag == self.secret.hash_one((peer, answer.asked_at_ms))
+            && let Some(probed) = self.probed.get_mut(&peer)
+        {
+            let asked_at = Duration::from_millis(answer.asked_at_ms + 1);
+            probed.unanswered_since.take_if(|since| *since <= asked_at);
+        }
+    }
+
+    /// Whether `peer` has left recent probes unanswered.
+    pub fn is_dead(&self, peer: &PublicKey, now: Duration) -> bool {
+        self.probed.get(peer).is_some_and(|probed| {
+            // Without a second probe, one lost datagram would be enough.
+            let is_silent = |since| probed.at > since && now >= since + DEAD_AFTER;
+            now < probed.at + STALE && probed.unanswered_since.is_some_and(is_silent)
+        })
+    }
+
+    /// Frees the memory between a node's slots.
+    pub fn forget_if_stale(&mut self, now: Duration) {
+        if self.probed.values().all(|probed| now >= probed.at + STALE) {
+            self.probed = HashMap::new();
+        }
+    }
+}

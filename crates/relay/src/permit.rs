@@ -1,0 +1,53 @@
+//! A permit is the leader's signature that names a substitute for one position of one run. It
+//! travels as the 64 bytes after each fragment that the leader sends to the substitute.
+
+use std::collections::HashMap;
+
+use keelway_signature::{PublicKey, Signature, Signer, verify_strict};
+
+use keelway_peers::FragmentId;
+
+/// With it a message is longer than a root, so that neither can pass as the other.
+const PREFIX: &[u8] = b"keelway substitute relay\0";
+/// The runs of a few milliseconds are all that is in use at once.
+const REMEMBERED: usize = 1024;
+
+/// Signs and checks permits, each only once for the fragments of its run.
+#[derive(Default)]
+pub(super) struct Permits {
+    signed: HashMap<Vec<u8>, Signature>,
+    checked: HashMap<Vec<u8>, bool>,
+}
+
+impl Permits {
+    pub fn sign(&mut self, id: FragmentId, to: &PublicKey, leader: &dyn Signer) -> Signature {
+        once(&mut self.signed, message(id, to), |message| leader.sign(message))
+    }
+
+    /// The first permit settles its run, so that junk costs at most one check for each.
+    pub fn check(
+        &mut self,
+        id: FragmentId,
+        me: &PublicKey,
+        leader: &PublicKey,
+        permit: &Signature,
+    ) -> bool {
+        once(&mut self.checked, message(id, me), |message| verify_strict(leader, message, permit))
+    }
+}
+
+fn message(id: FragmentId, substitute: &PublicKey) -> Vec<u8> {
+    [PREFIX, &id.slot.to_le_bytes(), &id.run().to_le_bytes(), &[id.position], &substitute.0]
+        .concat()
+}
+
+fn once<T: Copy>(
+    known: &mut HashMap<Vec<u8>, T>,
+    message: Vec<u8>,
+    work: impl FnOnce(&[u8]) -> T,
+) -> T {
+    if known.len() >= REMEMBERED {
+        known.clear();
+    }
+    *known.entry(message).or_insert_with_key(|message| work(message))
+}

@@ -1,0 +1,151 @@
+//! What waits to be passed on, and when the upload has room for it, without I/O.
+
+use std::time::Duration;
+
+use keelway_reassembly::{FairQueue, LeakyBucket, RelaySource, Relayed};
+
+use super::route::{Routes, fragment_id, is_fresh};
+use keelway_peers::Upload;
+use keelway_peers::duty::WIRE_BYTES;
+
+/// By then the receivers have asked for repair.
+pub const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A round takes about this long at most, so that the fair queue decides what goes next.
+pub const LONGEST_ROUND: Duration = Duration::from_millis(25);
+const FRAGMENTS_PER_ROUND: usize = 512;
+/// 20 MB, or 80 ms of a full load's fragments.
+const QUEUED_FRAGMENTS: usize = 16_384;
+/// A member sends no faster than its listed upload, except for a burst of this long.
+const BURST: Duration = Duration::from_millis(25);
+
+/// A slot is dear if the upload could not carry full load's packets at its cost for each. So the
+/// others can't fill it.
+const PAYING_PACKETS_PER_S: u64 = 300_000;
+/// Dear slots may fill the uplink only this far ahead, since others' fragments then wait behind them.
+const SPARE_BURST: Duration = Duration::from_millis(10);
+
+/// How long a fragment waits for the rest of its run. The more a round costs, the more that saves.
+pub fn batching_wait(members: usize) -> Duration {
+    Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
+}
+
+/// A slot's two lanes in the fair queue: for the fragments that arrived, and for those rebuilt.
+///
+/// The first is charged only for itself, which is one fragment for each packet at most. So what a
+/// leader sent never waits because of what the node added, such as parity that was left out.
+fn lanes(slot: u64) -> [u64; 2] {
+    [slot << 1, slot << 1 | 1]
+}
+
+/// The fragments that wait for a round. Slots share it fairly.
+#[derive(Default)]
+pub struct RelayQueue {
+    /// Each with the time at which it came, at its cost in datagrams.
+    fragments: FairQueue<(Duration, Relayed)>,
+    /// When the next round starts, if anything waits.
+    pub due_at: Option<Duration>,
+    /// The time that the upload needs for the duty of all rounds so far.
+    duty: LeakyBucket,
+}
+
+impl RelayQueue {
+    /// Takes all of `fragments`, and returns how many were dropped to make room. `is_own` says
+    /// whether the host submitted a slot.
+    pub fn push(
+        &mut self,
+        fragments: &mut Vec<Relayed>,
+        routes: &Routes,
+        is_own: impl Fn(u64) -> bool,
+        now: Duration,
+    ) -> usize {
+        let Some(slot) = fragments.first().map(|first| first.key.slot) else { return 0 };
+        let due_at = now + batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
+        self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
+        let (waiting, mut dropped) = (&mut self.fragments, 0);
+        waiting.advance(now);
+        for fragment in fragments.drain(..) {
+            let slot = fragment.key.slot;
+            let copies = if is_own(slot) { 1 } else { routes.copies(&fragment) };
+            let [arrived, rebuilt] = lanes(slot);
+            for lane in [arrived, rebuilt] {
+                waiting.credit(lane, fragment.packets);
+            }
+            if matches!(fragment.source, RelaySource::Arrived(_)) {
+                waiting.charge(rebuilt, copies);
+                waiting.push(arrived, copies, (now, fragment));
+            } else {
+                waiting.push(rebuilt, copies, (now, fragment));
+            }
+            if waiting.items() > QUEUED_FRAGMENTS {
+                waiting.last().map(|dearest| waiting.pop_of(dearest));
+                dropped += 1;
+            }
+        }
+        dropped
+    }
+
+    /// Takes a round's worth, once that has had time to fill. Also returns how many were too old.
+    pub fn take(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Vec<Relayed>, usize) {
+        let datagrams_per_s = routes.upload().bits_per_s() / (WIRE_BYTES * 8);
+        let price = datagrams_per_s as f32 / PAYING_PACKETS_PER_S as f32;
+        let copy_time = Duration::from_secs(routes.members(tip) as u64) / datagrams_per_s as u32;
+        let (mut fragments, mut dropped) = (Vec::new(), 0);
+        self.fragments.advance(now);
+        if self.due_at.is_none_or(|due_at| now < due_at) {
+            return (fragments, dropped);
+        }
+        self.duty.cap(BURST, now);
+        let round_ends = self.duty.debt(now) + LONGEST_ROUND;
+        while fragments.len() < FRAGMENTS_PER_ROUND
+            && let Some(lane) = self.fragments.next(|_| true)
+        {
+            let is_dear = self.fragments.cost_per_packet(lane) > price;
+            if is_dear && !self.fragments.is_shared_turn() && self.duty.debt(now) >= SPARE_BURST {
+                self.due_at = Some(self.duty.due(SPARE_BURST / 2));
+                break;
+            } else if !fragments.is_empty() && self.duty.debt(now) + copy_time > round_ends {
+                break;
+            }
+            let Some((copies, (queued_at, fragment))) = self.fragments.pop_of(lane) else { break };
+            if now > queued_at + MAX_WAIT {
+                dropped += 1;
+                continue;
+            }
+            self.fragments.note_turn(lane, copies);
+            let id = fragment_id(fragment.key, fragment.position);
+            let is_duty = fragment.permit.is_some() || routes.relays(id);
+            self.duty.charge(copy_time * u32::from(is_duty && is_fresh(&fragment, tip)), now);
+            fragments.push(fragment);
+        }
+        if self.fragments.items() == 0 {
+            self.due_at = None;
+        }
+        (fragments, dropped)
+    }
+
+    /// Whether one of these slots has so much waiting that its host should wait too.
+    pub(super) fn is_backed_up(&self, is_own: impl Fn(u64) -> bool) -> bool {
+        let held = |slot| lanes(slot).map(|lane| self.fragments.cost_of(lane));
+        let is_long = |slot| held(slot).iter().sum::<usize>() >= QUEUED_FRAGMENTS / 16;
+        self.fragments.next(|lane| is_own(lane >> 1) && is_long(lane >> 1)).is_some()
+    }
+}
+
+/// Keeps a member's sends within its listed upload.
+#[derive(Default)]
+pub struct Uplink(LeakyBucket);
+
+impl Uplink {
+    /// Takes on `datagrams`, and returns how long their sender must wait first.
+    pub fn reserve(&mut self, datagrams: u64, upload: Upload, now: Duration) -> Duration {
+        let takes = datagrams * WIRE_BYTES * 8_000_000_000 / upload.bits_per_s();
+        let wait = self.0.due(BURST).saturating_sub(now);
+        self.0.charge(Duration::from_nanos(takes), now);
+        wait
+    }
+
+    /// When it will have carried all that was sent.
+    pub fn free_at(&self) -> Duration {
+        self.0.due(Duration::ZERO)
+    }
+}

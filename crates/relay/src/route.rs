@@ -1,0 +1,181 @@
+//! Where one node sends each fragment, without I/O.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use keelway_fragment::SetKey;
+use keelway_reassembly::{Origin, RelaySource, Relayed};
+use keelway_signature::{PublicKey, Signer};
+
+use keelway_peers::FragmentId;
+use keelway_peers::Upload;
+use keelway_peers::duty::FULL_LOAD_BITS_PER_S;
+use keelway_peers::{Peer, PeerIndex, PeerList};
+
+/// Repaired fragments go down the tree only this many slots behind the tip. Later, whoever lacks
+/// them has asked for them, and a node that is catching up would flood the rest.
+const FRESH_SLOTS: u64 = 8;
+/// Above this many members, sending to all of them takes long enough to hold up other sends.
+pub(super) const FEW_MEMBERS: usize = 64;
+
+/// Where a fragment goes in the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// From the leader to the fragment's relay.
+    Relay(PeerIndex),
+    /// From the leader to a substitute, with a permit.
+    Substitute(PeerIndex),
+    /// To every other member.
+    Members,
+}
+
+/// One node's place in the tree, and its extra addresses. It is cheap to make.
+#[derive(Clone, Default)]
+pub struct Routes {
+    pub(super) list: Option<Arc<PeerList>>,
+    pub(super) me: Option<PeerIndex>,
+    pub(super) signer: Option<Arc<dyn Signer>>,
+    pub(super) forward_to: Vec<SocketAddr>,
+}
+
+pub(super) fn fragment_id(key: SetKey, position: u8) -> FragmentId {
+    FragmentId { slot: key.slot, set_index: key.index, position }
+}
+
+impl Routes {
+    /// `member` is the list and the node's identity. A node that is not listed has no duty, but
+    /// still sends its host's fragments to their relays. `forward_to` gets every fragment.
+    pub fn new(member: Option<(Arc<PeerList>, PublicKey)>, forward_to: Vec<SocketAddr>) -> Self {
+        let me = member.as_ref().and_then(|(list, me)| list.index_of(me));
+        Self { list: member.map(|(list, _)| list), me, signer: None, forward_to }
+    }
+
+    /// With the identity's key, the node can name substitutes in the slots that it leads.
+    pub fn with_signer(self, signer: Arc<dyn Signer>) -> Self {
+        Self { signer: Some(signer), ..self }
+    }
+
+    /// For a spare, which may hold a member's key while the duty is still its primary's.
+    pub fn without_duty(self) -> Self {
+        Self { me: None, ..self }
+    }
+
+    /// Whether the node has nobody to pass fragments to.
+    pub fn is_empty(&self) -> bool {
+        self.list.is_none() && self.forward_to.is_empty()
+    }
+
+    /// Whether a fragment of another leader has anywhere to go.
+    pub fn wants(&self, key: SetKey, position: u8) -> bool {
+        !self.forward_to.is_empty() || self.relays(fragment_id(key, position))
+    }
+
+    /// Whether the leader may name this node as the fragment's substitute.
+    pub fn may_substitute(&self, id: FragmentId) -> bool {
+        self.member().is_some_and(|(list, me)| list.tree(id.slot).substitutes(id).any(|s| s == me))
+    }
+
+    /// Where the leader's node sends a fragment: to its relay, or else to the first substitute
+    /// that is not dead. Without `is_dead`, the node can't name one.
+    pub fn first_hop(
+        &self,
+        id: FragmentId,
+        is_dead: Option<&dyn Fn(&PublicKey) -> bool>,
+    ) -> Option<Hop> {
+        let list = self.list.as_ref()?;
+        let tree = list.tree(id.slot);
+        let relay = tree.first_hop(id)?;
+        let chosen = is_dead.and_then(|is_dead| {
+            [relay].into_iter().chain(tree.substitutes(id)).find(|&peer| match self.me {
+                // The rest of the block would wait behind the leader's own duty.
+                Some(me) if me == peer => tree.members().len() <= FEW_MEMBERS,
+                _ => !is_dead(&list.peer(peer).identity),
+            })
+        });
+        Some(match chosen.unwrap_or(relay) {
+            peer if Some(peer) == self.me => Hop::Members,
+            peer if peer == relay => Hop::Relay(peer),
+            peer => Hop::Substitute(peer),
+        })
+    }
+
+    /// Where the leader's node sends a fragment that did not come back. It takes two substitutes,
+    /// as they may withhold it too. In a small cluster all can repair from the leader instead.
+    pub fn second_hops(&self, id: FragmentId, is_dead: &dyn Fn(&PublicKey) -> bool) -> Vec<Hop> {
+        let Some((list, me)) = self.member().filter(|_| self.members(id.slot) > FEW_MEMBERS) else {
+            return Vec::new();
+        };
+        let tried = self.first_hop(id, Some(is_dead));
+        let is_new = |peer| ![Hop::Relay(peer), Hop::Substitute(peer)].map(Some).contains(&tried);
+        let suits = |&peer: &_| peer != me && is_new(peer) && !is_dead(&list.peer(peer).identity);
+        list.tree(id.slot).substitutes(id).filter(suits).take(2).map(Hop::Substitute).collect()
+    }
+
+    /// Appends the addresses that `fragment` goes to when no substitute is named. `is_own` says
+    /// that the host submitted its slot, so that this node must start it on its way.
+    pub fn addresses(&self, fragment: &Relayed, is_own: bool, tip: u64, out: &mut Vec<SocketAddr>) {
+        let id = fragment_id(fragment.key, fragment.position);
+        let hop = match is_own {
+            true => self.first_hop(id, None),
+            false => self.relays(id).then_some(Hop::Members),
+        };
+        if let Some(hop) = hop.filter(|_| is_fresh(fragment, tip)) {
+            out.extend(self.addresses_of(hop, id.slot));
+        }
+        out.extend(&self.forward_to);
+    }
+
+    /// What the node's duty in `slot` takes at full load.
+    pub fn duty_bits_per_s(&self, slot: u64) -> u64 {
+        let duty = |(list, me): (&PeerList, _)| list.tree(slot).duties().find(|duty| duty.0 == me);
+        let share = self.member().and_then(duty).map_or(0.0, |(_, share)| share);
+        (share * self.members(slot).saturating_sub(1) as f64 * FULL_LOAD_BITS_PER_S as f64) as u64
+    }
+
+    /// The node's upload, as the list gives it.
+    pub fn upload(&self) -> Upload {
+        self.own_entry().map(|me| me.upload).unwrap_or_default()
+    }
+
+    pub(super) fn addresses_of(&self, hop: Hop, slot: u64) -> Vec<SocketAddr> {
+        let Some(list) = &self.list else { return Vec::new() };
+        let peers = match &hop {
+            Hop::Relay(peer) | Hop::Substitute(peer) => std::slice::from_ref(peer),
+            Hop::Members => list.tree(slot).members(),
+        };
+        let others = peers.iter().filter(|&&peer| Some(peer) != self.me);
+        others.map(|&peer| list.peer(peer).address).filter(|&to| to != Peer::UNKNOWN).collect()
+    }
+
+    pub(super) fn relays(&self, id: FragmentId) -> bool {
+        self.member().is_some_and(|(list, me)| list.tree(id.slot).first_hop(id) == Some(me))
+    }
+
+    /// About how many datagrams it takes to pass on another leader's fragment.
+    pub(super) fn copies(&self, fragment: &Relayed) -> usize {
+        let id = fragment_id(fragment.key, fragment.position);
+        let is_duty = fragment.permit.is_some() || self.relays(id);
+        self.forward_to.len() + if is_duty { self.members(id.slot) } else { 0 }
+    }
+
+    pub(super) fn members(&self, slot: u64) -> usize {
+        self.list.as_ref().map_or(0, |list| list.tree(slot).members().len())
+    }
+
+    pub(super) fn own_entry(&self) -> Option<&Peer> {
+        self.member().map(|(list, me)| list.peer(me))
+    }
+
+    fn member(&self) -> Option<(&PeerList, PeerIndex)> {
+        self.list.as_deref().zip(self.me)
+    }
+}
+
+/// Whether other members can still use the fragment.
+pub(super) fn is_fresh(fragment: &Relayed, tip: u64) -> bool {
+    let is_repaired = matches!(
+        fragment.source,
+        RelaySource::Arrived(Origin::Repair) | RelaySource::Recovered { repaired: true }
+    );
+    !is_repaired || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS)
+}

@@ -1,0 +1,235 @@
+//! The relay on real sockets. Tests of faults run in a network namespace of their own.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keelway_fragment::{DATA_BYTES, PARITY_BYTES, SetKey};
+use keelway_peers::{Counter, Counters, Peer, PeerList};
+use keelway_reassembly::{Origin, Packet, RelaySource, Relayed};
+use keelway_relay::{Liveness, Relay, Routes, Slots};
+use keelway_signature::{Keypair, PublicKey};
+
+const TIP: u64 = 100;
+
+fn key(node: u8) -> Keypair {
+    Keypair::from_seed([node; 32])
+}
+
+/// Node 0 leads every slot.
+struct Chain;
+
+impl Slots for Chain {
+    fn tip(&self) -> u64 {
+        TIP
+    }
+
+    fn leader(&self, _: u64) -> Option<PublicKey> {
+        Some(key(0).public())
+    }
+}
+
+fn start(routes: Routes) -> (Relay, Arc<Counters>) {
+    let (counters, any) = (Arc::<Counters>::default(), [0; 4].into());
+    (Relay::start(routes, 2, any, Chain, counters.clone()).unwrap(), counters)
+}
+
+fn forwarding(to: &[SocketAddr]) -> (Relay, Arc<Counters>) {
+    start(Routes::new(None, to.to_vec()))
+}
+
+/// The fragments of a 32:32 set, each filled with its position.
+fn set(slot: u64, index: u32) -> Vec<Relayed> {
+    let fragment = |position| Relayed {
+        key: SetKey { slot, index },
+        position,
+        bytes: vec![position; if position < 32 { DATA_BYTES } else { PARITY_BYTES }],
+        source: RelaySource::Recovered { repaired: false },
+        permit: None,
+        packets: 1,
+    };
+    (0..64).map(fragment).collect()
+}
+
+fn listener(address: &str) -> (UdpSocket, SocketAddr) {
+    let socket = UdpSocket::bind(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    let address = socket.local_addr().unwrap();
+    (socket, address)
+}
+
+fn receive(socket: &UdpSocket) -> Vec<u8> {
+    let mut buffer = [0; 2048];
+    let length = socket.recv(&mut buffer).expect("a datagram");
+    buffer[..length].to_vec()
+}
+
+fn wait_until(what: &str, mut is_done: impl FnMut() -> bool) {
+    let since = Instant::now();
+    while !is_done() {
+        assert!(since.elapsed() < Duration::from_secs(60), "{what}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Passes sets on, and checks that each reaches `socket` whole before the next starts.
+fn expect_sets(relay: &Relay, socket: &UdpSocket, sets: u32) {
+    for index in 0..sets {
+        relay.pass_on(&mut set(TIP, index));
+        let mut received: Vec<_> = (0..64).map(|_| receive(socket)).collect();
+        received.sort();
+        assert!(received.iter().zip(set(TIP, index)).all(|(got, sent)| got[..] == sent.bytes[..]));
+    }
+}
+
+/// Runs the calling test again in a new namespace, after `set_up`. Returns whether this is that
+/// run. The link `out` leads to 10.9.0.0/24, where nobody lives.
+fn is_in_namespace(set_up: &str) -> bool {
+    const INSIDE: &str = "KEELWAY_TEST_NAMESPACE";
+    if std::env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let script = format!(
+        "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up; ip link add out type veth peer name far
+        ip address add 10.9.0.1/24 dev out; ip link set out up; ip link set far up; {set_up}"
+    );
+    let shell = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "sh", "-ec", script]);
+        command
+    };
+    if !shell(&script).status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this machine can't set up a network namespace");
+        return false;
+    }
+    let name = std::thread::current().name().unwrap().to_owned();
+    let mut run = shell(&format!("{script}\nexec \"$0\" --exact {name} --nocapture"));
+    let output = run.arg(std::env::current_exe().unwrap()).env(INSIDE, "1").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("1 passed"), "{said}");
+    false
+}
+
+fn on_link(host: u8) -> SocketAddr {
+    ([10, 9, 0, host], 8002).into()
+}
+
+#[test]
+fn each_fragment_is_one_datagram_whoever_else_refuses_it() {
+    let ((socket, live), (_, closed)) = (listener("127.0.0.1:0"), listener("127.0.0.1:0"));
+    let (relay, counters) = forwarding(&[closed, live, closed]);
+    expect_sets(&relay, &socket, 20);
+    wait_until("all is counted", || counters.get(Counter::RelayPackets) == 3 * 20 * 64);
+}
+
+#[test]
+fn dead_machines_on_the_link_cost_a_live_peer_nothing() {
+    // They stay unresolved for longer than the test would wait for a datagram.
+    if is_in_namespace("ip ntable change name arp_cache dev out mcast_probes 60") {
+        let (socket, live) = listener("127.0.0.1:0");
+        let to: Vec<_> = (10..50).map(on_link).chain([live]).collect();
+        expect_sets(&forwarding(&to).0, &socket, 100);
+    }
+}
+
+#[test]
+fn a_route_that_refuses_batches_or_everything_affects_only_its_peer() {
+    let routes = "ip route add blackhole 10.9.0.2; ip address add 10.9.1.1 dev lo
+        ip route replace local 10.9.1.1 dev lo table local mtu lock 1000";
+    if is_in_namespace(routes) {
+        let ((socket, live), (narrow_socket, narrow)) =
+            (listener("127.0.0.1:0"), listener("10.9.1.1:0"));
+        let (relay, counters) = forwarding(&[on_link(2), narrow, live]);
+        for _ in 0..5 {
+            expect_sets(&relay, &socket, 1);
+            (0..64).for_each(|_| _ = receive(&narrow_socket));
+        }
+        assert_eq!(counters.get(Counter::RelayErrors), 5 * 64);
+        assert_eq!(counters.get(Counter::RelayUnsegmented), 5 * 64);
+    }
+}
+
+#[test]
+fn what_a_full_uplink_drops_is_counted() {
+    let slow = "ip neighbour add 10.9.0.2 lladdr 02:00:00:00:00:02 dev out
+        tc qdisc add dev out root tbf rate 8kbit burst 100k limit 100k";
+    if is_in_namespace(slow) {
+        let (relay, counters) = forwarding(&[on_link(2)]);
+        (0..20).for_each(|index| relay.pass_on(&mut set(TIP, index)));
+        let count = |counter| counters.get(counter);
+        let lost = || count(Counter::RelayErrors) + count(Counter::RelayDropped);
+        wait_until("all is counted", || count(Counter::RelayPackets) + lost() == 20 * 64);
+        assert!(lost() > 16 * 64, "{}", lost());
+    }
+}
+
+#[test]
+fn a_slower_uplink_holds_the_relay_back_and_loses_nothing() {
+    let slow = "ip neighbour add 10.9.0.2 lladdr 02:00:00:00:00:02 dev out
+        tc qdisc add dev out root tbf rate 200mbit burst 100k limit 2m";
+    if is_in_namespace(slow) {
+        let (relay, counters) = forwarding(&[on_link(2)]);
+        (0..100).for_each(|index| relay.pass_on(&mut set(TIP, index)));
+        let count = |counter| counters.get(counter);
+        let lost = || count(Counter::RelayErrors) + count(Counter::RelayDropped);
+        wait_until("all is counted", || count(Counter::RelayPackets) + lost() == 100 * 64);
+        assert_eq!(lost(), 0);
+    }
+}
+
+#[test]
+fn a_multicast_group_is_reached_across_routers() {
+    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+    if is_in_namespace("ip route add 239.0.0.0/8 dev out") {
+        let (socket, group) = listener("239.1.1.1:0");
+        socket.join_multicast_v4(&[239, 1, 1, 1].into(), &[10, 9, 0, 1].into()).unwrap();
+        setsockopt(&socket, sockopt::Ipv4RecvTtl, &true).unwrap();
+        let (relay, _) = forwarding(&[group]);
+        relay.pass_on(&mut set(TIP, 0));
+        let (fd, mut control) = (std::os::fd::AsRawFd::as_raw_fd(&socket), vec![0; 64]);
+        let message = recvmsg::<()>(fd, &mut [], Some(&mut control), MsgFlags::empty()).unwrap();
+        assert_eq!(message.cmsgs().unwrap().next(), Some(ControlMessageOwned::Ipv4Ttl(64)));
+    }
+}
+
+#[test]
+fn a_slot_that_floods_the_queue_takes_no_room_from_the_tip() {
+    let (socket, to) = listener("127.0.0.1:0");
+    let (relay, counters) = forwarding(&[to]);
+    let mut fragments: Vec<_> = (0..400).flat_map(|index| set(TIP - 20, index)).collect();
+    fragments.iter_mut().for_each(|fragment| fragment.bytes = vec![0; PARITY_BYTES]);
+    fragments.extend(set(TIP, 0).into_iter().take(32));
+    relay.pass_on(&mut fragments);
+    assert!((0..32).all(|position| receive(&socket) == [position; DATA_BYTES]));
+    assert!(counters.get(Counter::RelayDropped) > 0);
+}
+
+#[test]
+fn rebuilt_fragments_that_no_packets_paid_for_get_an_eighth_beside_a_larger_honest_slot() {
+    let (socket, to) = listener("127.0.0.1:0");
+    let (relay, _) = forwarding(&[to]);
+    // A round takes 512 fragments, and sends the shortest first.
+    let lie = |it| Relayed { bytes: vec![0; DATA_BYTES], packets: 0, ..it };
+    let honest = |it| Relayed { bytes: vec![1; PARITY_BYTES], ..it };
+    let mut fragments: Vec<_> = (0..4).flat_map(|index| set(TIP + 1, index)).map(lie).collect();
+    fragments.extend((0..8).flat_map(|index| set(TIP - 5, index)).map(honest));
+    relay.pass_on(&mut fragments);
+    let lies =
+        std::iter::repeat_with(|| receive(&socket)).take_while(|bytes| bytes[0] == 0).count();
+    assert!((63..=65).contains(&lies), "{lies} of the first round");
+}
+
+#[test]
+fn a_flood_of_probes_gets_few_answers_and_only_at_the_listed_address() {
+    let ((leader, address), (_, own)) = (listener("127.0.0.1:0"), listener("127.0.0.1:0"));
+    let peers = [(0, address), (1, own)].map(|(node, at)| Peer::new(key(node).public(), at, 1));
+    let list = Arc::new(PeerList::new(peers.into()).unwrap());
+    let question = Liveness::default().due(&list, &key(0).public(), Duration::ZERO)[0].1.to_bytes();
+    let (relay, _) = start(Routes::new(Some((list, key(1).public())), Vec::new()));
+    let origin = Origin::Network(own);
+    let mut packets = vec![Packet { bytes: &question, origin, received_unix: Duration::ZERO }; 100];
+    assert_eq!((relay.inspect(&mut packets, 1), packets.len()), (100, 0));
+    leader.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    assert_eq!(std::iter::from_fn(|| leader.recv(&mut [0; 100]).ok()).count(), 8);
+}

@@ -1,0 +1,226 @@
+//! Turns partners' offers into requests, so that no two partners are asked for the same thing.
+//!
+//! Live slots go first, and then those of the window that lack the least. Slots behind it go oldest
+//! first, and get half of what is asked for while the window needs the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+
+use super::partner::{OpenRequest, Partner, Want, span};
+use super::view::{SlotView, View};
+use super::{Action, Leaders, Repairer};
+use keelway_peers::{Holding, Request};
+
+/// A partner with this many indices of a slot open is getting through it quickly.
+const STREAMING_INDICES: u32 = 2048;
+/// Each stretch of an offer costs about as much work as this many indices.
+const STRETCH_COST: usize = 64;
+/// In a slot with more stretches than this, a request also spans sets that are held already.
+const MANY_STRETCHES: usize = 64;
+
+/// How far a partner may join in on what another is asked for. Each is tried only when the one
+/// before has left room.
+#[derive(Clone, Copy, PartialEq)]
+enum Sharing {
+    /// Not in a slot that another is streaming. Partners that take turns within a slot each read all
+    /// of it from disk, because their logs read ahead.
+    Avoided,
+    Allowed,
+    /// Even in the same sets, once the other's reservation has run out.
+    Repeating,
+}
+
+impl Repairer {
+    pub(super) fn ask(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let mut costs = BTreeMap::new();
+        for (&slot, offer) in self.partners.iter().flat_map(|partner| &partner.offers) {
+            let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
+            let cost = offer.indices().saturating_sub(held) + STRETCH_COST * offer.ranges.len();
+            costs.entry(slot).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
+        }
+        let window_from = self.window_from(view);
+        let (mut window, past): (Vec<u64>, Vec<u64>) =
+            costs.keys().partition(|&&slot| slot >= window_from || self.is_owed(slot));
+        // Catching up gives up on blocks that may be lies, so they must not hold up the others.
+        let may_be_a_lie = |slot| {
+            let catch_up = self.catch_up.as_ref();
+            catch_up.is_some_and(|it| it.may_be_a_lie(leaders.leader(slot), &self.roster))
+        };
+        window.sort_by_cached_key(|&slot| (may_be_a_lie(slot), costs[&slot]));
+
+        let open = self.open_requests().map(|open| (open.slot < window_from, open.indices()));
+        let past_lead: i64 =
+            open.map(|(is_past, n)| i64::from(n) * if is_past { 1 } else { -1 }).sum();
+        let lanes = if past_lead < 0 { [&past, &window] } else { [&window, &past] };
+        let order = [Sharing::Avoided, Sharing::Allowed, Sharing::Repeating];
+        for &slot in &window {
+            if self.plans.get(&slot).is_some_and(|plan| plan.is_live(now)) {
+                order
+                    .into_iter()
+                    .for_each(|sharing| self.ask_for_slot(slot, view, sharing, now, out));
+            }
+        }
+        for sharing in order {
+            for lane in lanes {
+                for &slot in lane {
+                    let is_full = |p: &Partner| p.offers.is_empty() || p.room(false).is_none();
+                    if self.partners.iter().all(is_full)
+                        || (slot < window_from && !self.may_fill(slot, view, now))
+                    {
+                        break;
+                    }
+                    self.ask_for_slot(slot, view, sharing, now, out);
+                }
+            }
+        }
+    }
+
+    /// Whether the log has room for a slot behind the window. One that is begun is finished.
+    fn may_fill(&mut self, slot: u64, view: &View, now: Duration) -> bool {
+        let window_from = self.window_from(view);
+        let open: BTreeSet<u64> = self.open_requests().map(|open| open.slot).collect();
+        if open.contains(&slot)
+            || self.is_owed(slot)
+            || view.slot(slot).is_some_and(SlotView::is_seen)
+        {
+            return true;
+        }
+        let to_come = |&slot: &u64| {
+            let offers = self.partners.iter().filter_map(|partner| partner.offers.get(&slot));
+            let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
+            offers.map(Holding::indices).min().unwrap_or(0).saturating_sub(held)
+        };
+        let (own, others) = (to_come(&slot), open.range(..window_from).map(to_come).sum());
+        self.budget.admits((slot, own), others, window_from, view, now)
+    }
+
+    pub(super) fn open_requests(&self) -> impl Iterator<Item = &OpenRequest> {
+        self.partners.iter().flat_map(|partner| &partner.requests)
+    }
+
+    fn ask_for_slot(
+        &mut self,
+        slot: u64,
+        view: &View,
+        sharing: Sharing,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let (Some(plan), Some(mine)) = (self.plans.get(&slot), view.slot(slot)) else { return };
+        let is_repair = self.catch_up.is_none() && view.polled.contains(&slot);
+        if (is_repair && !plan.is_stalled()) || view.full_slots.contains(&slot) {
+            return;
+        }
+        // After a failure whole sets are asked for, in case the positions held here were the cause.
+        let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
+        let is_live = plan.is_live(now);
+
+        let mut nearest_first: Vec<usize> = (0..self.partners.len()).collect();
+        nearest_first.sort_by_key(|&at| self.partners[at].round_trip);
+        for at in nearest_first {
+            let partner = &self.partners[at];
+            if !partner.offers.contains_key(&slot) || partner.room(is_live).is_none() {
+                continue;
+            }
+            // What it has failed to give goes last, or a damaged record would cost all that follows.
+            if sharing != Sharing::Repeating && plan.has_failure_of(&partner.identity) {
+                continue;
+            }
+            let mut taken = Taken::held_in(mine);
+            let mut is_streamed = false;
+            for (other, partner) in self.partners.iter().enumerate() {
+                let binds = |open: &&OpenRequest| {
+                    other == at || sharing != Sharing::Repeating || now < open.reserved_until()
+                };
+                let open = partner.requests.iter().filter(|open| open.slot == slot).filter(binds);
+                let indices: u32 =
+                    open.inspect(|it| taken.add(&it.want)).map(|it| it.indices()).sum();
+                is_streamed |= other != at && indices >= STREAMING_INDICES;
+            }
+            if is_streamed && sharing == Sharing::Avoided {
+                continue;
+            }
+            let partner = &mut self.partners[at];
+            while let Some(room) = partner.room(is_live)
+                && let Some(want) = taken.next_want(mine, &partner.offers[&slot], room)
+            {
+                taken.add(&want);
+                let sets = |indices: Range<u32>| {
+                    let held = partial_sets.iter().filter(|(set, _)| indices.contains(set));
+                    Request::Sets { slot, held: held.copied().collect(), indices }
+                };
+                let request = match &want {
+                    Want::Sets(stretches) => sets(span(stretches)),
+                    Want::Rival => sets(span(&partner.offers[&slot].ranges)),
+                    &Want::Proofs(kinds) => Request::Proofs { slot, kinds },
+                };
+                self.counters.requests += 1;
+                let reservation = partner.reservation(is_repair);
+                let id = partner.call(request, now, out);
+                let open = OpenRequest {
+                    id,
+                    slot,
+                    want,
+                    sent_at: now,
+                    reservation,
+                    answered_at: None,
+                    is_junk: false,
+                };
+                partner.requests.push(open);
+            }
+        }
+    }
+}
+
+/// What is held or already asked for in one slot.
+struct Taken {
+    indices: RangeSet<u32>,
+    proof_kinds: u8,
+    rival: bool,
+}
+
+impl Taken {
+    fn held_in(mine: &SlotView) -> Self {
+        let indices = mine.holding.ranges.iter().cloned().collect();
+        Self { indices, proof_kinds: mine.holding.proof_kinds, rival: false }
+    }
+
+    fn add(&mut self, want: &Want) {
+        match want {
+            Want::Sets(stretches) => self.indices.insert(span(stretches)),
+            Want::Rival => self.rival = true,
+            Want::Proofs(kinds) => self.proof_kinds |= kinds,
+        }
+    }
+
+    /// One request spans many small stretches, or a leader could make a request of each set.
+    fn next_want(&self, mine: &SlotView, offer: &Holding, room: u32) -> Option<Want> {
+        let kinds = offer.proof_kinds & !self.proof_kinds;
+        if kinds != 0 {
+            return Some(Want::Proofs(kinds));
+        }
+        if mine.has_rival_in(offer) {
+            return (!self.rival && !offer.ranges.is_empty()).then_some(Want::Rival);
+        }
+        let mut lacking = offer.ranges.iter().flat_map(|range| self.indices.gaps(range));
+        let first = lacking.next()?;
+        let (start, limit) = (first.start, first.start + room);
+        let joins = |next: &Range<u32>| {
+            next.end <= limit
+                && (mine.holding.ranges.len() > MANY_STRETCHES
+                    || !self.indices.overlaps(&(start..next.start)))
+        };
+        let stretches =
+            std::iter::once(start..first.end.min(limit)).chain(lacking.take_while(joins));
+        Some(Want::Sets(stretches.collect()))
+    }
+}

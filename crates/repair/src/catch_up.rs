@@ -1,0 +1,244 @@
+//! Decides when a node that has just started may answer consumers and peers.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+
+use super::partner::{OpenPoll, Want};
+use super::roster::Roster;
+use super::{Action, Repairer, View};
+use keelway_peers::Holding;
+
+/// A node is ready once it has all that this many peers held.
+const PEERS_NEEDED: usize = 3;
+/// With no other peer left, the node waits this long for those that have answered to deliver.
+const WAIT: Duration = Duration::from_secs(30);
+/// For a block that may be liars' work, each data index that comes adds only this: 1 s for 10 MB.
+const WAIT_PER_INDEX: Duration = Duration::from_micros(100);
+/// Slow partners can't be told from liars, so the node takes a further one this often.
+const WIDENING_PERIOD: Duration = Duration::from_secs(5);
+
+/// Whether a node serves consumers and peers. Once ready, it stays ready.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// It serves.
+    Ready,
+    /// No peer has answered yet.
+    NoPeerReached {
+        /// The latest failure, with the peer's address.
+        last_error: Option<String>,
+    },
+    /// Peers have answered, and the node is fetching what they held.
+    CatchingUp {
+        /// The peers whose holdings it has.
+        matched: usize,
+        /// How many it needs.
+        needed: usize,
+        /// The most slots that it lacks of any one peer's holdings.
+        slots_behind: usize,
+    },
+}
+
+impl fmt::Display for Readiness {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ready => write!(out, "ready"),
+            Self::NoPeerReached { last_error: None } => write!(out, "no peer has answered yet"),
+            Self::NoPeerReached { last_error: Some(error) } => {
+                write!(out, "no peer can be reached (last try: {error})")
+            }
+            Self::CatchingUp { matched, needed, slots_behind } => {
+                write!(
+                    out,
+                    "has all that {matched} of {needed} peers held; {slots_behind} slots to go"
+                )
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct CatchUp {
+    pub readiness: Readiness,
+    /// Peers of which the node has everything.
+    matched: BTreeSet<PublicKey>,
+    /// Peers that were replaced.
+    failed: BTreeSet<PublicKey>,
+    answered: BTreeSet<PublicKey>,
+    /// The window at the first poll that was answered, or since the tip jumped.
+    owed: Option<Range<u64>>,
+    /// The lowest slot that was polled.
+    polled_from: u64,
+    /// Set once every peer has been tried.
+    gives_up_at: Option<Duration>,
+    started_at: Duration,
+}
+
+impl CatchUp {
+    pub fn new(started_at: Duration) -> Self {
+        let (matched, failed, answered, owed, polled_from, gives_up_at) = Default::default();
+        let readiness = Readiness::NoPeerReached { last_error: None };
+        Self { readiness, matched, failed, answered, owed, polled_from, gives_up_at, started_at }
+    }
+
+    pub fn owed_from(&self) -> Option<u64> {
+        self.owed.as_ref().map(|owed| owed.start)
+    }
+
+    pub fn has_tried(&self, peer: &PublicKey) -> bool {
+        self.matched.contains(peer) || self.failed.contains(peer)
+    }
+
+    /// How many partners to have beside the usual ones.
+    pub fn extra_partners(&self, now: Duration) -> usize {
+        let periods = (now - self.started_at).div_duration_f32(WIDENING_PERIOD);
+        self.failed.len().max(periods as usize)
+    }
+
+    pub fn note_failure(&mut self, peer: PublicKey) {
+        if !self.matched.contains(&peer) {
+            self.failed.insert(peer);
+        }
+    }
+
+    /// A peer has answered. Failures from before the first answer may have been this node's own
+    /// network, or peers that had not started yet, so those peers are tried again.
+    pub fn note_answer(&mut self, peer: PublicKey, poll: &OpenPoll) {
+        self.answered.insert(peer);
+        if self.owed.is_none() {
+            (self.owed, self.polled_from) = (Some(poll.slots.clone()), poll.doubted_from);
+            self.failed.clear();
+        }
+    }
+
+    /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
+    pub fn note_delivery(
+        &mut self,
+        (slot, leader): (u64, Option<PublicKey>),
+        indices: u32,
+        roster: &Roster,
+        now: Duration,
+    ) {
+        if self.owed.as_ref().is_none_or(|owed| !(self.polled_from..owed.end).contains(&slot)) {
+            return;
+        }
+        let earned =
+            if self.may_be_a_lie(leader, roster) { WAIT_PER_INDEX * indices } else { WAIT };
+        self.gives_up_at = self.gives_up_at.map(|at| (at + earned).min(now + WAIT));
+    }
+
+    /// Liars could trickle blocks that they have signed and shown to nobody else. So a block is in
+    /// doubt if its leader and the awaited peers together are few enough to be liars. Nothing
+    /// limits how many leaders outside the list lie, so those don't count.
+    pub fn may_be_a_lie(&self, leader: Option<PublicKey>, roster: &Roster) -> bool {
+        let is_further_member = leader.is_some_and(|leader| {
+            let is_awaited = self.answered.contains(&leader) && !self.matched.contains(&leader);
+            !is_awaited && roster.list.index_of(&leader).is_some()
+        });
+        let involved = self.awaited() + usize::from(is_further_member);
+        !self.matched.is_empty() && involved <= roster.most_liars()
+    }
+
+    /// The node itself is holding answers up, which is no peer's fault.
+    pub fn extend_wait(&mut self, now: Duration) {
+        self.gives_up_at = self.gives_up_at.and(Some(now + WAIT));
+    }
+
+    /// How many peers have answered, and have not given all that they held.
+    fn awaited(&self) -> usize {
+        self.answered.difference(&self.matched).count()
+    }
+
+    /// Addresses may have been mended, so every peer gets a new chance.
+    pub fn note_new_list(&mut self, roster: &Roster) {
+        self.failed.clear();
+        self.gives_up_at = None;
+        for peers in [&mut self.matched, &mut self.answered] {
+            peers.retain(|peer| roster.list.index_of(peer).is_some());
+        }
+    }
+
+    fn judge(&mut self, roster: &Roster, slots_behind: usize, now: Duration) -> Readiness {
+        let (matched, needed) = (self.matched.len(), PEERS_NEEDED.min(roster.others()));
+        let is_any_untried = self.answered.union(&self.failed).count() < roster.others();
+        if matched >= needed {
+            return Readiness::Ready;
+        }
+        if self.owed.is_none() {
+            if !is_any_untried {
+                self.failed.clear();
+            }
+            return Readiness::NoPeerReached { last_error: roster.last_error.clone() };
+        }
+        if !is_any_untried {
+            if self.awaited() == 0 || now >= *self.gives_up_at.get_or_insert(now + WAIT) {
+                return Readiness::Ready;
+            }
+            self.failed.retain(|peer| !self.answered.contains(peer));
+        }
+        Readiness::CatchingUp { matched, needed, slots_behind }
+    }
+}
+
+impl Repairer {
+    /// A tip from before a restart can be far behind. Once it has caught up with a partner's newest
+    /// slot, that partner also owes what it holds of the window as it is then. A tip that liars have
+    /// moved can be far ahead, and a partner then owes the window that ends at its newest block.
+    pub(super) fn renew_stale_debts(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        for at in 0..self.partners.len() {
+            let (Some(catch_up), partner) = (&mut self.catch_up, &mut self.partners[at]) else {
+                return;
+            };
+            if partner.beyond_poll.is_some_and(|newest| newest < view.polled.end) {
+                catch_up.owed = Some(view.polled.clone());
+                catch_up.matched.remove(&partner.identity);
+                self.poll(at, &view.polled, view, now, out);
+            } else if let Some(newest) = partner.below_poll {
+                let from = newest.saturating_sub(view.polled.end - view.polled.start);
+                self.poll(at, &(from..newest + 1), view, now, out);
+            }
+        }
+    }
+
+    /// Whether readiness waits for this slot.
+    pub(super) fn is_owed(&self, slot: u64) -> bool {
+        let mut debts = self.partners.iter().flat_map(|partner| &partner.debt);
+        self.catch_up.is_some() && debts.any(|debt| debt.contains_key(&slot))
+    }
+
+    /// The data indices of the window that are held, and the most that one partner owes.
+    fn window_indices(&self, view: &View) -> usize {
+        let held = view.slots.range(self.window_from(view)..).map(|(_, it)| it.holding.indices());
+        let debts = self.partners.iter().flat_map(|partner| &partner.debt);
+        let owed = debts.map(|debt| debt.values().map(Holding::indices).sum::<usize>()).max();
+        held.sum::<usize>() + owed.unwrap_or(0)
+    }
+
+    pub(super) fn judge_readiness(&mut self, view: &View, now: Duration) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        let mut slots_behind = 0;
+        for partner in &self.partners {
+            let Some(owed) = &partner.debt else { continue };
+            slots_behind = slots_behind.max(owed.len());
+            let may_give_more = !partner.survey.is_finished()
+                || partner.offers.range(view.polled.end..).next().is_some();
+            let is_ahead = partner.beyond_poll.is_some_and(|newest| {
+                newest < view.polled.end || (newest < view.lacking.slots.end && may_give_more)
+            });
+            if is_ahead || partner.below_poll.is_some() {
+                continue;
+            }
+            let mut polled = partner.requests.iter().filter(|r| r.slot >= catch_up.polled_from);
+            if owed.is_empty() && polled.all(|r| !matches!(r.want, Want::Proofs(_))) {
+                catch_up.failed.remove(&partner.identity);
+                catch_up.matched.insert(partner.identity);
+            }
+        }
+        catch_up.readiness = catch_up.judge(&self.roster, slots_behind, now);
+        self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
+        self.budget.window_indices = self.catch_up.as_ref().map(|_| self.window_indices(view));
+    }
+}

@@ -1,0 +1,219 @@
+//! Chooses which late block to fetch. A slot that has ended takes no more packets, so its block is
+//! fetched whole, from the partners that offer it.
+//!
+//! Blocks come one at a time, and leaders take turns. A fetch that is slow holds up only its own
+//! holders: after a second, other partners get a fetch beside it. Small blocks from far away take a
+//! round trip each and hardly any of the link, so they come side by side, from one holder each.
+//!
+//! A slot that has not ended is fetched whole too if its only holder was too slow for repair, which
+//! waits 2 s for an answer. Its sets then go to the workers, so that it comes as ranges.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keelway_fragment::Root;
+use keelway_signature::PublicKey;
+
+use super::partner::Partner;
+use super::{Action, Fault, Leaders, REQUEST_INDICES, Repairer, View};
+use keelway_peers::Holding;
+use keelway_transfer::{Limit, MOST_BACKGROUND_BLOCKS, Plan, Scope};
+
+/// How long the newest fetch runs before another may start.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// The same for a small block whose holders are all farther than `NEAR`.
+const SHORT_HEAD_START: Duration = Duration::from_millis(10);
+const NEAR: Duration = Duration::from_millis(20);
+
+/// A block to fetch whole and to log.
+#[derive(Clone, Debug)]
+pub struct LateBlock {
+    /// Names this fetch in [`Action::CancelLate`] and [`LateEnd`].
+    pub number: u64,
+    /// Its slot.
+    pub slot: u64,
+    /// Its id, as the holders give it.
+    pub id: Root,
+    /// The slot's scheduled leader.
+    pub leader: PublicKey,
+    /// The partners that offer it, nearest first.
+    pub holders: Vec<PublicKey>,
+}
+
+impl LateBlock {
+    /// The plan for its transfer.
+    pub fn plan(&self) -> Plan {
+        Plan { scope: Scope::Holders(self.holders.clone()), limit: Limit::Background }
+    }
+}
+
+/// How the fetch of a [`LateBlock`] ended.
+#[derive(Clone, Debug)]
+pub struct LateEnd {
+    /// The fetch's number.
+    pub number: u64,
+    /// The ledger took the whole block.
+    pub is_logged: bool,
+    /// The holders that gave checked sets.
+    pub givers: BTreeSet<PublicKey>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct LateFetches {
+    /// Oldest first, each with when it began.
+    running: Vec<(LateBlock, Duration)>,
+    last_number: u64,
+    /// That of the newest fetch.
+    head_start: Duration,
+    /// The number of each leader's latest fetch, while any block waits.
+    turns: BTreeMap<PublicKey, u64>,
+    /// Since the last step: the whole blocks that a partner was asked for and gave no answer in time.
+    timed_out: Vec<(PublicKey, u64, Holding)>,
+    /// Those of the running fetches' slots that have not ended.
+    open_slots: BTreeSet<u64>,
+}
+
+impl LateFetches {
+    /// When a step may start another fetch beside the running ones.
+    pub fn next_start(&self) -> Option<Duration> {
+        self.running.last().map(|(_, began)| *began + self.head_start)
+    }
+
+    /// The slots whose sets will go to the workers.
+    pub fn open_slots(&self) -> impl Iterator<Item = u64> {
+        self.open_slots.iter().copied()
+    }
+
+    /// The partner is being replaced for its silence, and may only be on a slow link.
+    pub fn note_timeout(&mut self, partner: &Partner) {
+        let asked = partner.requests.iter().filter(|open| open.answered_at.is_none());
+        let mut offers = asked.filter_map(|open| partner.offers.get_key_value(&open.slot));
+        let whole = offers.find(|(_, offer)| offer.id.is_some());
+        self.timed_out.extend(whole.map(|(&slot, offer)| (partner.identity, slot, offer.clone())));
+    }
+
+    fn is_busy(&self, peer: &PublicKey) -> bool {
+        self.running.iter().any(|(block, _)| block.holders.contains(peer))
+    }
+
+    /// One more than the most may start. The slowest transfer then makes way by itself.
+    fn is_full(&self) -> bool {
+        self.running.len() > MOST_BACKGROUND_BLOCKS
+    }
+
+    fn start(&mut self, block: LateBlock, now: Duration, out: &mut Vec<Action>) {
+        self.last_number = block.number;
+        self.turns.insert(block.leader, block.number);
+        self.running.push((block.clone(), now));
+        out.push(Action::FetchLate(block));
+    }
+
+    /// The next block and its data indices. Partners come last whose offers have failed most.
+    fn choose(
+        &self,
+        partners: &[Partner],
+        leaders: &impl Leaders,
+        now: Duration,
+    ) -> Option<(LateBlock, usize)> {
+        let mut free: Vec<_> = partners.iter().filter(|it| !self.is_busy(&it.identity)).collect();
+        free.sort_by_key(|partner| (partner.failed_offers, partner.round_trip));
+        let has_head_start = |slot| {
+            self.running.iter().any(|(it, began)| it.slot == slot && now < *began + HEAD_START)
+        };
+        let offers = free.iter().flat_map(|partner| {
+            let open = partner.late_offers.iter().filter(|(slot, _)| !has_head_start(**slot));
+            open.filter_map(|(&slot, offer)| {
+                Some((partner.failed_offers, leaders.leader(slot)?, slot, offer))
+            })
+        });
+        let (_, leader, slot, offer) = offers
+            .min_by_key(|&(failures, leader, slot, _)| (failures, self.turns.get(&leader), slot))?;
+        let holders =
+            free.iter().filter(|it| it.late_offers.get(&slot).is_some_and(|it| it.id == offer.id));
+        let (number, holders) = (self.last_number + 1, holders.map(|it| it.identity).collect());
+        Some((LateBlock { number, slot, id: offer.id?, leader, holders }, offer.indices()))
+    }
+}
+
+impl Repairer {
+    pub(super) fn fetch_late(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let is_wanted = |slot| view.lacking.has_ended(slot) || view.is_open(slot);
+        let unwanted = self.late.running.extract_if(.., |(it, _)| !is_wanted(it.slot));
+        out.extend(unwanted.map(|(block, _)| Action::CancelLate(block.number)));
+        self.late.running.iter().for_each(|(it, _)| self.budget.note_fetching(it.slot, now));
+        for partner in &mut self.partners {
+            partner.late_offers.retain(|&slot, _| leaders.leader(slot).is_some());
+        }
+        self.fetch_from_slow_holders(view, leaders, now, out);
+        if view.congested
+            || self.late.is_full()
+            || self.late.next_start().is_some_and(|at| now < at)
+        {
+            return;
+        }
+        let Some((mut block, indices)) = self.late.choose(&self.partners, leaders, now) else {
+            return self.late.turns.retain(|_, _| !self.late.running.is_empty());
+        };
+        if !self.budget.admits((block.slot, indices), 0, self.window_from(view), view, now) {
+            return;
+        }
+        let nearest = self.position(&block.holders[0]).map(|at| self.partners[at].round_trip);
+        self.late.head_start = HEAD_START;
+        if indices <= REQUEST_INDICES as usize && nearest > Some(NEAR) {
+            block.holders.truncate(1);
+            self.late.head_start = SHORT_HEAD_START;
+        }
+        self.late.start(block, now, out);
+    }
+
+    fn fetch_from_slow_holders(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        for (peer, slot, offer) in std::mem::take(&mut self.late.timed_out) {
+            if view.is_open(slot)
+                && !self.late.is_full()
+                && !self.late.is_busy(&peer)
+                && self.partners.iter().all(|it| !it.offers.contains_key(&slot))
+                && let Some((id, leader)) = offer.id.zip(leaders.leader(slot))
+            {
+                let (number, holders) = (self.late.last_number + 1, vec![peer]);
+                self.late.start(LateBlock { number, slot, id, leader, holders }, now, out);
+            }
+        }
+        let open = || self.late.running.iter().map(|(it, _)| it).filter(|it| view.is_open(it.slot));
+        // Repair would only crowd the slow link. Catching up must go on judging the peer, though.
+        for block in open().filter(|_| self.catch_up.is_none()) {
+            let holders =
+                self.partners.iter_mut().filter(|it| block.holders.contains(&it.identity));
+            holders.for_each(|holder| _ = holder.offers.remove(&block.slot));
+        }
+        self.late.open_slots = open().map(|block| block.slot).collect();
+    }
+
+    /// The fetch of a [`LateBlock`] has ended. If it failed, a later survey offers the block again.
+    pub fn on_late_done(&mut self, end: LateEnd, now: Duration, out: &mut Vec<Action>) {
+        let Some(at) = self.late.running.iter().position(|(it, _)| it.number == end.number) else {
+            return;
+        };
+        let (LateBlock { slot, holders, .. }, _) = self.late.running.remove(at);
+        for holder in holders {
+            let Some(at) = self.position(&holder) else { continue };
+            self.partners[at].late_offers.remove(&slot);
+            if end.is_logged && end.givers.contains(&holder) {
+                self.partners[at].note_delivery(slot, now);
+            } else if !end.is_logged && !self.partners[at].excuse_failed_offer() {
+                self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,549 @@
+//! Repair and catching up, without I/O: time and replies go in, [`Action`]s come out.
+//!
+//! A node keeps a few changing partners and polls one of them at a time: "where does your window
+//! differ from mine?" It asks only for what a partner has offered and its own log lacks. Missing
+//! positions, sets, tails, slots never seen, rival versions and proofs are all found that way, so
+//! a block that nobody has costs no request, and a block that turns up late is still fetched.
+//!
+//! Older slots are offered in answer to a survey. While any past slot is lacking, a
+//! sweep also polls and surveys every peer in turn, for ever. Repair keeps no verdict on a slot: one
+//! that the sequencer has ended meanwhile is fetched whole, as a late block.
+//!
+//! A partner is judged by the node's own log, never by its word: if what it was asked for is not
+//! durable soon after its answer, it is replaced. Three modules say what follows from partners'
+//! claims, however the bytes move: `catch_up` when the node is ready, `lag` when it is behind, and
+//! `hold` which slots must not end yet.
+//!
+//! The driver calls [`Repairer::step`] after each reply or failure, when the view has changed, and
+//! at the time that `step` returns. Calls to one peer must arrive in order or not at all.
+
+mod allowance;
+mod ask;
+mod budget;
+mod catch_up;
+mod compare;
+mod contact;
+mod hold;
+mod lag;
+mod late;
+pub mod local;
+pub mod net;
+mod partner;
+mod poll;
+mod rivals;
+mod roster;
+pub mod serve;
+mod slot_plan;
+mod survey;
+mod sweep;
+mod view;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_reassembly::CheckedProof;
+use keelway_signature::PublicKey;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+pub use self::allowance::{MAX_OPEN_REQUESTS, REQUEST_INDICES};
+use self::budget::FillBudget;
+use self::catch_up::CatchUp;
+pub use self::catch_up::Readiness;
+use self::compare::Comparisons;
+use self::contact::Contact;
+use self::hold::Holds;
+pub use self::lag::Lag;
+use self::lag::Witnesses;
+use self::late::LateFetches;
+pub use self::late::{LateBlock, LateEnd};
+pub use self::partner::PATIENCE;
+use self::partner::{Kind, OpenRequest, Partner, Want};
+use self::poll::{PARTNERS, PICK_PAUSE, Pace};
+use self::roster::{Fault, Roster};
+pub use self::slot_plan::POLLS_PER_SLOT;
+use self::slot_plan::SlotPlan;
+use self::sweep::Sweep;
+pub use self::view::{SlotView, View};
+use keelway_peers::Call;
+use keelway_peers::PeerList;
+pub use keelway_peers::checked::Leaders;
+use keelway_peers::checked::{CheckedAnswer as Answer, CheckedReply, Offers};
+
+/// Past this many plans, failures in slots that nobody offers any more are forgotten.
+const MOST_PLANS: usize = 4096;
+
+/// What the driver must do.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Send a call, on a new connection if there is none.
+    Call {
+        /// To whom.
+        peer: PublicKey,
+        /// What.
+        call: Call,
+    },
+    /// Close the connection to a peer. Its later replies are ignored.
+    HangUp(PublicKey),
+    /// Feed these to the owners, as repaired packets.
+    Ingest(Vec<Bytes>),
+    /// Pass this to the ledger, which takes it only if the slot has ended.
+    LateProof(CheckedProof),
+    /// Run a [transfer](keelway_transfer) for this block, give it to the ledger, and then call
+    /// [`Repairer::on_late_done`].
+    FetchLate(LateBlock),
+    /// Drop the fetch with this number.
+    CancelLate(u64),
+    /// Compare the first of these slots' blocks with the peer's, log the proof of any other version,
+    /// and then call [`Repairer::on_compared`].
+    Compare {
+        /// With whom.
+        peer: PublicKey,
+        /// They have left the window.
+        slots: Range<u64>,
+    },
+    /// Send each of these proofs from the log to each peer, as a [`keelway_peers::Request::TakeProof`] with id 0.
+    /// Whoever misses one finds it by polling.
+    RelayProofs {
+        /// The slot.
+        slot: u64,
+        /// The kinds, as in [`keelway_peers::Holding::proof_kinds`].
+        kinds: u8,
+        /// To whom.
+        peers: Vec<PublicKey>,
+    },
+}
+
+/// Counts since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RepairCounters {
+    /// Polls sent, for whatever reason.
+    pub polls: u64,
+    /// The polls among them that a stalled slot caused.
+    pub stall_polls: u64,
+    /// Requests for sets or proofs.
+    pub requests: u64,
+    /// Fragments in their answers.
+    pub fragments: u64,
+    /// Partners replaced for silence.
+    pub silent_partners: u64,
+    /// Partners replaced for not giving what they offered.
+    pub fruitless_partners: u64,
+    /// Proofs passed on.
+    pub proofs_relayed: u64,
+}
+
+/// One node's repair state.
+#[derive(Debug)]
+pub struct Repairer {
+    roster: Roster,
+    partners: Vec<Partner>,
+    /// For the slots that are seen or offered.
+    plans: BTreeMap<u64, SlotPlan>,
+    /// `None` once the node is ready.
+    catch_up: Option<CatchUp>,
+    contact: Contact,
+    witnesses: Witnesses,
+    lag: Option<Lag>,
+    holds: Holds,
+    comparisons: Comparisons,
+    pace: Pace,
+    sweep: Sweep,
+    late: LateFetches,
+    budget: FillBudget,
+    /// The kinds of proof that each slot had at the last step. `None` before the first.
+    known_proofs: Option<BTreeMap<u64, u8>>,
+    counters: RepairCounters,
+}
+
+impl Repairer {
+    /// The state of a node that has just started. `now` is monotonic, from any origin.
+    pub fn new(me: PublicKey, list: Arc<PeerList>, seed: u64, now: Duration) -> Self {
+        let mut roster = Roster::new(me, list, seed);
+        Self {
+            sweep: Sweep::starting_at(roster.rng.random::<u32>() as usize),
+            roster,
+            partners: Vec::new(),
+            plans: BTreeMap::new(),
+            catch_up: Some(CatchUp::new(now)),
+            contact: Contact::new(now),
+            witnesses: Witnesses::default(),
+            lag: None,
+            holds: Holds::default(),
+            comparisons: Comparisons::default(),
+            pace: Pace::new(now),
+            late: LateFetches::default(),
+            budget: FillBudget::default(),
+            known_proofs: None,
+            counters: RepairCounters::default(),
+        }
+    }
+
+    /// As of the last step.
+    pub fn readiness(&self) -> &Readiness {
+        self.catch_up.as_ref().map_or(&Readiness::Ready, |catch_up| &catch_up.readiness)
+    }
+
+    /// Why a node that is ready is not up to date, as of the last step.
+    pub fn lag(&self) -> Option<&Lag> {
+        self.lag.as_ref()
+    }
+
+    /// When a member last answered, for
+    /// [`WindowTracker::note_contact`](keelway_reassembly::WindowTracker::note_contact).
+    pub fn contact_at(&self) -> Option<Duration> {
+        self.contact.answered_at
+    }
+
+    /// For [`WindowTracker::hold_for_repair`](keelway_reassembly::WindowTracker::hold_for_repair),
+    /// after each step: answers must be admitted however old their slots are by then.
+    pub fn fetching_from(&self) -> Option<u64> {
+        let polls = self.partners.iter().filter_map(|partner| partner.open_poll.as_ref());
+        let owed = polls.map(|poll| poll.slots.start).filter(|_| self.catch_up.is_some());
+        self.partners
+            .iter()
+            .filter_map(Partner::lowest_slot)
+            .chain(owed)
+            .chain(self.late.open_slots())
+            .min()
+    }
+
+    /// Counts since the start.
+    pub fn counters(&self) -> RepairCounters {
+        self.counters
+    }
+
+    /// The partners that have answered.
+    pub fn partners(&self) -> impl Iterator<Item = PublicKey> {
+        let members = self.partners.iter().filter(|p| p.kind != Kind::Follower);
+        members.filter(|p| p.has_answered()).map(|partner| partner.identity)
+    }
+
+    /// Whether the next change of the view should be followed by a step at once.
+    pub fn is_fetching(&self) -> bool {
+        self.partners.iter().any(|partner| !partner.requests.is_empty())
+    }
+
+    /// Whether a reply or a failure has left anything for a step to do. Most polls find nothing.
+    pub fn has_news(&self) -> bool {
+        self.catch_up.is_some()
+            || self.lag.is_some()
+            || self.partners.len() < PARTNERS.min(self.roster.others())
+            || self.partners.iter().any(|p| !p.offers.is_empty() || !p.survey.is_finished())
+    }
+
+    /// Takes the node's new key, and hangs up on all partners, who knew it by the old one.
+    pub fn set_identity(&mut self, me: PublicKey, out: &mut Vec<Action>) {
+        if std::mem::replace(&mut self.roster.me, me) != me {
+            self.witnesses = Witnesses::default();
+            out.extend(self.partners.drain(..).map(|partner| Action::HangUp(partner.identity)));
+        }
+    }
+
+    /// Takes a reloaded list, and hangs up on partners that left it or moved.
+    pub fn set_list(&mut self, list: Arc<PeerList>, out: &mut Vec<Action>) {
+        let address = |list: &PeerList, peer| list.find(&peer).map(|peer| peer.address);
+        let moved =
+            |p: &mut Partner| address(&list, p.identity) != address(&self.roster.list, p.identity);
+        out.extend(self.partners.extract_if(.., moved).map(|p| Action::HangUp(p.identity)));
+        self.comparisons.keep_only(|peer| list.index_of(peer).is_some());
+        self.witnesses = Witnesses::default();
+        self.roster.set_list(list);
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_new_list(&self.roster));
+    }
+
+    /// The connection to `peer` could not be made, or broke.
+    pub fn on_failure(
+        &mut self,
+        peer: PublicKey,
+        error: &str,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        if let Some(at) = self.position(&peer) {
+            self.replace(at, Fault::Silent, error, now, out);
+        }
+    }
+
+    /// Takes a reply.
+    pub fn on_reply(
+        &mut self,
+        peer: PublicKey,
+        reply: CheckedReply,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(at) = self.position(&peer) else { return };
+        let partner = &mut self.partners[at];
+        let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
+        if poll.is_some() {
+            partner.is_serving = !matches!(reply.answer, Answer::CatchingUp);
+            self.contact.note_poll(partner.is_serving);
+        }
+        self.contact.note_answer(partner, &mut self.roster, now);
+        if let Some(poll) = poll {
+            let offers = match reply.answer {
+                Answer::Holdings(offers) => offers,
+                Answer::CatchingUp => Offers::default(),
+                _ => return self.replace(at, Fault::Fruitless, "it sent a wrong answer", now, out),
+            };
+            partner.note_answer(reply.id, now);
+            partner.note_round_trip(now - poll.sent_at);
+            partner.set_offers(&poll, offers, leaders);
+            self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(peer, &poll));
+            return;
+        }
+        if partner.survey.open_id.take_if(|id| *id == reply.id).is_some() {
+            partner.note_answer(reply.id, now);
+            let leads_on = match reply.answer {
+                Answer::Blocks(page) => partner.take_page(page.held, page.listed_below, leaders),
+                Answer::CatchingUp => partner.take_page(Offers::default(), u64::MAX, leaders),
+                _ => false,
+            };
+            if !leads_on {
+                self.replace(at, Fault::Fruitless, "it did not list its blocks", now, out);
+            }
+            return;
+        }
+        let Some(open) = partner.requests.iter_mut().find(|open| open.answered_at.is_none()) else {
+            return;
+        };
+        if open.id != reply.id {
+            return;
+        }
+        let fragments = match (&open.want, reply.answer) {
+            (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments.into(),
+            (&Want::Proofs(kinds), Answer::Proofs(proofs)) => {
+                self.plans.entry(open.slot).and_modify(|plan| plan.note_proofs_fed(kinds));
+                out.extend(proofs.iter().cloned().map(Action::LateProof));
+                let fragments = proofs.iter().flat_map(CheckedProof::fragments);
+                fragments.cloned().map(Bytes::from_owner).collect()
+            }
+            _ => Vec::new(),
+        };
+        if fragments.is_empty() {
+            return self.take_empty_answer(at, reply.id, now, out);
+        }
+        open.answered_at = Some(now);
+        partner.waiting_since = now;
+        // The relay or another partner may bring the same sets, and junk must earn no credit for
+        // that. The workers check every fragment, so a sample is enough here.
+        let sample = fragments.choose(&mut self.roster.rng);
+        open.is_junk = !matches!(open.want, Want::Proofs(_))
+            && sample.is_some_and(|packet| !leaders.is_authentic(open.slot, packet));
+        self.counters.fragments += fragments.len() as u64;
+        out.push(Action::Ingest(fragments));
+        if open.is_junk && !partner.excuse_failed_offer() {
+            self.replace(at, Fault::Fruitless, "it sent what the leader did not sign", now, out);
+        }
+    }
+
+    /// An old slot may have been trimmed since it was offered. Anything else is withheld.
+    fn take_empty_answer(&mut self, at: usize, id: u64, now: Duration, out: &mut Vec<Action>) {
+        let partner = &mut self.partners[at];
+        let Some(open) = partner.requests.iter().position(|open| open.id == id) else { return };
+        let slot = partner.requests[open].slot;
+        self.plans.entry(slot).and_modify(|plan| plan.note_failure(partner.identity));
+        // Or it would count among the peers whose holdings the node has.
+        let is_owed =
+            self.catch_up.is_some() && partner.debt.iter().any(|it| it.contains_key(&slot));
+        if is_owed || slot >= partner.survey.tail() || !partner.excuse_failed_offer() {
+            return self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);
+        }
+        partner.requests.remove(open);
+        partner.waiting_since = now;
+        partner.offers.remove(&slot);
+    }
+
+    /// Does all that is due, and returns when to step again at the latest.
+    pub fn step(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) -> Duration {
+        self.settle_requests(view, leaders, now);
+        self.judge_partners(view, now, out);
+        self.update_plans(view, now);
+        self.relay_new_proofs(view, out);
+        self.renew_stale_debts(view, now, out);
+        self.judge_readiness(view, now);
+        self.judge_lag(view, now, out);
+        self.compare(view, now, out);
+        self.sweep(view, now, out);
+        self.survey(view, now, out);
+        let next_poll = self.keep_pace(view, now, out);
+        self.fetch_late(view, leaders, now, out);
+        if !view.congested {
+            self.ask(view, leaders, now, out);
+            self.nudge(view, leaders, now, out);
+        }
+        self.renew_holds(view, now);
+
+        let polled = self.plans.range(view.polled.clone());
+        let open_slots = polled.filter(|(slot, _)| view.slot(**slot).is_some_and(|it| !it.ended));
+        let round_trip = self.farthest_round_trip();
+        let nudges = open_slots.filter_map(|(_, plan)| plan.next_nudge(round_trip));
+        let stalls = self.plans.values().filter_map(SlotPlan::stalls_at);
+        let answers = self.partners.iter().filter_map(Partner::answer_deadline);
+        let reservations = self.open_requests().map(|open| open.reserved_until());
+        let is_busy = self.is_fetching() || view.congested || !view.full_slots.is_empty();
+        let recheck = is_busy.then_some(now + PICK_PAUSE).into_iter().chain(self.late.next_start());
+        let timers = [
+            self.pace.next_pick,
+            self.sweep.next_visit(),
+            self.witnesses.next_visit,
+            self.contact.cut_off_at(),
+        ];
+        let deadlines = nudges.chain(stalls).chain(answers).chain(reservations);
+        deadlines.chain(recheck).chain(timers).filter(|&at| at > now).fold(next_poll, Duration::min)
+    }
+
+    fn position(&self, peer: &PublicKey) -> Option<usize> {
+        self.partners.iter().position(|partner| partner.identity == *peer)
+    }
+
+    fn settle_requests(&mut self, view: &View, leaders: &impl Leaders, now: Duration) {
+        for partner in &mut self.partners {
+            for (&slot, offer) in &partner.offers {
+                if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
+                    self.comparisons.add(partner.identity, slot..slot + 1, now);
+                }
+            }
+            for (slot, indices) in partner.settle(view, now) {
+                self.roster.forgive(&partner.identity);
+                if let Some(catch_up) = &mut self.catch_up {
+                    catch_up.note_delivery(
+                        (slot, leaders.leader(slot)),
+                        indices,
+                        &self.roster,
+                        now,
+                    );
+                    // Old slots may have to wait for the window, and no consumer waits for their end.
+                    partner.believed_from = Some(0);
+                }
+            }
+            if let Some(slot) = partner.old_delivery.take() {
+                self.comparisons.note_old_block(partner.identity, slot, now);
+            }
+            // A slot that is begun is finished, whatever it costs.
+            let is_begun = |slot| view.slot(slot).is_some_and(SlotView::is_seen);
+            for offers in [&mut partner.offers, &mut partner.late_offers] {
+                offers.retain(|&slot, _| !self.budget.has_left(slot) || is_begun(slot));
+            }
+            partner.lowest_slot().inspect(|&slot| self.budget.note_fetching(slot, now));
+        }
+    }
+
+    fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        for at in (0..self.partners.len()).rev() {
+            let partner = &mut self.partners[at];
+            // An answer that waits for room keeps the partner's later ones from being read.
+            let waits = |open: &OpenRequest| {
+                open.answered_at.is_some() && view.full_slots.contains(&open.slot)
+            };
+            if view.congested || partner.requests.iter().any(waits) {
+                self.catch_up.iter_mut().for_each(|catch_up| catch_up.extend_wait(now));
+                let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
+                answered.for_each(|answered_at| *answered_at = now);
+                // Its next answers are not read until the owners have had those.
+                if partner.requests.iter().any(|open| open.answered_at.is_some()) {
+                    partner.waiting_since = now;
+                }
+            }
+            let is_overdue =
+                |answered_at: Option<_>| answered_at.is_some_and(|at| now >= at + PATIENCE);
+            // A good proof that changes nothing here is nobody's fault.
+            partner
+                .requests
+                .retain(|r| !(matches!(r.want, Want::Proofs(_)) && is_overdue(r.answered_at)));
+            if let Some(open) = partner.requests.iter().find(|open| is_overdue(open.answered_at)) {
+                self.plans.entry(open.slot).and_modify(|plan| plan.note_failure(partner.identity));
+                self.replace(at, Fault::Fruitless, "its answer came to nothing", now, out);
+            } else if partner.answer_deadline().is_some_and(|deadline| now >= deadline) {
+                self.late.note_timeout(partner);
+                self.replace(at, Fault::Silent, "no answer within 2 s", now, out);
+            }
+        }
+    }
+
+    fn replace(
+        &mut self,
+        at: usize,
+        fault: Fault,
+        why: &str,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let Partner { identity, kind, .. } = self.partners.remove(at);
+        out.push(Action::HangUp(identity));
+        if kind == Kind::Follower {
+            return;
+        }
+        match fault {
+            Fault::Silent => {
+                self.counters.silent_partners += 1;
+                self.comparisons.note_silence(identity);
+            }
+            Fault::Fruitless => self.counters.fruitless_partners += 1,
+        }
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_failure(identity));
+        self.roster.note_error(&identity, why);
+        self.roster.bench(identity, fault, now);
+        if self.pace.next_pick <= now {
+            self.pace.next_pick = now + PICK_PAUSE;
+        }
+    }
+
+    fn update_plans(&mut self, view: &View, now: Duration) {
+        let has_room = self.plans.len() <= MOST_PLANS;
+        self.plans.retain(|&slot, plan| {
+            let is_kept = view.slots.contains_key(&slot) || (plan.has_failures() && has_room);
+            let is_offered = || self.partners.iter().any(|p| p.offers.contains_key(&slot));
+            view.slot(slot).is_some() && (is_kept || is_offered())
+        });
+        let seen = view.slots.iter().filter(|(_, slot)| !slot.ended && slot.is_seen());
+        let offered = self.partners.iter().flat_map(|partner| partner.offers.keys());
+        for &slot in seen.map(|(slot, _)| slot).chain(offered) {
+            let is_seen = || view.slot(slot).is_some_and(SlotView::is_seen);
+            self.plans.entry(slot).or_insert_with(|| SlotPlan::new(is_seen(), now));
+        }
+        for (&slot, plan) in &mut self.plans {
+            view.slot(slot).inspect(|mine| plan.observe(mine, now));
+            if plan.spent_proofs() != 0 {
+                self.partners.iter_mut().for_each(|it| it.forget_proofs(slot, plan.spent_proofs()));
+            }
+        }
+    }
+
+    fn relay_new_proofs(&mut self, view: &View, out: &mut Vec<Action>) {
+        let held = view
+            .slots
+            .range(view.polled.clone())
+            .map(|(&slot, mine)| (slot, mine.holding.proof_kinds));
+        let held: BTreeMap<_, _> = held.filter(|&(_, kinds)| kinds != 0).collect();
+        // What the log had at the start was passed on by an earlier run.
+        let mut known = self.known_proofs.take().unwrap_or_else(|| held.clone());
+        for (slot, kinds) in held {
+            let known = known.entry(slot).or_default();
+            let new = kinds & !std::mem::replace(known, *known | kinds);
+            let is_old_news = self.catch_up.is_some()
+                && self.plans.get(&slot).is_some_and(SlotPlan::has_fetched_proofs);
+            if new != 0 && !is_old_news {
+                self.counters.proofs_relayed += u64::from(new.count_ones());
+                out.push(Action::RelayProofs {
+                    slot,
+                    kinds: new,
+                    peers: self.partners().collect(),
+                });
+            }
+        }
+        known.retain(|slot, _| view.slots.contains_key(slot));
+        self.known_proofs = Some(known);
+    }
+}

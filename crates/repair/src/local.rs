@@ -1,0 +1,248 @@
+//! Shows a node's own log, sequencer and schedule to repair and serving.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelway_fragment::{Authentic, Fragment, Root, Schedule, WholeSet};
+use keelway_ledger::LedgerError;
+use keelway_log::LogError;
+use keelway_reassembly::{
+    CheckedProof, ConflictKind, FarLink, Lacking, Sequencer, SlotStatus, Window,
+};
+use keelway_signature::PublicKey;
+use keelway_stream::archive::{Archive, Ending, Holdings, MOST_SLOTS_PER_LOOK_UP};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use crate::serve::Store;
+use crate::{Leaders, SlotView, View};
+use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, Proof};
+
+/// A node's log as a [`Store`].
+pub struct LocalLog {
+    archive: Archive,
+    /// Peers may ask for one damaged record again and again. It is named once.
+    last_error: Mutex<String>,
+    /// The newest undisputed block and the newest proof, as of the last view that had one.
+    newest: Mutex<[Option<u64>; 2]>,
+    /// As of the last view.
+    lacking: Mutex<Lacking>,
+}
+
+impl LocalLog {
+    /// Serves from `archive`.
+    pub fn new(archive: Archive) -> Self {
+        Self {
+            archive,
+            last_error: Mutex::default(),
+            newest: Mutex::default(),
+            lacking: Mutex::default(),
+        }
+    }
+
+    /// Takes in what has become durable. It may wait for the disk.
+    pub fn refresh(&self) {
+        self.read(self.archive.refresh());
+    }
+
+    /// Does the same if memory suffices, and returns whether it did.
+    pub fn refresh_from_memory(&self) -> bool {
+        self.archive.refresh_from_memory()
+    }
+
+    /// Adds what the log held at the last refresh to a view from [`View::of`].
+    pub fn complete(&self, view: &mut View) {
+        for (&slot, mine) in &mut view.slots {
+            mine.holding = self.holding(slot).unwrap_or_default();
+            mine.ended |= mine.holding.id.is_some();
+        }
+        let newest_where = |holds: fn(&Holding) -> bool| {
+            view.slots.iter().rfind(|(_, mine)| holds(&mine.holding)).map(|(&slot, _)| slot)
+        };
+        // A slot with a conflict is offered without its id, so it can't stand for the newest block.
+        let block = newest_where(|held| held.id.is_some() && !held.is_conflicted());
+        let proof = newest_where(Holding::is_conflicted);
+        let mut newest = self.newest.lock();
+        *newest = [block.or(newest[0]), proof.or(newest[1])];
+        *self.lacking.lock() = view.lacking.clone();
+    }
+
+    /// The slots among these blocks of which the log holds another version.
+    /// Each comes with the log's id and the other. It may wait for the disk.
+    pub fn rivals_among(&self, blocks: &BTreeMap<u64, Root>) -> Vec<(u64, Root, Root)> {
+        let slots = Vec::from_iter(blocks.keys().map(|&slot| slot..slot.saturating_add(1)));
+        let pages = slots.chunks(MOST_SLOTS_PER_LOOK_UP);
+        let held = pages.filter_map(|slots| self.read(self.archive.held_among(slots)));
+        let rivals = held.flat_map(|page| page.slots).filter_map(|(slot, held)| {
+            let (mine, theirs) = (to_wire(held).id?, *blocks.get(&slot)?);
+            (mine != theirs).then_some((slot, mine, theirs))
+        });
+        rivals.collect()
+    }
+
+    fn holding(&self, slot: u64) -> Option<Holding> {
+        self.archive.holdings(slot).map(to_wire).filter(|held| !held.is_empty())
+    }
+
+    fn read<T>(&self, result: Result<T, LedgerError>) -> Option<T> {
+        if let Err(error) = &result
+            && !matches!(error, LedgerError::Log(LogError::Trimmed { .. }))
+            && std::mem::replace(&mut *self.last_error.lock(), error.to_string())
+                != error.to_string()
+        {
+            tracing::warn!(%error, "part of the log can't be served to peers");
+        }
+        result.ok()
+    }
+}
+
+fn to_wire(held: Holdings) -> Holding {
+    let is_whole = held.end.is_some_and(|end| held.ranges.first() == Some(&(0..end)));
+    let id = match held.ending {
+        Some(Ending::Complete { id }) if is_whole => Some(id),
+        _ => None,
+    };
+    let proof_kinds = held.proof_kinds.iter().fold(0, |all, &kind| all | 1 << kind as u8);
+    Holding { ranges: held.ranges, id, proof_kinds }
+}
+
+impl Store for LocalLog {
+    fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)> {
+        // If this falls short, repair's next view does the rest.
+        self.refresh_from_memory();
+        slots.filter_map(|slot| Some((slot, self.holding(slot)?))).collect()
+    }
+
+    fn newest_slots(&self) -> Vec<u64> {
+        let [block, proof] = *self.newest.lock();
+        block.into_iter().chain(proof.filter(|_| proof > block)).collect()
+    }
+
+    fn blocks(&self, slots: &[Range<u64>]) -> Answer {
+        // Slots that nobody could finish are in every survey, and each would cost a look at the disk.
+        let (mut slots, lacking) =
+            (RangeSet::from_iter(slots.iter().cloned()), self.lacking.lock().clone());
+        let asked =
+            slots.first().zip(slots.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        lacking
+            .ranges(asked.start)
+            .take_while(|it| it.start < asked.end)
+            .for_each(|it| slots.remove(it));
+        // A log that can't be read must not pass for one that lacks the slots.
+        let Some(page) = self.read(self.archive.held_among(&Vec::from_iter(slots))) else {
+            return Answer::CatchingUp;
+        };
+        let ended = page.slots.into_iter().filter_map(|(slot, held)| {
+            let mut held = to_wire(held);
+            held.ranges.truncate(held.id.is_some().into());
+            (held.id.is_some() || held.is_conflicted()).then_some((slot, held))
+        });
+        let oldest = || self.read(self.archive.oldest_slot()).flatten().unwrap_or(u64::MAX);
+        let reaches_from = if self.archive.is_trimmed() { oldest() } else { 0 };
+        Answer::Blocks { held: ended.collect(), listed_below: page.next, reaches_from }
+    }
+
+    fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet> {
+        let sets = self.read(self.archive.sets_in(slot, indices)).into_iter().flatten();
+        // A lying leader's sets can overlap, and would then make an answer of any size.
+        let mut end = 0;
+        let sets = sets.filter(|set| {
+            end <= set.start() && {
+                end = set.end();
+                true
+            }
+        });
+        self.archive.read_sets(sets.collect()).map_while(|set| self.read(set)).collect()
+    }
+
+    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet> {
+        let sets = self.read(self.archive.chain(slot, *root, indices)).into_iter().flatten();
+        sets.map_while(|set| self.read(set)).collect()
+    }
+
+    fn far_links(&self, first_slot: u64) -> Vec<FarLink> {
+        self.archive.far_links(first_slot)
+    }
+
+    fn proofs(&self, slot: u64) -> Vec<Proof> {
+        let proofs = self.read(self.archive.proofs(slot)).into_iter().flatten();
+        let proof_to_wire = |kind, fragments: Vec<Vec<u8>>| Proof {
+            kind: kind as u8,
+            fragments: fragments.into_iter().map(Bytes::from).collect(),
+        };
+        proofs.map(|proof| proof_to_wire(proof.kind, proof.fragments)).collect()
+    }
+}
+
+impl View {
+    /// What the sequencer knows. Take it right after a commit, and pass it to [`LocalLog::complete`].
+    pub fn of(sequencer: &Sequencer, window: Window, schedule: &Schedule, log_bytes: u64) -> Self {
+        let end = window.held_above.min(schedule.last_slot().unwrap_or(0)) + 1;
+        // A leader who signs early must not push the oldest slots out of what catching up waits for.
+        let tail = window.held_below.saturating_sub(window.tip_doubt);
+        let start = tail.max(end.saturating_sub(MAX_POLL_SLOTS as u64));
+        let polled = start..end.max(start);
+        let least_tail =
+            window.held_below.saturating_sub(window.tip.saturating_sub(window.least_tip));
+        let doubted_slots = start.saturating_sub(least_tail);
+        let scheduled = polled.clone().filter(|&slot| schedule.leader(slot).is_some());
+        let outside = sequencer.tracked_slots().filter(|slot| !polled.contains(slot));
+        let lacking = sequencer.lacking(window);
+        let slots =
+            scheduled.chain(outside).filter(|&slot| !lacking.has_ended(slot)).filter_map(|slot| {
+                let ended = match sequencer.status(slot) {
+                    SlotStatus::Unseen | SlotStatus::Open => false,
+                    SlotStatus::Complete | SlotStatus::Abandoned => true,
+                    // It takes no more packets, not even a proof.
+                    SlotStatus::Closed => return None,
+                };
+                (slot <= window.last).then(|| (slot, SlotView { ended, ..SlotView::default() }))
+            });
+        let mut view = Self {
+            tip: window.tip,
+            slots: slots.collect(),
+            polled,
+            doubted_slots,
+            lacking,
+            disputed_parents: sequencer.disputed_parents(),
+            filled_bytes: sequencer.counters().filled_bytes,
+            fill_limit_bytes: log_bytes / 2,
+            ..Self::default()
+        };
+        for needs in sequencer.needs(window) {
+            if let Some(mine) = view.slots.get_mut(&needs.slot) {
+                mine.partial_sets =
+                    needs.incomplete.iter().map(|set| (set.index, set.held)).collect();
+            }
+        }
+        view
+    }
+}
+
+/// A chain's [`Leaders`].
+pub struct Chain {
+    /// Its schedule.
+    pub schedule: Arc<Schedule>,
+    /// Its version.
+    pub version: u16,
+}
+
+impl Leaders for Chain {
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        self.schedule.leader(slot).copied()
+    }
+
+    fn is_authentic(&self, slot: u64, packet: &[u8]) -> bool {
+        let fragment =
+            Fragment::parse(packet, self.version).ok().filter(|it| it.key().slot == slot);
+        let signed = fragment.zip(self.schedule.leader(slot));
+        signed.is_some_and(|(fragment, leader)| Authentic::check(fragment, leader).is_some())
+    }
+
+    fn check_proof(&self, slot: u64, proof: &Proof) -> Option<CheckedProof> {
+        let kind = *ConflictKind::ALL.get(usize::from(proof.kind))?;
+        CheckedProof::check(kind, slot, &proof.fragments, &self.schedule, self.version).ok()
+    }
+}

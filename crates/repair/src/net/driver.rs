@@ -1,0 +1,306 @@
+//! Runs the [`Repairer`] against real connections and a real clock.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelway_reassembly::SlotSet;
+use keelway_signature::PublicKey;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep_until;
+
+use super::{Host, Parts, Service};
+use crate::serve::Store;
+use crate::{Action, LateBlock, LateEnd, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer};
+use keelway_peers::Counter;
+use keelway_peers::checked::{CheckedReply, OpenCalls};
+use keelway_peers::{Call, MAX_REPLY_BYTES, Request};
+
+/// The least time between two steps that commits cause: while answers are being logged, and else.
+const FETCHING_STEP: Duration = Duration::from_millis(5);
+const QUIET_STEP: Duration = Duration::from_millis(15);
+/// Repair's own calls always fit; proofs to pass on may not, and are then left to polls.
+const CALLS_QUEUED: usize = 3 * MAX_OPEN_REQUESTS;
+const EVENTS_QUEUED: usize = 8;
+/// With this many answers waiting for the owners, nothing more is asked for.
+const ANSWERS_QUEUED: usize = 64;
+/// Answers wait in TCP until there is memory for them. Each connection has enough for a usual one, so a
+/// partner that sits on the shared memory holds up only long proofs and polls.
+const OWN_ANSWER_BYTES: usize = 1536 * REQUEST_INDICES as usize;
+const SHARED_ANSWER_BYTES: usize = 5 * MAX_REPLY_BYTES;
+
+/// A reply or the end of a connection. `link` tells it from earlier connections to the same peer.
+struct Event {
+    peer: PublicKey,
+    link: tokio::task::Id,
+    /// A reply comes with its memory, which is held until the owners have had it.
+    what: io::Result<(CheckedReply, OwnedSemaphorePermit)>,
+}
+
+struct Link {
+    calls: mpsc::Sender<Call>,
+    task: AbortHandle,
+}
+
+struct Driver<H> {
+    service: Arc<Service<H>>,
+    repairer: Repairer,
+    actions: Vec<Action>,
+    links: HashMap<PublicKey, Link>,
+    link_tasks: JoinSet<()>,
+    ingests: JoinSet<()>,
+    events: mpsc::Sender<Event>,
+    answer_memory: Arc<Semaphore>,
+    late: LateTasks,
+    /// Each ends with its peer, and the slots that it compared.
+    comparisons: JoinSet<(PublicKey, Option<Range<u64>>)>,
+}
+
+/// The fetches of late blocks.
+#[derive(Default)]
+struct LateTasks {
+    tasks: JoinSet<LateEnd>,
+    by_number: HashMap<u64, AbortHandle>,
+    /// The ledger takes one late block at a time.
+    ledger: Arc<Mutex<()>>,
+}
+
+impl LateTasks {
+    fn start<H: Host>(&mut self, service: Arc<Service<H>>, block: LateBlock) {
+        let LateBlock { number, slot, id, leader, .. } = block;
+        let ledger = self.ledger.clone();
+        let task = self.tasks.spawn(async move {
+            let drafts = service.parts.host.drafts();
+            let draft = move || Arc::new(drafts.for_log((slot, id), leader));
+            let draft = keelway_pool::run(keelway_pool::Queue::Host, draft).await;
+            let givers = service.clone().fetch(draft.clone(), block.plan()).await.givers;
+            let _turn = ledger.lock().await;
+            LateEnd { number, is_logged: service.parts.host.log_late(draft).await, givers }
+        });
+        self.by_number.retain(|_, task| !task.is_finished());
+        self.by_number.insert(number, task);
+    }
+}
+
+pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
+    let (events, mut inbox) = mpsc::channel(EVENTS_QUEUED);
+    let parts @ Parts { host, directory, .. } = &service.parts;
+    let (mut commits, mut lists) = (host.commits(), directory.sources());
+    let list = lists.borrow_and_update().clone();
+    let mut driver = Driver {
+        service: service.clone(),
+        repairer: Repairer::new(directory.identity(), list, rand::random(), service.now()),
+        actions: Vec::new(),
+        links: HashMap::new(),
+        link_tasks: JoinSet::new(),
+        ingests: JoinSet::new(),
+        events,
+        answer_memory: Arc::new(Semaphore::new(SHARED_ANSWER_BYTES)),
+        late: LateTasks::default(),
+        comparisons: JoinSet::new(),
+    };
+    let mut coming = SlotSet::default();
+    loop {
+        commits.mark_unchanged();
+        let Some(mut view) = host.view(coming).await else { return };
+        // The view can take as long as a sync. Replies that came meanwhile were in time.
+        while let Ok(event) = inbox.try_recv() {
+            driver.take(event);
+        }
+        while driver.ingests.try_join_next().is_some() {}
+        view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
+        view.followers = directory.followers();
+        let now = service.now();
+        let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);
+        coming = driver.repairer.coming(&view);
+        parts.counters.set(Counter::SlotsToFetch, view.count_past(&coming));
+        drop(view);
+        host.note_step(&driver.repairer, service.now());
+        driver.act(None);
+        driver.publish();
+
+        let soon = now + if driver.repairer.is_fetching() { FETCHING_STEP } else { QUIET_STEP };
+        while service.now() < due {
+            tokio::select! {
+                Some(event) = inbox.recv() => {
+                    if driver.take(event) {
+                        due = due.min(now + FETCHING_STEP);
+                    }
+                }
+                Some(ended) = driver.late.tasks.join_next() => {
+                    if let Ok(end) = ended {
+                        driver.repairer.on_late_done(end, service.now(), &mut driver.actions);
+                        driver.act(None);
+                    }
+                    break;
+                }
+                Some(Ok((peer, compared))) = driver.comparisons.join_next() => {
+                    driver.repairer.on_compared(peer, compared, service.now());
+                    due = due.min(soon);
+                }
+                Ok(()) = commits.changed(), if soon < due => due = soon,
+                Ok(()) = lists.changed() => {
+                    let list = lists.borrow().clone();
+                    driver.repairer.set_identity(directory.identity(), &mut driver.actions);
+                    driver.repairer.set_list(list, &mut driver.actions);
+                    driver.act(None);
+                    break;
+                }
+                () = sleep_until(service.started + due) => {}
+            }
+        }
+    }
+}
+
+impl<H: Host> Driver<H> {
+    /// Returns whether a step should follow.
+    fn take(&mut self, Event { peer, link, what }: Event) -> bool {
+        if self.links.get(&peer).is_none_or(|current| current.task.id() != link) {
+            return false;
+        }
+        let (host, now) = (&self.service.parts.host, self.service.now());
+        match what {
+            Ok((reply, room)) => {
+                self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions);
+                self.act(Some(room));
+            }
+            Err(error) => {
+                self.links.remove(&peer);
+                self.repairer.on_failure(peer, &error.to_string(), now, &mut self.actions);
+                self.act(None);
+            }
+        }
+        self.repairer.has_news()
+    }
+
+    /// `room` is for the reply that caused the actions.
+    fn act(&mut self, mut room: Option<OwnedSemaphorePermit>) {
+        while self.link_tasks.try_join_next().is_some() {}
+        for action in std::mem::take(&mut self.actions) {
+            let service = self.service.clone();
+            match action {
+                // If the call is lost, the repairer's timeout replaces the partner.
+                Action::Call { peer, call } => drop(self.link(peer).try_send(call)),
+                Action::HangUp(peer) => {
+                    self.links.remove(&peer).iter().for_each(|l| l.task.abort())
+                }
+                Action::Ingest(fragments) => {
+                    let room = room.take();
+                    self.ingests.spawn(async move {
+                        service.parts.host.ingest(fragments).await;
+                        drop(room);
+                    });
+                }
+                Action::LateProof(proof) => service.parts.host.log_late_proof(proof),
+                Action::FetchLate(block) => self.late.start(service, block),
+                Action::CancelLate(number) => {
+                    self.late.by_number.remove(&number).iter().for_each(AbortHandle::abort)
+                }
+                Action::Compare { peer, slots } => {
+                    self.comparisons
+                        .spawn(async move { (peer, service.compare(peer, slots).await) });
+                }
+                Action::RelayProofs { slot, kinds, peers } => {
+                    let links: Vec<_> =
+                        peers.into_iter().map(|peer| self.link(peer).clone()).collect();
+                    keelway_pool::spawn(keelway_pool::Queue::Peers, move || {
+                        let proofs = service.parts.host.log().proofs(slot).into_iter();
+                        for proof in proofs.filter(|proof| kinds >> proof.kind & 1 == 1) {
+                            let call = Call { id: 0, request: Request::TakeProof(proof) };
+                            let has_room =
+                                |link: &&mpsc::Sender<_>| link.capacity() > CALLS_QUEUED / 2;
+                            links
+                                .iter()
+                                .filter(has_room)
+                                .for_each(|l| drop(l.try_send(call.clone())));
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    fn link(&mut self, peer: PublicKey) -> &mpsc::Sender<Call> {
+        let link = self.links.entry(peer).or_insert_with(|| {
+            let (calls, queued) = mpsc::channel(CALLS_QUEUED);
+            let (service, events) = (self.service.clone(), self.events.clone());
+            let memory = self.answer_memory.clone();
+            let task = self.link_tasks.spawn(async move {
+                let Err(error) = carry(&service, peer, queued, &events, memory).await;
+                let _ =
+                    events.send(Event { peer, link: tokio::task::id(), what: Err(error) }).await;
+            });
+            Link { calls, task }
+        });
+        &link.calls
+    }
+
+    fn publish(&self) {
+        let parts = &self.service.parts;
+        if *parts.readiness.borrow() != Readiness::Ready {
+            parts.readiness.send_replace(self.repairer.readiness().clone());
+        }
+        self.service.is_lagging.store(self.repairer.lag().is_some(), Relaxed);
+        *self.service.partners.lock() = self.repairer.partners().collect();
+        let counts = self.repairer.counters();
+        for (counter, value) in [
+            (Counter::Polls, counts.polls),
+            (Counter::StallPolls, counts.stall_polls),
+            (Counter::RepairRequests, counts.requests),
+            (Counter::RepairFragments, counts.fragments),
+            (Counter::SilentPartners, counts.silent_partners),
+            (Counter::FruitlessPartners, counts.fruitless_partners),
+            (Counter::ProofsRelayed, counts.proofs_relayed),
+        ] {
+            parts.counters.set(counter, value);
+        }
+    }
+}
+
+/// Carries calls to `peer` and replies back, until the connection fails.
+async fn carry<H: Host>(
+    service: &Service<H>,
+    peer: PublicKey,
+    mut calls: mpsc::Receiver<Call>,
+    events: &mpsc::Sender<Event>,
+    shared_memory: Arc<Semaphore>,
+) -> io::Result<Infallible> {
+    let (mut sender, mut receiver) = service.connect(peer).await?;
+    let hung_up = || io::Error::other("this node hung up");
+    // A reply that nobody asked for ends the connection, so a partner can't flood this node.
+    let open = parking_lot::Mutex::new(OpenCalls::default());
+    let send = async {
+        loop {
+            let call = calls.recv().await.ok_or_else(hung_up)?;
+            open.lock().push(call.clone());
+            service.count(Counter::SentBytes, sender.send(&call).await?);
+        }
+    };
+    let receive = async {
+        let own_memory = Arc::new(Semaphore::new(OWN_ANSWER_BYTES));
+        loop {
+            let size = receiver.next_size().await?;
+            let room = tokio::select! {
+                biased;
+                room = own_memory.clone().acquire_many_owned(size as u32), if size <= OWN_ANSWER_BYTES => room,
+                room = shared_memory.clone().acquire_many_owned(size as u32) => room,
+            };
+            let room = room.map_err(io::Error::other)?;
+            let (reply, bytes) = receiver.receive().await?;
+            service.count(Counter::ReceivedBytes, bytes);
+            let reply = open.lock().check(reply, &service.parts.host.chain());
+            let reply = reply.ok_or_else(|| io::Error::other("it answered what was not asked"))?;
+            let event = Event { peer, link: tokio::task::id(), what: Ok((reply, room)) };
+            events.send(event).await.map_err(|_| hung_up())?;
+        }
+    };
+    tokio::select! {
+        failed = send => failed,
+        failed = receive => failed,
+    }
+}

@@ -1,0 +1,139 @@
+//! The peer protocol on real sockets, as tokio tasks around the core.
+
+mod compare;
+mod driver;
+mod far_links;
+mod fetcher;
+mod links;
+mod server;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_reassembly::{CheckedProof, SlotSet};
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+
+use crate::local::{Chain, LocalLog};
+use crate::{Readiness, Repairer, View};
+use keelway_peers::PeerList;
+use keelway_peers::net::{Directory, Greeter, Receiver, Sender};
+use keelway_peers::{Call, Reply};
+use keelway_peers::{Counter, Counters};
+use keelway_transfer::Transfers;
+use keelway_transfer::draft::{Draft, Drafts};
+
+/// Blocks that every peer is asked for at one time. More would slow each other's search.
+const CONCURRENT_SEARCHES: usize = 2;
+
+/// The node that a [`Service`] works for.
+pub trait Host: Send + Sync + 'static {
+    /// Its log.
+    fn log(&self) -> &LocalLog;
+    /// Its schedule as it is now.
+    fn chain(&self) -> Chain;
+    /// Holds the `coming` slots open, and gives the window as it is now. `None` once the node has stopped.
+    fn view(&self, coming: SlotSet) -> impl Future<Output = Option<View>> + Send;
+    /// Whether its disk takes nothing now.
+    fn is_stalled(&self) -> bool {
+        false
+    }
+    /// Takes [`Repairer::fetching_from`], [`Repairer::contact_at`] and [`Repairer::lag`] after each
+    /// step. `now` is by the repairer's clock.
+    fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
+    /// What its drafts start from.
+    fn drafts(&self) -> Drafts;
+    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, or to the workers if its
+    /// slot has not ended. Returns whether they took it.
+    fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
+    /// Gives the ledger the proof of a conflict in a slot that may have ended.
+    fn log_late_proof(&self, _proof: CheckedProof) {}
+    /// Gives the ledger the proof that a block in its log has another version.
+    fn log_rival(&self, _proof: CheckedProof) {}
+    /// Changes after each commit.
+    fn commits(&self) -> watch::Receiver<()>;
+    /// Feeds repaired packets to the owners, waiting for room.
+    fn ingest(&self, fragments: Vec<Bytes>) -> impl Future<Output = ()> + Send;
+}
+
+/// What a [`Service`] is made from.
+pub struct Parts<H> {
+    /// The node.
+    pub host: H,
+    /// The node's identity, and where its peers are.
+    pub directory: Arc<Directory>,
+    /// Where readiness is published.
+    pub readiness: watch::Sender<Readiness>,
+    /// The most that one peer is served.
+    pub serve_bytes_per_s: u64,
+    /// Where counts go.
+    pub counters: Arc<Counters>,
+}
+
+/// One node's part in the peer protocol.
+pub struct Service<H> {
+    parts: Parts<H>,
+    greeter: Arc<Greeter>,
+    started: Instant,
+    /// Peers known to answer, which a fetch tries first.
+    partners: Mutex<Vec<PublicKey>>,
+    /// The node is cut off or behind.
+    is_lagging: AtomicBool,
+    transfers: Transfers,
+    searches: Semaphore,
+    links: links::Links,
+}
+
+impl<H: Host> Service<H> {
+    /// Does nothing until [`Self::run`]. Peers compare their stakes from the `tip` on.
+    pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
+        let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
+        Arc::new(Self {
+            parts,
+            greeter,
+            started: Instant::now(),
+            partners: Mutex::default(),
+            is_lagging: AtomicBool::new(false),
+            transfers: Transfers::default(),
+            searches: Semaphore::new(CONCURRENT_SEARCHES),
+            links: links::Links::new(),
+        })
+    }
+
+    /// Serves peers, catches up and repairs, until the host stops or the future is dropped.
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::select! {
+            () = server::accept_peers(self.clone(), listener) => {}
+            () = self.greeter.run() => {}
+            () = driver::repair(self.clone()) => {}
+        }
+    }
+
+    /// How many partners have answered and are still connected.
+    pub fn partner_count(&self) -> usize {
+        self.partners.lock().len()
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn list(&self) -> Arc<PeerList> {
+        self.parts.directory.sources().borrow().clone()
+    }
+
+    fn count(&self, counter: Counter, amount: usize) {
+        self.parts.counters.add(counter, amount);
+    }
+
+    async fn connect(&self, peer: PublicKey) -> std::io::Result<(Sender<Call>, Receiver<Reply>)> {
+        let address = self.parts.directory.address_of(&peer);
+        let address = address.ok_or_else(|| std::io::Error::other("it has left the list"))?;
+        self.parts.directory.endpoint().connect(peer, address).await
+    }
+}

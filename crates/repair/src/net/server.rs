@@ -1,0 +1,300 @@
+//! Serves listed peers, one request at a time on each connection.
+//!
+//! A peer that is over its rate limit is not refused: its next request is read later, so TCP holds
+//! it back. Whatever reads the log or rebuilds fragments runs on the blocking pool.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{OptionFuture, join_all};
+use keelway_pool::Queue;
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{sleep, sleep_until, timeout};
+
+use super::{Host, Service};
+use crate::Readiness;
+use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
+use keelway_peers::Counter;
+use keelway_peers::net::{Admission, Connection, Permits, Protocol, Receiver, Sender};
+use keelway_peers::{Answer, Call, Reply, Request};
+
+/// TLS buffers up to 50 kB for each.
+const CONNECTIONS: usize = 192;
+/// One for repair, and the rest for transfers.
+const CONNECTIONS_PER_PEER: usize = 1 + super::links::LINKS_PER_PEER;
+/// Long calls that wait to be worked on, and answers that wait for a peer to read them.
+const WAITING_BYTES: usize = 5 << 20;
+/// What TLS may buffer of an answer, which is counted with it.
+const TLS_BUFFER_BYTES: usize = 64 << 10;
+/// Every connection may hold a call of this size, which is a poll of 1,000 slots or a usual proof.
+const SMALL_CALL_BYTES: usize = 4 << 10;
+/// Polls that are being answered. An answer has no permit until it is made, and can take 512 kB.
+const POLLS_TAKEN: usize = 2;
+/// Proofs that wait for the owners.
+const PROOFS_TAKEN: usize = 4;
+/// Requests that read the log at one time.
+const WORKERS: usize = 2;
+/// Most of the time for a set goes on waiting for the disk, so a request is spread over threads.
+const INDICES_PER_THREAD: u32 = 128;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+/// Partners are polled every few seconds, so a connection this quiet is dead.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(10);
+
+struct Server<H> {
+    service: Arc<Service<H>>,
+    connections: Mutex<Permits<PublicKey>>,
+    waiting: Mutex<Permits<PublicKey>>,
+    accounts: Mutex<HashMap<PublicKey, Account>>,
+    workers: Arc<Semaphore>,
+    polls: Arc<Semaphore>,
+    proofs: Arc<Semaphore>,
+}
+
+enum Admitted {
+    Repair(Box<Connection>),
+    Greeted,
+}
+
+/// Kept by identity, so that more connections, or new ones, give a peer no more.
+struct Account {
+    connections: Permits<()>,
+    limit: RateLimit,
+    /// For requests that are not charged yet. Each connection and each such request holds a reference.
+    turns: Arc<Semaphore>,
+    /// See [`Server::must_warn`].
+    was_warned: bool,
+}
+
+pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: TcpListener) {
+    prefer_bbr(&listener);
+    let server = Arc::new(Server {
+        service,
+        connections: Mutex::new(Permits::new(CONNECTIONS)),
+        waiting: Mutex::new(Permits::new(WAITING_BYTES)),
+        accounts: Mutex::default(),
+        workers: Arc::new(Semaphore::new(WORKERS)),
+        polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
+        proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
+    });
+    let mut admission = Admission::default();
+    let placement = server.service.parts.directory.placement();
+    let mut tasks = JoinSet::new();
+    loop {
+        // An error here means no descriptors, or a peer that has gone. Both pass.
+        let Ok((stream, from)) = listener.accept().await else {
+            sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+            continue;
+        };
+        while tasks.try_join_next().is_some() {}
+        let list = placement.borrow().list.clone();
+        let Some(permit) = admission.permit_for(from.ip(), list).await else {
+            server.service.count(Counter::RefusedConnections, 1);
+            continue;
+        };
+        let server = server.clone();
+        tasks.spawn(async move {
+            let admitted = tokio::select! {
+                admitted = timeout(HANDSHAKE_TIME, server.admit(stream)) => admitted.ok().flatten(),
+                _ = permit => None,
+            };
+            match admitted {
+                Some(Admitted::Repair(connection)) => server.attend(*connection).await,
+                Some(Admitted::Greeted) => {}
+                None => server.service.count(Counter::RefusedConnections, 1),
+            }
+        });
+    }
+}
+
+async fn acquire(of: &Arc<Semaphore>) -> io::Result<OwnedSemaphorePermit> {
+    of.clone().acquire_owned().await.map_err(io::Error::other)
+}
+
+/// Loss-based congestion control crawls on long links with random loss. BBR is taken only where the
+/// operator allows it, so that no kernel module is loaded. Accepted connections inherit it.
+fn prefer_bbr(listener: &TcpListener) {
+    let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+    if allowed.is_ok_and(|names| names.split_whitespace().any(|name| name == "bbr")) {
+        let _ = rustix::net::sockopt::set_tcp_congestion(listener, "bbr");
+    }
+}
+
+impl<H: Host> Server<H> {
+    /// A greeting is answered under the handshake's permit, and never takes repair's place.
+    async fn admit(&self, stream: TcpStream) -> Option<Admitted> {
+        let directory = &self.service.parts.directory;
+        let connection = directory.endpoint().answer(stream).await.ok()?;
+        if connection.protocol == Protocol::Repair {
+            return directory
+                .admits(&connection.key)
+                .then(|| Admitted::Repair(Box::new(connection)));
+        }
+        self.service.greeter.welcome(connection).await.ok().map(|()| Admitted::Greeted)
+    }
+
+    async fn attend(self: &Arc<Self>, connection: Connection) {
+        let (peer, (sender, receiver)) = (connection.key, connection.split());
+        let now = self.service.now();
+        let (own_permit, turns) = {
+            let mut accounts = self.accounts.lock();
+            accounts
+                .retain(|_, kept| Arc::strong_count(&kept.turns) > 1 || !kept.limit.is_paid(now));
+            let new = || Account {
+                connections: Permits::new(CONNECTIONS_PER_PEER),
+                limit: RateLimit::default(),
+                turns: Arc::new(Semaphore::new(CONNECTIONS_PER_PEER)),
+                was_warned: false,
+            };
+            let account = accounts.entry(peer).or_insert_with(new);
+            (account.connections.take((), 1), account.turns.clone())
+        };
+        let permit = self.connections.lock().take(peer, 1);
+        tokio::select! {
+            _ = self.serve(peer, turns, sender, receiver) => {}
+            _ = own_permit => {}
+            _ = permit => {}
+        }
+    }
+
+    async fn serve(
+        self: &Arc<Self>,
+        peer: PublicKey,
+        turns: Arc<Semaphore>,
+        mut sender: Sender<Reply>,
+        mut receiver: Receiver<Call>,
+    ) -> io::Result<()> {
+        let service = &self.service;
+        loop {
+            let bytes = timeout(IDLE_TIME, receiver.next_size()).await??;
+            if !service.parts.directory.admits(&peer) {
+                return Ok(());
+            }
+            let turn = acquire(&turns).await?;
+            let opens_at = self.with_limit(&peer, |limit| limit.opens_at());
+            if opens_at > service.now() {
+                service.count(Counter::ThrottledRequests, 1);
+                sleep_until(service.started + opens_at).await;
+            }
+            let permit = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(peer, bytes));
+            if permit.is_some() {
+                // Those who lost their permits to it free their calls first.
+                yield_now().await;
+            }
+            let (call, room) = tokio::select! {
+                biased;
+                Some(_) = OptionFuture::from(permit) => return Ok(()),
+                next = self.next_call(&mut receiver) => next?,
+            };
+            // A task of its own, so that turning this connection out can't make the work free.
+            let reply = self.clone().reply_and_charge(peer, call, (turn, room));
+            let frame = tokio::spawn(reply).await?;
+            let bytes = frame.len();
+            let permit = self.waiting.lock().take(peer, bytes + TLS_BUFFER_BYTES);
+            tokio::select! {
+                sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
+                _ = permit => return Ok(()),
+            }
+            service.count(Counter::SentBytes, bytes);
+            service.count(Counter::ServedRequests, 1);
+        }
+    }
+
+    /// Reads a call, and waits until there is room to work on it.
+    async fn next_call(
+        &self,
+        receiver: &mut Receiver<Call>,
+    ) -> io::Result<(Call, OwnedSemaphorePermit)> {
+        let (call, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
+        self.service.count(Counter::ReceivedBytes, bytes);
+        let room = match call.request {
+            Request::Holdings { .. } => &self.polls,
+            Request::TakeProof(_) => &self.proofs,
+            _ => &self.workers,
+        };
+        Ok((call, acquire(room).await?))
+    }
+
+    /// A reply is charged before it is sent, or hanging up would make requests free.
+    async fn reply_and_charge(
+        self: Arc<Self>,
+        peer: PublicKey,
+        Call { id, request }: Call,
+        _permits: (OwnedSemaphorePermit, OwnedSemaphorePermit),
+    ) -> Bytes {
+        let request = Arc::new(request);
+        let (answer, work) = self.answer(&request).await;
+        let answer =
+            if self.must_warn(&peer, &request, &answer) { Answer::CatchingUp } else { answer };
+        let frame = keelway_peers::Message::encode(&Reply { id, answer });
+        let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
+        self.with_limit(&peer, |limit| limit.charge(&request, frame.len(), work, rate, now));
+        frame
+    }
+
+    /// A spare is not ready while its primary is cut off, behind or stalled. The only way to tell it
+    /// is to answer a poll with "catching up". If there are offers, only every other poll gets that.
+    fn must_warn(&self, peer: &PublicKey, request: &Request, answer: &Answer) -> bool {
+        let (Request::Holdings { first_slot, .. }, Answer::Holdings(offers)) = (request, answer)
+        else {
+            return false;
+        };
+        let is_unready =
+            self.service.is_lagging.load(Relaxed) || self.service.parts.host.is_stalled();
+        if !is_unready || self.service.list().index_of(peer).is_some() {
+            return false;
+        }
+        let has_offers = offers.iter().any(|(slot, _)| slot >= first_slot);
+        self.accounts.lock().get_mut(peer).is_some_and(|account| {
+            account.was_warned = !(account.was_warned && has_offers);
+            account.was_warned
+        })
+    }
+
+    fn with_limit<T: Default>(
+        &self,
+        peer: &PublicKey,
+        with: impl FnOnce(&mut RateLimit) -> T,
+    ) -> T {
+        self.accounts.lock().get_mut(peer).map(|kept| with(&mut kept.limit)).unwrap_or_default()
+    }
+
+    /// Also returns the time that a worker spent on it.
+    async fn answer(&self, request: &Arc<Request>) -> (Answer, Duration) {
+        let parts = &self.service.parts;
+        if let Request::TakeProof(proof) = &**request {
+            parts.host.ingest(proof.fragments.clone()).await;
+        }
+        if *parts.readiness.borrow() != Readiness::Ready {
+            return (Answer::CatchingUp, Duration::ZERO);
+        }
+        if matches!(**request, Request::Holdings { .. } | Request::TakeProof(_)) {
+            return (answer(request, parts.host.log()), Duration::ZERO);
+        }
+        let began = self.service.now();
+        let answer = if let Request::Sets { slot, indices, held } = &**request {
+            let rebuild = |start| {
+                let (service, slot, held) = (self.service.clone(), *slot, held.clone());
+                let part = start..indices.end.min(start + INDICES_PER_THREAD);
+                keelway_pool::run(Queue::Peers, move || {
+                    rebuild_sets(service.parts.host.log(), slot, part, &held)
+                })
+            };
+            let parts = indices.clone().step_by(INDICES_PER_THREAD as usize).map(rebuild);
+            join_sets(join_all(parts).await.into_iter().flatten().collect())
+        } else {
+            let (service, request) = (self.service.clone(), request.clone());
+            keelway_pool::run(Queue::Peers, move || answer(&request, service.parts.host.log()))
+                .await
+        };
+        (answer, self.service.now() - began)
+    }
+}

@@ -1,0 +1,361 @@
+//! One peer that this node polls and asks: what it offers, and what it has been asked for.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use rangemap::RangeSet;
+
+use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS};
+use super::survey::Survey;
+use super::view::View;
+use super::{Action, Leaders};
+use keelway_peers::checked::Offers;
+use keelway_peers::{Call, Holding, Request};
+
+/// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+/// After this long and twice its slack, another partner may be asked for the same thing.
+pub(super) const RESERVATION: Duration = Duration::from_secs(1);
+/// If little is open, it may be asked after a round trip and a half, and this much.
+const SHORT_RESERVATION: Duration = Duration::from_millis(30);
+/// Slots behind the window leave this many of them to live ones.
+const REQUESTS_KEPT_FREE: usize = 2;
+/// A log is trimmed while it is read, so a partner may lack this many old slots that it offered.
+const MOST_FAILED_OFFERS: usize = 64;
+
+/// What a request is for.
+#[derive(Clone, Debug)]
+pub(super) enum Want {
+    /// Stretches of data indices, in order, which one request spans.
+    Sets(Vec<Range<u32>>),
+    /// The last set of another version of a block that is complete here.
+    Rival,
+    Proofs(u8),
+}
+
+/// From the start of the first stretch to the end of the last.
+pub(super) fn span(stretches: &[Range<u32>]) -> Range<u32> {
+    stretches.first().map_or(0, |it| it.start)..stretches.last().map_or(0, |it| it.end)
+}
+
+/// A request for sets or proofs. It stays open until the node's own log shows its effect.
+#[derive(Debug)]
+pub(super) struct OpenRequest {
+    pub id: u64,
+    pub slot: u64,
+    pub want: Want,
+    pub sent_at: Duration,
+    /// For how long other partners leave it to this one.
+    pub reservation: Duration,
+    pub answered_at: Option<Duration>,
+    /// Its answer had a packet that the leader did not sign.
+    pub is_junk: bool,
+}
+
+impl OpenRequest {
+    pub fn indices(&self) -> u32 {
+        match &self.want {
+            Want::Sets(stretches) => span(stretches).len() as u32,
+            Want::Rival | Want::Proofs(_) => allowance::LEAST,
+        }
+    }
+
+    pub fn reserved_until(&self) -> Duration {
+        self.sent_at + self.reservation
+    }
+
+    fn is_met(&self, view: &View) -> bool {
+        view.slot(self.slot).is_none_or(|slot| match &self.want {
+            Want::Sets(stretches) => slot.ended || stretches.iter().all(|it| slot.covers(it)),
+            Want::Rival => slot.holding.is_conflicted(),
+            // A proof is checked when it comes. Which kind it gives here is not the peer's doing.
+            Want::Proofs(_) => slot.holding.proof_kinds != 0,
+        })
+    }
+}
+
+/// A poll that has no answer yet.
+#[derive(Debug)]
+pub(super) struct OpenPoll {
+    pub id: u64,
+    pub slots: Range<u64>,
+    /// Where it starts. That is below `slots` if the true window may be.
+    pub first_slot: u64,
+    /// The lowest that the true window may start. One poll may not reach that far.
+    pub doubted_from: u64,
+    /// The host is silent, or the tip has jumped. Otherwise a partner that names a slot beyond the
+    /// poll time after time is not believed.
+    pub is_tip_unsure: bool,
+    pub sent_at: Duration,
+}
+
+/// Why a peer is a partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// It was picked for live repair, and stays until it is rotated out.
+    Standing,
+    /// The sweep has come to it. It leaves once it has nothing to give.
+    Visitor,
+    /// The same, for a spare of this node.
+    Follower,
+}
+
+#[derive(Debug)]
+pub(super) struct Partner {
+    pub identity: PublicKey,
+    pub kind: Kind,
+    last_id: u64,
+    pub since: Duration,
+    /// When it last answered, or was asked after a time with nothing to answer.
+    pub waiting_since: Duration,
+    /// When it was last polled for the whole window.
+    pub polled_at: Option<Duration>,
+    /// Each slot below this one has been in a poll or a survey.
+    pub polled_below: u64,
+    pub open_poll: Option<OpenPoll>,
+    /// The shortest that a poll has taken.
+    pub round_trip: Duration,
+    /// It has answered a poll, and was not catching up.
+    pub is_serving: bool,
+    /// Its offers hold slots open from this one on, because of what it has delivered since it last
+    /// failed one: the window's if that was in the window, and all if it was older.
+    pub believed_from: Option<u64>,
+    /// A slot behind the window that it has delivered since the last step.
+    pub old_delivery: Option<u64>,
+    /// Offers that it has failed to give, since it last delivered an old slot.
+    pub failed_offers: usize,
+    /// The newest complete block that it has told of.
+    pub newest_block: u64,
+    /// What it last said that it holds, less what the node has.
+    pub offers: BTreeMap<u64, Holding>,
+    /// The same for whole blocks whose slots have ended here.
+    pub late_offers: BTreeMap<u64, Holding>,
+    /// What it held at its first answer and the node still lacks. `None` before that answer.
+    pub debt: Option<BTreeMap<u64, Holding>>,
+    /// A slot beyond the poll that it named in that answer. If there is one, the node's tip may be stale.
+    pub beyond_poll: Option<u64>,
+    /// Its newest block, if that lay below the poll and the true window may too. `None` once polled.
+    pub below_poll: Option<u64>,
+    pub requests: Vec<OpenRequest>,
+    pub survey: Survey,
+    pub allowance: Allowance,
+}
+
+impl Partner {
+    pub fn new(identity: PublicKey, kind: Kind, now: Duration) -> Self {
+        Self {
+            identity,
+            kind,
+            last_id: 0,
+            polled_below: 0,
+            late_offers: BTreeMap::new(),
+            since: now,
+            waiting_since: now,
+            polled_at: None,
+            open_poll: None,
+            round_trip: PATIENCE,
+            is_serving: false,
+            believed_from: None,
+            old_delivery: None,
+            failed_offers: 0,
+            newest_block: 0,
+            offers: BTreeMap::new(),
+            debt: None,
+            beyond_poll: None,
+            below_poll: None,
+            requests: Vec::new(),
+            survey: Survey::default(),
+            allowance: Allowance::new(),
+        }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.open_poll.is_some()
+            || self.survey.open_id.is_some()
+            || self.requests.iter().any(|open| open.answered_at.is_none())
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.debt.is_some()
+    }
+
+    /// Makes a call, and returns its id.
+    pub fn call(&mut self, request: Request, now: Duration, out: &mut Vec<Action>) -> u64 {
+        if !self.is_awaited() {
+            self.waiting_since = now;
+        }
+        self.last_id += 1;
+        out.push(Action::Call { peer: self.identity, call: Call { id: self.last_id, request } });
+        self.last_id
+    }
+
+    pub fn note_delivery(&mut self, slot: u64, now: Duration) {
+        let mut from = self.survey.tail();
+        if slot < from {
+            (from, self.failed_offers) = (0, 0);
+            (self.survey.delivered_at, self.old_delivery) = (Some(now), Some(slot));
+        }
+        self.believed_from = Some(self.believed_from.map_or(from, |before| before.min(from)));
+    }
+
+    /// Counts an old slot that it offered and did not give. Returns whether it may stay.
+    pub fn excuse_failed_offer(&mut self) -> bool {
+        self.believed_from = None;
+        self.failed_offers += 1;
+        self.failed_offers <= MOST_FAILED_OFFERS
+    }
+
+    /// Answers come in order, so one that overtakes an older call excuses nothing.
+    pub fn note_answer(&mut self, id: u64, now: Duration) {
+        let requests = self.requests.iter().filter(|open| open.answered_at.is_none());
+        let others = self.open_poll.iter().map(|poll| poll.id).chain(self.survey.open_id);
+        if requests.map(|open| open.id).chain(others).all(|open| open >= id) {
+            self.waiting_since = now;
+        }
+    }
+
+    /// Call before the answer is taken. The first poll also waits for TCP and TLS, a round trip each.
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip =
+            self.round_trip.min(if self.round_trip < PATIENCE { took } else { took / 3 });
+    }
+
+    /// The data indices that it was asked for and that are not durable yet.
+    pub fn open_indices(&self) -> u32 {
+        self.requests.iter().map(OpenRequest::indices).sum()
+    }
+
+    /// How many indices the next request may ask for, if there is room for one. A live slot
+    /// may go past the allowance, so that it never waits for old ones.
+    pub fn room(&self, is_live: bool) -> Option<u32> {
+        let (extra, requests) = match is_live {
+            true => (allowance::FIRST, MAX_OPEN_REQUESTS),
+            false => (0, MAX_OPEN_REQUESTS - REQUESTS_KEPT_FREE),
+        };
+        (self.open_indices() < self.allowance.indices() + extra && self.requests.len() < requests)
+            .then(|| self.allowance.request_indices())
+    }
+
+    /// For how long a new request is left to this partner. Repair of the window can't wait long.
+    pub fn reservation(&self, is_repair: bool) -> Duration {
+        match is_repair && self.open_indices() < allowance::FIRST {
+            true => (self.round_trip * 3 / 2 + SHORT_RESERVATION).min(RESERVATION),
+            false => RESERVATION + 2 * allowance::slack(self.round_trip),
+        }
+    }
+
+    /// Closes the requests that are met and trims the offers. Returns the slot and size of each
+    /// that this partner delivered.
+    pub fn settle(&mut self, view: &View, now: Duration) -> Vec<(u64, u32)> {
+        let is_done = |open: &mut OpenRequest| open.answered_at.is_some() && open.is_met(view);
+        let mut delivered = Vec::new();
+        for met in self.requests.extract_if(.., is_done).filter(|met| !met.is_junk) {
+            delivered.push((met.slot, met.indices()));
+            let took = now.saturating_sub(met.sent_at);
+            self.allowance.note_met(met.indices(), took, self.round_trip);
+        }
+        delivered.iter().for_each(|&(slot, _)| self.note_delivery(slot, now));
+        let has_ended = |slot: &u64| view.lacking.has_ended(*slot);
+        self.late_offers
+            .extend(self.offers.extract_if(.., |slot, it| has_ended(slot) && !it.is_conflicted()));
+        self.late_offers.retain(|slot, offer| has_ended(slot) && offer.id.is_some());
+        let trim =
+            |slot: &u64, offer: &mut Holding| view.slot(*slot).is_some_and(|mine| mine.trim(offer));
+        self.offers.retain(trim);
+        // What is never asked for can't be owed, or the node would be catching up for ever.
+        let is_asked_for = |slot: &u64, owed: &Holding| !has_ended(slot) || owed.is_conflicted();
+        let owed = self.debt.iter_mut();
+        owed.for_each(|owed| owed.retain(|slot, it| trim(slot, it) && is_asked_for(slot, it)));
+        delivered
+    }
+
+    /// Takes the answer to a poll.
+    pub fn set_offers(&mut self, poll: &OpenPoll, answer: Offers, leaders: &impl Leaders) {
+        let polled = &(poll.first_slot..poll.slots.end);
+        let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
+        self.newest_block = blocks.fold(self.newest_block, u64::max);
+        let beyond = answer.range(polled.end..).next().map(|(slot, _)| *slot);
+        if self.debt.is_none() {
+            let below = answer.range(poll.doubted_from..poll.first_slot).next_back();
+            self.below_poll = below.map(|(slot, _)| *slot);
+        }
+        // Below this node's window, only what lies in the partner's own counts.
+        let newest = answer.range(polled.clone()).rfind(|(_, held)| held.id.is_some());
+        let its_tail =
+            newest.map_or(0, |(slot, _)| slot.saturating_sub(poll.slots.end - poll.slots.start));
+        let is_in_window = |slot: u64| {
+            poll.slots.contains(&slot)
+                || (polled.contains(&slot) && slot >= its_tail && leaders.leader(slot).is_some())
+        };
+        let offers: BTreeMap<_, _> =
+            answer.into_iter().filter(|(slot, _)| is_in_window(*slot)).collect();
+        let is_of_whole_window = self.polled_at == Some(poll.sent_at);
+        let has_got_there = self.beyond_poll.is_some_and(|newest| newest < polled.end);
+        if self.debt.is_none() || (is_of_whole_window && has_got_there) {
+            self.debt.get_or_insert_default().extend(offers.clone());
+            self.beyond_poll = beyond.filter(|_| self.beyond_poll.is_none() || poll.is_tip_unsure);
+        }
+        if self.below_poll.take_if(|newest| polled.contains(newest)).is_some() {
+            self.debt.get_or_insert_default().extend(offers.clone());
+        }
+        // It can't owe what it no longer offers: it has trimmed its log, or it lied.
+        self.debt.get_or_insert_default().retain(|slot, owed| {
+            let Some(offer) = offers.get(slot) else { return !polled.contains(slot) };
+            let [before, now] =
+                [&*owed, offer].map(|it| it.ranges.iter().cloned().collect::<RangeSet<u32>>());
+            owed.ranges = before.intersection(&now).collect();
+            owed.proof_kinds &= offer.proof_kinds;
+            owed.id = owed.id.and(offer.id);
+            true
+        });
+        // A whole block that has left its window is offered in surveys alone.
+        self.offers.retain(|slot, offer| !polled.contains(slot) || offer.id.is_some());
+        self.offers.extend(offers);
+    }
+
+    /// Stops asking it for these kinds of proof in `slot`.
+    pub fn forget_proofs(&mut self, slot: u64, kinds: u8) {
+        for offers in self.debt.iter_mut().chain([&mut self.offers]) {
+            offers.entry(slot).and_modify(|it| it.proof_kinds &= !kinds);
+        }
+    }
+
+    /// The lowest slot that it offers or was asked for.
+    pub fn lowest_slot(&self) -> Option<u64> {
+        let asked = self.requests.iter().map(|open| open.slot);
+        asked.chain(self.offers.keys().next().copied()).min()
+    }
+
+    /// When it runs out of time to answer.
+    pub fn answer_deadline(&self) -> Option<Duration> {
+        self.is_awaited().then_some(self.waiting_since + PATIENCE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_reassembly::{ConflictKind, Lacking, SlotSet};
+
+    use super::*;
+
+    /// Only a proof that abandons is asked for once its slot has ended.
+    #[test]
+    fn a_partner_owes_no_proof_that_will_never_be_asked_for() {
+        let ended = SlotSet::from_iter([7]);
+        let lacking = Lacking::new(0..10, ended.clone(), ended);
+        let view = View { polled: 0..10, lacking, ..View::default() };
+        for (kind, is_owed) in [(ConflictKind::ParentRoot, false), (ConflictKind::Chain, true)] {
+            let identity = keelway_signature::Keypair::from_seed([1; 32]).public();
+            let mut partner = Partner::new(identity, Kind::Standing, Duration::ZERO);
+            partner
+                .offers
+                .insert(7, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() });
+            partner.debt = Some(partner.offers.clone());
+            partner.settle(&view, Duration::ZERO);
+            assert_eq!(partner.offers.contains_key(&7), is_owed);
+            assert_eq!(partner.debt.unwrap().contains_key(&7), is_owed);
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! Whom a node polls, and when: partners come and go, and stalled slots bring polls forward.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use rand::Rng;
+
+use super::allowance::LONGEST_ROUND_TRIP;
+use super::partner::{Kind, OpenPoll, PATIENCE, Partner, RESERVATION};
+use super::roster::Roster;
+use super::slot_plan::{NEW_PARTNERS, Nudge};
+use super::{Action, Leaders, Repairer, View};
+use keelway_peers::{Holding, MAX_POLL_SLOTS, Request};
+
+pub(super) const PARTNERS: usize = 4;
+/// How often the longest-serving partner is swapped for a new one.
+const ROTATION: Duration = Duration::from_secs(15);
+/// The pause in picking partners after a failure, so that refusals can't cause a busy loop.
+pub(super) const PICK_PAUSE: Duration = Duration::from_millis(50);
+/// The time between two regular polls, and the shorter one while a slot is begun and unfinished, or
+/// one of the last few is unseen. An older unseen slot was most likely skipped.
+const CALM_POLLS: Duration = Duration::from_secs(1);
+const KEEN_POLLS: Duration = Duration::from_millis(500);
+const RECENT_SLOTS: u64 = 16;
+
+/// The most partners that a node calls in order to find the right ones sooner.
+const MOST_SOUGHT: usize = 16;
+/// A backlog is more offered slots than this. Where packets are lost, one TCP connection carries
+/// little: 4 MB/s at 200 ms. So a backlog gets a further partner for each 1.3 MB, as far as the
+/// distance calls for them.
+const BACKLOG_SLOTS: usize = 8;
+const BACKLOG_INDICES_PER_PARTNER: usize = 1024;
+const MS_PER_PARTNER: usize = 4;
+/// The most standing partners, for whatever reason.
+const MAX_PARTNERS: usize = 48;
+/// After a start, a node tries up to this many partners at this pace, until one is near.
+const PARTNERS_TRIED: u32 = 64;
+const TRYING_PERIOD: Duration = Duration::from_millis(150);
+const NEAR: Duration = Duration::from_millis(10);
+/// About this many nodes poll the leader of a stalled slot at each nudge.
+const LEADER_POLLERS: f64 = 8.0;
+
+/// When partners were last polled and changed.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    polled_at: Duration,
+    rotated_at: Duration,
+    rotations: u32,
+    pub next_pick: Duration,
+}
+
+impl Pace {
+    pub fn new(now: Duration) -> Self {
+        Self { polled_at: now, rotated_at: now, next_pick: now, ..Self::default() }
+    }
+}
+
+impl Repairer {
+    /// Changes partners and polls one, as far as that is due. Returns the time of the next poll.
+    pub(super) fn keep_pace(
+        &mut self,
+        view: &View,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) -> Duration {
+        let for_backlog = self.partners_for_backlog();
+        self.rotate(for_backlog > 0, now, out);
+        self.pick_partners(for_backlog, view, now, out);
+
+        let is_keen = self.catch_up.is_some()
+            || view
+                .unfinished()
+                .any(|(slot, mine)| mine.is_seen() || slot + RECENT_SLOTS >= view.tip);
+        let period = if is_keen { KEEN_POLLS } else { CALM_POLLS };
+        if now >= self.pace.polled_at + period {
+            self.poll_next(view, now, out);
+            self.pace.polled_at = now;
+        }
+        self.pace.polled_at + period
+    }
+
+    /// How many further partners the offers are worth. One partner's word counts only once it delivers.
+    fn partners_for_backlog(&self) -> usize {
+        let offering = self.partners.iter().filter(|it| it.offers.len() > BACKLOG_SLOTS);
+        let farthest_ms = self.farthest_round_trip().as_millis() as usize;
+        let is_believed = offering.clone().count() > 1;
+        let believed = offering.filter(|it| is_believed || it.believed_from.is_some());
+        let indices = believed.map(|it| it.offers.values().map(Holding::indices).sum::<usize>());
+        let by_size = indices.max().unwrap_or(0).div_ceil(BACKLOG_INDICES_PER_PARTNER);
+        by_size.min(PARTNERS + farthest_ms / MS_PER_PARTNER)
+    }
+
+    /// About how far apart in time the runs of one set can arrive, since each takes its own two hops.
+    pub(super) fn farthest_round_trip(&self) -> Duration {
+        let serving = self.partners.iter().filter(|it| it.is_serving);
+        serving.map(|it| it.round_trip).max().unwrap_or_default().min(LONGEST_ROUND_TRIP)
+    }
+
+    fn standing(&self) -> usize {
+        self.partners.iter().filter(|it| it.kind == Kind::Standing).count()
+    }
+
+    /// Lets idle visitors go, and the longest-serving idle partner when its time is up or there are
+    /// too many. The nearest stays, so a node soon has a partner that is near.
+    fn rotate(&mut self, has_backlog: bool, now: Duration, out: &mut Vec<Action>) {
+        if self.catch_up.is_some() {
+            return;
+        }
+        let nearest = self.nearest(|_| true);
+        nearest.inspect(|&at| self.partners[at].kind = Kind::Standing);
+        let nearest = nearest.map(|at| &self.partners[at]);
+        let is_trying =
+            self.pace.rotations < PARTNERS_TRIED && nearest.is_some_and(|it| it.round_trip > NEAR);
+        let nearest = nearest.map(|it| it.identity);
+        let is_idle = |p: &Partner| {
+            let is_new = now < p.since + PATIENCE;
+            let has_had_its_turn =
+                !is_new || (p.has_answered() && (is_trying || p.kind != Kind::Standing));
+            // Or liars that never finish their lists would in time be the only partners.
+            let may_list = p.kind != Kind::Standing
+                || now < p.survey.delivered_at.unwrap_or(p.since) + ROTATION;
+            let is_needed = (may_list && (p.survey.open_id.is_some() || !p.late_offers.is_empty()))
+                || !p.requests.is_empty()
+                || p.lowest_slot()
+                    .is_some_and(|slot| has_backlog || is_new || slot < p.survey.tail());
+            has_had_its_turn && !is_needed && Some(p.identity) != nearest
+        };
+        let has_too_many = self.partners.len() > PARTNERS;
+        let leaves = |p: &mut Partner| {
+            (p.kind == Kind::Follower || (p.kind == Kind::Visitor && has_too_many)) && is_idle(p)
+        };
+        out.extend(self.partners.extract_if(.., leaves).map(|p| Action::HangUp(p.identity)));
+
+        let period = if is_trying { TRYING_PERIOD } else { ROTATION };
+        let is_due = now >= self.pace.rotated_at + period;
+        if self.roster.others() > PARTNERS
+            && self.standing() + usize::from(is_due) > PARTNERS
+            && let Some(at) = self.farthest_or_oldest(is_trying, is_idle)
+        {
+            (self.pace.rotated_at, self.pace.rotations) =
+                (now, self.pace.rotations.saturating_add(1));
+            out.push(Action::HangUp(self.partners.remove(at).identity));
+        }
+    }
+
+    fn pick_partners(
+        &mut self,
+        for_backlog: usize,
+        view: &View,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let usual =
+            PARTNERS + self.catch_up.as_ref().map_or(0, |catch_up| catch_up.extra_partners(now));
+        let most = usual.min(MOST_SOUGHT) + for_backlog;
+        while self.standing() < most.min(MAX_PARTNERS) && now >= self.pace.next_pick {
+            let peer = self.roster.pick(view.tip, now, |peer| {
+                self.partners.iter().all(|partner| partner.identity != *peer)
+                    && self.catch_up.as_ref().is_none_or(|catch_up| !catch_up.has_tried(peer))
+            });
+            if peer.is_none() && (self.standing() >= usual || self.catch_up.is_some()) {
+                self.pace.next_pick = now + PICK_PAUSE;
+            }
+            let Some(peer) = peer else { break };
+            self.partners.push(Partner::new(peer, Kind::Standing, now));
+            self.poll(self.partners.len() - 1, &view.polled, view, now, out);
+        }
+    }
+
+    /// Polls the partner whose last poll of the whole window is the oldest.
+    fn poll_next(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        let free = self.partners.iter().enumerate().filter(|(_, p)| p.open_poll.is_none());
+        if let Some((at, _)) = free.min_by_key(|(_, partner)| partner.polled_at) {
+            self.pace.polled_at = now;
+            self.poll(at, &view.polled, view, now, out);
+        }
+    }
+
+    fn farthest_or_oldest(
+        &self,
+        by_distance: bool,
+        suits: impl Fn(&Partner) -> bool,
+    ) -> Option<usize> {
+        let mut suitable = self.partners.iter().enumerate().filter(|(_, partner)| suits(partner));
+        let chosen = if by_distance {
+            suitable.max_by_key(|(_, it)| it.round_trip)
+        } else {
+            suitable.next()
+        };
+        chosen.map(|(at, _)| at)
+    }
+
+    fn nearest(&self, suits: impl Fn(&Partner) -> bool) -> Option<usize> {
+        let serving = self
+            .partners
+            .iter()
+            .enumerate()
+            .filter(|(_, p)| p.is_serving && p.kind != Kind::Follower && suits(p));
+        serving.min_by_key(|(_, partner)| partner.round_trip).map(|(at, _)| at)
+    }
+
+    /// Does nothing if the partner has a poll open.
+    pub(super) fn poll(
+        &mut self,
+        at: usize,
+        slots: &Range<u64>,
+        view: &View,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let partner = &mut self.partners[at];
+        if partner.open_poll.is_some() {
+            return;
+        }
+        let slots = if partner.has_answered() { slots.clone() } else { view.polled.clone() };
+        let is_whole = slots == view.polled;
+        // Two leaders who sign early can move a silent host's tip, so the true window may lie lower.
+        let doubted = if is_whole && self.catch_up.is_some() { view.doubted_slots } else { 0 };
+        let doubted_from = slots.start - doubted;
+        let first_slot = doubted_from.max(slots.end.saturating_sub(MAX_POLL_SLOTS as u64));
+        let is_tip_unsure = view.doubted_slots > 0
+            || view.lacking.slots.end > view.polled.end
+            || slots.end > partner.polled_below.saturating_add(RECENT_SLOTS);
+        let salt = self.roster.rng.random();
+        let fingerprint = |slot| view.slots.get(&slot).map_or(0, |s| s.holding.fingerprint(salt));
+        let fingerprints = (first_slot..slots.end).map(fingerprint).collect();
+        let request = Request::Holdings { first_slot, salt, fingerprints };
+
+        self.counters.polls += 1;
+        if is_whole {
+            (partner.polled_at, partner.polled_below) = (Some(now), slots.end);
+        }
+        let id = partner.call(request, now, out);
+        partner.open_poll =
+            Some(OpenPoll { id, slots, first_slot, doubted_from, is_tip_unsure, sent_at: now });
+    }
+
+    /// Polls ahead of time for slots that are stalled, unless much of them is on its way.
+    pub(super) fn nudge(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let (mut due, round_trip) = (Vec::new(), self.farthest_round_trip());
+        for (&slot, plan) in &mut self.plans {
+            let mut open = self.partners.iter().flat_map(|partner| &partner.requests);
+            if plan.next_nudge(round_trip).is_some_and(|at| at <= now)
+                && view.polled.contains(&slot)
+                && view.slot(slot).is_some_and(|mine| mine.is_seen() && !mine.ended)
+                && !open.any(|it| {
+                    it.slot == slot && it.reservation >= RESERVATION && now < it.reserved_until()
+                })
+            {
+                due.push((slot, plan.spend_nudge(self.partners.len(), now)));
+            }
+        }
+        let (Some(first), Some(last)) = (due.first(), due.last()) else { return };
+        let (slots, polls_before) = (first.0..last.0 + 1, self.counters.polls);
+        let has = |wanted| due.iter().any(|&(_, nudge)| nudge == wanted);
+        let is_offered = |slot| self.partners.iter().any(|p| p.offers.contains_key(slot));
+        if due.iter().any(|(slot, nudge)| *nudge == Nudge::More && !is_offered(slot)) {
+            for _ in 0..NEW_PARTNERS.min((PARTNERS * 2).saturating_sub(self.standing())) {
+                let is_new = |peer: &_| self.partners.iter().all(|p| p.identity != *peer);
+                let peer = self.roster.pick(view.tip, now, is_new);
+                self.partners.extend(peer.map(|peer| Partner::new(peer, Kind::Standing, now)));
+            }
+        }
+        if has(Nudge::All) || has(Nudge::More) {
+            (0..self.partners.len()).for_each(|at| self.poll(at, &slots, view, now, out));
+        } else if has(Nudge::Nearest)
+            && let Some(at) = self.nearest(|partner| partner.open_poll.is_none())
+        {
+            self.poll(at, &slots, view, now, out);
+        }
+        if has(Nudge::Next) {
+            self.poll_next(view, now, out);
+        }
+        for &(slot, nudge) in &due {
+            if nudge != Nudge::Nearest
+                && let Some(leader) = leaders.leader(slot).filter(|it| self.is_to_ask(it))
+                && let Some(at) = self.add_leader(leader, now)
+            {
+                self.poll(at, &slots, view, now, out);
+            }
+        }
+        self.counters.stall_polls += self.counters.polls - polls_before;
+    }
+
+    /// When too little got into the tree, only the leader's node has the block. A few nodes ask it,
+    /// and the rest get it from those.
+    fn is_to_ask(&mut self, leader: &PublicKey) -> bool {
+        let Roster { me, list, rng, .. } = &mut self.roster;
+        let chance = (LEADER_POLLERS / list.peers().len() as f64).min(1.0);
+        leader != me && list.index_of(leader).is_some() && rng.random_bool(chance)
+    }
+
+    fn add_leader(&mut self, leader: PublicKey, now: Duration) -> Option<usize> {
+        if self.position(&leader).is_none()
+            && self.standing() < MOST_SOUGHT
+            && self.roster.is_available(&leader, now)
+        {
+            self.partners.push(Partner::new(leader, Kind::Standing, now));
+        }
+        self.position(&leader)
+    }
+}

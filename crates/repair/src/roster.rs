@@ -1,0 +1,115 @@
+//! Picks partners, and keeps those that failed on the bench for a while. Nobody is banned.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use keelway_peers::PeerList;
+
+/// Why a partner was replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// No connection, or no answer in time.
+    Silent,
+    /// It did not give what it had offered.
+    Fruitless,
+}
+
+impl Fault {
+    /// Silence is what a partition looks like, so its bench stays short.
+    fn bench_time(self, earlier_faults: u32) -> Duration {
+        let (first_ms, doublings) = match self {
+            Self::Silent => (250, 2),
+            Self::Fruitless => (1000, 4),
+        };
+        Duration::from_millis(first_ms << earlier_faults.min(doublings))
+    }
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    faults: u32,
+    benched_until: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Roster {
+    pub me: PublicKey,
+    pub list: Arc<PeerList>,
+    /// At most one for each listed peer.
+    records: BTreeMap<PublicKey, Record>,
+    /// The latest failure, with the peer's address.
+    pub last_error: Option<String>,
+    pub rng: ChaCha8Rng,
+}
+
+impl Roster {
+    pub fn new(me: PublicKey, list: Arc<PeerList>, seed: u64) -> Self {
+        Self {
+            me,
+            list,
+            records: BTreeMap::new(),
+            last_error: None,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn set_list(&mut self, list: Arc<PeerList>) {
+        // Addresses may have been mended, so everybody gets a new chance.
+        self.records.clear();
+        self.list = list;
+    }
+
+    /// The number of listed peers besides this node.
+    pub fn others(&self) -> usize {
+        self.list.peers().len() - usize::from(!self.is_spare())
+    }
+
+    /// The most peers that can lie, if liars are under a third of the members.
+    pub fn most_liars(&self) -> usize {
+        self.others() / 3
+    }
+
+    /// A node under an unlisted key has one peer, its primary.
+    pub fn is_spare(&self) -> bool {
+        self.list.index_of(&self.me).is_none()
+    }
+
+    pub fn note_error(&mut self, peer: &PublicKey, why: &str) {
+        self.last_error = self.list.find(peer).map(|peer| format!("{}: {why}", peer.address));
+    }
+
+    pub fn is_available(&self, peer: &PublicKey, now: Duration) -> bool {
+        *peer != self.me && self.records.get(peer).is_none_or(|record| record.benched_until <= now)
+    }
+
+    pub fn bench(&mut self, peer: PublicKey, fault: Fault, now: Duration) {
+        let record = self.records.entry(peer).or_default();
+        record.benched_until = now + fault.bench_time(record.faults);
+        record.faults = record.faults.saturating_add(1);
+    }
+
+    pub fn forgive(&mut self, peer: &PublicKey) {
+        self.records.remove(peer);
+    }
+
+    /// An available peer that `suits`. Half the draws go by stake, so that many keys with little
+    /// stake can't surround a node; the rest are even, so that every node is polled by some.
+    pub fn pick(
+        &mut self,
+        slot: u64,
+        now: Duration,
+        suits: impl Fn(&PublicKey) -> bool,
+    ) -> Option<PublicKey> {
+        let (peers, rng) = (self.list.peers(), &mut self.rng);
+        let by_stake = self.list.tree(slot).draw_by_stake(rng.random()).filter(|_| rng.random());
+        let (before, after) = peers.split_at(rng.random_range(0..peers.len()));
+        let candidates = by_stake.map(|index| self.list.peer(index)).into_iter();
+        let mut candidates = candidates.chain(after).chain(before).map(|peer| peer.identity);
+        candidates.find(|peer| self.is_available(peer, now) && suits(peer))
+    }
+}

@@ -1,0 +1,178 @@
+//! Answers peers' requests from the log, and says how fast each peer may ask.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{Positions, Root, WholeSet};
+use keelway_reassembly::FarLink;
+use keelway_reassembly::{LatePart, LeakyBucket};
+
+use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
+
+/// The most ranges in the answer to one poll: 64 kB. The rest is offered at later polls.
+const MAX_ANSWER_RANGES: usize = 8192;
+
+/// A node's durable records. What is trimmed or damaged is left out.
+pub trait Store {
+    /// The slots among `slots` of which something is held, in order. Must not wait for the disk.
+    fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)>;
+    /// The slot of the newest complete block, and of the newest conflict if that is later. Must not
+    /// wait for the disk.
+    fn newest_slots(&self) -> Vec<u64>;
+    /// The [`Answer::Blocks`] for these slots.
+    fn blocks(&self, slots: &[Range<u64>]) -> Answer;
+    /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
+    fn sets(&self, slot: u64, indices: Range<u32>) -> Vec<WholeSet>;
+    /// The set of any version with this root and those before it, last first, until they cover
+    /// `indices` indices.
+    fn chain(&self, slot: u64, root: &Root, indices: u32) -> Vec<WholeSet>;
+    /// The slot's proofs, one of each kind.
+    fn proofs(&self, slot: u64) -> Vec<Proof>;
+    /// The far links to parents from this slot on, lowest first.
+    fn far_links(&self, _first_slot: u64) -> Vec<FarLink> {
+        Vec::new()
+    }
+}
+
+/// The answer of a node that is ready. The caller feeds a [`Request::TakeProof`] to its owners.
+pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
+    match request {
+        Request::Holdings { first_slot, salt, fingerprints } => {
+            let slots = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
+            let mut holdings = store.holdings(slots.clone());
+            holdings.retain(|(slot, held)| {
+                held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize]
+            });
+            for newest in store.newest_slots().into_iter().filter(|it| !slots.contains(it)) {
+                holdings.extend(store.holdings(newest..newest + 1));
+            }
+            holdings.truncate(MAX_POLL_SLOTS);
+            holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
+            share_ranges(&mut holdings, *salt);
+            Answer::Holdings(holdings)
+        }
+        Request::Sets { slot, indices, held } => {
+            join_sets(rebuild_sets(store, *slot, indices.clone(), held))
+        }
+        Request::Proofs { slot, kinds: 0 } => Answer::FarLinks(store.far_links(*slot)),
+        Request::Proofs { slot, kinds } => {
+            let mut proofs = store.proofs(*slot);
+            proofs.retain(|proof| kinds >> proof.kind & 1 == 1);
+            Answer::Proofs(proofs)
+        }
+        Request::Chain { slot, root, indices } => {
+            Answer::Chain(store.chain(*slot, root, *indices).iter().map(WholeSet::image).collect())
+        }
+        Request::TakeProof(_) => Answer::Taken,
+        Request::Blocks { slots } => store.blocks(slots),
+    }
+}
+
+/// Cuts an answer to size, so that slots full of holes can't crowd out the others. A slot that
+/// loses ranges keeps other ones at each poll.
+fn share_ranges(holdings: &mut [(u64, Holding)], salt: u64) {
+    if holdings.iter().map(|(_, held)| held.ranges.len()).sum::<usize>() <= MAX_ANSWER_RANGES {
+        return;
+    }
+    let mut fewest_first: Vec<_> = holdings.iter_mut().map(|(_, held)| held).collect();
+    fewest_first.sort_by_key(|held| held.ranges.len());
+    let mut left = MAX_ANSWER_RANGES;
+    for (slots_left, held) in (1..=fewest_first.len()).rev().zip(fewest_first) {
+        // Every slot keeps a range, even in a poll of more slots than the limit.
+        let share = (left / slots_left).max(1);
+        left = left.saturating_sub(share.min(held.ranges.len()));
+        if share < held.ranges.len() {
+            let first = salt as usize % held.ranges.len().div_ceil(share) * share;
+            held.ranges = held.ranges.iter().skip(first).take(share).cloned().collect();
+            held.id = None;
+        }
+    }
+}
+
+/// For each set that meets `indices`: its index, and the fragments that complete it.
+pub(crate) fn rebuild_sets(
+    store: &(impl Store + ?Sized),
+    slot: u64,
+    indices: Range<u32>,
+    held: &[(u32, Positions)],
+) -> Vec<(u32, Vec<Bytes>)> {
+    let rebuild = |set: &WholeSet| {
+        let held = held.iter().find(|(index, _)| *index == set.key().index);
+        (set.key().index, completing(set, held.map(|held| held.1).unwrap_or_default()))
+    };
+    store.sets(slot, indices).iter().map(rebuild).collect()
+}
+
+/// One answer from [`rebuild_sets`] of neighbouring ranges, which may share a set.
+pub(crate) fn join_sets(mut sets: Vec<(u32, Vec<Bytes>)>) -> Answer {
+    sets.dedup_by_key(|(index, _)| *index);
+    let fragments = sets.into_iter().flat_map(|(_, fragments)| fragments);
+    Answer::Fragments(fragments.take(MAX_REPLY_FRAGMENTS).collect())
+}
+
+/// What the workers must be fed in place of a fetched part, if its slot has not ended.
+pub fn packets_of(part: &LatePart) -> Vec<Bytes> {
+    match part {
+        LatePart::Set { set, .. } => completing(set, Positions::default()),
+        LatePart::Conflict(proof) => {
+            proof.fragments().iter().cloned().map(Bytes::from_owner).collect()
+        }
+    }
+}
+
+/// The fewest fragments that bring `held` to k positions. One is parity, so that the asker need not
+/// search for the shape; the rest are data, so that it has little to decode.
+fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
+    let shape = set.coding().shape;
+    let wanted = usize::from(shape.k).saturating_sub(held.len()).max(1);
+    let lacks = |position: &u8| !held.contains(*position);
+    let mut parity = (shape.k..shape.k + shape.m).filter(lacks);
+    let positions = parity.next().into_iter().chain((0..shape.k).filter(lacks)).chain(parity);
+    let chosen: Positions = positions.take(wanted).collect();
+    let fragments = (0..).zip(set.fragments()).filter(|(position, _)| chosen.contains(*position));
+    fragments.map(|(_, fragment)| Bytes::from_owner(fragment)).collect()
+}
+
+/// One peer's rate limit, as time: each answer uses some up, and the peer waits once it is ahead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RateLimit(LeakyBucket);
+
+impl RateLimit {
+    /// How far ahead a peer may get.
+    const BURST: Duration = Duration::from_millis(200);
+
+    /// When the peer's next request may be served.
+    pub fn opens_at(&self) -> Duration {
+        self.0.due(Self::BURST)
+    }
+
+    /// Whether it is as good as new, and can be forgotten.
+    pub fn is_paid(&self, now: Duration) -> bool {
+        self.0.debt(now).is_zero()
+    }
+
+    /// Charges for `request`, whose answer took `bytes`, and a worker for the time `work`.
+    pub fn charge(
+        &mut self,
+        request: &Request,
+        bytes: usize,
+        work: Duration,
+        bytes_per_s: u64,
+        now: Duration,
+    ) {
+        // Small answers are not free: a poll of the default window takes 20 ms, and of one slot 3.
+        let least = match request {
+            Request::Holdings { fingerprints, .. } => {
+                Duration::from_micros(3000 + 100 * fingerprints.len().min(170) as u64)
+                    + Duration::from_micros(10 * fingerprints.len().saturating_sub(170) as u64)
+            }
+            Request::Blocks { .. } => Duration::from_millis(20),
+            // Each fragment may be forged, and cost a signature check.
+            Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
+            _ => Duration::from_millis(1),
+        };
+        let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+        self.0.charge(least.max(by_size).max(work), now);
+    }
+}

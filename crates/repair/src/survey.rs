@@ -1,0 +1,128 @@
+//! Asks a partner which blocks it holds of the slots that this node lacks.
+//!
+//! A poll covers only slots that are in both nodes' windows, and a survey covers both whole logs.
+//! The answers become offers like any others. That is all that it takes to fill an outage, to reach
+//! back to the host's root, and to learn of the other side's blocks after a partition.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::partner::Partner;
+use super::{Action, Leaders, Repairer, View};
+use keelway_peers::checked::Offers;
+use keelway_peers::{MAX_SURVEY_RANGES, Request};
+
+/// While old slots are being delivered, partners are surveyed this often. They may be filling too.
+const FILLING_PERIOD: Duration = Duration::from_secs(1);
+/// The next page is asked for when fewer offers than this are left.
+const OFFERS_AHEAD: usize = 64;
+
+/// How far one partner has told what it holds.
+#[derive(Debug, Default)]
+pub(super) struct Survey {
+    /// `None` if a new survey is due.
+    started_at: Option<Duration>,
+    /// From the first slot wanted to the window's tail, at that time.
+    slots: Range<u64>,
+    /// It is asked about no slot from this one on.
+    end: u64,
+    /// It has told of every slot below this one.
+    listed_below: u64,
+    pub open_id: Option<u64>,
+    /// The open page tells of nothing from this slot on.
+    page_end: u64,
+    /// When it last delivered one of these slots.
+    pub delivered_at: Option<Duration>,
+}
+
+impl Survey {
+    /// Slots below this one had left the window when it began.
+    pub fn tail(&self) -> u64 {
+        self.slots.end
+    }
+
+    pub fn listed_below(&self) -> u64 {
+        self.listed_below
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.listed_below == u64::MAX
+    }
+
+    /// Has the partner surveyed again, unless that is under way.
+    pub fn repeat(&mut self) {
+        self.started_at.take_if(|_| self.listed_below == u64::MAX);
+    }
+}
+
+impl Partner {
+    /// Takes one page. Returns false if it does not lead on.
+    pub fn take_page(&mut self, held: Offers, listed_below: u64, leaders: &impl Leaders) -> bool {
+        let listed = self.survey.listed_below..listed_below.min(self.survey.page_end);
+        self.survey.listed_below = listed.end;
+        let is_wanted = |slot: &u64| listed.contains(slot) && leaders.leader(*slot).is_some();
+        let wanted = held.into_iter().filter(|(slot, _)| is_wanted(slot));
+        self.offers.extend(wanted.map(|(slot, held)| (slot, held.into_offer())));
+        !listed.is_empty()
+    }
+
+    /// The slots that it offers, as ranges or as late blocks.
+    pub fn offered(&self) -> impl Iterator<Item = u64> {
+        self.offers.keys().chain(self.late_offers.keys()).copied()
+    }
+}
+
+impl Repairer {
+    /// Slots from this one on count as the window: a node that is catching up is owed them.
+    pub(super) fn window_from(&self, view: &View) -> u64 {
+        let owed_from = self.catch_up.as_ref().and_then(|catch_up| catch_up.owed_from());
+        owed_from.map_or(view.polled.start, |from| from.min(view.polled.start))
+    }
+
+    pub(super) fn survey(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        let slots = view.lacking.slots.start..view.polled.start;
+        let delivered_at = self.partners.iter().filter_map(|it| it.survey.delivered_at).max();
+        for partner in &mut self.partners {
+            // A primary that is cut off tells its spare so in polls, and still lists its blocks.
+            let lists = partner.is_serving || (self.roster.is_spare() && partner.has_answered());
+            let outside = partner.offered().filter(|slot| !view.polled.contains(slot)).count();
+            let survey = &mut partner.survey;
+            if !lists || survey.open_id.is_some() {
+                continue;
+            }
+            let is_filling = |at| delivered_at > Some(at) && now >= at + FILLING_PERIOD;
+            // After a pause, the window may have passed slots that no poll has covered.
+            let has_jumped = slots.end > partner.polled_below;
+            // A host that replays old slots waits for each block before it moves the window on.
+            let is_ahead = partner.newest_block >= view.polled.end;
+            let is_host_silent = view.lacking.slots.end > view.polled.end;
+            let end =
+                if is_ahead || is_host_silent { view.lacking.slots.end } else { view.past_below() };
+            if survey.started_at.is_some_and(is_filling)
+                || has_jumped
+                || (is_ahead && end > survey.end)
+            {
+                survey.repeat();
+            }
+            if survey.started_at.is_none() || slots.start < survey.slots.start {
+                (survey.started_at, survey.slots, survey.listed_below) =
+                    (Some(now), slots.clone(), 0);
+                survey.end = end;
+                partner.polled_below = partner.polled_below.max(view.polled.end);
+            } else if survey.is_finished() {
+                continue;
+            }
+            if outside >= OFFERS_AHEAD && survey.listed_below > 0 {
+                continue;
+            }
+            let mut holes = view.surveyed(survey.listed_below..survey.end, &self.budget);
+            let slots: Vec<_> = holes.by_ref().take(MAX_SURVEY_RANGES).collect();
+            if slots.is_empty() {
+                survey.listed_below = u64::MAX;
+                continue;
+            }
+            survey.page_end = holes.next().map_or(u64::MAX, |next| next.start);
+            partner.survey.open_id = Some(partner.call(Request::Blocks { slots }, now, out));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What repair knows of its own node. Only durable records count as held.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use keelway_fragment::{Positions, Root};
+use keelway_reassembly::{Lacking, SlotSet};
+use keelway_signature::PublicKey;
+
+use super::budget::FillBudget;
+use keelway_peers::Holding;
+
+static UNSEEN: SlotView = SlotView::empty(false);
+static ENDED: SlotView = SlotView::empty(true);
+
+/// The node at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    /// The slot that the clock or the host says is current.
+    pub tip: u64,
+    /// The regular window, which polls cover.
+    pub polled: Range<u64>,
+    /// While the host is silent, the true window may start this many slots lower.
+    pub doubted_slots: u64,
+    /// Each scheduled slot of `polled` that takes packets, and each other slot that is tracked.
+    pub slots: BTreeMap<u64, SlotView>,
+    /// The node can't take more now. Nothing is asked for, and no peer is blamed for the wait.
+    pub congested: bool,
+    /// Slots that are over their share of the queue to the log. The same holds for them alone.
+    pub full_slots: Vec<u64>,
+    /// The slots without a block, from where the log begins.
+    pub lacking: Lacking,
+    /// The slots and ids of logged blocks of which a child names another version.
+    pub disputed_parents: BTreeMap<u64, Root>,
+    /// What this run has logged of slots behind the regular window.
+    pub filled_bytes: u64,
+    /// The most that one outage may take of the log.
+    pub fill_limit_bytes: u64,
+    /// The spares that follow this node. A demoted primary may have the node's own key.
+    pub followers: Vec<PublicKey>,
+}
+
+/// One slot of a [`View`].
+#[derive(Clone, Debug, Default)]
+pub struct SlotView {
+    /// What the log holds.
+    pub holding: Holding,
+    /// Complete or abandoned: no more sets are wanted.
+    pub ended: bool,
+    /// The incomplete sets, by set index, with the positions held.
+    pub partial_sets: Vec<(u32, Positions)>,
+}
+
+impl View {
+    /// `None` if neither a set nor a proof of the slot is wanted.
+    pub(super) fn slot(&self, slot: u64) -> Option<&SlotView> {
+        let is_lacking = || !self.polled.contains(&slot) && self.lacking.takes_packets(slot);
+        let untracked =
+            || is_lacking().then_some(&UNSEEN).or(self.lacking.has_ended(slot).then_some(&ENDED));
+        self.slots.get(&slot).or_else(untracked)
+    }
+
+    /// Whether the slot's sets are still wanted as fragments.
+    pub(super) fn is_open(&self, slot: u64) -> bool {
+        self.slot(slot).is_some_and(|mine| !mine.ended)
+    }
+
+    /// The stretches among `slots` whose blocks are looked for.
+    pub(super) fn holes(
+        &self,
+        slots: Range<u64>,
+        budget: &FillBudget,
+    ) -> impl Iterator<Item = Range<u64>> {
+        let holes = self.lacking.ranges(slots.start).take_while(move |hole| hole.start < slots.end);
+        holes.flat_map(move |hole| budget.wanted_of(hole.start..hole.end.min(slots.end)))
+    }
+
+    /// The stretches among `slots` that surveys ask about: the holes, and the disputed parents.
+    pub(super) fn surveyed(
+        &self,
+        slots: Range<u64>,
+        budget: &FillBudget,
+    ) -> impl Iterator<Item = Range<u64>> {
+        let disputed = self.disputed_parents.range(slots.start..slots.end.max(slots.start));
+        let mut disputed = disputed.map(|(&slot, _)| slot..slot + 1).peekable();
+        let mut holes = self.holes(slots, budget).peekable();
+        std::iter::from_fn(move || {
+            let next_hole = holes.peek().map_or(u64::MAX, |hole| hole.start);
+            let Some(slot) = disputed.next_if(|slot| slot.start < next_hole) else {
+                let hole = holes.next()?;
+                while disputed.next_if(|slot| slot.start < hole.end).is_some() {}
+                return Some(hole);
+            };
+            Some(slot)
+        })
+    }
+
+    /// The slots of the regular window that should have come by now and have not ended, newest first.
+    pub(super) fn unfinished(&self) -> impl Iterator<Item = (u64, &SlotView)> {
+        let past = self.slots.range(..self.past_below()).rev().map(|(&slot, mine)| (slot, mine));
+        past.filter(|(slot, mine)| self.polled.contains(slot) && !mine.ended)
+    }
+
+    /// How many of these slots should have come by now.
+    pub(crate) fn count_past(&self, slots: &SlotSet) -> u64 {
+        slots.within(0..self.past_below()).map(|run| run.end - run.start).sum()
+    }
+
+    /// Later slots may still be on their way down the tree.
+    pub(super) fn past_below(&self) -> u64 {
+        self.tip.saturating_sub(2)
+    }
+
+    /// The newest complete block that is tracked.
+    pub(crate) fn newest_block(&self) -> Option<u64> {
+        self.slots.iter().rev().find(|(_, mine)| mine.holding.id.is_some()).map(|(&slot, _)| slot)
+    }
+}
+
+impl SlotView {
+    const fn empty(ended: bool) -> Self {
+        let holding = Holding { ranges: Vec::new(), id: None, proof_kinds: 0 };
+        Self { holding, ended, partial_sets: Vec::new() }
+    }
+
+    pub(super) fn is_seen(&self) -> bool {
+        !self.holding.is_empty() || !self.partial_sets.is_empty()
+    }
+
+    /// Where the run of indices from 0 ends.
+    pub(super) fn prefix_end(&self) -> u32 {
+        self.holding.ranges.first().filter(|first| first.start == 0).map_or(0, |first| first.end)
+    }
+
+    /// Whether anything has come that lies beyond the run from 0. If not, the leader may just pause.
+    pub(super) fn has_hole(&self) -> bool {
+        !self.partial_sets.is_empty() || self.holding.ranges.last().is_some_and(|it| it.start > 0)
+    }
+
+    pub(super) fn covers(&self, indices: &Range<u32>) -> bool {
+        let ranges = &self.holding.ranges;
+        let around = ranges.get(ranges.partition_point(|range| range.end <= indices.start));
+        around.is_some_and(|range| range.start <= indices.start && indices.end <= range.end)
+    }
+
+    /// Whether `offer` is another complete block, and there is no proof of that yet.
+    pub(super) fn has_rival_in(&self, offer: &Holding) -> bool {
+        let ids = self.holding.id.zip(offer.id);
+        ids.is_some_and(|(mine, theirs)| mine != theirs) && !self.holding.is_conflicted()
+    }
+
+    /// Takes out of `offer` whatever is held or not wanted. Returns whether anything is left.
+    pub(super) fn trim(&self, offer: &mut Holding) -> bool {
+        offer.proof_kinds &= !self.holding.proof_kinds;
+        if self.has_rival_in(offer) {
+            // Its last set alone conflicts with the block here.
+            let last = offer.ranges.pop().map(|last| last.end - 1..last.end);
+            offer.ranges = last.into_iter().collect();
+        } else {
+            offer.ranges.retain(|range| !self.ended && !self.covers(range));
+        }
+        !offer.is_empty()
+    }
+}

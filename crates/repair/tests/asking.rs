@@ -1,0 +1,145 @@
+//! What a repairer asks of its peers, step by step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_peers::{Answer, Call, Holding, Peer, PeerList, Reply, Request};
+use keelway_reassembly::{Lacking, SlotSet};
+use keelway_repair::{Action, Leaders, Readiness, Repairer, SlotView, View};
+use keelway_signature::PublicKey;
+
+struct Unlisted;
+
+impl Leaders for Unlisted {
+    fn is_authentic(&self, _: u64, _: &[u8]) -> bool {
+        true
+    }
+
+    fn leader(&self, _: u64) -> Option<PublicKey> {
+        Some(PublicKey([9; 32]))
+    }
+}
+
+/// Steps once, and answers each call: peers offer one set of each slot. Returns the slots asked for.
+fn step(repairer: &mut Repairer, view: &View, now: Duration) -> Vec<u64> {
+    let (mut actions, mut asked) = (Vec::new(), Vec::new());
+    repairer.step(view, &Unlisted, now, &mut actions);
+    for action in actions {
+        let Action::Call { peer, call: Call { id, request } } = action else { continue };
+        let answer = if let Request::Sets { slot, .. } = request {
+            asked.push(slot);
+            Answer::Fragments(vec!["a fragment".into()])
+        } else {
+            let held = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
+            Answer::Holdings(view.polled.clone().map(|slot| (slot, held.clone())).collect())
+        };
+        repairer.on_reply(
+            peer,
+            Reply { id, answer }.check(&request, &Unlisted),
+            &Unlisted,
+            now,
+            &mut Vec::new(),
+        );
+    }
+    asked
+}
+
+/// A node with so many peers, and its view of so many unseen slots.
+fn start(peers: u8, slots: u64) -> (Repairer, View) {
+    let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, 1], 1 + u16::from(n)).into(), 1);
+    let list = Arc::new(PeerList::new((0..=peers).map(peer).collect()).unwrap());
+    let views = (0..slots).map(|slot| (slot, SlotView::default())).collect();
+    let view = View { tip: 99, polled: 0..slots, slots: views, ..View::default() };
+    (Repairer::new(PublicKey([0; 32]), list, 0, Duration::ZERO), view)
+}
+
+#[test]
+fn a_slow_partners_sets_are_asked_for_again_only_when_nothing_else_is_left() {
+    let (mut repairer, mut view) = start(2, 10);
+    step(&mut repairer, &view, Duration::ZERO);
+    assert_eq!(step(&mut repairer, &view, Duration::ZERO), Vec::from_iter(0..8));
+    for slot in 4..8 {
+        view.slots.get_mut(&slot).unwrap().ended = true;
+    }
+    assert_eq!(step(&mut repairer, &view, Duration::from_millis(1100)), [8]);
+}
+
+#[test]
+fn a_slot_that_fills_its_share_of_the_logs_queue_holds_back_only_its_own_repair() {
+    let (mut repairer, mut view) = start(1, 2);
+    view.full_slots = vec![0];
+    step(&mut repairer, &view, Duration::ZERO);
+    assert_eq!(step(&mut repairer, &view, Duration::ZERO), [1]);
+
+    view.full_slots = vec![1];
+    assert_eq!(step(&mut repairer, &view, Duration::from_secs(5)), [0]);
+    assert_eq!(repairer.counters().fruitless_partners, 0, "its answer only waits for room");
+    view.full_slots.clear();
+    step(&mut repairer, &view, Duration::from_secs(8));
+    assert_eq!(repairer.counters().fruitless_partners, 1);
+}
+
+#[test]
+fn a_slot_that_a_partner_has_failed_to_give_is_asked_of_it_last_and_for_ever() {
+    let (mut repairer, mut view) = start(1, 2);
+    view.full_slots = vec![1];
+    step(&mut repairer, &view, Duration::ZERO);
+    assert_eq!(step(&mut repairer, &view, Duration::ZERO), [0]);
+    view.full_slots.clear();
+    step(&mut repairer, &view, Duration::from_secs(2));
+    let later =
+        (40..60).map(|tenths| step(&mut repairer, &view, Duration::from_millis(100 * tenths)));
+    assert_eq!(later.flatten().collect::<Vec<_>>(), [1, 0]);
+}
+
+/// Steps for a second. The peer offers one set of each of `held` in polls, and gives nothing.
+fn withhold(repairer: &mut Repairer, view: &View, second: u64, held: &[u64]) {
+    for now in (0..10).map(|tenths| Duration::from_millis(1000 * second + 100 * tenths)) {
+        let mut actions = Vec::new();
+        repairer.step(view, &Unlisted, now, &mut actions);
+        for action in actions {
+            let Action::Call { peer, call: Call { id, request } } = action else { continue };
+            let set = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
+            let answer = match request {
+                Request::Sets { .. } => Answer::Fragments(Vec::new()),
+                Request::Blocks { .. } => {
+                    Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 }
+                }
+                _ => Answer::Holdings(held.iter().map(|&slot| (slot, set.clone())).collect()),
+            };
+            repairer.on_reply(
+                peer,
+                Reply { id, answer }.check(&request, &Unlisted),
+                &Unlisted,
+                now,
+                &mut Vec::new(),
+            );
+        }
+    }
+}
+
+/// A node that is catching up was offered `held`, and its window left slot 0 before it could ask.
+fn offered_before_a_jump(held: &[u64]) -> (Repairer, View) {
+    let (mut repairer, view) = start(1, 1);
+    let view = View { congested: true, fill_limit_bytes: u64::MAX, ..view };
+    withhold(&mut repairer, &view, 0, held);
+    let lacking = Lacking::new(0..55, SlotSet::default(), SlotSet::default());
+    (repairer, View { polled: 45..55, lacking, ..view })
+}
+
+#[test]
+fn a_peer_that_does_not_give_what_it_offered_does_not_count_for_catching_up() {
+    let (mut repairer, view) = offered_before_a_jump(&[0]);
+    withhold(&mut repairer, &View { congested: false, ..view }, 1, &[]);
+    assert_eq!(repairer.counters().fruitless_partners, 1, "slot 0 passed for trimmed");
+}
+
+#[test]
+fn a_peer_that_is_asked_afresh_still_owes_what_it_first_offered() {
+    let (mut repairer, mut view) = offered_before_a_jump(&[0, 50]);
+    (1..4).for_each(|second| withhold(&mut repairer, &view, second, &[]));
+    assert_ne!(repairer.readiness(), &Readiness::Ready);
+    view.slots.get_mut(&0).unwrap().ended = true;
+    withhold(&mut repairer, &view, 4, &[]);
+    assert_eq!(repairer.readiness(), &Readiness::Ready);
+}

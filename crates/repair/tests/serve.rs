@@ -1,0 +1,59 @@
+//! Answers to polls.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use keelway_fragment::{Root, WholeSet};
+use keelway_peers::{Answer, Holding, Message, Proof, Reply, Request};
+use keelway_repair::serve::{Store, answer};
+
+const HOSTILE_SLOTS: u64 = 50;
+const HOLES: u32 = 4096;
+
+/// The lowest slots are full of holes. The others are whole blocks.
+struct Log;
+
+impl Store for Log {
+    fn holdings(&self, slots: Range<u64>) -> Vec<(u64, Holding)> {
+        let holding = |slot| {
+            let (count, id) = if slot < HOSTILE_SLOTS { (HOLES, None) } else { (1, Some([1; 32])) };
+            let ranges = (0..count).map(|n| 2 * n..2 * n + 1).collect();
+            (slot, Holding { ranges, id, proof_kinds: 0 })
+        };
+        slots.map(holding).collect()
+    }
+
+    fn newest_slots(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
+    fn blocks(&self, _: &[Range<u64>]) -> Answer {
+        Answer::CatchingUp
+    }
+
+    fn sets(&self, _: u64, _: Range<u32>) -> Vec<WholeSet> {
+        Vec::new()
+    }
+
+    fn chain(&self, _: u64, _: &Root, _: u32) -> Vec<WholeSet> {
+        Vec::new()
+    }
+
+    fn proofs(&self, _: u64) -> Vec<Proof> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn slots_full_of_holes_hide_no_block_and_are_all_offered_in_time() {
+    let mut offered = BTreeSet::new();
+    for salt in 0..32 {
+        let poll = Request::Holdings { first_slot: 0, salt, fingerprints: vec![0; 167] };
+        let reply = Reply { id: 1, answer: answer(&poll, &Log) };
+        assert!(reply.is_valid() && reply.encode().len() < 80 << 10);
+        let Answer::Holdings(slots) = reply.answer else { panic!("a wrong answer") };
+        assert_eq!(slots[HOSTILE_SLOTS as usize..], Log.holdings(HOSTILE_SLOTS..167));
+        offered.extend(slots[0].1.ranges.iter().map(|range| range.start));
+    }
+    assert_eq!(offered.len(), HOLES as usize);
+}

@@ -1,0 +1,361 @@
+//! What peers' claims can and can't do to a node's readiness, lag and endings, in virtual time.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_peers::{Answer, Holding, Peer, PeerList, Reply, Request};
+use keelway_reassembly::{Lacking, SlotSet};
+use keelway_repair::{Action, Lag, Leaders, Readiness, Repairer, SlotView, View};
+use keelway_signature::PublicKey;
+
+const TIP: u64 = 1000;
+/// From here on, members 3, 2, 1 and 0 lead two slots each in turn. Before, no member leads.
+const LED_BY_MEMBERS: u64 = 8000;
+const STEP: Duration = Duration::from_millis(100);
+const SIGNED: &[u8] = b"signed";
+
+fn key(node: usize) -> PublicKey {
+    PublicKey(std::array::from_fn(|at| node.to_le_bytes()[at % 2]))
+}
+
+fn node_of(key: PublicKey) -> usize {
+    u16::from_le_bytes([key.0[0], key.0[1]]).into()
+}
+
+struct Schedule;
+
+impl Leaders for Schedule {
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        Some(key(match slot {
+            LED_BY_MEMBERS.. => 3 - slot as usize / 2 % 4,
+            _ => 9999,
+        }))
+    }
+
+    fn is_authentic(&self, _: u64, packet: &[u8]) -> bool {
+        packet == SIGNED
+    }
+}
+
+fn block(indices: u32) -> Holding {
+    Holding { ranges: std::iter::once(0..indices).collect(), id: Some([1; 32]), proof_kinds: 0 }
+}
+
+/// The answer of an honest peer that holds blocks of this size in these slots.
+fn serve(held: Range<u64>, indices: u32, request: &Request) -> Option<Answer> {
+    let among = |asked: &[Range<u64>]| {
+        let held = held.clone().filter(|slot| asked.iter().any(|run| run.contains(slot)));
+        held.map(|slot| (slot, block(indices))).collect()
+    };
+    Some(match request {
+        Request::Holdings { first_slot, fingerprints, .. } => {
+            let polled = *first_slot..first_slot + fingerprints.len() as u64;
+            Answer::Holdings(among(&[polled]))
+        }
+        Request::Blocks { slots } => {
+            Answer::Blocks { held: among(slots), listed_below: u64::MAX, reaches_from: 0 }
+        }
+        _ => Answer::Fragments(vec![SIGNED.into()]),
+    })
+}
+
+fn hold_nothing(request: &Request) -> Option<Answer> {
+    serve(0..0, 1, request)
+}
+
+/// It takes a step of 100 ms at a time, and logs whatever sets come signed.
+struct Node {
+    repairer: Repairer,
+    view: View,
+    now: Duration,
+    /// The slots that it has asked for, in order.
+    asked: Vec<u64>,
+    compared: Vec<(usize, Range<u64>)>,
+}
+
+impl Node {
+    /// Its window starts ten slots behind the tip, and it lacks every slot from `lacks_from` on.
+    fn new(me: usize, members: usize, seed: u64, lacks_from: u64) -> Self {
+        let peer = |n| Peer::new(key(n), ([127, 0, 0, 1], 1 + n as u16).into(), 1);
+        let list = Arc::new(PeerList::new((0..members).map(peer).collect()).unwrap());
+        let lacking = Lacking::new(lacks_from..TIP, SlotSet::default(), SlotSet::default());
+        let view = View { fill_limit_bytes: 1 << 30, lacking, ..View::default() };
+        let repairer = Repairer::new(key(me), list, seed, Duration::ZERO);
+        let mut node = Self { repairer, view, now: STEP, asked: Vec::new(), compared: Vec::new() };
+        node.set_tip(TIP);
+        node
+    }
+
+    fn set_tip(&mut self, tip: u64) {
+        let view = &mut self.view;
+        (view.tip, view.polled, view.lacking.slots.end) = (tip, tip - 10..tip + 2, tip + 2);
+        view.polled.clone().for_each(|slot| _ = view.slots.entry(slot).or_default());
+    }
+
+    fn log(&mut self, slot: u64, indices: Range<u32>) {
+        let SlotView { holding, .. } = self.view.slots.entry(slot).or_default();
+        let mut ranges = rangemap::RangeSet::from_iter(holding.ranges.drain(..));
+        ranges.insert(indices);
+        holding.ranges.extend(ranges);
+    }
+
+    fn step(&mut self, mut answer: impl FnMut(usize, &Request) -> Option<Answer>) {
+        let mut actions = Vec::new();
+        self.repairer.step(&self.view, &Schedule, self.now, &mut actions);
+        for action in actions {
+            if let Action::Compare { peer, slots } = action {
+                self.compared.push((node_of(peer), slots.clone()));
+                self.repairer.on_compared(peer, Some(slots), self.now);
+            } else if let Action::Call { peer, call } = action
+                && let Some(answer) = answer(node_of(peer), &call.request)
+            {
+                if let Request::Sets { slot, indices, .. } = &call.request {
+                    self.asked.push(*slot);
+                    if answer == Answer::Fragments(vec![SIGNED.into()]) {
+                        self.log(*slot, indices.clone());
+                    }
+                }
+                let reply = Reply { id: call.id, answer }.check(&call.request, &Schedule);
+                self.repairer.on_reply(peer, reply, &Schedule, self.now, &mut Vec::new());
+            }
+        }
+        self.now += STEP;
+    }
+
+    fn run(&mut self, seconds: u64, mut answer: impl FnMut(usize, &Request) -> Option<Answer>) {
+        (0..10 * seconds).for_each(|_| self.step(&mut answer));
+    }
+
+    fn is_ready(&self) -> bool {
+        *self.repairer.readiness() == Readiness::Ready
+    }
+
+    fn holds_open(&self, slot: u64) -> bool {
+        self.repairer.coming(&self.view).contains(slot)
+    }
+
+    fn caught_up(mut self) -> Self {
+        self.run(1, |_, request| hold_nothing(request));
+        assert!(self.is_ready());
+        self
+    }
+}
+
+/// Liars give 32 indices a second of large blocks that nobody else has. Returns the seconds until ready.
+fn seconds_beside_tricklers(members: usize, liars: Range<usize>, seed: u64) -> u64 {
+    let mut node = Node::new(0, members, seed, TIP - 10);
+    while !node.is_ready() && node.now.as_secs() < 200 {
+        node.step(|peer, request| match liars.contains(&peer) {
+            true => serve(TIP - 5..TIP, 65_536, request),
+            false => hold_nothing(request),
+        });
+        node.now += 9 * STEP;
+    }
+    node.now.as_secs()
+}
+
+#[test]
+fn blocks_that_only_liars_offer_keep_no_node_unready() {
+    assert!((30..60).contains(&seconds_beside_tricklers(4, 3..4, 0)));
+    for seed in 0..20 {
+        assert!(seconds_beside_tricklers(9, 7..9, seed) < 10, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_waits_for_slow_peers_that_are_too_many_to_be_liars() {
+    assert!(seconds_beside_tricklers(4, 2..4, 0) >= 200);
+}
+
+/// Member 3 of four gives these blocks slowly, and the others have nothing. Returns the node once ready.
+fn ready_beside_lone_holder(held: Range<u64>, indices: u32) -> Node {
+    let mut node = Node::new(0, 4, 0, LED_BY_MEMBERS);
+    node.view.slots.clear();
+    node.set_tip(LED_BY_MEMBERS + 10);
+    while !node.is_ready() {
+        assert!(node.now.as_secs() < 10_000);
+        node.step(|peer, request| match peer {
+            3 => serve(held.clone(), indices, request),
+            _ => Some(Answer::CatchingUp),
+        });
+        node.now += 9 * STEP;
+    }
+    node
+}
+
+#[test]
+fn a_node_waits_for_a_slow_lone_holder_of_other_members_blocks() {
+    let node = ready_beside_lone_holder(LED_BY_MEMBERS..LED_BY_MEMBERS + 8, 16_384);
+    for slot in LED_BY_MEMBERS + 2..LED_BY_MEMBERS + 8 {
+        assert_eq!(node.view.slots[&slot].holding.ranges, block(16_384).ranges, "{:?}", node.now);
+    }
+}
+
+#[test]
+fn a_member_that_trickles_its_own_blocks_keeps_no_node_unready() {
+    let node = ready_beside_lone_holder(LED_BY_MEMBERS..LED_BY_MEMBERS + 2, 65_536);
+    assert!((30..60).contains(&node.now.as_secs()));
+}
+
+#[test]
+fn a_peer_that_always_names_the_next_slot_keeps_no_node_unready() {
+    let mut node = Node::new(0, 4, 0, TIP - 10);
+    for tip in TIP..TIP + 10 {
+        node.set_tip(tip);
+        node.step(|peer, request| match request {
+            Request::Holdings { .. } if peer == 3 => {
+                Some(Answer::Holdings(vec![(tip + 2, Holding::default())]))
+            }
+            _ => hold_nothing(request),
+        });
+    }
+    assert!(node.is_ready());
+}
+
+#[test]
+fn a_node_whose_tip_is_in_doubt_is_owed_its_peers_own_window_and_no_more() {
+    let mut node = Node::new(0, 4, 0, 800);
+    (node.view.doubted_slots, node.view.fill_limit_bytes) = (190, 0);
+    let mut asked = BTreeSet::new();
+    while !node.is_ready() {
+        asked.extend(node.asked.drain(..));
+        node.step(|_, request| serve(800..900, 32, request));
+    }
+    assert!(node.now.as_secs() < 5);
+    assert_eq!(asked, BTreeSet::from_iter(887..900));
+}
+
+#[test]
+fn a_node_whose_tip_is_in_doubt_by_more_than_one_poll_is_owed_its_peers_window() {
+    let mut node = Node::new(0, 4, 0, 800);
+    node.view.slots.clear();
+    node.set_tip(50_000);
+    (node.view.doubted_slots, node.view.fill_limit_bytes) = (49_190, 0);
+    let mut asked = BTreeSet::new();
+    while !node.is_ready() {
+        asked.extend(node.asked.drain(..));
+        node.step(|_, request| match request {
+            // A peer names its newest block in each answer.
+            Request::Holdings { first_slot: 900.., .. } => {
+                Some(Answer::Holdings(vec![(899, block(32))]))
+            }
+            _ => serve(800..900, 32, request),
+        });
+    }
+    assert!(node.now.as_secs() < 5);
+    assert_eq!(asked, BTreeSet::from_iter(887..900));
+}
+
+#[test]
+fn until_a_node_is_ready_old_slots_get_only_the_room_that_the_window_leaves() {
+    let mut node = Node::new(0, 2, 0, 900);
+    node.view.fill_limit_bytes = 10 * 1024 * 1000;
+    while !node.is_ready() {
+        assert!(node.asked.iter().all(|&slot| slot >= TIP - 10), "{:?}", node.asked);
+        node.step(|_, request| serve(900..TIP, 1024, request));
+    }
+    node.run(1, |_, request| serve(900..TIP, 1024, request));
+    assert!(node.asked.contains(&900));
+}
+
+/// The first `ahead` peers name a block far ahead, and never finish a list, which keeps them partners.
+fn is_ever_behind(members: usize, ahead: usize, seed: u64) -> bool {
+    let mut node = Node::new(0, members, seed, 0).caught_up();
+    (0..1000).any(|_| {
+        node.step(|peer, request| match request {
+            Request::Holdings { .. } if peer <= ahead => {
+                Some(Answer::Holdings(vec![(TIP + 500, block(1))]))
+            }
+            Request::Blocks { slots } if peer <= ahead => {
+                let listed_below = slots[0].start + 1;
+                Some(Answer::Blocks { held: Vec::new(), listed_below, reaches_from: 0 })
+            }
+            _ => serve(TIP..TIP + 1, 1, request),
+        });
+        node.view.slots.get_mut(&TIP).unwrap().holding = block(1);
+        matches!(node.repairer.lag(), Some(Lag::Behind(_)))
+    })
+}
+
+#[test]
+fn only_more_than_a_third_of_the_members_can_make_a_node_call_itself_behind() {
+    for (members, seed) in [4, 7, 21, 100, 2500].into_iter().zip(0..) {
+        assert!(!is_ever_behind(members, (members - 1) / 3, seed), "{members}");
+        assert!(is_ever_behind(members, members, seed), "{members}");
+    }
+}
+
+#[test]
+fn a_spare_is_not_ready_while_its_primary_warns_it_at_every_other_poll() {
+    let (mut spare, mut was_warned) = (Node::new(77, 1, 0, TIP - 10).caught_up(), false);
+    spare.run(6, |_, request| {
+        let is_poll = matches!(request, Request::Holdings { .. });
+        was_warned ^= is_poll;
+        if is_poll && was_warned { Some(Answer::CatchingUp) } else { hold_nothing(request) }
+    });
+    assert!(spare.repairer.lag().is_some());
+    spare.run(3, |_, request| hold_nothing(request));
+    assert_eq!(spare.repairer.lag(), None);
+}
+
+#[test]
+fn a_peer_that_gives_only_live_sets_holds_no_old_slot_open() {
+    let mut node = Node::new(0, 2, 0, 900).caught_up();
+    for tip in TIP..TIP + 300 {
+        node.set_tip(tip);
+        node.step(|_, request| match request {
+            Request::Holdings { .. } => serve(tip..tip + 1, 1, request),
+            Request::Sets { slot: ..TIP, .. } => Some(Answer::Fragments(Vec::new())),
+            _ => serve(900..950, 1, request),
+        });
+        assert!(!node.holds_open(949));
+    }
+    assert!(node.asked.contains(&900) && node.asked.iter().max() > Some(&(TIP + 200)));
+}
+
+#[test]
+fn junk_earns_no_credit_when_others_bring_the_same_sets() {
+    let mut node = Node::new(0, 2, 0, 900);
+    for _ in 0..50 {
+        node.step(|_, request| match request {
+            Request::Sets { .. } => Some(Answer::Fragments(vec!["junk".into()])),
+            _ => serve(900..950, 32, request),
+        });
+        node.asked.clone().into_iter().for_each(|slot| node.log(slot, 0..32));
+        assert!(!node.holds_open(949));
+    }
+    assert!(!node.asked.is_empty());
+}
+
+#[test]
+fn a_node_that_is_cut_off_in_mid_fetch_ends_no_slot_until_peers_have_had_time() {
+    let mut node = Node::new(0, 4, 0, 900);
+    node.run(1, |_, request| serve(900..950, 65_536, request));
+    assert!(node.holds_open(949));
+    node.run(100, |_, _| None);
+    assert!(node.holds_open(949));
+    node.run(3, |_, request| hold_nothing(request));
+    assert!(node.holds_open(949));
+    node.run(4, |_, request| hold_nothing(request));
+    assert!(!node.holds_open(949));
+}
+
+#[test]
+fn the_slots_that_left_the_window_during_a_cut_are_compared_once_with_the_other_side() {
+    let mut node = Node::new(0, 4, 0, TIP - 10).caught_up();
+    node.run(10, |peer, request| hold_nothing(request).filter(|_| peer == 1));
+    node.set_tip(TIP + 100);
+    node.run(10, |peer, request| hold_nothing(request).filter(|_| peer == 1));
+    node.run(60, |_, request| hold_nothing(request));
+    node.compared.sort_by_key(|(peer, _)| *peer);
+    assert_eq!(node.compared, [2, 3].map(|peer| (peer, TIP - 10..TIP + 90)));
+}
+
+#[test]
+fn the_slots_around_an_old_block_are_compared_with_the_peer_that_supplied_it() {
+    let mut node = Node::new(0, 4, 0, 800);
+    node.run(10, |peer, request| serve(900..900 + u64::from(peer == 2), 32, request));
+    assert_eq!(node.compared, [(2, 888..912)]);
+}

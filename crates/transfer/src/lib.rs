@@ -1,0 +1,144 @@
+//! Moves whole blocks from peers: for late blocks, fetch by id and History alike. It does no I/O
+//! and reads no clock, so the node and the simulator run the same code, each over its own [`Route`].
+//!
+//! Blocks move side by side. Each is fetched backwards from its id by a race among peers, and all
+//! races share what is known of each peer, so one that is dead or slow is found out once.
+//!
+//! No request is cut short because another peer might be quicker: a slow peer may finish its
+//! answer, and others are asked meanwhile. Only checked sets give a transfer more time.
+
+pub mod draft;
+pub mod fetch;
+pub mod history;
+mod limit;
+mod race;
+mod shared;
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use keelway_fragment::Root;
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+
+pub use self::limit::{Limit, VERSIONS_TIME};
+use self::race::Race;
+use self::shared::Shared;
+pub use self::shared::{FIRST_PATIENCE, MOST_BACKGROUND_BLOCKS};
+
+/// How one block's requests reach peers, and its sets reach its [`Draft`](crate::draft::Draft).
+pub trait Route {
+    /// The time on a monotonic clock. All routes of a node use the same.
+    fn now(&self) -> Duration;
+    /// Waits until that clock shows `time`.
+    fn sleep_until(&self, time: Duration) -> impl Future<Output = ()>;
+    /// See [`Draft::wanted`](crate::draft::Draft::wanted).
+    fn wanted(&self) -> Option<Root>;
+    /// Sends a [`keelway_peers::Request::Chain`], and gives the answer to the draft.
+    fn ask(&self, ask: Ask) -> impl Future<Output = Outcome>;
+}
+
+/// Which peers to ask for a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Any of them.
+    Everyone,
+    /// Only those that say that they hold it, the preferred one first.
+    Holders(Vec<PublicKey>),
+}
+
+/// Whom to ask for a block, and for how long.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Whom.
+    pub scope: Scope,
+    /// For how long.
+    pub limit: Limit,
+}
+
+/// One request for sets.
+#[derive(Clone, Copy, Debug)]
+pub struct Ask {
+    /// Whom to ask.
+    pub peer: PublicKey,
+    /// The root of the last set wanted.
+    pub root: Root,
+    /// How many data indices to ask for.
+    pub indices: u32,
+    /// How long its answer may stand still. It may take any time while its bytes keep coming.
+    pub patience: Duration,
+}
+
+/// What came of an [`Ask`].
+#[derive(Clone, Copy, Debug)]
+pub enum Outcome {
+    /// The peer answered with sets, or with none.
+    Gain(Gain),
+    /// The peer refused the connection, or gave an answer of the wrong kind or size.
+    Refused,
+    /// The peer could not be reached or hung up, which says nothing of what it holds.
+    Interrupted,
+    /// The peer was reached, and its answer stood still for longer than the patience.
+    Stalled,
+}
+
+/// What one answer was worth.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gain {
+    /// The data indices of the sets that were asked for and that the leader signed.
+    pub proven: u32,
+    /// Those of them that no other peer gave first.
+    pub added: u32,
+    /// The size of the sets that they added.
+    pub added_bytes: u64,
+}
+
+/// What the peers did in one transfer.
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// Those that gave checked sets.
+    pub givers: BTreeSet<PublicKey>,
+    /// Those whose last request got no answer. They are what makes a transfer slow to fail.
+    pub stalled: Vec<PublicKey>,
+    /// Its [`Limit`] ended it.
+    pub is_out_of_time: bool,
+}
+
+/// All transfers of one node.
+#[derive(Debug, Default)]
+pub struct Transfers(Mutex<Shared>);
+
+impl Transfers {
+    /// Asks peers for sets until the route wants no more, none gives any, or the limit is reached.
+    /// `everyone` lists the peers for [`Scope::Everyone`], in the order in which to ask them.
+    pub async fn run(
+        &self,
+        route: &impl Route,
+        plan: Plan,
+        everyone: impl FnOnce() -> Vec<PublicKey>,
+    ) -> Report {
+        let mut race = Race::new(&self.0, plan, everyone, route.now());
+        let outcome_of = async |ask: Ask| (ask.peer, route.ask(ask).await);
+        let (mut asks, mut open) = (Vec::new(), FuturesUnordered::new());
+        while let Some(due) = race.step(route.wanted(), route.now(), &mut asks) {
+            open.extend(asks.drain(..).map(&outcome_of));
+            let next = async {
+                match open.next().await {
+                    Some(outcome) => outcome,
+                    None => pending().await,
+                }
+            };
+            if let Either::Left(((peer, outcome), _)) =
+                select(pin!(next), pin!(route.sleep_until(due))).await
+            {
+                race.on_outcome(peer, outcome, route.now());
+            }
+        }
+        race.finish()
+    }
+}

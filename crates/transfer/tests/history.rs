@@ -1,0 +1,310 @@
+//! History's choice of blocks and peers, against sources that only name their blocks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
+use keelway_signature::PublicKey;
+use keelway_transfer::history::{BlockName, History, Listing, Sources, Step};
+use keelway_transfer::{Plan, Report, Scope};
+
+const PAGE: usize = 32;
+
+/// Each block's parent.
+type Blocks = BTreeMap<BlockName, BlockName>;
+
+fn name(slot: u64, version: u8) -> BlockName {
+    (slot, [version + 1; 32])
+}
+
+/// Each names the one before it, and the first names the slot before its own.
+fn chain(slots: impl IntoIterator<Item = u64>) -> Blocks {
+    let mut parent = None;
+    let link = |slot| (name(slot, 0), name(parent.replace(slot).unwrap_or(slot - 1), 0));
+    slots.into_iter().map(link).collect()
+}
+
+fn part(blocks: &Blocks, slots: Range<u64>) -> Blocks {
+    blocks.clone().into_iter().filter(|((slot, _), _)| slots.contains(slot)).collect()
+}
+
+#[derive(Clone, Default)]
+enum Peer {
+    Holds(Blocks),
+    /// Gives these by id, and lists none.
+    Unlisted(Blocks),
+    /// Lists so many blocks a page that don't exist, for ever.
+    Invents(u64),
+    /// Answers listings, and lets each fetch wait for its timeout.
+    Stalls,
+    /// Each call waits for its timeout.
+    Mute,
+    #[default]
+    Dead,
+}
+
+#[derive(Default)]
+struct Cluster {
+    log: Blocks,
+    peers: Vec<Peer>,
+    /// Every peer lists these too.
+    false_links: Vec<FarLink>,
+    calls: AtomicUsize,
+    seconds: AtomicUsize,
+}
+
+impl Sources for &Cluster {
+    type Block = BlockName;
+    type Error = ();
+
+    fn peers(&self) -> Vec<PublicKey> {
+        (0..self.peers.len()).map(|number| PublicKey([number as u8; 32])).collect()
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_secs(self.seconds.load(Relaxed) as u64)
+    }
+
+    fn cut_off(&self) {}
+
+    async fn far_links(&self, peer: Option<PublicKey>, _: u64) -> Vec<FarLink> {
+        let Some(Peer::Holds(blocks)) = peer.map(|key| &self.peers[usize::from(key.0[0])]) else {
+            return Vec::new();
+        };
+        let far = blocks.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
+        far.map(|(&child, &parent)| FarLink { parent, child })
+            .chain(self.false_links.clone())
+            .collect()
+    }
+
+    fn far_parents(&self) -> SlotSet {
+        let far = self.log.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
+        far.map(|(_, parent)| parent.0).collect()
+    }
+
+    async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
+        self.calls.fetch_add(1, Relaxed);
+        let blocks = match peer.map(|key| &self.peers[usize::from(key.0[0])]) {
+            None => &self.log,
+            Some(Peer::Holds(blocks)) => blocks,
+            Some(&Peer::Invents(count)) => {
+                let next = slots.start + count.max(1);
+                let blocks = (slots.start..slots.start + count).map(|slot| name(slot, 99));
+                return Some(Listing { blocks: blocks.collect(), next });
+            }
+            Some(Peer::Unlisted(_) | Peer::Stalls) => {
+                return Some(Listing { next: u64::MAX, ..Listing::default() });
+            }
+            Some(Peer::Dead) => return None,
+            Some(Peer::Mute) => {
+                self.seconds.fetch_add(2, Relaxed);
+                return None;
+            }
+        };
+        let mut held = blocks.keys().copied().filter(|(slot, _)| slots.contains(slot));
+        let blocks = held.by_ref().take(PAGE).collect();
+        Some(Listing { blocks, next: held.next().map_or(u64::MAX, |(slot, _)| slot) })
+    }
+
+    async fn fetch(
+        &self,
+        block: BlockName,
+        Plan { scope, .. }: Plan,
+        Report { stalled, .. }: &mut Report,
+    ) -> Result<Option<(BlockName, BlockName)>, ()> {
+        self.calls.fetch_add(1, Relaxed);
+        let asked = match scope {
+            Scope::Everyone => self.peers(),
+            Scope::Holders(holders) => holders,
+        };
+        let held = asked.iter().filter_map(|key| match &self.peers[usize::from(key.0[0])] {
+            Peer::Holds(blocks) | Peer::Unlisted(blocks) => Some(blocks),
+            _ => None,
+        });
+        let found = held.chain([&self.log]).find_map(|blocks| Some((block, *blocks.get(&block)?)));
+        let stalls = |key: &PublicKey| {
+            matches!(self.peers[usize::from(key.0[0])], Peer::Mute | Peer::Stalls)
+        };
+        stalled.extend(asked.iter().copied().filter(stalls));
+        if found.is_none() && !stalled.is_empty() {
+            self.seconds.fetch_add(20, Relaxed);
+        }
+        Ok(found)
+    }
+}
+
+impl Cluster {
+    fn new(log: Blocks, peers: impl IntoIterator<Item = Peer>) -> Self {
+        Self { log, peers: peers.into_iter().collect(), ..Self::default() }
+    }
+
+    async fn history(&self, slots: Range<u64>) -> Vec<Step<BlockName>> {
+        let (mut history, mut steps) = (History::new(self, slots), Vec::new());
+        while let Some(step) = history.next().await.unwrap() {
+            steps.push(step);
+        }
+        steps
+    }
+}
+
+fn given(blocks: &Blocks, slots: Range<u64>) -> Vec<Step<BlockName>> {
+    part(blocks, slots).into_keys().map(Step::Block).collect()
+}
+
+fn missing(slots: Range<u64>, id: Option<BlockName>) -> Step<BlockName> {
+    Step::Missing { slots, id: id.map(|(_, id)| id) }
+}
+
+#[tokio::test]
+async fn skipped_slots_are_no_gap_at_either_end_or_between() {
+    let blocks = chain((1..300).filter(|slot| slot % 10 > 2));
+    let cluster = Cluster::new(part(&blocks, 200..300), [Peer::Holds(part(&blocks, 0..250))]);
+    for slots in [10..282, 11..13, 5..6, 199..201] {
+        assert_eq!(cluster.history(slots.clone()).await, given(&blocks, slots));
+    }
+}
+
+#[tokio::test]
+async fn the_few_peers_that_reach_back_are_found_among_many() {
+    let blocks = chain(1..1000);
+    let mut peers = vec![Peer::Holds(part(&blocks, 900..1000)); 200];
+    peers[3..60].fill(Peer::Dead);
+    peers[120] = Peer::Holds(part(&blocks, 300..700));
+    peers[199] = Peer::Holds(part(&blocks, 1..310));
+    let cluster = Cluster::new(part(&blocks, 950..1000), peers);
+    assert_eq!(cluster.history(5..600).await, given(&blocks, 5..600));
+    assert!(cluster.calls.load(Relaxed) < 600 + 400, "a peer is not asked again for each block");
+}
+
+#[tokio::test]
+async fn what_nobody_has_is_named_where_it_belongs() {
+    let blocks = chain(1..100);
+    let cluster = Cluster::new(part(&blocks, 60..100), [Peer::Holds(part(&blocks, 20..40))]);
+    let expected = [
+        vec![missing(10..20, Some(name(19, 0)))],
+        given(&blocks, 20..40),
+        vec![missing(40..60, Some(name(59, 0)))],
+        given(&blocks, 60..100),
+        vec![missing(100..110, None)],
+    ];
+    assert_eq!(cluster.history(10..110).await, Vec::from_iter(expected.into_iter().flatten()));
+    assert_eq!(cluster.history(45..50).await, [missing(45..50, None)]);
+    assert_eq!(cluster.history(200..u64::MAX).await, [missing(200..u64::MAX, None)]);
+}
+
+#[tokio::test]
+async fn every_version_comes_and_each_before_its_child() {
+    let mut log = chain(1..6);
+    log.insert(name(4, 0), name(3, 2));
+    log.insert(name(5, 0), name(4, 7));
+    let listed = Blocks::from([(name(2, 1), name(1, 0))]);
+    let unlisted = Blocks::from([(name(3, 2), name(2, 2)), (name(2, 2), name(1, 0))]);
+    let cluster = Cluster::new(log, [Peer::Holds(listed), Peer::Unlisted(unlisted)]);
+    let found = [(1, 0), (2, 0), (2, 1), (3, 0), (2, 2), (3, 2), (4, 0)];
+    let mut expected = Vec::from(found.map(|(slot, version)| Step::Block(name(slot, version))));
+    expected.extend([missing(4..5, Some(name(4, 7))), Step::Block(name(5, 0))]);
+    assert_eq!(cluster.history(1..6).await, expected);
+}
+
+#[tokio::test]
+async fn a_peer_that_invents_blocks_causes_no_gap_and_is_soon_left_alone() {
+    let blocks = chain((1..100_000).step_by(1000));
+    let peers =
+        [Peer::Invents(0), Peer::Invents(1), Peer::Invents(256), Peer::Holds(blocks.clone())];
+    let cluster = Cluster::new(Blocks::new(), peers);
+    assert_eq!(cluster.history(1..90_000).await, given(&blocks, 1..90_000));
+    assert!(cluster.calls.load(Relaxed) < 1000);
+}
+
+#[tokio::test]
+async fn a_fork_hides_no_missing_parent_at_the_end_of_the_range_or_near_it() {
+    for fork_slots in [1, 4, 31] {
+        let child = 13 + fork_slots;
+        let mut log = chain((1..10).chain(13..child));
+        log.extend(chain(child..100));
+        log.insert(name(child, 0), name(12, 0));
+        let cluster = Cluster::new(log.clone(), []);
+        let gap = || missing(10..13, Some(name(12, 0)));
+        assert_eq!(cluster.history(10..13).await, [gap()]);
+        assert_eq!(cluster.history(10..12).await, [missing(10..12, None)]);
+        assert_eq!(cluster.history(10..14).await, [Step::Block(name(13, 0)), gap()]);
+    }
+}
+
+#[tokio::test]
+async fn a_fork_of_any_length_hides_no_parent_that_the_log_names() {
+    for fork_slots in [33, 500] {
+        let child = 13 + fork_slots;
+        let mut log = chain((1..10).chain(13..child));
+        log.insert(name(child, 0), name(12, 0));
+        let cluster = Cluster::new(log.clone(), []);
+        for end in [13, 14, child] {
+            let mut expected = given(&log, 5..end);
+            expected.push(missing(10..13, None));
+            assert_eq!(cluster.history(5..end).await, expected);
+        }
+        // Its only holder is not among the peers that are asked first.
+        let mut peers = vec![Peer::Holds(Blocks::new()); 20];
+        peers[19] = Peer::Holds(chain([9, 12]));
+        let found = Cluster::new(log, peers).history(10..13).await;
+        assert_eq!(found, [Step::Block(name(12, 0))]);
+    }
+}
+
+#[tokio::test]
+async fn a_fork_of_any_length_hides_no_parent_that_only_a_peers_block_names() {
+    for fork_slots in [33, 500] {
+        let child = 13 + fork_slots;
+        let mut held = chain((1..10).chain(13..child));
+        held.insert(name(child, 0), name(12, 0));
+        let mut peers = vec![Peer::Holds(held); 20];
+        let found = Cluster::new(Blocks::new(), peers.clone()).history(10..13).await;
+        assert_eq!(found, [missing(10..13, Some(name(12, 0)))]);
+        peers[19] = Peer::Holds(chain([9, 12]));
+        let found = Cluster::new(Blocks::new(), peers).history(10..13).await;
+        assert_eq!(found, [Step::Block(name(12, 0))]);
+    }
+}
+
+#[tokio::test]
+async fn a_far_link_that_no_signed_block_bears_out_causes_no_gap() {
+    let mut cluster = Cluster::new(Blocks::new(), [Peer::Holds(chain((1..10).chain(13..900)))]);
+    let link = |child| FarLink { parent: name(12, 0), child };
+    cluster.false_links =
+        (100..800).flat_map(|slot| [name(slot, 0), name(slot - 1, 9)]).map(link).collect();
+    assert_eq!(cluster.history(10..13).await, []);
+    assert!(cluster.calls.load(Relaxed) < 100);
+}
+
+#[tokio::test]
+async fn a_fork_between_two_lost_blocks_hides_neither() {
+    let mut log = chain((1..10).chain([11]));
+    log.extend(chain(13..100));
+    let cluster = Cluster::new(log, []);
+    assert_eq!(cluster.history(10..11).await, [missing(10..11, None)]);
+    let gaps = [missing(10..11, None), missing(12..13, Some(name(12, 0)))];
+    assert_eq!(cluster.history(10..13).await[1..], gaps);
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_no_peer_gives_its_own_blocks_and_names_no_gap() {
+    let log = chain((1..100).filter(|slot| slot % 10 > 0));
+    let cluster = Cluster::new(part(&log, 20..100), [Peer::Dead, Peer::Mute]);
+    assert_eq!(cluster.history(21..51).await, given(&log, 21..51));
+    for slots in [5..10, 5..30, 100..110] {
+        assert_eq!(History::new(&cluster, slots).next().await, Err(()));
+    }
+}
+
+#[tokio::test]
+async fn a_silent_peer_costs_the_same_however_many_parents_are_false() {
+    let mut log = chain((1..200).filter(|slot| slot % 10 > 0));
+    (1..20).for_each(|tens| _ = log.insert(name(10 * tens + 1, 0), name(10 * tens, 0)));
+    for (peer, seconds) in [(Peer::Mute, 4), (Peer::Stalls, 20)] {
+        let cluster = Cluster::new(log.clone(), [peer, Peer::Holds(log.clone())]);
+        assert_eq!(cluster.history(1..200).await.len(), log.len() + 19);
+        assert_eq!(cluster.seconds.load(Relaxed), seconds);
+    }
+}

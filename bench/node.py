@@ -10,6 +10,7 @@ Times are in milliseconds.
 import argparse
 import csv
 import json
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -17,8 +18,21 @@ from typing import Any
 
 LONE = "--nodes 1 --load full"
 TIGHT = f"{LONE} --node-arg=--memory-limit=256MiB"
-FOUR = f"{LONE} --node-cores 4"
+CORES = sorted(os.sched_getaffinity(0))
+# With 16 cores, the senders have enough even if the node takes eight, or a flood needs more of them.
+IS_LARGE = len(CORES) >= 16
+NODE_CORES = 8 if IS_LARGE else 4
+APART = f"{LONE} --node-cores {NODE_CORES} --consumer-cores 1"
+FOUR = f"{LONE} --node-cores 4 --consumer-cores {int(IS_LARGE)}"
 CASES = {
+    "lone": APART,
+    "dedicated": f"{APART} --node-cores 3 --node-arg=--dedicated-cores="
+    + ",".join(map(str, CORES[:3])),
+    "consumers": f"{APART} --consumers 20 --consumer-cores {8 if IS_LARGE else 2}",
+    "small-sets": f"{FOUR} --shapes small",
+    "churn": f"{FOUR} --lies unfinished-sets --lie-every 3 --whole-blocks"
+    " --node-arg=--memory-limit=256MiB",
+    "faster": f"{FOUR} --speed 5",
     "full": LONE,
     "3-cores": f"{LONE} --pin 0,1,2",
     "flood": f"{LONE} --attack flood --pin 0,1,2,3,4,5",
@@ -71,6 +85,10 @@ HEADER = (
     "case: kpackets/s blocks | delivery p50 p99 p99.9 max@second | block p99 | log p99, sync p99"
     " | cores MiB | lost at socket, turned away | sender lag"
 )
+
+
+class DidNotRun(Exception):
+    """The testnet refused its flags, or a node did not start."""
 
 
 def figure(value: float | None) -> str:
@@ -126,18 +144,25 @@ def describe(report: dict[str, Any], tables: Path) -> str:
     return "|".join(parts + [f"{name} {report[name]}" for name in extras if report[name]])
 
 
-def measure(keelway: str, request: str, common: str) -> str:
+def run_case(keelway: str, request: str, common: list[str]) -> dict[str, Any]:
+    """The testnet's report. Raises `DidNotRun` if it gives none."""
     case, *flags = request.split()
     name, seconds = case.split(":")
+    command = [keelway, "testnet", *CASES[name].split(), "--seconds", seconds, *common, *flags]
+    result = subprocess.run([*command, "--json"], capture_output=True, text=True, check=False)
+    if not result.stdout:
+        raise DidNotRun(f"did not run: {result.stderr.strip()[-200:]}")
+    report: dict[str, Any] = json.loads(result.stdout)
+    return report
+
+
+def measure(keelway: str, request: str, common: str) -> str:
     with tempfile.TemporaryDirectory() as tables:
-        command = [keelway, "testnet", *CASES[name].split(), "--seconds", seconds]
-        command += [*common.split(), *flags]
-        result = subprocess.run(
-            [*command, "--json", "--csv", tables], capture_output=True, text=True, check=False
-        )
-        if not result.stdout:
-            return f"did not run: {result.stderr.strip()[-200:]}"
-        return describe(json.loads(result.stdout), Path(tables))
+        try:
+            report = run_case(keelway, request, [*common.split(), "--csv", tables])
+        except DidNotRun as error:
+            return str(error)
+        return describe(report, Path(tables))
 
 
 def main() -> None:

@@ -55,6 +55,11 @@ impl Subscriber {
 
     pub(crate) async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
         let (batch, progress) = self.read().await?;
+        for event in &batch.events {
+            if let Some(Kind::Range(range)) = &event.kind {
+                keelway_stamps::handed(range.slot, range.start);
+            }
+        }
         let ready = |event: &Event| match &event.kind {
             Some(Kind::Range(range)) if self.has_caught_up => Some(range.ready_unix_us),
             _ => None,

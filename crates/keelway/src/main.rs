@@ -34,5 +34,6 @@ fn main() -> ExitCode {
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     CpuPath::from_env()?;
+    keelway_stamps::start()?;
     cli.command.run()
 }

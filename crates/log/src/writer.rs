@@ -347,6 +347,7 @@ impl Log {
         };
         let len = (COMMIT_HEAD_BYTES + self.pending.bytes) as u32;
         encode_commit(self.folder.secret, start, len, previous, self.pending.iter(), out);
+        keelway_stamps::submitted(start.into());
         Ok(target.file.clone())
     }
 
@@ -374,6 +375,7 @@ impl Log {
     }
 
     fn publish(&mut self, records: &Records, sealed: Option<Segment>) {
+        keelway_stamps::durable(records.start.into());
         if let Some((sealed, index)) =
             sealed.zip(self.reader.publish(records.end(), records.iter()))
         {

@@ -9,13 +9,13 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::check::judge::{Files, judge};
-use crate::check::{Note, consumer, fetch};
+use crate::check::{Note, consumer, fetch, receiver};
 use crate::clock::{Clock, micros};
 use crate::nodes::{Group, OwnNetwork};
 use crate::plan::{Machines, Plan};
@@ -77,6 +77,7 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     set_cores_aside(&plan.pin)?;
+    let consumer_cores = take_cores(plan.consumer_cores)?;
     let roles: Vec<_> = part.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
     let name = part.host.map_or("sender".into(), |host| format!("host{host}"));
     let files = part.records.as_ref().map(|dir| {
@@ -109,11 +110,12 @@ pub fn play(plan: Plan, part: &Part) -> anyhow::Result<Option<Tally>> {
     ensure!(run.clock.now() < run.plan.end() + run.plan.settle, "the plan's test is already over");
     let tally = Mutex::new(Tally::new(run.plan.clone()));
     let workers = std::thread::available_parallelism()?.get().min(2 + run.own_nodes().len()).min(8);
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let runtime = Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let own_runtime = consumer_cores.map(runtime_on).transpose()?;
+    let receivers = own_runtime.as_ref().unwrap_or(&runtime);
     let finished = std::thread::scope(|scope| {
         let judging = scope.spawn(|| judge(&run, noted, &tally, files));
-        let host = Host { run: &run, runtime: &runtime, part, tally: &tally };
+        let host = Host { run: &run, runtime: &runtime, receivers, part, tally: &tally };
         let finished = host.run(network, bookmarks);
         run.stop.cancel();
         run.note(Note::End);
@@ -140,9 +142,35 @@ fn set_cores_aside(pin: &[usize]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Moves this process off the first `count` of its cores, and returns those.
+fn take_cores(count: usize) -> anyhow::Result<Option<CpuSet>> {
+    let (mut cores, own) = (CpuSet::new(), own_cores()?);
+    ensure!(count < own.len(), "--consumer-cores leaves no core for the senders");
+    own[..count].iter().for_each(|&core| cores.set(core));
+    set_cores_aside(&own[..count])?;
+    Ok((count > 0).then_some(cores))
+}
+
+/// The cores on which this thread may run.
+pub(crate) fn own_cores() -> std::io::Result<Vec<usize>> {
+    let own = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| own.is_set(core)).collect())
+}
+
+fn runtime_on(cores: CpuSet) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(cores.count() as usize)
+        .thread_name("consumer")
+        .on_thread_start(move || sched_setaffinity(None, &cores).expect("it had these cores"))
+        .enable_all()
+        .build()
+}
+
 struct Host<'a> {
     run: &'a Arc<Run>,
     runtime: &'a Runtime,
+    /// Where the consumers that are timed receive.
+    receivers: &'a Runtime,
     part: &'a Part,
     tally: &'a Mutex<Tally>,
 }
@@ -186,10 +214,19 @@ impl Host<'_> {
             }
         }
         let watched = if plays(Role::Check) { run.own_nodes() } else { Vec::new() };
-        let consumers: JoinSet<_> = watched
+        let receivers = self.receivers.handle();
+        let mut consumers: JoinSet<_> = watched
             .iter()
-            .map(|&node| consumer::watch(run.clone(), node, bookmarks.remove(&node)))
+            .map(|&node| {
+                consumer::watch(run.clone(), receivers.clone(), node, bookmarks.remove(&node))
+            })
             .collect();
+        for _ in 1..plan.consumers {
+            consumers.spawn_on(receiver::follow(run.clone()), receivers);
+        }
+        if plan.speed.is_some() {
+            consumers.spawn(set_tips(run.clone()));
+        }
         for (is_wanted, stalls) in [(plan.stalled_consumer, true), (plan.backlog_reader, false)] {
             if is_wanted && watched.contains(&0) {
                 tokio::spawn(consumer::fall_behind(run.clone(), stalls));
@@ -298,6 +335,20 @@ impl Host<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// Moves a lone node's tip as its host would, since slots are shorter than its clock makes them.
+async fn set_tips(run: Arc<Run>) {
+    for slot in run.plan.chain.slots.start.. {
+        let begun = run.clock.wait_until(run.plan.slot_start(slot));
+        if run.stop.run_until_cancelled(begun).await.is_none() {
+            return;
+        }
+        let client = run.client(0);
+        if let Some(Err(error)) = run.stop.run_until_cancelled(client.set_tip(Some(slot))).await {
+            return run.violation(0, format!("the tip can't be set: {error}"));
+        }
     }
 }
 

@@ -83,6 +83,11 @@ pub(crate) enum Record {
         node: usize,
         usage: Usage,
     },
+    /// The CPU time that a lone node's threads have used so far, by name.
+    Threads {
+        at_us: u64,
+        cpu_us: BTreeMap<String, u64>,
+    },
     /// One machine's CPU time in one interval.
     Machine {
         host: usize,

@@ -301,6 +301,7 @@ impl Owner {
             row.state = State::Finished;
         }
         let Incomplete { repaired, received_unix, .. } = *set;
+        keelway_stamps::recovered(key.slot, key.index);
         let report = match verdict {
             Ok(set) => {
                 self.relay_rebuilt(&set, repaired > 0, workspace);

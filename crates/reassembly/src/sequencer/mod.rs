@@ -402,6 +402,9 @@ impl Sequencer {
         {
             self.commands.push(Command::Charge { slot, bytes: self.notice_cost() });
         }
+        if let Event::Range { slot, start, .. } = event {
+            keelway_stamps::sequenced(slot, start);
+        }
         let unix_us = turn.now.unix.as_micros() as u64;
         self.append(Record::Event { seq: self.next_seq, unix_us, event }, blob, turn);
     }

@@ -184,6 +184,7 @@ impl Worker {
     /// Takes packets, in any number, and does the owner's work that is due. Those from the host and
     /// from repair are all settled on return.
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
+        keelway_stamps::read();
         for batch in packets.chunks(BATCH) {
             // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
             reserve_pages(2 * batch.len() * CELL_BYTES);
@@ -210,6 +211,7 @@ impl Worker {
 
     /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
     pub fn check_unverified(&mut self, now: Now) -> bool {
+        keelway_stamps::read();
         self.shared.owner().unverified.take_oldest(&mut self.taken);
         if self.taken.is_empty() {
             return false;

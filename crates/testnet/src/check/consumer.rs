@@ -4,13 +4,15 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_client::{EventBatch, Kind, Start};
+use keelway_client::{Kind, Start};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::fetch::{LateBlock, late_block};
+use super::receiver::{self, Held};
 use super::{Note, StreamRules};
-use crate::clock::{micros, unix_now};
+use crate::clock::micros;
 use crate::plan::{Fault, Feed};
 use crate::record::{Record, Seen};
 use crate::run::Run;
@@ -41,8 +43,13 @@ struct Consumer<'a> {
     live_from_slot: u64,
 }
 
-/// The node's own consumer, which runs until the test stops.
-pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>) {
+/// The node's own consumer, which runs until the test stops. It receives on `receivers`.
+pub(crate) async fn watch(
+    run: Arc<Run>,
+    receivers: Handle,
+    node: usize,
+    resumed: Option<Bookmark>,
+) {
     let (plan, now_us) = (&run.plan, run.clock.now_us());
     if now_us > 0 {
         let from_us = resumed.as_ref().map_or(0, |bookmark| bookmark.at_us);
@@ -53,8 +60,8 @@ pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>)
         run.record(Record::Watching { node, from_slot });
     }
     let bookmark = resumed.unwrap_or_default();
-    let mut events =
-        run.client(node).subscribe(bookmark.cursor.clone().map_or(Start::Oldest, Start::Cursor));
+    let start = bookmark.cursor.clone().map_or(Start::Oldest, Start::Cursor);
+    let mut batches = receiver::subscribe(&run, &receivers, node, start);
     let mut consumer = Consumer {
         run: &run,
         node,
@@ -76,7 +83,7 @@ pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>)
                 consumer.bookmark.unfetched.pop_front();
                 consumer.bookmark.unfetched.extend(again);
             }
-            batch = events.next_batch() => match batch {
+            Some(batch) = batches.recv() => match batch {
                 Ok(batch) => consumer.take(batch),
                 Err(error) => {
                     run.violation(node, format!("the subscription failed: {error}"));
@@ -90,12 +97,11 @@ pub(crate) async fn watch(run: Arc<Run>, node: usize, resumed: Option<Bookmark>)
 }
 
 impl Consumer<'_> {
-    fn take(&mut self, batch: EventBatch) {
+    fn take(&mut self, Held { batch, at_us, unix_us }: Held) {
         let (run, node, plan) = (self.run, self.node, &self.run.plan);
-        let at_us = run.clock.now_us();
         // Only a leader in this process, that sends straight to the node, knows when a set was ready there.
         let times_sends = plan.is_local() && plan.feed == Feed::Direct;
-        let arrival_us = if times_sends { at_us } else { micros(unix_now()) };
+        let arrival_us = if times_sends { at_us } else { unix_us };
         let interval = (at_us / micros(plan.interval)) as u32;
         if interval != self.interval {
             self.close_interval();

@@ -3,6 +3,7 @@
 pub(crate) mod consumer;
 pub(crate) mod fetch;
 pub(crate) mod judge;
+pub(crate) mod receiver;
 mod rules;
 
 pub use fetch::fetched_version;

@@ -143,6 +143,13 @@ impl<'a> Group<'a> {
             {
                 run.record(Record::Machine { host, at_us: micros(now), usage });
             }
+            if run.plan.nodes == 1
+                && run.plan.faults.is_empty()
+                && now < run.plan.end() + SLOT / 4
+                && let Some(cpu_us) = self.running.get(&0).and_then(Process::thread_cpu_us)
+            {
+                run.record(Record::Threads { at_us: micros(now), cpu_us });
+            }
             let intervals = (micros(now) / micros(run.plan.interval)) as u32 + 1;
             self.next_sample = run.plan.interval * intervals;
             if now < run.plan.end() {

@@ -1,5 +1,6 @@
 //! One node process.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -42,6 +43,17 @@ impl Process {
         let output = String::from_utf8_lossy(&output);
         let lines: Vec<_> = output.lines().collect();
         Some(format!("{status}: {}", lines[lines.len().saturating_sub(4)..].join(" | ")))
+    }
+
+    /// The CPU time of its threads so far, by name.
+    pub fn thread_cpu_us(&self) -> Option<BTreeMap<String, u64>> {
+        let mut times = BTreeMap::new();
+        for task in Proc::new(self.child.id() as i32).ok()?.tasks().ok()?.flatten() {
+            if let (Ok(stat), Ok(time)) = (task.stat(), task.schedstat()) {
+                *times.entry(stat.comm).or_default() += time.sum_exec_runtime / 1000;
+            }
+        }
+        Some(times)
     }
 
     /// Its use of the machine, with CPU time since the last call.

@@ -3,9 +3,9 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use super::{Attack, FIRST_SLOT, Load, Options};
+use super::{Attack, FIRST_SLOT, Load, Options, slot_time};
 use crate::CHAIN_VERSION;
-use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Floods, Lie, SLOT, Seed, Weather};
+use crate::traffic::{Chain, FULL_BLOCK_BYTES, FULL_BOGUS_PER_S, Floods, Lie, Seed, Weather};
 
 /// 2,048 sets of 32:32 use up a slot's indices.
 const LARGEST_BLOCK_BYTES: usize = 63_000_000;
@@ -63,14 +63,15 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         usual_lies.extend((is_cluster && options.nodes > 1).then_some(Lie::Split));
     }
     let lies = options.lies.clone().unwrap_or(usual_lies);
-    let slots = FIRST_SLOT..FIRST_SLOT + (options.seconds.as_micros() / SLOT.as_micros()) as u64;
+    let slots = FIRST_SLOT
+        ..FIRST_SLOT + (options.seconds.as_micros() / slot_time(options.speed).as_micros()) as u64;
     let usual_period = |lie: &Lie| if lie.is_flood() { lie.slots_needed().max(8) } else { 3 };
     let usual_together = if lies.contains(&Lie::UnfinishedSets) { 4 } else { 1 };
     let chain = Chain {
         floods: Floods {
             scale: options.flood_scale,
             together: options.floods_together.unwrap_or(usual_together),
-            displace: options.load == Load::Full,
+            displace: options.load == Load::Full && !options.whole_blocks,
         },
         shapes: options.shapes,
         block_every: if options.load == Load::Burst { 13 } else { 1 },
@@ -111,7 +112,8 @@ pub(super) fn noise(options: &Options, nodes_per_host: usize) -> Noise {
             | Attack::BusyDisk => {}
         }
     }
-    let [bogus, one_set, tampered, replays, garbage] = rates.map(|rate| rate * options.noise);
+    let [bogus, one_set, tampered, replays, garbage] =
+        rates.map(|rate| rate * options.noise * options.speed.unwrap_or(1.0));
     Noise {
         bogus,
         one_set,

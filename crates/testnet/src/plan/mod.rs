@@ -20,6 +20,8 @@ pub use options::{Attack, Feed, Load, Options, Stakes, seconds};
 
 pub use crate::member::Member;
 
+use crate::clock::micros;
+use crate::host::own_cores;
 use crate::member::MEMBERS;
 use crate::traffic::{Chain, Floods, Lie, MEAN_STAKE, SLOT, Weather, stakes};
 
@@ -67,6 +69,9 @@ pub struct Plan {
     pub feed: Feed,
     /// What happens to honest packets on the way.
     pub weather: Weather,
+    /// How many times as fast as usual the slots go by, if the testnet sets the tip.
+    #[serde(default)]
+    pub speed: Option<f64>,
     /// The time over which a block is sent.
     pub block_span: Duration,
     /// Whether the first set of each block is sent half a slot late.
@@ -101,8 +106,18 @@ pub struct Plan {
     pub pin: Vec<usize>,
     /// How many of those each node has to itself, unless all nodes share them.
     pub node_cores: Option<usize>,
+    /// How many cores the consumers have to themselves.
+    #[serde(default)]
+    pub consumer_cores: usize,
+    /// Live consumers of node 0, if it has more than one.
+    #[serde(default)]
+    pub consumers: u8,
     /// The first node's metrics port.
     pub metrics_port: Option<u16>,
+}
+
+fn slot_time(speed: Option<f64>) -> Duration {
+    speed.map_or(SLOT, |speed| Duration::from_micros((micros(SLOT) as f64 / speed) as u64))
 }
 
 impl Plan {
@@ -131,6 +146,12 @@ impl Plan {
             Machines::Hosts(hosts) => hosts.len().max(1),
         };
         let node_cores = options.node_cores.map(usize::from);
+        let cores_needed = node_cores.unwrap_or(0) * honest.div_ceil(hosts);
+        let pin = match machines {
+            _ if !options.pin.is_empty() => options.pin.clone(),
+            Machines::Loopback(_) => own_cores()?.into_iter().take(cores_needed).collect(),
+            Machines::Hosts(_) => (0..cores_needed).collect(),
+        };
         let mut plan = Self {
             chain,
             start_unix_ms,
@@ -152,7 +173,12 @@ impl Plan {
             port,
             feed,
             weather,
-            block_span: if options.load == Load::Burst { Duration::from_millis(40) } else { SLOT },
+            block_span: if options.load == Load::Burst {
+                Duration::from_millis(40)
+            } else {
+                slot_time(options.speed)
+            },
+            speed: options.speed,
             late_set: options.attack.contains(&Attack::LateSet),
             block_delay: Duration::from_secs(2)
                 * options.attack.contains(&Attack::LateBlocks).into(),
@@ -166,12 +192,9 @@ impl Plan {
             spinners: options.spinners,
             node_args: options.node_arg.clone(),
             upgrade_from: options.upgrade_from.clone(),
-            pin: match node_cores {
-                Some(each) if options.pin.is_empty() => {
-                    (0..each * honest.div_ceil(hosts)).collect()
-                }
-                _ => options.pin.clone(),
-            },
+            pin,
+            consumer_cores: options.consumer_cores.into(),
+            consumers: options.consumers,
             node_cores,
             metrics_port: options.metrics_port,
         };
@@ -207,7 +230,16 @@ impl Plan {
         let Floods { scale, together, .. } = self.chain.floods;
         ensure!(together >= 1 && scale > 0.0 && scale <= 1.0, "the floods' size is out of range");
         let cores = self.node_cores.unwrap_or(0) * self.honest.div_ceil(self.hosts());
-        ensure!(cores <= self.pin.len(), "--node-cores needs {cores} cores in --pin");
+        ensure!(
+            cores <= self.pin.len(),
+            "--node-cores needs {cores} cores, from --pin or this machine"
+        );
+        let is_lone = self.nodes == 1 && self.is_local() && !self.is_cluster();
+        ensure!(is_lone || self.consumers <= 1, "--consumers needs a lone node on this machine");
+        ensure!(
+            self.speed.is_none() || (is_lone && !lies.iter().any(|lie| lie.is_flood())),
+            "--speed needs a lone node on this machine, and no flood"
+        );
         ensure!(
             self.honest > 0 && self.honest + self.hostile <= self.nodes,
             "the node counts don't add up"
@@ -378,14 +410,19 @@ impl Plan {
         self.start_unix_ms.saturating_sub(self.chain.slots.start * SLOT.as_millis() as u64)
     }
 
+    /// How long a slot lasts.
+    pub fn slot_time(&self) -> Duration {
+        slot_time(self.speed)
+    }
+
     /// When `slot` starts.
     pub fn slot_start(&self, slot: u64) -> Duration {
-        SLOT * slot.saturating_sub(self.chain.slots.start) as u32
+        self.slot_time() * slot.saturating_sub(self.chain.slots.start) as u32
     }
 
     /// The slot that is current at `time`.
     pub fn slot_at(&self, time: Duration) -> u64 {
-        self.chain.slots.start + (time.as_micros() / SLOT.as_micros()) as u64
+        self.chain.slots.start + (time.as_micros() / self.slot_time().as_micros()) as u64
     }
 
     /// When the last slot ends.

@@ -94,6 +94,9 @@ pub struct Options {
     /// Multiplies the load; past 63 MB a block, the rest is duplicates
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = factor, help_heading = "Traffic")]
     pub scale: f64,
+    /// Sends a lone node the same blocks and hostile packets this many times as fast, in shorter slots
+    #[arg(long, value_name = "X", value_parser = speed, conflicts_with_all = ["faults", "attack"], help_heading = "Traffic")]
+    pub speed: Option<f64>,
     /// Size of each block, in place of the load's
     #[arg(long, value_name = "SIZE", help_heading = "Traffic")]
     pub block_bytes: Option<ByteSize>,
@@ -115,6 +118,9 @@ pub struct Options {
     /// Shrinks floods and attacks to this share of their size and rate, for slow links
     #[arg(long, default_value_t = 1.0, value_name = "X", value_parser = share, help_heading = "Traffic")]
     pub flood_scale: f64,
+    /// Honest blocks keep their size beside a flood, which then adds to the load
+    #[arg(long, help_heading = "Traffic")]
+    pub whole_blocks: bool,
     /// Attacks to add
     #[arg(long, value_delimiter = ',', help_heading = "Traffic")]
     pub attack: Vec<Attack>,
@@ -165,9 +171,15 @@ pub struct Options {
     /// Run nodes only on these cores, and the testnet only on the others
     #[arg(long, value_name = "CORES", value_delimiter = ',', help_heading = "Nodes")]
     pub pin: Vec<usize>,
-    /// Give each node this many cores of its own, from --pin or else from core 0 up
+    /// Give each node this many cores of its own, from --pin or else the lowest that the testnet may use
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), help_heading = "Nodes")]
     pub node_cores: Option<u16>,
+    /// Give the consumers this many cores of their own, away from the nodes, senders and checks
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Nodes")]
+    pub consumer_cores: u8,
+    /// Live consumers of a lone node; all are timed, and the first is checked
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u8).range(1..), help_heading = "Nodes")]
+    pub consumers: u8,
     /// Threads that spin on the nodes' cores, as other programs would
     #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Nodes")]
     pub spinners: u8,
@@ -206,6 +218,11 @@ pub fn seconds(text: &str) -> Result<Duration, String> {
 fn share(text: &str) -> Result<f64, String> {
     let share = text.parse().ok().filter(|share| (0.0001..=1.0).contains(share));
     share.ok_or_else(|| "must be a number from 0.0001 to 1".into())
+}
+
+fn speed(text: &str) -> Result<f64, String> {
+    let speed = text.parse().ok().filter(|speed| (1.0..=10.0).contains(speed));
+    speed.ok_or_else(|| "must be a number from 1 to 10".into())
 }
 
 fn member_stake(text: &str) -> Result<f64, String> {

@@ -69,6 +69,7 @@ pub struct Summary {
     pub quietest_cores: f64,
     pub descriptors: u64,
     pub threads: u64,
+    pub thread_cores: BTreeMap<String, f64>,
     pub log_mib: u64,
     pub machine_cores: Spread,
     pub stolen_percent: Spread,
@@ -238,6 +239,7 @@ impl Tally {
             quietest_cores: Spread::of(self.nodes.iter().filter_map(quietest)).max,
             descriptors: usages().map(|usage| usage.descriptors).max().unwrap_or(0),
             threads: usages().map(|usage| usage.threads).max().unwrap_or(0),
+            thread_cores: self.thread_cores(),
             log_mib: statuses().map(|status| status.log_bytes >> 20).max().unwrap_or(0),
             machine_cores: Spread::of(machines().map(|machine| machine.busy_cores())),
             stolen_percent: Spread::of(machines().map(|machine| machine.stolen_percent())),
@@ -270,6 +272,18 @@ impl Tally {
             outcomes: totals(statuses().map(|status| &status.outcomes)),
             problems,
         }
+    }
+
+    fn thread_cores(&self) -> BTreeMap<String, f64> {
+        let mut samples = self.threads.iter();
+        let Some(((from_us, before), (to_us, after))) = samples.next().zip(samples.last()) else {
+            return BTreeMap::new();
+        };
+        let cores = |(name, cpu_us): (&String, &u64)| {
+            let used_us = cpu_us.saturating_sub(before.get(name).copied().unwrap_or(0));
+            (name.clone(), rounded(used_us as f64 / (to_us - from_us) as f64))
+        };
+        after.iter().map(cores).collect()
     }
 
     /// The statuses of the nodes that no fault hit, or of all if there is none.

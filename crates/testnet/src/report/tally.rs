@@ -44,6 +44,8 @@ pub struct Tally {
     pub(super) violations: Violations,
     /// For each host, over the whole run.
     pub(super) machines: Vec<MachineUsage>,
+    /// A lone node's CPU time by thread, at each sample.
+    pub(super) threads: BTreeMap<u64, BTreeMap<String, u64>>,
     pub(super) takeovers_us: Vec<u64>,
     pub(super) duty: Option<Duty>,
     pub(super) bare_syncs: Histogram,
@@ -109,6 +111,7 @@ impl Tally {
         Self {
             nodes: vec![NodeTally::default(); plan.honest],
             machines: vec![MachineUsage::default(); plan.hosts()],
+            threads: BTreeMap::new(),
             takeovers_us: Vec::new(),
             duty: None,
             bare_syncs: Histogram::default(),
@@ -164,7 +167,9 @@ impl Tally {
     fn try_add(&mut self, record: Record) -> Option<()> {
         let (nodes, interval) = (&mut self.nodes, self.plan.interval);
         match record {
-            Record::Machine { at_us, .. } | Record::Disturbed { from_us: at_us, .. }
+            Record::Machine { at_us, .. }
+            | Record::Threads { at_us, .. }
+            | Record::Disturbed { from_us: at_us, .. }
                 if at_us > self.until_us => {}
             Record::Interval { number, .. } if micros(interval * number) >= self.until_us => {}
             Record::Test { .. } => {}
@@ -211,6 +216,7 @@ impl Tally {
             }
             Record::Gap(node, first, last) => nodes.get_mut(node)?.gaps.push(first..=last),
             Record::Machine { host, usage, .. } => self.machines.get_mut(host)?.add(usage),
+            Record::Threads { at_us, cpu_us } => _ = self.threads.insert(at_us, cpu_us),
             Record::TookOver { elapsed_us } => self.takeovers_us.push(elapsed_us),
             Record::Relayed(duty) => self.duty = Some(duty),
             Record::BareSyncs(times) => self.bare_syncs.merge(&times),

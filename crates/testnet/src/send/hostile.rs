@@ -55,6 +55,7 @@ pub(crate) fn start(run: &Arc<Run>) -> std::io::Result<Vec<JoinHandle<()>>> {
     let start_lane = |lane| {
         let (mut sender, targets) = (Sender::open(plan.is_local())?, targets.clone());
         run.spawn("hostile", move |run| {
+            keelway_pool::ask_for_short_slices();
             let chain = &run.plan.chain;
             let forger = Forger::new(chain.seed, chain.chain_version, lane, lanes);
             let mut source = Source {
@@ -168,7 +169,8 @@ impl Source<'_> {
                 // Around the set that the leader is sending, so that some come first and some after.
                 let known = run.blocks.peek(tip)?;
                 let samples = &known.if_signed()?.samples;
-                let through_slot = (now - run.plan.slot_start(tip)).div_duration_f64(SLOT);
+                let through_slot =
+                    (now - run.plan.slot_start(tip)).div_duration_f64(run.plan.slot_time());
                 let near = (through_slot * samples.len() as f64) as usize + rng.random_range(0..4);
                 forger.tamper(samples.get(near.saturating_sub(1)).or(samples.last())?, out);
                 Some(())

@@ -42,6 +42,8 @@ impl Job {
 
 /// Returns when the signers are done and all their jobs are sent.
 pub(super) fn send(run: &Run, mut sender: Sender, queue: &Receiver<Job>) {
+    // A signer on the same core would otherwise hold packets back for milliseconds.
+    keelway_pool::ask_for_short_slices();
     let (mut jobs, mut lag) = (Vec::<Job>::new(), Lag::default());
     while !run.stop.is_cancelled() {
         jobs.extend(queue.try_iter());
@@ -99,6 +101,12 @@ fn send_due(run: &Run, sender: &mut Sender, job: &mut Job, now: Duration) {
         if packet.completes {
             // Stamped before the system call, so that time spent sending counts against the node.
             sending.known.note_ready(packet.set.into(), run.clock.now_us());
+            if block.plan.lie.is_none() {
+                keelway_stamps::sent(
+                    block.plan.slot,
+                    block.plan.sets[usize::from(packet.set)].index,
+                );
+            }
         }
         if run.plan.member.is_some() {
             sending.known.note_sent(packet.set.into(), packet.position, run.clock.now_us());

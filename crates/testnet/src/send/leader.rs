@@ -42,7 +42,8 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
 
     // Signers take branches in turn. Others take the floods, which are due out of turn.
     let chain = &run.plan.chain;
-    let signers = chain.block_bytes.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
+    let bytes_per_slot = chain.block_bytes * run.plan.speed.map_or(1, |it| it.ceil() as usize);
+    let signers = bytes_per_slot.div_ceil(BYTES_PER_SIGNER).max(1) as u64;
     let flood_signers = if has_floods(&run.plan) { FLOOD_SIGNERS } else { 0 };
     for signer in 0..signers + flood_signers {
         let leader = leader.clone();
@@ -52,8 +53,11 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
                 true => signers + slot / chain.lie_every % FLOOD_SIGNERS,
                 false => slot / Chain::BRANCH_SLOTS % signers,
             };
-            let ahead =
-                if signer >= signers { FLOOD_SIGNING_TIME } else { SLOT * (2 + signers as u32) };
+            let ahead = if signer >= signers {
+                FLOOD_SIGNING_TIME
+            } else {
+                run.plan.slot_time() * (2 + signers as u32)
+            };
             let slots = chain.slots.clone().filter(|&slot| signer_of(slot) == signer);
             sign(run, slots, ahead, leader.as_deref());
         })?);

@@ -17,6 +17,8 @@ use super::{Content, Lie, Seed};
 pub enum Shapes {
     /// Every set is 32:32
     Even,
+    /// Every set is 4:4
+    Small,
     /// Each set draws k and m from 1 to 67
     Mixed,
     /// Every set is 32:32, and no parity is sent
@@ -121,6 +123,8 @@ impl BlockPlan {
         loop {
             let shape = if shapes.is_mixed() {
                 Shape { k: rng.random_range(1..=67), m: rng.random_range(1..=67) }
+            } else if shapes == Shapes::Small {
+                Shape { k: 4, m: 4 }
             } else {
                 Shape::STANDARD
             };

@@ -85,5 +85,5 @@ pub use monitor::LOST_LOG_LINES;
 pub use node::{Host, Node};
 pub use reload::SettingsSource;
 pub use schedules::load_schedule;
-pub use settings::{Settings, SettingsArgs, SettingsError};
+pub use settings::{CoreList, Settings, SettingsArgs, SettingsError};
 pub use udp::SOCKET_BUFFER_BYTES;

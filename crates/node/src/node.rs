@@ -67,6 +67,7 @@ impl Node {
     /// Like [`start`](Self::start), with the host's own signer, schedule or disk.
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
         settings.validate()?;
+        settings.check_dedicated_cores()?;
         let plan = MemoryPlan::new(&settings)?;
         keelway_relay::check_kernel()?;
         let is_small = footprint::is_small(&settings);
@@ -165,7 +166,8 @@ impl Node {
             move |slot| core.upgrade()?.schedule().leader(slot).copied(),
         );
         let thread = LedgerThread::new(self.core.clone(), ledger, summaries)?;
-        self.spawn("kw-ledger".into(), move || Ok(thread.run()?))
+        let own_core = self.core.settings.ledger_core();
+        self.spawn_holding("kw-ledger".into(), own_core, (), move || Ok(thread.run()?))
     }
 
     fn start_workers(&mut self, plan: MemoryPlan, alive: Arc<Workers>) -> Result<(), NodeError> {
@@ -182,7 +184,8 @@ impl Node {
         );
         for index in 0..core.crew.workers() {
             let (core, worker, relay) = (core.clone(), worker.clone(), relay.clone());
-            self.spawn_holding(format!("kw-worker-{index}"), alive.clone(), move || {
+            let own_core = core.settings.reader_core().filter(|_| index == 0);
+            self.spawn_holding(format!("kw-worker-{index}"), own_core, alive.clone(), move || {
                 Ok(WorkerThread::new(core, index, worker, relay).run()?)
             })?;
         }
@@ -222,18 +225,20 @@ impl Node {
         name: String,
         run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
     ) -> Result<(), NodeError> {
-        self.spawn_holding(name, (), run)
+        self.spawn_holding(name, None, (), run)
     }
 
     /// `guard` is dropped last, when any failure has been noted.
     fn spawn_holding(
         &mut self,
         name: String,
+        own_core: Option<usize>,
         guard: impl Send + 'static,
         run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
     ) -> Result<(), NodeError> {
         let core = self.core.clone();
         let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
+            core.settings.place_thread(own_core);
             let outcome =
                 catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(NodeError::Panic(name)));
             if let Err(failure) = outcome {

@@ -1,6 +1,7 @@
 //! Every setting of a node, written once. A field of [`Settings`] is a key in the TOML file, a
 //! flag of the same name, and a line of the commented config; its doc comment is their help.
 
+mod cores;
 mod memory;
 mod size;
 mod sources;
@@ -14,6 +15,7 @@ use keelway_fragment::PublicKey;
 use keelway_reassembly::{self as reassembly, SLOT_DURATION, WindowSettings};
 use serde::{Deserialize, Serialize};
 
+pub use cores::CoreList;
 pub use memory::MemoryPlan;
 pub use size::Size;
 pub use sources::SettingsArgs;
@@ -49,6 +51,9 @@ pub struct Settings {
     /// Threads that receive and reassemble; three for every two cores, up to 6 and as memory allows, if unset
     #[arg(long, value_name = "N")]
     pub owners: Option<usize>,
+    /// Cores on which nothing else runs, such as 2-4; the node spins on the lowest two; none if unset
+    #[arg(long, value_name = "LIST")]
+    pub dedicated_cores: Option<CoreList>,
     /// Most memory that the whole process may hold
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Size,
@@ -139,6 +144,7 @@ impl Default for Settings {
             data_dir: PathBuf::new(),
             api_socket: None,
             owners: None,
+            dedicated_cores: None,
             memory_limit: Size::mib(512),
             log_limit: Size::mib(16 * 1024),
             window_behind: 150,

@@ -31,7 +31,7 @@ def describe(report: dict[str, Any]) -> str:
         parts.append(f"leave {ms(member['leave_ms']['p99'])} duty {member['duty_done']:.2f}")
     if report["violations"]:
         parts.append(f"{report['violations']} VIOLATIONS")
-    return " ".join(parts) + "~" * (report["sender_lag_ms"] > LATE_SENDER_MS)
+    return " ".join(parts) + ("~" if report["sender_lag_ms"] > LATE_SENDER_MS else "")
 
 
 def highest_rate(args: argparse.Namespace, build: str, request: str) -> str:

@@ -19,7 +19,7 @@ from typing import Any
 LONE = "--nodes 1 --load full"
 TIGHT = f"{LONE} --node-arg=--memory-limit=256MiB"
 CORES = sorted(os.sched_getaffinity(0))
-# With 16 cores, the senders have enough even if the node takes eight, or a flood needs more of them.
+# With 16 cores, the senders have enough even if the node takes eight, or during a flood.
 IS_LARGE = len(CORES) >= 16
 NODE_CORES = 8 if IS_LARGE else 4
 APART = f"{LONE} --node-cores {NODE_CORES} --consumer-cores 1"

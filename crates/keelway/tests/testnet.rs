@@ -89,6 +89,15 @@ fn a_node_that_delivers_nothing_fails_the_test() {
 }
 
 #[test]
+fn faster_slots_get_past_the_clocks_window_to_several_consumers() {
+    // By the clock, the last slots would be 40 ahead of the tip.
+    let flags = "--nodes 1 --lies --seconds 4 --speed 5 --block-bytes 20kB --shapes small";
+    let summary = run(&format!("{flags} --consumers 3 --node-arg=--window-ahead=24"), 0);
+    assert_eq!(summary["blocks_complete"], 50);
+    assert!(summary["thread_cores"]["kw-ledger"].is_f64(), "{summary}");
+}
+
+#[test]
 fn ctrl_c_leaves_no_process_and_no_file() {
     let dir = tempfile::tempdir().unwrap();
     let (mut child, _output) = start(dir.path());

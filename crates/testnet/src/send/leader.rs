@@ -32,6 +32,9 @@ struct Leader {
 /// Starts the threads. A process that does not lead still signs, to know the roots and to have
 /// fragments to forge from.
 pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Vec<JoinHandle<()>>> {
+    if run.plan.speed.is_some() {
+        grow_heaps_in_large_steps();
+    }
     let (mut threads, mut lanes) = (Vec::new(), Vec::new());
     for _ in 0..if leads.is_some() { lanes_needed(&run.plan) } else { 0 } {
         let (sender, (jobs, queue)) = (Sender::open(run.plan.is_local())?, mpsc::channel());
@@ -63,6 +66,17 @@ pub(crate) fn start(run: &Arc<Run>, leads: Option<Handle>) -> std::io::Result<Ve
         })?);
     }
     Ok(threads)
+}
+
+/// By default glibc grows a thread's heap a page at a time, under a lock of the whole process. Signers
+/// that allocate over a gigabyte a second would wait for each other.
+#[allow(unsafe_code)]
+fn grow_heaps_in_large_steps() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets a number, under the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
+    }
 }
 
 fn lanes_needed(plan: &Plan) -> usize {

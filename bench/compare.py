@@ -36,7 +36,7 @@ def describe(report: dict[str, Any]) -> str:
 
 def highest_rate(args: argparse.Namespace, build: str, request: str) -> str:
     """Bisects --speed from 1 to 6, in steps of a quarter. The rate is what the senders reached."""
-    passed, failed, best = 3, 25, "under full load"
+    passed, failed, best = 3, 25, "loses blocks at full load"
     while failed - passed > 1:
         quarters = (passed + failed) // 2
         report = run_build(args, build, f"{request} --speed {quarters / 4}")

@@ -38,7 +38,7 @@ Cores by thread, alike in both builds: worker-0 0.86–0.89, worker-1 0.42–0.5
 | --- | --- | --- |
 | `small-sets:4` | 51, 4,194, 4,325, 2.48 | 4.0, 17.9, 22, 2.22 |
 | `consumers:4` | 467, 1,507, 1,573, 3.46 | 13.6, 98, 109, 2.79 |
-| `churn:5` | 1.09, 11.8, 19.5, 1.46 | 1.15, 35, 39, 1.61 |
+| `churn:5`, too short for drops | 1.09, 11.8, 19.5, 1.46 | 1.15, 35, 39, 1.61 |
 | `groups:4 --siblings 2` | 4.1, 13.3, 17.4, 3.79 | 2.8, 17.4, 22, 3.80 |
 | `faster:4 --speed 2` | | 1.6, 5.9, 8.4, 3.18 |
 | `faster:4 --speed 5` | | 3 blocks of 50 |

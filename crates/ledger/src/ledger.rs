@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_log::{CommitWrite, Disk, Finished, Log, LogError, LogReader, Options, Position};
+use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
 use keelway_reassembly::{
     Event, LateBlocks, LatePart, MemoryLimits, Now, Record, Sequencer, SlotSet, Store, Window,
 };
@@ -84,11 +84,12 @@ pub struct Ledger {
     pub(crate) journal: Journal,
     marks: Vec<Mark>,
     commit_bytes: usize,
+    /// A commit has found the disk full, and no other begins until it is durable.
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
-    last_commit: Now,
+    pub(crate) last_commit: Now,
     /// A segment that may be trimmed once the log is durable up to the position.
-    released: Option<(u64, Position)>,
+    pub(crate) released: Option<(u64, Position)>,
 }
 
 impl Ledger {
@@ -194,79 +195,6 @@ impl Ledger {
         !self.journal.appended.is_empty() && self.journal.log.pending_bytes() >= self.commit_bytes
     }
 
-    /// Makes everything durable, trims the log to its limit, and returns the new records.
-    ///
-    /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
-    /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
-    pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
-        self.last_commit = now;
-        let is_stopping =
-            self.journal.appended.last().is_some_and(|last| last.record == Record::Stopped);
-        // No record may follow the mark of a clean stop, and a commit must not grow with each retry.
-        if !is_stopping && self.is_retrying {
-            self.sequencer.settle(now, &mut self.journal);
-        } else if !is_stopping {
-            self.sequencer.prepare_commit(now, &mut self.journal);
-        }
-        if self.journal.appended.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.is_retrying = true;
-        match is_stopping {
-            // Or damage to the last commit would pass for a torn tail.
-            true => _ = self.journal.log.seal()?,
-            false => self.write_pending(now)?,
-        }
-        self.is_retrying = false;
-        match is_stopping {
-            true => Ok(std::mem::take(&mut self.journal.appended)),
-            false => self.trim(now),
-        }
-    }
-
-    /// Trims the log as far as is due, with no commit in flight, and returns the new records.
-    pub(crate) fn trim(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
-        while let Some(segment) = self.journal.log.segment_to_trim() {
-            self.release(segment, now);
-            self.write_pending(now)?;
-            self.journal.log.trim_through(segment)?;
-        }
-        self.start_segment_if_due();
-        Ok(std::mem::take(&mut self.journal.appended))
-    }
-
-    /// Like [`Ledger::commit`], but leaves the write to the caller. The log must
-    /// [allow](Log::may_begin_commit) it.
-    pub(crate) fn begin_commit(&mut self, now: Now) -> Result<Option<CommitWrite>, LedgerError> {
-        self.last_commit = now;
-        self.sequencer.prepare_commit(now, &mut self.journal);
-        if !self.has_unwritten() {
-            return Ok(None);
-        }
-        let to_trim = self.log().segment_to_trim().filter(|_| self.released.is_none());
-        to_trim.inspect(|&segment| self.release(segment, now));
-        let write = self.journal.log.begin_commit().inspect_err(|_| self.is_retrying = true)?;
-        self.released = self.released.or(to_trim.zip(Some(self.log().end_in_flight())));
-        self.start_segment_if_due();
-        Ok(Some(write))
-    }
-
-    /// See [`Log::finish_commit`]. A write that found no room is left for [`Ledger::commit`].
-    pub(crate) fn finish_commit(&mut self) -> Result<Option<Finished>, LedgerError> {
-        let finished = match self.journal.log.finish_commit() {
-            Err(error) if error.is_temporary() => {
-                self.is_retrying = true;
-                None
-            }
-            finished => finished?,
-        };
-        let end = self.log().reader().end();
-        if let Some((segment, _)) = self.released.take_if(|(_, needed)| end >= *needed) {
-            self.journal.log.trim_through(segment)?;
-        }
-        Ok(finished)
-    }
-
     /// The records that have become durable since any were last returned.
     pub(crate) fn take_durable(&mut self) -> Vec<Logged> {
         let (end, appended) = (self.log().reader().end(), &mut self.journal.appended);
@@ -288,22 +216,7 @@ impl Ledger {
         &self.journal.log
     }
 
-    /// A full disk has no room for closing a segment's slots until the segment has gone. After a
-    /// crash in between, the next start closes them.
-    fn write_pending(&mut self, now: Now) -> Result<(), LogError> {
-        while let Err(error) = self.journal.log.commit() {
-            let (LogError::Full { .. }, Some(oldest)) =
-                (&error, self.journal.log.segment_to_trim())
-            else {
-                return Err(error);
-            };
-            self.release(oldest, now);
-            self.journal.log.trim_through(oldest)?;
-        }
-        Ok(())
-    }
-
-    fn release(&mut self, segment: u64, now: Now) {
+    pub(crate) fn release(&mut self, segment: u64, now: Now) {
         let margin = (self.log().reader().segments().end - segment) / OPEN_SLOT_MARGIN_ONE_IN;
         self.sequencer.release_segment(segment, margin, now, &mut self.journal);
     }
@@ -315,8 +228,8 @@ impl Ledger {
         self.sequencer.note_oldest(oldest, &trimmed.unwrap_or_default().sequencer);
     }
 
-    fn start_segment_if_due(&mut self) {
-        if self.journal.log.wants_new_segment() {
+    pub(crate) fn start_segment_if_due(&mut self) {
+        if self.log().pending_bytes() == 0 && self.log().wants_new_segment() {
             self.note_oldest();
             let checkpoint = Checkpoint::new(&mut self.marks, self.sequencer.snapshot());
             let stored = borsh::to_vec(&checkpoint).expect("writing to memory");

@@ -1,9 +1,10 @@
 //! The sequencer joined to the log: restart, group commit and trimming.
 //!
-//! A [`Ledger`] belongs to one thread, which calls [`Ledger::step`] whenever there is work. A
+//! A [`Ledger`] belongs to one thread, which [begins](Ledger::begin) and [finishes](Ledger::finish) commits whenever there is work. A
 //! [`Pipeline`] puts a worker on that thread too, for replays, benchmarks and the simulator.
 
 mod checkpoint;
+mod commit;
 mod ledger;
 mod overlap;
 mod pipeline;
@@ -12,7 +13,7 @@ mod step;
 pub use checkpoint::{Checkpoint, Mark, decode_record};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
-pub use step::{Books, Stepped};
+pub use step::{Begun, Books, Durable, Stepped};
 
 /// The log's folder within a node's data folder.
 pub const LOG_FOLDER: &str = "log";

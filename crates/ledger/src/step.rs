@@ -1,12 +1,11 @@
 //! The ledger's loop, one step at a time.
 //!
-//! A step commits whatever reports have come. Those that arrive during its sync share the next one,
-//! so commits grow with the load and with a slow disk, and no timer adds latency. On a slow disk, a
-//! step may instead only begin its commit, as [`crate::overlap`] decides, and a later one finishes it.
+//! A step begins a commit of whatever reports have come. Those that arrive during its sync share the
+//! next one, so commits grow with the load and with a slow disk, and no timer adds latency.
 
 use std::time::Duration;
 
-use keelway_log::{CommitWrite, Finished, Position};
+use keelway_log::{CommitWrite, Position};
 use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, Window};
 
 use crate::overlap::Overlap;
@@ -72,7 +71,7 @@ impl Books for Ledger {
     }
 }
 
-/// What [`Ledger::step`] remembers.
+/// What the ledger remembers from one step to the next.
 #[derive(Default)]
 pub(crate) struct Pace {
     next_tick: Duration,
@@ -88,82 +87,107 @@ pub(crate) struct Pace {
     seal_due: Option<Duration>,
 }
 
-/// What one step made durable.
+/// What [`Ledger::begin`] has done.
 #[derive(Debug, Default)]
-pub struct Stepped {
-    /// The new records. With none, there was no sync.
+pub struct Begun {
+    /// The write of the new commit, if there is one. Have it run, and then call [`Ledger::finish`].
+    pub write: Option<CommitWrite>,
+    /// Whether the write is for another thread, so that further commits can begin meanwhile.
+    pub overlaps: bool,
+    /// The window, if it also ticked.
+    pub ticked: Option<Window>,
+}
+
+/// What [`Ledger::finish`] has made durable.
+#[derive(Debug, Default)]
+pub struct Durable {
+    /// The new records.
     pub logged: Vec<Logged>,
     /// How long the commit took, or the slowest of several.
     pub sync_time: Duration,
-    /// The window, if the step also ticked.
+}
+
+/// What [`Ledger::step`] has done.
+#[derive(Debug, Default)]
+pub struct Stepped {
+    /// The records that have become durable.
+    pub logged: Vec<Logged>,
+    /// The window, if it also ticked.
     pub ticked: Option<Window>,
-    /// The write of a commit that the step only began. Run it on another thread, and then step again.
-    pub write: Option<CommitWrite>,
 }
 
 impl Ledger {
-    /// Lets steps keep so many commits in flight, where the disk gains by it.
+    /// Lets so many commits be in flight, where the disk gains by it.
     pub fn allow_commits_in_flight(&mut self, most: u32) {
         self.pace.overlap.most_commits = most;
     }
 
-    /// Applies reports, ticks with `window` once a slot, and commits. Call it when the owner has reports, and by
-    /// [`Ledger::next_step`]. Errors are those of [`Ledger::commit`].
+    /// Begins a commit, writes it on this thread and finishes it.
     pub fn step(
         &mut self,
         shared: &Shared,
         window: impl FnOnce(&Self) -> Window,
         clock: impl Fn() -> Now,
     ) -> Result<Stepped, LedgerError> {
-        let (now, mut stepped) = (clock(), Stepped::default());
-        while !self.is_retrying
-            && let Some(finished) = self.finish_commit()?
-        {
-            self.note_sync(finished, now, &mut stepped);
-        }
-        if now.monotonic >= self.pace.next_measurement {
-            self.journal.log.measure_room(now.monotonic);
-            self.pace.next_measurement = now.monotonic + MEASURE_ROOM_EVERY;
-        }
-        if now.monotonic < self.next_commit() {
+        let Begun { write, ticked, .. } = self.begin(shared, window, clock())?;
+        write.inspect(CommitWrite::run);
+        Ok(Stepped { logged: self.finish(clock())?.logged, ticked })
+    }
+
+    /// Applies reports, ticks with `window` once a slot, and begins a commit. Call it when the owner has
+    /// reports, and by [`Ledger::next_step`]. Call [`Ledger::finish`] after it. Any error is final.
+    pub fn begin(
+        &mut self,
+        shared: &Shared,
+        window: impl FnOnce(&Self) -> Window,
+        now: Now,
+    ) -> Result<Begun, LedgerError> {
+        if self.is_retrying || now.monotonic < self.next_commit() {
             // Reports keep their fair order while they wait in the owner's queue.
             self.pace.reports_due = Some(Duration::ZERO);
-            return Ok(Stepped { logged: self.take_durable(), ..stepped });
+            self.exchange(shared, now, true, |_, _| false);
+            return Ok(Begun::default());
         }
         let most = self.pace.last_sync_time.as_micros() as usize * STEP_BYTES_PER_SYNC_US;
         self.sequencer.pace_backlog();
-        // A commit that has found the disk full is tried again as it is.
-        let is_retrying = self.is_retrying;
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
-            !is_retrying && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
+            bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
-        let ticked = !is_retrying && now.monotonic >= self.pace.next_tick;
-        let window = ticked.then(|| window(self));
-        if let Some(window) = window {
+        let ticked = (now.monotonic >= self.pace.next_tick).then(|| window(self));
+        if let Some(window) = ticked {
             self.tick(window, now);
             self.report_overload(shared, now);
             self.pace.next_tick = now.monotonic + SLOT_DURATION;
         }
-        let before = clock();
-        if !is_retrying && self.pace.overlap.is_on(now.monotonic) && self.log().may_begin_commit() {
-            stepped.write = self.begin_commit(before)?;
-            stepped.write.iter().for_each(|_| self.pace.overlap.last_begun = before.monotonic);
-            stepped.logged = self.take_durable();
-        } else {
-            let (bytes, end) = (self.log().pending_bytes(), self.log().reader().end());
-            stepped.logged = self.commit(before)?;
-            let sync_time = clock().monotonic - before.monotonic;
-            if self.log().reader().end() > end {
-                self.note_sync(Finished { sync_time, bytes, is_alone: true }, now, &mut stepped);
-            }
+        let overlaps = self.log().commits_in_flight() > 0
+            || (self.pace.overlap.is_on(now.monotonic) && self.log().may_overlap());
+        let write = self.begin_commit(now)?;
+        if write.is_some() && overlaps {
+            self.pace.overlap.last_begun = now.monotonic;
+            self.start_segment_if_due();
         }
-        if stepped.logged.is_empty() && self.log().commits_in_flight() == 0 {
-            self.seal_if_due(now)?;
-            stepped.logged = self.trim(now)?;
-        }
-        self.note_end(now);
         self.exchange(shared, now, true, |_, _| false);
-        Ok(Stepped { ticked: window, ..stepped })
+        Ok(Begun { write, overlaps, ticked: ticked.filter(|_| !self.is_retrying) })
+    }
+
+    /// Shows readers the commits whose writes have ended. It waits for the disk only to try a full one
+    /// again, or to seal an idle log. Errors are those of [`Ledger::commit`].
+    pub fn finish(&mut self, now: Now) -> Result<Durable, LedgerError> {
+        if now.monotonic >= self.pace.next_measurement {
+            self.journal.log.measure_room(now.monotonic);
+            self.pace.next_measurement = now.monotonic + MEASURE_ROOM_EVERY;
+        }
+        let mut sync_time = Duration::ZERO;
+        self.finish_commits(now, |ledger, finished| {
+            ledger.pace.overlap.note_sync(finished, now.monotonic);
+            ledger.pace.last_sync_time = finished.sync_time;
+            sync_time = sync_time.max(finished.sync_time);
+        })?;
+        self.note_end(now);
+        if self.journal.appended.is_empty() {
+            self.seal_if_due(now)?;
+        }
+        Ok(Durable { logged: self.take_durable(), sync_time })
     }
 
     fn note_end(&mut self, now: Now) {
@@ -175,20 +199,16 @@ impl Ledger {
 
     fn seal_if_due(&mut self, now: Now) -> Result<(), LedgerError> {
         if self.pace.seal_due.is_some_and(|due| now.monotonic >= due) {
+            // A segment's checkpoint may be pending, and is then tried again like any commit.
             let is_sealed = match self.journal.log.seal() {
                 Err(error) if error.is_temporary() => false,
                 outcome => outcome?,
             };
+            self.is_retrying = self.log().commits_in_flight() > 0;
             self.pace.seal_due = (!is_sealed).then_some(now.monotonic + SEAL_AFTER);
             self.pace.end = self.log().reader().end();
         }
         Ok(())
-    }
-
-    fn note_sync(&mut self, finished: Finished, now: Now, stepped: &mut Stepped) {
-        self.pace.overlap.note_sync(finished, now.monotonic);
-        self.pace.last_sync_time = finished.sync_time;
-        stepped.sync_time = stepped.sync_time.max(finished.sync_time);
     }
 
     /// The monotonic time from which the commits in flight let another begin.
@@ -196,7 +216,7 @@ impl Ledger {
         match self.log().commits_in_flight() {
             in_flight if in_flight == 0 || self.is_retrying => Duration::ZERO,
             in_flight => (self.pace.overlap.next_begin(in_flight))
-                .filter(|_| self.log().may_begin_commit())
+                .filter(|_| self.log().may_overlap())
                 .unwrap_or(Duration::MAX),
         }
     }
@@ -208,7 +228,7 @@ impl Ledger {
             self.pace.reports_due.map(|due| due + LEAST_PAUSE * u32::from(!due.is_zero()));
         let seal = self.pace.seal_due.filter(|_| self.log().commits_in_flight() == 0);
         let due = [reports, self.sequencer.backlog_due(), seal].into_iter().flatten();
-        let is_committed = !self.is_retrying && !self.has_unwritten();
+        let is_committed = !self.is_retrying && !self.has_unwritten() && !self.is_trim_due();
         let due = if is_committed {
             due.fold(self.pace.next_tick, Duration::min)
         } else {

@@ -12,6 +12,9 @@ use crate::format::{COMMIT_HEAD_BYTES, RECORD_HEAD_BYTES};
 use crate::index::Index;
 use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
+/// The lists of a larger commit are not kept for the next.
+const MOST_KEPT_RECORDS: usize = 512;
+
 /// The records of one commit.
 #[derive(Default)]
 pub struct Records {
@@ -25,6 +28,17 @@ pub struct Records {
 impl Records {
     pub fn starting_at(start: Position) -> Self {
         Self { start, ..Self::default() }
+    }
+
+    /// Forgets the records, and keeps their lists' memory.
+    pub fn restart_at(&mut self, start: Position) {
+        (self.start, self.bytes) = (start, 0);
+        self.records.clear();
+        self.metas.clear();
+    }
+
+    pub fn is_worth_keeping(&self) -> bool {
+        self.records.len() <= MOST_KEPT_RECORDS
     }
 
     pub fn push(&mut self, meta: &[u8], blob: Bytes) -> Position {
@@ -98,6 +112,11 @@ impl CommitWrite {
         let mut write = self.0.lock();
         write.outcome.take_if(|outcome| outcome.as_ref().is_err_and(LogError::is_temporary));
         write.run().clone()
+    }
+
+    /// The memory of a write that has succeeded.
+    pub(crate) fn take_blocks(&self) -> Blocks {
+        std::mem::take(&mut self.0.lock().blocks)
     }
 
     /// Like [`Self::wait`], but `None` if it may still be running.

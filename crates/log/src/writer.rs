@@ -4,8 +4,8 @@
 //! wrapped, or while it is written fast, those blocks are already allocated, so the file system
 //! has nothing of its own to sync.
 //!
-//! [`Log::commit`] writes and waits. On a slow disk the caller can [begin](Log::begin_commit) a
-//! commit while earlier ones are still *in flight*. Their writes may end in any order, but readers
+//! Every commit [begins](Log::begin_commit), is written by any thread, and [finishes](Log::finish_commit).
+//! In between it is *in flight*. Several may be, and their writes may end in any order, but readers
 //! see a commit only once it and all earlier ones are durable.
 
 use std::collections::VecDeque;
@@ -48,7 +48,9 @@ pub struct Log {
     /// The next commit.
     pending: Records,
     in_flight: VecDeque<InFlight>,
+    /// The memory of the last commit, for the next.
     buffer: Blocks,
+    finished: Records,
     /// The last commit met a full disk, and a trim is to make room.
     out_of_room: bool,
     /// By the caller's clock.
@@ -136,6 +138,7 @@ impl Log {
             pending: Records::starting_at(start),
             in_flight: VecDeque::new(),
             buffer: Blocks::default(),
+            finished: Records::default(),
             out_of_room: false,
             measured_at: Duration::ZERO,
             failure: None,
@@ -180,24 +183,27 @@ impl Log {
     /// Makes the commits in flight and the pending records durable, and shows them to readers. A crash
     /// keeps all of a commit or none, and none without those before it.
     ///
-    /// After a [temporary](LogError::is_temporary) error they are still pending, and this can be called again. After any
+    /// After a [temporary](LogError::is_temporary) error nothing is lost, and this can be called again. After any
     /// other error, every later call fails too.
     pub fn commit(&mut self) -> Result<(), LogError> {
-        self.check()?;
-        if self.pending.bytes == 0 && self.in_flight.is_empty() {
-            return Ok(());
+        self.finish_all()?;
+        if self.pending.bytes > 0 {
+            self.begin_commit()?;
         }
-        self.watched(|log| {
-            while let Some(commit) = log.in_flight.front() {
-                log.finish_oldest(commit.write.wait()?);
-            }
-            if log.pending.bytes > 0 { log.write_pending() } else { Ok(()) }
-        })
+        self.finish_all()
     }
 
-    /// Whether [`Self::begin_commit`] may be called. It is only where writes can run side by side:
-    /// a file system takes those that lengthen a file one at a time.
-    pub fn may_begin_commit(&self) -> bool {
+    fn finish_all(&mut self) -> Result<(), LogError> {
+        self.check()?;
+        while let Some(write) = self.in_flight.front().map(|commit| commit.write.clone()) {
+            self.watched(|log| Ok(log.finish_oldest(write.wait()?)))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the next commit may be in flight together with others. It may only where writes can run
+    /// side by side: a file system takes those that lengthen a file one at a time.
+    pub fn may_overlap(&self) -> bool {
         let Some(Segment { base, end, .. }) = &self.newest else { return false };
         let in_flight = || self.in_flight.iter();
         let has_room = match self.is_starting_segment() {
@@ -210,18 +216,17 @@ impl Log {
             && in_flight().map(|commit| commit.records.bytes).sum::<usize>() < MOST_BYTES_IN_FLIGHT
     }
 
-    /// Puts the pending records in flight. The caller has the write [run](CommitWrite::run), and
-    /// then calls [`Self::finish_commit`]. Errors are those of [`Self::commit`].
+    /// Puts the pending records in flight, where no other commit may be unless it [may overlap](Self::may_overlap).
+    /// The caller has the write [run](CommitWrite::run), and then calls [`Self::finish_commit`]. Errors are those of [`Self::commit`].
     pub fn begin_commit(&mut self) -> Result<CommitWrite, LogError> {
         self.check()?;
         self.watched(|log| {
-            let mut blocks = Blocks::default();
-            let (began, file) = (log.folder.disk.now(), log.encode_pending(&mut blocks)?);
+            let (began, mut blocks) = (log.folder.disk.now(), std::mem::take(&mut log.buffer));
+            let file = log.encode_pending(&mut blocks)?;
             let write = CommitWrite::new(file, log.pending.start.offset(), blocks);
             let ((records, sealed), is_alone) = (log.take_pending(), log.in_flight.is_empty());
             let commit = InFlight { records, sealed, write: write.clone(), began, is_alone };
             log.in_flight.push_back(commit);
-            log.prepare_spare();
             Ok(write)
         })
     }
@@ -250,9 +255,16 @@ impl Log {
     /// for a torn tail. Returns false if a [temporary](LogError::is_temporary) error kept that commit out.
     pub fn seal(&mut self) -> Result<bool, LogError> {
         self.commit()?;
-        match self.newest.is_some().then(|| self.watched(Self::write_pending)) {
-            Some(Err(error)) if !error.is_temporary() => Err(error),
-            outcome => Ok(!matches!(outcome, Some(Err(_)))),
+        let Some(end) = self.newest.as_ref().map(|newest| newest.end) else { return Ok(true) };
+        match self.begin_commit().and_then(|_| self.finish_all()) {
+            // The log can do without this commit, so none waits behind it.
+            Err(error) if error.is_temporary() => {
+                self.in_flight.clear();
+                self.pending.restart_at(self.reader.end());
+                self.newest.iter_mut().for_each(|newest| newest.end = end);
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
         }
     }
 
@@ -313,19 +325,6 @@ impl Log {
         self.pending.bytes > 0 && self.pending.start.offset() == 0
     }
 
-    fn write_pending(&mut self) -> Result<(), LogError> {
-        let (mut buffer, start) = (std::mem::take(&mut self.buffer), self.pending.start);
-        let file = self.encode_pending(&mut buffer)?;
-        self.folder.priority.commit(|| file.write_durably(start.offset(), &buffer))?;
-        if buffer.capacity() <= KEPT_BUFFER_BYTES {
-            self.buffer = buffer;
-        }
-        let (records, sealed) = self.take_pending();
-        self.publish(&records, sealed);
-        self.prepare_spare();
-        Ok(())
-    }
-
     /// Lays out the pending records as a commit, and returns the file that it is for.
     fn encode_pending(&mut self, out: &mut Blocks) -> Result<SegmentFile, LogError> {
         let start = self.pending.start;
@@ -354,7 +353,8 @@ impl Log {
     /// Moves the writer past the pending records. Also returns the segment that they end, if any.
     fn take_pending(&mut self) -> (Records, Option<Segment>) {
         let end = self.pending.end();
-        let records = std::mem::replace(&mut self.pending, Records::starting_at(end));
+        let records = std::mem::replace(&mut self.pending, std::mem::take(&mut self.finished));
+        self.pending.restart_at(end);
         let sealed = self.starting_file.take().and_then(|base| {
             let index_bytes = Index::default().stored_bytes() as u32;
             let lap = (self.folder.disk.now(), 0);
@@ -369,9 +369,19 @@ impl Log {
     }
 
     fn finish_oldest(&mut self, ended: Duration) -> Option<Finished> {
-        let InFlight { records, sealed, began, is_alone, .. } = self.in_flight.pop_front()?;
+        let InFlight { mut records, sealed, write, began, is_alone } =
+            self.in_flight.pop_front()?;
         self.publish(&records, sealed);
-        Some(Finished { sync_time: ended.saturating_sub(began), bytes: records.bytes, is_alone })
+        let (bytes, blocks) = (records.bytes, write.take_blocks());
+        if (self.buffer.capacity()..=KEPT_BUFFER_BYTES).contains(&blocks.capacity()) {
+            self.buffer = blocks;
+        }
+        if records.is_worth_keeping() {
+            records.restart_at(Position::default());
+            self.finished = records;
+        }
+        self.prepare_spare();
+        Some(Finished { sync_time: ended.saturating_sub(began), bytes, is_alone })
     }
 
     fn publish(&mut self, records: &Records, sealed: Option<Segment>) {
@@ -406,6 +416,7 @@ impl Log {
         newest.lap = (now, newest.end);
         let segment = newest.base.file.segment + 1;
         if fill
+            && self.in_flight.is_empty()
             && self.buffer.capacity() != HUGE_PAGE_BYTES
             && self.options.segment_bytes >= 8 << 20
         {

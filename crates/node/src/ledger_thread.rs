@@ -1,14 +1,15 @@
-//! The one thread that sequences and logs. It takes a [step](Ledger::step) whenever there is work.
+//! The one thread that sequences and logs. It begins a commit whenever there is work, and on a fast disk
+//! also writes it, so a set is handed over only once between its worker and its consumers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use keelway_ledger::{Ledger, LedgerError, Stepped};
+use keelway_ledger::{Begun, Durable, Ledger, LedgerError};
 use keelway_log::Position;
 use keelway_pool::Queue;
-use keelway_reassembly::SLOT_DURATION;
+use keelway_reassembly::{Record, SLOT_DURATION};
 use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
@@ -100,24 +101,30 @@ impl LedgerThread {
 
     fn commit(&mut self) -> Result<(), LedgerError> {
         let logged = self.ledger.commit(self.core.now())?;
-        self.announce(Stepped { logged, ..Stepped::default() });
-        self.give_answers();
+        self.announce(Durable { logged, ..Durable::default() });
         Ok(())
     }
 
     fn step(&mut self) -> Result<(), LedgerError> {
-        let core = &self.core;
-        let mut stepped =
-            self.ledger.step(&core.shared, |ledger| core.window_after(ledger), || core.now())?;
-        if let Some(write) = stepped.write.take() {
-            let ledger_thread = std::thread::current();
-            keelway_pool::spawn(Queue::Commits, move || {
-                keelway_pool::ask_for_short_slices();
-                write.run();
-                ledger_thread.unpark();
-            });
+        if self.ledger.log().commits_in_flight() > 0 {
+            self.finish()?;
         }
-        if let Some(window) = stepped.ticked {
+        let core = &self.core;
+        let Begun { write, overlaps, ticked } =
+            self.ledger.begin(&core.shared, |ledger| core.window_after(ledger), core.now())?;
+        match write {
+            Some(write) if overlaps => {
+                let core = Arc::downgrade(core);
+                keelway_pool::spawn(Queue::Commits, move || {
+                    keelway_pool::ask_for_short_slices();
+                    write.run();
+                    core.upgrade().inspect(|core| core.ledger_thread.unpark());
+                });
+            }
+            Some(write) => write.run(),
+            None => {}
+        }
+        if let Some(window) = ticked {
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
             let feed = core.feed.clone();
             self.once_durable(Box::new(move || {
@@ -127,8 +134,12 @@ impl LedgerThread {
                 feed.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
             }));
         }
-        self.announce(stepped);
-        self.give_answers();
+        self.finish()
+    }
+
+    fn finish(&mut self) -> Result<(), LedgerError> {
+        let durable = self.ledger.finish(self.core.now())?;
+        self.announce(durable);
         Ok(())
     }
 
@@ -150,21 +161,27 @@ impl LedgerThread {
         }
     }
 
-    fn announce(&mut self, Stepped { logged, sync_time, .. }: Stepped) {
-        if logged.is_empty() {
-            return;
+    fn announce(&mut self, Durable { logged, sync_time }: Durable) {
+        if !logged.is_empty() {
+            let (core, now) = (&self.core, self.core.now());
+            // Consumers come first.
+            if logged.iter().any(|logged| concerns_consumers(&logged.record)) {
+                core.feed.committed();
+            }
+            core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
+            if logged.iter().any(|logged| matches!(logged.record, Record::Started { .. })) {
+                core.change_readiness(|readiness| readiness.mark_is_logged = true);
+            }
+            self.summaries.note_commit();
+            core.commits.send_replace(());
         }
-        let core = &self.core;
-        let commit = core.history.lock().note_commit(&logged, &self.ledger, sync_time, core.now());
-        if commit.has_mark {
-            core.change_readiness(|readiness| readiness.mark_is_logged = true);
-        }
-        if commit.has_events {
-            core.feed.committed();
-        }
-        self.summaries.note_commit();
-        core.commits.send_replace(());
+        self.give_answers();
     }
+}
+
+/// A floor can mean a gap for a consumer.
+fn concerns_consumers(record: &Record) -> bool {
+    matches!(record, Record::Event { .. } | Record::Floor { .. })
 }
 
 /// However the thread ends, no one is left waiting for it.

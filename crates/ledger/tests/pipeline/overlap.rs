@@ -1,13 +1,12 @@
 //! Steps that keep several commits in flight, on a log that wraps.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_ledger::{Logged, decode_record};
 use keelway_log::{CommitWrite, LogError, LogReader, Position};
-use keelway_reassembly::{Load, Now, Record};
+use keelway_reassembly::{Load, Record};
 use rand::Rng;
 
 use crate::rig::{EVEN, Rig, Set, Setup, block, from_network, rng};
@@ -15,20 +14,22 @@ use crate::rig::{EVEN, Rig, Set, Setup, block, from_network, rng};
 const LOG_BYTES: u64 = 4 << 20;
 const MOST_IN_FLIGHT: usize = 4;
 
-/// Each reading of the clock is 2 ms after the last, so the disk seems slow.
+/// The tests make each reading of the disk's clock 2 ms later than the last, so the disk seems slow.
 fn step(rig: &mut Rig, writes: &mut Vec<CommitWrite>) {
-    let time = Cell::new(rig.now.monotonic);
-    let tick = || time.replace(time.get() + Duration::from_millis(2));
-    let clock = || Now { monotonic: tick(), ..rig.now };
     let (books, shared) = (&mut rig.pipeline.books, &rig.pipeline.shared);
     books.allow_commits_in_flight(MOST_IN_FLIGHT as u32);
-    let stepped = books.step(shared, |_| rig.setup.window, clock).unwrap();
+    let mut logged = books.finish(rig.now).unwrap().logged;
+    let begun = books.begin(shared, |_| rig.setup.window, rig.now).unwrap();
+    match begun.overlaps {
+        true => writes.extend(begun.write),
+        false => _ = begun.write.inspect(CommitWrite::run),
+    }
+    logged.extend(books.finish(rig.now).unwrap().logged);
     let end = books.log().reader().end();
-    assert!(stepped.logged.iter().all(|logged| logged.position < end), "not durable yet");
+    assert!(logged.iter().all(|logged| logged.position < end), "not durable yet");
     assert!(books.log().commits_in_flight() <= MOST_IN_FLIGHT);
-    rig.now.monotonic = time.get();
-    rig.logged.extend(stepped.logged);
-    writes.extend(stepped.write);
+    rig.now.monotonic += Duration::from_millis(4);
+    rig.logged.extend(logged);
 }
 
 fn send(rig: &mut Rig, set: &Set) {

@@ -45,7 +45,7 @@ impl Writer {
         for _ in 0..steps {
             if self.unwritten.len() < MOST_IN_FLIGHT && self.model.random.random_ratio(3, 5) {
                 self.model.append(log);
-                if log.may_begin_commit() {
+                if log.may_overlap() {
                     let write = self.begin(log)?;
                     self.unwritten.push(write);
                 } else {
@@ -130,9 +130,9 @@ fn a_write_in_flight_that_finds_the_disk_full_is_tried_again() {
     disk.set_capacity(Some(0));
     // It runs past the end of the file.
     let position = log.append(b"long", vec![1; 70 << 10].into());
-    assert!(log.may_begin_commit());
+    assert!(log.may_overlap());
     log.begin_commit().unwrap().run();
-    assert!(matches!(log.finish_commit(), Err(LogError::Full { .. })) && !log.may_begin_commit());
+    assert!(matches!(log.finish_commit(), Err(LogError::Full { .. })) && !log.may_overlap());
     assert!(log.commit().is_err() && log.reader().stall().is_some());
     disk.set_capacity(None);
     log.commit().unwrap();
@@ -150,7 +150,7 @@ fn only_commits_that_were_in_flight_with_the_last_can_pass_for_a_torn_tail() {
         writer.write(&mut log, 100).unwrap();
         let in_doubt_from: Position = loop {
             writer.model.append(&mut log);
-            if log.may_begin_commit() {
+            if log.may_overlap() {
                 writer.begin(&mut log).unwrap();
                 break log.reader().end();
             }

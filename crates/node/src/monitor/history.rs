@@ -28,13 +28,6 @@ pub struct History {
     pub sync_latency: Arc<Latencies>,
 }
 
-/// What others need to know of a commit.
-#[derive(Default)]
-pub struct Commit {
-    pub has_mark: bool,
-    pub has_events: bool,
-}
-
 impl History {
     pub fn new(log_limit_bytes: u64) -> Self {
         Self {
@@ -52,28 +45,20 @@ impl History {
         ledger: &Ledger,
         sync_time: Duration,
         now: Now,
-    ) -> Commit {
+    ) {
         self.sync_latency.record(sync_time);
         self.log.bytes = ledger.log().reserved_bytes();
         self.log.next_seq = ledger.sequencer().next_seq();
-        let mut commit = Commit::default();
         for Logged { record, .. } in logged {
             match record {
-                Record::Started { .. } => commit.has_mark = true,
                 Record::Set(set) => {
                     self.repaired_sets += u64::from(set.repaired > 0);
                     self.log_latency.record(age(set.received_unix_us, now));
                 }
-                Record::Event { event, .. } => {
-                    commit.has_events = true;
-                    self.note_event(event, now);
-                }
-                // It can mean a gap for a consumer.
-                Record::Floor { .. } => commit.has_events = true,
+                Record::Event { event, .. } => self.note_event(event, now),
                 _ => {}
             }
         }
-        commit
     }
 
     fn note_event(&mut self, event: &Event, now: Now) {

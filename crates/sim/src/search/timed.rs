@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use keelway_fragment::{Schedule, SetKey, Shape, Verifier};
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
-use keelway_log::{Options, Position, SimDisk};
+use keelway_log::{CommitWrite, Options, Position, SimDisk};
 use keelway_reassembly::{
     Load, MemoryLimits, Now, Origin, Packet, Record, SLOT_DURATION, TipSource, WindowSettings,
     WindowTracker,
@@ -274,8 +274,12 @@ impl Trial {
             tracker.follow(ledger.sequencer(), schedule, clock(now));
             tracker.window(clock(now))
         };
-        let stepped = books.step(shared, window_after, || clock(after(logged_bytes())))?;
-        if let Some(window) = stepped.ticked {
+        let begun = books.begin(shared, window_after, clock(now))?;
+        let ended = after(bytes_between(end, books.log().end_in_flight()));
+        disk.set_time(ended);
+        begun.write.inspect(CommitWrite::run);
+        let stepped = books.finish(clock(ended))?;
+        if let Some(window) = begun.ticked {
             self.consumer.subscription.expire_below(window.lost_below);
         }
         self.slow_syncs.pop_front_if(|_| slow.is_some() && logged_bytes() > 0);

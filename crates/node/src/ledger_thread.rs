@@ -53,6 +53,7 @@ impl LedgerThread {
         self.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
         let (mut jobs, mut last_idle, mut last_count) =
             (Vec::new(), Instant::now(), Instant::now());
+        let spins = core.settings.ledger_core().is_some();
         while !core.workers_have_ended.load(SeqCst) {
             jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));
             if last_count.elapsed() > SLOT_DURATION / 2 {
@@ -75,7 +76,12 @@ impl LedgerThread {
                 last_idle = Instant::now();
             }
             core.wake_for_deadline();
-            std::thread::park_timeout(self.ledger.next_step().saturating_sub(core.now().monotonic));
+            let timeout = self.ledger.next_step().saturating_sub(core.now().monotonic);
+            if spins {
+                core.ledger_thread.spin(timeout)
+            } else {
+                std::thread::park_timeout(timeout)
+            }
             if self.ledger.is_idle() {
                 last_idle = Instant::now();
             }

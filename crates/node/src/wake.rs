@@ -4,8 +4,9 @@ use std::io;
 use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::Thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
@@ -13,16 +14,30 @@ use tokio::sync::mpsc;
 
 /// Wakes a thread that sleeps in [`std::thread::park`].
 #[derive(Default)]
-pub struct Unparker(OnceLock<Thread>);
+pub struct Unparker {
+    thread: OnceLock<Thread>,
+    is_called: AtomicBool,
+}
 
 impl Unparker {
     /// Names the calling thread as the one. It must look for work before it first parks.
     pub fn register(&self) {
-        self.0.get_or_init(std::thread::current);
+        self.thread.get_or_init(std::thread::current);
     }
 
     pub fn unpark(&self) {
-        self.0.get().inspect(|thread| thread.unpark());
+        self.is_called.store(true, SeqCst);
+        self.thread.get().inspect(|thread| thread.unpark());
+    }
+
+    /// Like parking, for a thread that has a core to itself. It yields, since the kernel may queue
+    /// a disk's work on that core.
+    pub fn spin(&self, timeout: Duration) {
+        let since = Instant::now();
+        while !self.is_called.load(SeqCst) && since.elapsed() < timeout {
+            std::thread::yield_now();
+        }
+        self.is_called.store(false, SeqCst);
     }
 }
 

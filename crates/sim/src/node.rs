@@ -145,6 +145,12 @@ impl Node {
             }
             // Consumers look before the commit too, when they must find nothing new.
             self.serve_consumers(at)?;
+            let is_overlapping =
+                self.run.as_ref().is_some_and(|run| run.has_slow_disk && run.has_input(&datagrams));
+            if at.now >= self.ailments.slow_until && is_overlapping {
+                self.log_once(at)?;
+                continue;
+            }
             is_logged = at.now >= self.ailments.slow_until && self.log_all(at)?;
             if !self.run.as_ref().is_some_and(|run| run.has_input(&datagrams)) {
                 break;
@@ -325,21 +331,15 @@ impl Node {
         self.api = Some((fetcher.clone(), Requests::default()));
         let join = |list| Member::new(self.index, list, fetcher, at);
         let member = self.peers.clone().map(join);
-        self.run = Some(Run::new(ledger, tracker, member, schedule, now, at));
+        self.run = Some(Run::new(ledger, settings.mark, tracker, member, schedule, now, at));
         Ok(())
     }
 
     /// Steps the ledger until it is idle. Returns false if the disk is full or the node has stopped.
     fn log_all(&mut self, at: &mut Moment<'_>) -> Result<bool> {
         let (now, mut has_stepped) = (self.clock(at), false);
-        while let Some(run) = self.run.as_mut().filter(|run| run.ledger_is_due(now)) {
-            let before = run.pipeline.books.log().reader().end();
-            let stepped = run.step_ledger(now);
-            let after = run.pipeline.books.log().reader().end();
-            let from = if after.segment() == before.segment() { before.offset() } else { 0 };
-            self.largest_commit_bytes =
-                self.largest_commit_bytes.max((after.offset() - from).into());
-            if !self.note_commit(stepped, at)? {
+        while self.run.as_ref().is_some_and(|run| run.ledger_is_due(now)) {
+            if !self.log_once(at)? {
                 return Ok(false);
             }
             has_stepped = true;
@@ -349,6 +349,22 @@ impl Node {
             run.drops.check(run.pipeline.books.sequencer())?;
         }
         Ok(true)
+    }
+
+    /// Takes one step of the ledger, which may leave commits in flight. It returns as [`Self::log_all`] does.
+    fn log_once(&mut self, at: &mut Moment<'_>) -> Result<bool> {
+        let now = self.clock(at);
+        let Some(run) = &mut self.run else { return Ok(false) };
+        let before = run.pipeline.books.log().end_in_flight();
+        let stepped = run.step_ledger(&self.disk, now);
+        let log = run.pipeline.books.log();
+        if log.commits_in_flight() > 1 {
+            at.tally.note("commits overlapped");
+        }
+        let after = log.end_in_flight();
+        let from = if after.segment() == before.segment() { before.offset() } else { 0 };
+        self.largest_commit_bytes = self.largest_commit_bytes.max((after.offset() - from).into());
+        self.note_commit(stepped, at)
     }
 
     /// Returns whether the commit succeeded.

@@ -8,10 +8,12 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use keelway_fragment::{Verifier, peek_key};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
+use keelway_log::{CommitWrite, SimDisk};
 use keelway_reassembly::{
     Load, Now, Origin, Packet, SLOT_DURATION, TipSource, Window, WindowTracker, Worker,
 };
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::drops::DropOrder;
 use crate::epochs::Loaded;
@@ -23,6 +25,8 @@ use crate::world::{Moment, STEP};
 
 const KEY_TABLE_BYTES: usize = 32 << 20;
 const LARGEST_BATCH: usize = 96;
+/// By a slow disk's own clock, each write takes this long, so the ledger overlaps commits.
+const SLOW_SYNC: Duration = Duration::from_millis(3);
 
 /// What dies with the process.
 pub(crate) struct Run {
@@ -47,11 +51,16 @@ pub(crate) struct Run {
     /// Its last commit found the disk full.
     pub was_stalled: bool,
     packets_fed: u64,
+    pub has_slow_disk: bool,
+    /// The writes that other threads have yet to carry out, in any order.
+    writes: Vec<CommitWrite>,
+    write_order: ChaCha8Rng,
 }
 
 impl Run {
     pub fn new(
-        ledger: Ledger,
+        mut ledger: Ledger,
+        mark: u64,
         mut tracker: WindowTracker,
         member: Option<Member>,
         schedule: Loaded,
@@ -72,6 +81,9 @@ impl Run {
                 None => scenario.is_measured.then(|| Arc::new(|_, _| true) as _),
             },
         };
+        // So many that none waits for its time to begin, which does not pass within a step.
+        ledger.allow_commits_in_flight(u32::MAX);
+        let mut write_order = ChaCha8Rng::seed_from_u64(mark);
         let pipeline = Pipeline::new(settings, ledger);
         Self {
             workers: vec![pipeline.worker.clone(); scenario.workers],
@@ -90,6 +102,9 @@ impl Run {
             has_committed: false,
             was_stalled: false,
             packets_fed: 0,
+            has_slow_disk: write_order.random(),
+            writes: Vec::new(),
+            write_order,
         }
     }
 
@@ -199,12 +214,13 @@ impl Run {
     /// Whether the ledger's thread would be awake.
     pub fn ledger_is_due(&self, now: Now) -> bool {
         self.owes_tick
+            || self.pipeline.books.log().commits_in_flight() > 0
             || self.pipeline.shared.owner().reports_due().is_some_and(|due| due <= now.monotonic)
             || self.pipeline.books.next_step() <= now.monotonic
     }
 
     /// One step of the ledger, after the jobs that wait for it.
-    pub fn step_ledger(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+    pub fn step_ledger(&mut self, disk: &SimDisk, now: Now) -> Result<Vec<Logged>, LedgerError> {
         let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, .. } = self;
         let mut window_after = |ledger: &Ledger| {
             tracker.follow(ledger.sequencer(), &schedule.get(), now);
@@ -213,8 +229,18 @@ impl Run {
         if books.is_idle() && std::mem::take(&mut self.owes_tick) {
             books.tick(window_after(books), now);
         }
-        let stepped = books.step(shared, window_after, || now)?;
-        if let Some(window) = stepped.ticked {
+        disk.set_time(Duration::ZERO);
+        let begun = books.begin(shared, window_after, now)?;
+        disk.set_time(SLOW_SYNC * u32::from(self.has_slow_disk));
+        match begun.overlaps {
+            true => self.writes.extend(begun.write),
+            false => _ = begun.write.inspect(CommitWrite::run),
+        }
+        while !self.writes.is_empty() && self.write_order.random_ratio(1, 3) {
+            self.writes.swap_remove(self.write_order.random_range(..self.writes.len())).run();
+        }
+        let stepped = books.finish(now)?;
+        if let Some(window) = begun.ticked {
             (self.expire_below, self.abandon_below) = (window.lost_below, window.abandon_below);
         }
         self.has_committed |= !stepped.logged.is_empty();

@@ -24,6 +24,7 @@ fn every_promise_holds_and_the_faults_are_reached() {
         "abandoned: conflict",
         "abandoned: expired",
         "commit stalled by a full disk",
+        "commits overlapped",
         "conflict: bad_set",
         "consumer met damage",
         "block kept through an outage: CutOff",

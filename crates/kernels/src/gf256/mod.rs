@@ -6,9 +6,12 @@
 //! shard(x) = p(x) * sum over known i of (shard(i) / p(i)) / (x - i)
 //! ```
 //!
-//! So no matrix is inverted and nothing is cached: every loss pattern costs the same.
+//! So no matrix is inverted and nothing is cached: no loss pattern is new. Where a fast Fourier transform
+//! is cheaper, as for the parity of a 32:32 set, the formula gives only the shards that it starts from.
 
 mod field;
+#[cfg(target_arch = "x86_64")]
+mod transform;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 
@@ -19,7 +22,8 @@ use crate::CpuPath;
 pub const MAX_KNOWN: usize = 67;
 
 /// Fills each `wanted` shard with the values, at its point, of the polynomials through the `known`
-/// shards, byte by byte. No wanted point may be a known one, and no known point may come twice.
+/// shards, byte by byte. No point may come twice, among the known and the wanted together.
+/// `wanted` may be left in another order.
 ///
 /// # Panics
 /// If the shards differ in length, or there are more than [`MAX_KNOWN`] known ones.
@@ -110,6 +114,33 @@ mod tests {
             for (k, m) in [(count, 1), (count, count), (1, count), (count, 256 - count)] {
                 assert_matches_the_library(k, m, rng.random_range(883..=1087), &mut rng);
             }
+        }
+    }
+
+    #[test]
+    fn shapes_on_both_sides_of_the_transforms_reach() {
+        let mut rng = ChaCha8Rng::seed_from_u64(3);
+        for k in 1..=34 {
+            for total in [40, 48, 56, 63, 64, 65, 100] {
+                assert_matches_the_library(k, total - k, rng.random_range(256..400), &mut rng);
+            }
+        }
+    }
+
+    /// The transform starts from all of the lowest points, so it must not run when one is neither known nor wanted.
+    #[test]
+    fn parity_alone_can_be_wanted_while_data_is_missing() {
+        let mut rng = ChaCha8Rng::seed_from_u64(4);
+        let mut shards: Vec<Vec<u8>> =
+            (0..64).map(|_| (&mut rng).random_iter().take(300).collect()).collect();
+        ReedSolomon::new(32, 32).unwrap().encode(&mut shards).unwrap();
+        let points: Vec<(u8, &[u8])> = (0..).zip(shards.iter().map(Vec::as_slice)).collect();
+        for path in CpuPath::supported() {
+            let mut rebuilt = vec![vec![0xEE; 300]; 31];
+            let mut wanted: Vec<_> =
+                (33..).zip(rebuilt.iter_mut().map(Vec::as_mut_slice)).collect();
+            interpolate_on(path, &points[1..33], &mut wanted);
+            assert_eq!(rebuilt, shards[33..], "{path}");
         }
     }
 

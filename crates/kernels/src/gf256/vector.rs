@@ -7,7 +7,10 @@ use std::mem::MaybeUninit;
 
 use super::MAX_KNOWN;
 use super::field::{Products, divide};
+use super::transform::{self, POINTS};
 
+/// The transform costs about as much as this many terms of the sums.
+const TRANSFORM_TERMS: usize = 320;
 const COLUMN_VECTORS: usize = 4;
 /// The widest column.
 pub const MIN_SHARD_BYTES: usize = COLUMN_VECTORS * size_of::<__m512i>();
@@ -29,13 +32,14 @@ pub unsafe fn with_avx2(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])], l
 }
 
 /// A vector of field elements. Its methods need the instructions of the entry point that picks it.
-trait Vector: Copy {
+pub trait Vector: Copy {
     /// The vector in the form that is quickest to divide.
     type Dividend: Copy;
     /// Whether one instruction adds three vectors, so that it pays to take two columns at a time.
     const ADDS_THREE: bool;
 
     unsafe fn zero() -> Self;
+    unsafe fn add(self, other: Self) -> Self;
     unsafe fn prepare(self) -> Self::Dividend;
     /// `self + dividend / divisor`.
     unsafe fn add_quotient(self, dividend: Self::Dividend, divisor: u8) -> Self;
@@ -49,9 +53,45 @@ trait Vector: Copy {
 
 type Column<V> = [<V as Vector>::Dividend; COLUMN_VECTORS];
 
-/// `ROWS` wanted shards are summed together: as many as leave their columns in registers.
 #[inline(always)]
 unsafe fn interpolate<V: Vector, const ROWS: usize>(
+    known: &[(u8, &[u8])],
+    wanted: &mut [(u8, &mut [u8])],
+    len: usize,
+) {
+    let is_upper = |x: u8| (POINTS..2 * POINTS).contains(&x.into());
+    let upper_count = wanted.iter().filter(|(x, _)| is_upper(*x)).count();
+    let points = known.iter().map(|(i, _)| *i).chain(wanted.iter().map(|(x, _)| *x));
+    let transforms = known.len() <= POINTS
+        && known.len() * upper_count > TRANSFORM_TERMS
+        && points.fold(0, |all, x| all | 1_u32.unbounded_shl(x.into())) == u32::MAX;
+    if transforms {
+        wanted.sort_unstable_by_key(|(x, _)| is_upper(*x));
+    }
+    let (summed, transformed) =
+        wanted.split_at_mut(wanted.len() - if transforms { upper_count } else { 0 });
+    if !summed.is_empty() {
+        // SAFETY: the caller has the instructions, and vouches for the lengths.
+        unsafe { sum::<V, ROWS>(known, summed, len) };
+    }
+    if transforms {
+        let (mut lower, mut upper) = ([known[0].1; POINTS], [const { None }; POINTS]);
+        for (x, shard) in known.iter().copied().chain(summed.iter().map(|(x, it)| (*x, &**it))) {
+            if let Some(place) = lower.get_mut(usize::from(x)) {
+                *place = shard;
+            }
+        }
+        for (x, shard) in transformed {
+            upper[usize::from(*x) - POINTS] = Some(&mut **shard);
+        }
+        // SAFETY: as above.
+        unsafe { transform::extend::<V>(&lower, &mut upper, len) };
+    }
+}
+
+/// Lagrange's formula. `ROWS` wanted shards are summed together: as many as leave their columns in registers.
+#[inline(always)]
+unsafe fn sum<V: Vector, const ROWS: usize>(
     known: &[(u8, &[u8])],
     wanted: &mut [(u8, &mut [u8])],
     len: usize,
@@ -153,6 +193,12 @@ impl Vector for __m512i {
     }
 
     #[inline(always)]
+    unsafe fn add(self, other: Self) -> Self {
+        // SAFETY: the caller has the instructions.
+        unsafe { _mm512_xor_si512(self, other) }
+    }
+
+    #[inline(always)]
     unsafe fn prepare(self) -> Self {
         self
     }
@@ -190,6 +236,12 @@ impl Vector for __m256i {
     unsafe fn zero() -> Self {
         // SAFETY: the caller has the instructions.
         unsafe { _mm256_setzero_si256() }
+    }
+
+    #[inline(always)]
+    unsafe fn add(self, other: Self) -> Self {
+        // SAFETY: the caller has the instructions.
+        unsafe { _mm256_xor_si256(self, other) }
     }
 
     #[inline(always)]

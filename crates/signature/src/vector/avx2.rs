@@ -152,6 +152,12 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
+    fn signs(self) -> Mask {
+        // SAFETY: as in `vector`.
+        unsafe { _mm256_movemask_pd(self.floats()) as Mask }
+    }
+
+    #[inline(always)]
     fn add_19_times(self, small: Self) -> Self {
         self.add(vector!(_mm256_mul_epu32(small.0, _mm256_set1_epi64x(19))))
     }

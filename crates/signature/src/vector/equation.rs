@@ -1,16 +1,16 @@
 //! Decides whether S B - k A compresses to R, for each check on its own.
 //!
 //! With a table of -A the left side is a sum of table entries, in 8 columns. A full group of checks takes a lane
-//! each; in a smaller group each check is spread over several lanes. Without a table, -k A comes
+//! each; in a smaller group each check's columns are split among several lanes. Without a table, -k A comes
 //! from doubling and adding.
 
 use std::array;
 
 use super::backend::prefetch;
 use super::field::{Lanes, MAX_LANES, Mask};
-use super::point::{Point, has_small_order};
+use super::point::{Point, Ratios, has_small_order};
 use super::scalar;
-use super::table::{self, BASE_COMBS, COLUMNS, Entry, IDENTITY, KEY_COMBS};
+use super::table::{BASE_COMBS, COLUMNS, Entry, IDENTITY, KEY_COMBS, Step, Teeth};
 use super::words::{self, Words};
 
 /// How far memory is asked for ahead of its use. A miss also walks the page tables, which is slow in a VM.
@@ -33,13 +33,6 @@ pub struct Equation<'a> {
     pub k: Words,
 }
 
-/// What the lanes add: `V::LANES` items for each step.
-struct Plan<'a> {
-    entries: Vec<&'a Entry>,
-    /// 1 where the entry is subtracted.
-    negative: Vec<u8>,
-}
-
 /// The compressed form of -A.
 pub fn negated(key: &[u8; 32]) -> [u8; 32] {
     let mut key = *key;
@@ -51,20 +44,68 @@ pub fn negated(key: &[u8; 32]) -> [u8; 32] {
 #[inline(always)]
 pub fn solve_with_tables<V: Lanes>(equations: &[Equation], base: &[Entry], verdicts: &mut [bool]) {
     // All addresses are worked out first, so that prefetching runs on from one group into the next.
-    let mut plan = Plan::new(equations.len().div_ceil(V::LANES) * (COLUMNS * TERMS + 1) * V::LANES);
-    let mut start = 0;
-    for group in equations.chunks(V::LANES) {
-        start = plan.write::<V>(start, group, base);
+    let mut steps = Vec::with_capacity(equations.len().div_ceil(V::LANES) * (COLUMNS * TERMS + 1));
+    for (number, group) in equations.chunks(V::LANES).enumerate() {
+        plan::<V>(group, base, &mut steps);
+        if number == 0 {
+            steps.iter().take(PREFETCH_STEPS).for_each(prefetch_step::<V>);
+        }
     }
 
-    let mut step = 0;
+    let mut next = 0;
     for group in equations.chunks(V::LANES) {
-        let mut sum = plan.sum::<V>(&mut step, group.len().next_power_of_two());
-        for level in group.len().next_power_of_two().ilog2()..V::LANES.ilog2() {
-            sum = sum.add(&sum.permute(1 << level, 0).scaled(), 0);
+        let (mut width, mut columns) = split::<V>(group);
+        let mut sum = Ratios::<V>::of_addend(&steps[next].load(), steps[next].negative);
+        for term in 1..=columns * TERMS {
+            if term % TERMS == 0 && term < columns * TERMS {
+                sum = sum.doubled();
+            }
+            if let Some(later) = steps.get(next + term - 1 + PREFETCH_STEPS) {
+                prefetch_step::<V>(later);
+            }
+            let step = &steps[next + term];
+            sum = sum.point().add_affine(&step.load(), step.negative);
+        }
+        next += columns * TERMS + 1;
+        if let Some(later) = steps.get(next - 1 + PREFETCH_STEPS) {
+            prefetch_step::<V>(later);
+        }
+        let mut sum = sum.point();
+        while width < V::LANES {
+            sum = sum.doubled(columns).add(&sum.permute(width, 0).scaled(), 0);
+            (width, columns) = (2 * width, 2 * columns);
         }
         conclude(&sum, group, Mask::MAX, verdicts);
     }
+}
+
+/// How far apart the lanes of one check are, and how many columns each lane sums.
+#[inline(always)]
+fn split<V: Lanes>(group: &[Equation]) -> (usize, usize) {
+    let width = group.len().next_power_of_two();
+    (width, COLUMNS * width / V::LANES)
+}
+
+/// Appends the steps of a group: the terms of each column, highest first, and then one more.
+#[inline(always)]
+fn plan<'a, V: Lanes>(group: &[Equation<'a>], base: &'a [Entry], steps: &mut Vec<Step<'a>>) {
+    let (width, columns) = split::<V>(group);
+    let equation = |lane: usize| &group[(lane & (width - 1)).min(group.len() - 1)];
+    let skipped = |lane: usize| (lane >> width.ilog2()) * columns;
+    let s = Teeth::<V>::new(|lane| (scalar::made_odd(equation(lane).s), skipped(lane)));
+    let k = Teeth::<V>::new(|lane| (equation(lane).k, skipped(lane)));
+    let keys = array::from_fn(|lane| equation(lane).key_entries.unwrap_or_default());
+    for column in 0..columns {
+        BASE_COMBS.look_up(&[base; MAX_LANES], s.column(column), steps);
+        KEY_COMBS.look_up(&keys, k.column(column), steps);
+    }
+    // The columns are those of k | 1. Adding the order instead would be wrong for a key of mixed order.
+    let mut entries = [&IDENTITY; MAX_LANES];
+    for lane in V::LANES - width..V::LANES {
+        let choices = [&keys[lane][KEY_COMBS.table_len() - 1], &IDENTITY];
+        entries[lane] = choices[equation(lane).k[0] as usize & 1];
+    }
+    steps.push(Step { entries, negative: Mask::MAX });
 }
 
 /// Decides one equation a lane without key tables. No key may have small order.
@@ -90,20 +131,13 @@ pub fn solve_by_doubling<V: Lanes>(group: &[Equation], base: &[Entry], verdicts:
         sum = sum.doubled(4).add(&addend, negative);
     }
 
-    let mut base_part = Point::identity();
-    let columns: Vec<_> =
-        group.iter().map(|equation| table::columns(scalar::made_odd(equation.s))).collect();
+    let s = Teeth::<V>::new(|lane| (scalar::made_odd(group[lane % group.len()].s), 0));
+    let (mut base_part, mut steps) = (Point::identity(), Vec::new());
     for column in 0..COLUMNS {
-        let mut steps = [([&IDENTITY; MAX_LANES], 0); BASE_COMBS.0.len()];
-        for (lane, columns) in columns.iter().enumerate() {
-            BASE_COMBS.look_up(base, columns[column], |comb, entry, is_negative| {
-                steps[comb].0[lane] = entry;
-                steps[comb].1 |= Mask::from(is_negative) << lane;
-            });
-        }
+        BASE_COMBS.look_up(&[base; MAX_LANES], s.column(column), &mut steps);
         base_part = base_part.doubled(1);
-        for (entries, negative) in steps {
-            base_part = base_part.add_affine(&table::load(entries), negative);
+        for step in steps.drain(..) {
+            base_part = base_part.add_affine(&step.load(), step.negative).point();
         }
     }
     conclude(&sum.add(&base_part.scaled(), 0), group, on_curve, verdicts);
@@ -120,89 +154,12 @@ fn ladder_digits(scalar: Words) -> [i8; LADDER_DIGITS] {
     })
 }
 
-/// The steps of a column, when each term of the checks takes `width` lanes.
 #[inline(always)]
-fn steps_in<V: Lanes>(column: usize, width: usize) -> usize {
-    ((TERMS + usize::from(column == COLUMNS - 1)) * width).div_ceil(V::LANES)
-}
-
-impl<'a> Plan<'a> {
-    fn new(places: usize) -> Self {
-        Self { entries: vec![&IDENTITY; places], negative: vec![0; places + MAX_LANES] }
+fn prefetch_step<V: Lanes>(step: &Step) {
+    for entry in &step.entries[..V::LANES] {
+        prefetch(&entry.sum);
+        prefetch(&entry.product);
     }
-
-    /// Writes a group's terms from place `start` on, and returns where they end.
-    /// Prefetches for the first steps, which no earlier step will do it for.
-    #[inline(always)]
-    fn write<V: Lanes>(
-        &mut self,
-        start: usize,
-        group: &[Equation<'a>],
-        base: &'a [Entry],
-    ) -> usize {
-        let width = group.len().next_power_of_two();
-        let column_places = steps_in::<V>(0, width) * V::LANES;
-        let (entries, negative) = (&mut self.entries[..], &mut self.negative[..]);
-        for (lane, equation) in group.iter().enumerate() {
-            let mut put = |column: usize, term: usize, entry, is_negative: bool| {
-                let place = start + column * column_places + term * width + lane;
-                if place < PREFETCH_STEPS * V::LANES {
-                    prefetch_entry(entry);
-                }
-                (entries[place], negative[place]) = (entry, is_negative.into());
-            };
-            let key = equation.key_entries.unwrap_or_default();
-            let (s, k) = (table::columns(scalar::made_odd(equation.s)), table::columns(equation.k));
-            for column in 0..COLUMNS {
-                BASE_COMBS.look_up(base, s[column], |comb, entry, is_negative| {
-                    put(column, comb, entry, is_negative)
-                });
-                KEY_COMBS.look_up(key, k[column], |comb, entry, is_negative| {
-                    put(column, BASE_COMBS.0.len() + comb, entry, is_negative)
-                });
-            }
-            // The columns are those of k | 1. Adding the order instead would be wrong for a key of mixed order.
-            let excess = [&key[KEY_COMBS.table_len() - 1], &IDENTITY][equation.k[0] as usize & 1];
-            put(COLUMNS - 1, TERMS, excess, true);
-        }
-        start + (COLUMNS - 1) * column_places + steps_in::<V>(COLUMNS - 1, width) * V::LANES
-    }
-
-    /// Sums the group that starts at `step`, and moves `step` past it.
-    #[inline(always)]
-    fn sum<V: Lanes>(&self, step: &mut usize, width: usize) -> Point<V> {
-        let (entries, negative) = self.take_step::<V>(step);
-        let mut sum = Point::from_addend(&table::load(entries), negative);
-        for column in 0..COLUMNS {
-            if column > 0 {
-                sum = sum.doubled(1);
-            }
-            for _ in usize::from(column == 0)..steps_in::<V>(column, width) {
-                let (entries, negative) = self.take_step::<V>(step);
-                sum = sum.add_affine(&table::load(entries), negative);
-            }
-        }
-        sum
-    }
-
-    /// Also prefetches for a later step.
-    #[inline(always)]
-    fn take_step<V: Lanes>(&self, step: &mut usize) -> ([&'a Entry; MAX_LANES], Mask) {
-        let (place, later) = (*step * V::LANES, (*step + PREFETCH_STEPS) * V::LANES);
-        *step += 1;
-        if let Some(entries) = self.entries.get(later..later + V::LANES) {
-            entries.iter().copied().for_each(prefetch_entry);
-        }
-        let entries = &self.entries[place..place + V::LANES];
-        let negative = bytemuck::pod_read_unaligned(&self.negative[place..place + MAX_LANES]);
-        (array::from_fn(|lane| entries[lane % V::LANES]), table::lowest_bits(negative))
-    }
-}
-
-#[inline(always)]
-fn prefetch_entry(entry: &Entry) {
-    prefetch(&entry.sum);
-    prefetch(&entry.product);
 }
 
 #[inline(always)]

@@ -45,6 +45,8 @@ pub trait Lanes: Copy {
     /// Vector `i` gets word `i` of each lane's number.
     fn transpose(numbers: [&Words; MAX_LANES]) -> [Self; 4];
     fn to_array(self) -> [u64; MAX_LANES];
+    /// The lanes whose top bit is set.
+    fn signs(self) -> Mask;
 
     /// Adds 19 times a number below 2^32.
     fn add_19_times(self, small: Self) -> Self;

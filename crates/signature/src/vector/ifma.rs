@@ -120,6 +120,12 @@ impl Lanes for Ifma {
     }
 
     #[inline(always)]
+    fn signs(self) -> Mask {
+        // SAFETY: as in `vector`.
+        unsafe { _mm512_movepi64_mask(self.0) }
+    }
+
+    #[inline(always)]
     fn add_19_times(self, small: Self) -> Self {
         self.add_low(small, Self::splat(19))
     }

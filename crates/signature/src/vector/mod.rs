@@ -20,6 +20,7 @@ mod words;
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use keelway_kernels::CpuPath;
 
 use self::backend::Backend;
@@ -64,7 +65,7 @@ impl Engine {
 
     fn verify_chunk(&self, checks: &[Check], verdicts: &mut [bool], now: Duration) {
         let tables = self.cache.key_tables();
-        let (mut with_table, mut without_table) = (Vec::with_capacity(checks.len()), Vec::new());
+        let (mut with_table, mut without_table) = (ArrayVec::<_, CHUNK_CHECKS>::new(), Vec::new());
         for (group_index, group) in checks.chunks(MAX_LANES).enumerate() {
             let mut messages = [[[0; 32]; 3]; MAX_LANES];
             for (message, check) in messages.iter_mut().zip(group) {
@@ -99,6 +100,7 @@ impl Engine {
 
         let missed: Vec<_> =
             without_table.iter().map(|equation| &checks[equation.index].key.0).collect();
+        drop(with_table);
         drop(tables);
         self.cache.note_misses(&missed, now);
     }

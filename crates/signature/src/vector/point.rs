@@ -18,6 +18,15 @@ pub struct Point<V: Lanes> {
     pub t: Loose<V>,
 }
 
+/// The point (e / g, h / f), as a sum comes out. Doubling it takes one product less than making a [`Point`] first.
+#[derive(Clone, Copy)]
+pub struct Ratios<V: Lanes> {
+    e: Element<V>,
+    g: Element<V>,
+    h: Element<V>,
+    f: Element<V>,
+}
+
 /// A point made ready to be added: y + x, y - x and 2 d t, in a scale where 2 z is known.
 #[derive(Clone, Copy)]
 pub struct Addend<V: Lanes> {
@@ -50,16 +59,6 @@ impl<V: Lanes> Point<V> {
     #[inline(always)]
     fn from_affine(x: Element<V>, y: Element<V>) -> Self {
         Self { x: x.loose(), y: y.loose(), z: Element::splat(words::ONE).loose(), t: x * y }
-    }
-
-    /// The point of an addend with 2 z = 1, negated in the lanes of `negative`.
-    #[inline(always)]
-    pub fn from_addend(addend: &Addend<V>, negative: Mask) -> Self {
-        let (sum, difference) = addend.signed(negative);
-        Self::from_affine(
-            (sum.loose() - difference.loose()).carry(),
-            (sum.loose() + difference.loose()).carry(),
-        )
     }
 
     /// Decompresses as dalek does, taking y modulo p. Also gives the lanes that hold a curve point.
@@ -129,56 +128,78 @@ impl<V: Lanes> Point<V> {
 
     /// Adds an addend with 2 z = 1, or subtracts it in the lanes of `negative`.
     #[inline(always)]
-    pub fn add_affine(&self, addend: &Addend<V>, negative: Mask) -> Self {
+    pub fn add_affine(&self, addend: &Addend<V>, negative: Mask) -> Ratios<V> {
         self.add_with(addend, self.z, negative)
     }
 
     /// Adds a point, or subtracts it in the lanes of `negative`.
     #[inline(always)]
     pub fn add(&self, other: &Scaled<V>, negative: Mask) -> Self {
-        self.add_with(&other.addend, self.z.carry() * other.twice_z, negative)
+        self.add_with(&other.addend, self.z.carry() * other.twice_z, negative).point()
     }
 
     #[inline(always)]
-    fn add_with(&self, addend: &Addend<V>, d: Loose<V>, negative: Mask) -> Self {
+    fn add_with(&self, addend: &Addend<V>, d: Loose<V>, negative: Mask) -> Ratios<V> {
         let (sum, difference) = addend.signed(negative);
         let c = self.t.carry() * addend.product;
         let a = (self.y - self.x).carry() * difference;
         let b = (self.y + self.x).carry() * sum;
         let (f, g) = ((d - c).carry(), (d + c).carry());
-        Self::from_ratios(
-            (b - a).carry(),
-            g.blend(negative, f),
-            (b + a).carry(),
-            f.blend(negative, g),
-        )
+        Ratios {
+            e: (b - a).carry(),
+            g: g.blend(negative, f),
+            h: (b + a).carry(),
+            f: f.blend(negative, g),
+        }
     }
 
     /// Doubles `times` times, at least once.
     #[inline(always)]
     pub fn doubled(&self, times: usize) -> Self {
-        let (mut x, mut y, mut z) = (self.x.carry(), self.y.carry(), self.z.carry());
+        let (mut x, mut y, mut z) = (self.x, self.y, self.z);
         let mut times_left = times;
         loop {
-            let (xx, yy, zz, xy) = (x.square(), y.square(), z.square(), x * y);
-            let (e, g, h, f) = (
-                (xy + xy).carry(),
-                (yy - xx).carry(),
-                (yy + xx).carry(),
-                (zz + zz + xx - yy).carry(),
-            );
+            let Ratios { e, g, h, f } = Ratios::twice(x, y, z);
+            (x, y, z) = (e * f, g * h, f * g);
             times_left -= 1;
             if times_left == 0 {
-                return Self::from_ratios(e, g, h, f);
+                return Self { x, y, z, t: e * h };
             }
-            (x, y, z) = ((e * f).carry(), (g * h).carry(), (f * g).carry());
+        }
+    }
+}
+
+impl<V: Lanes> Ratios<V> {
+    /// The point of an addend with 2 z = 1, negated in the lanes of `negative`.
+    #[inline(always)]
+    pub fn of_addend(addend: &Addend<V>, negative: Mask) -> Self {
+        let (sum, difference) = addend.signed(negative);
+        let (sum, difference, one) = (sum.loose(), difference.loose(), Element::splat(words::ONE));
+        Self { e: (sum - difference).carry(), g: one, h: (sum + difference).carry(), f: one }
+    }
+
+    /// Twice the point (x / z, y / z).
+    #[inline(always)]
+    fn twice(x: Loose<V>, y: Loose<V>, z: Loose<V>) -> Self {
+        let (x, y, z) = (x.carry(), y.carry(), z.carry());
+        let (xx, yy, zz, xy) = (x.square(), y.square(), z.square(), x * y);
+        Self {
+            e: (xy + xy).carry(),
+            g: (yy - xx).carry(),
+            h: (yy + xx).carry(),
+            f: (zz + zz + xx - yy).carry(),
         }
     }
 
-    /// The point (e / g, h / f).
     #[inline(always)]
-    fn from_ratios(e: Element<V>, g: Element<V>, h: Element<V>, f: Element<V>) -> Self {
-        Self { z: f * g, x: e * f, y: g * h, t: e * h }
+    pub fn doubled(&self) -> Self {
+        Self::twice(self.e * self.f, self.g * self.h, self.f * self.g)
+    }
+
+    #[inline(always)]
+    pub fn point(&self) -> Point<V> {
+        let Self { e, g, h, f } = *self;
+        Point { t: e * h, x: e * f, y: g * h, z: f * g }
     }
 }
 

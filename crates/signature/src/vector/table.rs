@@ -47,48 +47,83 @@ impl Combs {
         self.table_len() * size_of::<Entry>()
     }
 
-    /// Calls `take` with each comb's number, its entry for `column`, and whether to subtract that.
+    /// Appends a step for each comb. Each lane has its own table, and the teeth of one column.
     #[inline(always)]
-    pub fn look_up<'a>(
+    pub fn look_up<'a, V: Lanes>(
         self,
-        table: &'a [Entry],
-        mut column: u32,
-        mut take: impl FnMut(usize, &'a Entry, bool),
+        tables: &[&'a [Entry]; MAX_LANES],
+        mut column: V,
+        steps: &mut Vec<Step<'a>>,
     ) {
-        let (table, mut start) = (&table[..self.table_len()], 0);
-        for (comb, teeth) in self.0.iter().enumerate() {
+        let mut start = 0;
+        for &teeth in self.0 {
             let sums = 1 << (teeth - 1);
-            let flip = (column >> (teeth - 1) & 1).wrapping_sub(1);
-            take(comb, &table[start + ((column ^ flip) as usize & (sums - 1))], flip != 0);
-            (column, start) = (column >> teeth, start + sums);
+            let flip = column.shr(teeth - 1).and(V::splat(1)).sub(V::splat(1));
+            // Where all bits of `flip` are set, this inverts those of the column.
+            let signed = column.add(flip).sub(column.and(flip).shl(1));
+            let indices = signed.and(V::splat(sums - 1)).add(V::splat(start)).to_array();
+            let mut entries = [&IDENTITY; MAX_LANES];
+            for lane in 0..V::LANES {
+                entries[lane] = &tables[lane][indices[lane] as usize];
+            }
+            steps.push(Step { entries, negative: flip.signs() });
+            (column, start) = (column.shr(teeth), start + sums);
         }
     }
 }
 
-/// The columns of `scalar | 1`, highest first. A set bit is a positive tooth.
-#[inline(always)]
-pub fn columns([a, b, c, d]: Words) -> [u32; COLUMNS] {
-    // With n = (scalar >> 1) + 2^255, the sum of (2 n_i - 1) 2^i is 2 n - (2^256 - 1).
-    let signs = [a >> 1 | b << 63, b >> 1 | c << 63, c >> 1 | d << 63, d >> 1 | 1 << 63];
-    std::array::from_fn(|column| {
-        let teeth = signs.map(|word| lowest_bits(word >> (COLUMNS - 1 - column)));
-        u32::from_le_bytes(teeth)
-    })
+/// An entry for each lane to add.
+pub struct Step<'a> {
+    pub entries: [&'a Entry; MAX_LANES],
+    /// The lanes that subtract theirs.
+    pub negative: Mask,
 }
 
-/// The lowest bit of each byte.
-#[inline(always)]
-pub fn lowest_bits(bytes: u64) -> u8 {
-    ((bytes & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+impl Step<'_> {
+    #[inline(always)]
+    pub fn load<V: Lanes>(&self) -> Addend<V> {
+        let mut parts = [[&IDENTITY.sum; MAX_LANES]; 3];
+        for (lane, entry) in self.entries.into_iter().enumerate() {
+            (parts[0][lane], parts[1][lane], parts[2][lane]) =
+                (&entry.sum, &entry.difference, &entry.product);
+        }
+        Addend {
+            sum: Element::load(parts[0]),
+            difference: Element::load(parts[1]),
+            product: Element::load(parts[2]),
+        }
+    }
 }
 
-/// Loads one entry for each lane.
-#[inline(always)]
-pub fn load<V: Lanes>(entries: [&Entry; MAX_LANES]) -> Addend<V> {
-    Addend {
-        sum: Element::load(entries.map(|entry| &entry.sum)),
-        difference: Element::load(entries.map(|entry| &entry.difference)),
-        product: Element::load(entries.map(|entry| &entry.product)),
+/// The teeth of a scalar in each lane. A set bit is a positive tooth.
+pub struct Teeth<V>([V; 4]);
+
+impl<V: Lanes> Teeth<V> {
+    /// Those of `scalar | 1`, less the given number of its highest columns.
+    #[inline(always)]
+    pub fn new(of_lane: impl Fn(usize) -> (Words, usize)) -> Self {
+        let mut lanes = [[0; 4]; MAX_LANES];
+        for (lane, signs) in lanes[..V::LANES].iter_mut().enumerate() {
+            let ([a, b, c, d], skipped) = of_lane(lane);
+            // With n = (scalar >> 1) + 2^255, the sum of (2 n_i - 1) 2^i is 2 n - (2^256 - 1).
+            *signs = [a >> 1 | b << 63, b >> 1 | c << 63, c >> 1 | d << 63, d >> 1 | 1 << 63];
+            signs.iter_mut().for_each(|word| *word <<= skipped);
+        }
+        Self(V::transpose(lanes.each_ref()))
+    }
+
+    /// A column's 32 teeth, which are one bit of each byte. Column 0 is the highest.
+    #[inline(always)]
+    pub fn column(&self, column: usize) -> V {
+        let mut teeth = V::splat(0);
+        for word in 0..4 {
+            let mut bits = self.0[word].shr(COLUMNS - 1 - column).and(V::splat(u64::MAX / 0xFF));
+            for shift in [7, 14, 28] {
+                bits = bits.or(bits.shr(shift));
+            }
+            teeth = teeth.or(bits.and(V::splat(0xFF)).shl(8 * word));
+        }
+        teeth
     }
 }
 

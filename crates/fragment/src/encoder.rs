@@ -1,7 +1,8 @@
 //! The leader's side: from block bytes to signed fragments.
 
+use std::ops::DerefMut;
+
 use keelway_kernels::gf256;
-use keelway_kernels::sha256::Digest;
 
 use crate::format::{Layout, Place};
 use crate::merkle::{self, Tree};
@@ -70,18 +71,29 @@ impl SetPlan {
 
     /// A data fragment with its shard filled in and the rest zero.
     pub(crate) fn data_fragment(&self, position: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
-        let (layout, size) = (self.place(position).layout, offset::PAYLOAD + payload.len());
-        let mut fragment = vec![0; layout.size()];
-        self.write_common_header(
-            layout,
-            self.key.index.wrapping_add(position.into()),
-            &mut fragment,
-        );
-        put(&mut fragment, offset::PARENT_OFFSET, self.parent_offset.to_le_bytes());
-        fragment[offset::FLAGS] = flags;
-        put(&mut fragment, offset::SIZE, (size as u16).to_le_bytes());
-        fragment[offset::PAYLOAD..size].copy_from_slice(payload);
+        let mut fragment = vec![0; self.place(position).layout.size()];
+        self.write_data(position, flags, payload, &mut fragment);
         fragment
+    }
+
+    /// Writes a data fragment's shard, up to its padding.
+    pub(crate) fn write_data(&self, position: u8, flags: u8, payload: &[u8], fragment: &mut [u8]) {
+        let (layout, size) = (self.place(position).layout, offset::PAYLOAD + payload.len());
+        self.write_common_header(layout, self.key.index.wrapping_add(position.into()), fragment);
+        put(fragment, offset::PARENT_OFFSET, self.parent_offset.to_le_bytes());
+        fragment[offset::FLAGS] = flags;
+        put(fragment, offset::SIZE, (size as u16).to_le_bytes());
+        fragment[offset::PAYLOAD..size].copy_from_slice(payload);
+    }
+
+    /// Takes all of a set's fragments, and writes the parity shards from the data shards.
+    pub(crate) fn code_parity(&self, fragments: &mut [impl DerefMut<Target = [u8]>]) {
+        let (k, shard) = (self.coding.shape.k, |position| self.place(position).layout.shard());
+        let (data, parity) = fragments.split_at_mut(k.into());
+        let known: Vec<_> = (0..).zip(&*data).map(|(at, it)| (at, &it[shard(at)])).collect();
+        let mut wanted: Vec<_> =
+            (k..).zip(parity).map(|(at, it)| (at, &mut it[shard(at)])).collect();
+        gf256::interpolate(&known, &mut wanted);
     }
 
     /// Writes the signed bytes that lie outside the shard.
@@ -103,26 +115,14 @@ impl SetPlan {
     ) -> EncodedSet {
         let (shape, layout) = (self.coding.shape, |position| self.place(position).layout);
         fragments.resize(shape.total(), vec![0; layout(shape.k).size()]);
-        let (data, parity) = fragments.split_at_mut(shape.k.into());
-        let known: Vec<_> =
-            (0..).zip(&*data).map(|(at, fragment)| (at, &fragment[layout(at).shard()])).collect();
-        let mut wanted: Vec<_> = (shape.k..)
-            .zip(parity)
-            .map(|(at, fragment)| (at, &mut fragment[layout(at).shard()]))
-            .collect();
-        gf256::interpolate(&known, &mut wanted);
-
+        self.code_parity(&mut fragments);
         for (position, fragment) in (0..).zip(&mut fragments) {
             self.wrap_shard(position, fragment);
             before_hashing(position, &mut fragment[..layout(position).signed().end]);
         }
-        let bodies: Vec<_> =
-            (0..).zip(&fragments).map(|(at, fragment)| &fragment[layout(at).signed()]).collect();
-        let (mut digests, mut tree) = (vec![Digest::default(); bodies.len()], Tree::default());
-        merkle::hash_signed_bytes(&bodies, &mut digests);
-        for (leaf, digest) in tree.leaves_mut().iter_mut().zip(&digests) {
-            *leaf = merkle::cut(digest);
-        }
+        let bodies = (0..).zip(&fragments).map(|(at, fragment)| &fragment[layout(at).signed()]);
+        let mut tree = Tree::default();
+        merkle::hash_signed_bytes(bodies, |position, leaf| tree.leaves_mut()[position] = leaf);
         let root = tree.build(shape.total(), shape.height());
         let signature = sign(&root);
         for (position, fragment) in (0..).zip(&mut fragments) {

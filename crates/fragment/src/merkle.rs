@@ -1,49 +1,43 @@
 //! The Merkle tree of a set. Nodes are cut to 20 bytes, the root is not, and an odd node pairs with itself.
 
-use keelway_kernels::sha256::{self, Digest, Prefix};
+use arrayvec::ArrayVec;
+use keelway_kernels::sha256::{self, Climb, Digest, Pair, Prefix};
+pub(crate) use keelway_kernels::sha256::{MAX_HEIGHT, Node, cut, pair};
 
 use crate::{MAX_POSITIONS, MAX_SHARDS};
 
 /// The hash that identifies a set, and that its leader signs.
 pub type Root = [u8; 32];
 
-pub(crate) const NODE_BYTES: usize = 20;
-pub(crate) const MAX_HEIGHT: usize = 8;
+pub(crate) const NODE_BYTES: usize = size_of::<Node>();
 
-pub(crate) type Node = [u8; NODE_BYTES];
-/// Two siblings, left first.
-pub(crate) type Pair = [u8; 2 * NODE_BYTES];
 /// A leaf and its ancestors below the root, lowest first. Levels past the height mean nothing.
 pub(crate) type Path = [Node; MAX_HEIGHT];
 
 const LEAF_PREFIX: &Prefix = b"\x00SOLANA_MERKLE_SHREDS_LEAF";
 const NODE_PREFIX: &Prefix = b"\x01SOLANA_MERKLE_SHREDS_NODE";
 
-pub(crate) fn hash_signed_bytes(signed_bytes: &[&[u8]], leaves: &mut [Digest]) {
-    sha256::hash_many(LEAF_PREFIX, signed_bytes, leaves);
+/// Gives `take` the number and the leaf of each of at most [`MAX_POSITIONS`] fragments' signed bytes.
+#[inline]
+pub(crate) fn hash_signed_bytes<'a>(
+    signed_bytes: impl Iterator<Item = &'a [u8]>,
+    mut take: impl FnMut(usize, Node),
+) {
+    // Neither is a plain array, which would all be written, however few the fragments.
+    let mut bodies = ArrayVec::<_, MAX_POSITIONS>::new();
+    let mut leaves = ArrayVec::<_, MAX_POSITIONS>::new();
+    bodies.extend(signed_bytes);
+    leaves.extend(bodies.iter().map(|_| Digest::default()));
+    sha256::hash_many(LEAF_PREFIX, &bodies, &mut leaves);
+    leaves.iter().enumerate().for_each(|(number, leaf)| take(number, cut(leaf)));
 }
 
 pub(crate) fn hash_pairs(pairs: &[Pair], parents: &mut [Digest]) {
     sha256::hash_pairs(NODE_PREFIX, pairs, parents);
 }
 
-#[inline]
-pub(crate) fn cut(digest: &Digest) -> Node {
-    *digest.first_chunk().expect("a digest is longer than a node")
-}
-
-/// Orders `node`, the ancestor at `level` of the leaf at `position`, and its sibling.
-#[inline]
-pub(crate) fn pair(node: &Node, sibling: &Node, position: u8, level: usize) -> Pair {
-    let (left, right) = std::hint::select_unpredictable(
-        position >> level & 1 == 0,
-        (node, sibling),
-        (sibling, node),
-    );
-    let mut pair = [0; 2 * NODE_BYTES];
-    pair[..NODE_BYTES].copy_from_slice(left);
-    pair[NODE_BYTES..].copy_from_slice(right);
-    pair
+pub(crate) fn climb<'a>(climbs: impl Iterator<Item = Climb<'a>>) {
+    sha256::climb(NODE_PREFIX, climbs);
 }
 
 /// Each level of the largest tree, rounded up to even: 134 + 68 + 34 + 18 + 10 + 6 + 4 + 2, and the top.

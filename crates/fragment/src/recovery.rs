@@ -3,23 +3,48 @@
 //! Every other fragment is rebuilt and hashed, even when no data is missing, and the tree of all of
 //! them must give the signed root. So the verdict does not depend on which `k` fragments came.
 
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 
+use arrayvec::ArrayVec;
 use keelway_kernels::gf256;
-use keelway_kernels::sha256::Digest;
 
 use crate::merkle::{self, Node, Tree};
 use crate::rules::contradict;
 use crate::{
     Coding, Fragment, FragmentBuf, Hashed, MAX_POSITIONS, MAX_SHARDS, PARITY_BYTES, PartialSet,
-    Positions, Root, SetPlan, Signature, SignedSet, WholeSet,
+    Positions, Root, SetPlan, Signature, SignedSet, WholeSet, offset,
 };
 
-/// Scratch memory for recovery, to be reused. It allocates on first use, 165 KB at most.
+/// A list with an item for each shard of one kind.
+type Shards<T> = ArrayVec<T, { MAX_SHARDS as usize }>;
+
+/// Room for a fragment, placed so that a parity shard starts a cache line and no vector of it straddles two.
+#[derive(Clone)]
+#[repr(C, align(64))]
+struct Room {
+    _before: [u8; offset::PARITY_SHARD.next_multiple_of(64) - offset::PARITY_SHARD],
+    bytes: [u8; PARITY_BYTES],
+}
+
+impl Deref for Room {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Room {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+/// Scratch memory for recovery, to be reused. It allocates on first use, 172 KB at most.
 #[derive(Clone, Default)]
 pub struct Workspace {
     /// Rebuilt fragments by position, at their wire offsets.
-    buffers: Vec<[u8; PARITY_BYTES]>,
+    buffers: Vec<Room>,
     tree: Box<Tree>,
     /// Parity shards left in `buffers` by failed tries: the set's root, and their positions, which start at `k`.
     coded: Option<(Root, Range<u8>)>,
@@ -104,15 +129,14 @@ impl Workspace {
         let total = plan.coding.shape.total();
         if self.buffers.len() < total {
             self.buffers.reserve_exact(total - self.buffers.len());
-            self.buffers.resize(total, [0; _]);
+            self.buffers.resize(total, Room { _before: [0; _], bytes: [0; _] });
         }
     }
 
     /// Writes the shards at the `wanted` positions from the sources.
     fn code(&mut self, sources: &Sources, plan: &SetPlan, wanted: Positions) {
-        let mut known = Vec::with_capacity(sources.positions.len());
+        let (mut known, mut outputs) = (Shards::new(), Shards::new());
         known.extend(sources.positions.iter().map(|at| (at, sources.at(at).0.shard())));
-        let mut outputs = Vec::with_capacity(wanted.len());
         let buffers =
             (0..).zip(&mut self.buffers).filter(|(position, _)| wanted.contains(*position));
         outputs.extend(buffers.map(|(position, buffer)| {
@@ -126,15 +150,22 @@ impl Workspace {
         for position in positions.iter() {
             plan.wrap_shard(position, &mut self.buffers[usize::from(position)]);
         }
-        let (mut bodies, mut digests) =
-            ([&[][..]; MAX_POSITIONS], [Digest::default(); MAX_SHARDS as usize]);
-        for (body, position) in bodies.iter_mut().zip(positions.iter()) {
-            *body = &self.buffers[usize::from(position)][plan.place(position).layout.signed()];
-        }
-        merkle::hash_signed_bytes(&bodies[..positions.len()], &mut digests[..positions.len()]);
-        for (digest, position) in digests.iter().zip(positions.iter()) {
-            self.tree.leaves_mut()[usize::from(position)] = merkle::cut(digest);
-        }
+        let signed = |at: u8| &self.buffers[usize::from(at)][plan.place(at).layout.signed()];
+        let (leaves, mut places) = (self.tree.leaves_mut(), positions.iter());
+        merkle::hash_signed_bytes(positions.iter().map(signed), |_, leaf| {
+            leaves[usize::from(places.next().expect("each leaf has a position"))] = leaf;
+        });
+    }
+
+    /// The root that the bytes of `set` give.
+    pub(crate) fn root_of(&mut self, set: &WholeSet) -> Root {
+        let (plan, shape) = (set.plan(), set.coding().shape);
+        self.prepare(&plan);
+        self.coded = None;
+        set.write_data(&mut self.buffers);
+        plan.code_parity(&mut self.buffers[..shape.total()]);
+        self.hash(&plan, (0..shape.total() as u8).collect());
+        self.tree.build(shape.total(), shape.height())
     }
 
     /// Codes and hashes the parity at `positions` from the data of `set`, reusing shards from earlier tries.
@@ -180,7 +211,7 @@ impl Workspace {
         {
             return None;
         }
-        let mut data: Vec<Fragment> = Vec::with_capacity(shape.k.into());
+        let mut data = Shards::<Fragment>::new();
         for position in 0..shape.k {
             if sources.positions.contains(position) {
                 data.push(sources.at(position).0);

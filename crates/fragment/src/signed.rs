@@ -1,11 +1,26 @@
 //! Sets whose leader is known to have signed them. Only these can be logged.
 
 use std::ops::Deref;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
+use keelway_signature::Check;
 use twox_hash::XxHash3_64;
 
-use crate::{PublicKey, WholeSet};
+use crate::{PublicKey, Verifier, WholeSet, Workspace};
+
+/// Checks the signatures of whole sets, which come a leader at a time. It has room for a few leaders' tables.
+static VERIFIER: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(512 << 10));
+
+/// How many of `sets`, from the first on, have bytes that give a root that `leader` signed.
+pub(crate) fn count_signed(sets: &[WholeSet], leader: &PublicKey) -> usize {
+    let checks: Vec<_> = (sets.iter())
+        .map(|set| Check { key: leader, message: set.root(), signature: set.signature() })
+        .collect();
+    let (mut verifier, mut workspace) = (VERIFIER.clone(), Workspace::default());
+    let verdicts = sets.iter().zip(verifier.verify(&checks));
+    verdicts.take_while(|(set, passed)| **passed && workspace.root_of(set) == *set.root()).count()
+}
 
 /// A set whose bytes give a root that its leader signed. It is made only by recovery from
 /// [`Authentic`](crate::Authentic) fragments, or by [`Self::check`].
@@ -16,6 +31,12 @@ impl SignedSet {
     /// The set, if `leader` signed these bytes. It costs as much as encoding the set.
     pub fn check(set: WholeSet, leader: &PublicKey) -> Option<Self> {
         set.is_signed_by(leader).then_some(Self(set))
+    }
+
+    /// The sets before the first that `leader` did not sign. It is cheaper than checking each.
+    pub fn check_all(mut sets: Vec<WholeSet>, leader: &PublicKey) -> Vec<Self> {
+        sets.truncate(count_signed(&sets, leader));
+        sets.into_iter().map(Self).collect()
     }
 
     /// Lets the image wait on a disk, and come back as a signed set without a second check.

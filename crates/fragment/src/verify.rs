@@ -1,15 +1,17 @@
 //! The steps from a well-formed fragment to an authentic one. Each takes a batch, so that vector lanes
 //! fill, and appends one item for each input, in order.
 
-use foldhash::{HashMap, HashMapExt};
-use keelway_kernels::sha256::Digest;
+use std::iter::once;
+
+use arrayvec::ArrayVec;
+use keelway_kernels::sha256::Climb;
 use keelway_signature::Check;
 
-use crate::merkle::{self, MAX_HEIGHT, Node, Path};
+use crate::merkle::{self, Node, Path};
 use crate::{Fragment, PublicKey, Root, Verifier};
 
 /// Fragments for each call of a kernel: a multiple of every lane count.
-const CHUNK: usize = 64;
+const CHUNK: usize = 128;
 
 /// A fragment with its leaf.
 #[derive(Clone, Copy, Debug)]
@@ -21,9 +23,9 @@ pub struct Hashed<'a> {
 impl<'a> Hashed<'a> {
     /// [`hash_leaves`] for one fragment.
     pub fn new(fragment: Fragment<'a>) -> Self {
-        let mut leaf = [Digest::default()];
-        merkle::hash_signed_bytes(&[fragment.signed_bytes()], &mut leaf);
-        Self { fragment, leaf: merkle::cut(&leaf[0]) }
+        let mut hashed = Self { fragment, leaf: Node::default() };
+        merkle::hash_signed_bytes(once(fragment.signed_bytes()), |_, leaf| hashed.leaf = leaf);
+        hashed
     }
 
     /// The fragment.
@@ -33,9 +35,9 @@ impl<'a> Hashed<'a> {
 
     /// [`climb`] for one fragment.
     pub fn climb(&self) -> Rooted<'a> {
-        let mut rooted = [Rooted::at_leaf(self)];
-        climb_chunk(&mut rooted);
-        rooted[0]
+        let mut rooted = Rooted::at_leaf(self);
+        merkle::climb(once(rooted.climb()));
+        rooted
     }
 }
 
@@ -52,6 +54,11 @@ impl<'a> Rooted<'a> {
         let mut path = Path::default();
         path[0] = hashed.leaf;
         Self { fragment: hashed.fragment, path, root: Root::default() }
+    }
+
+    fn climb(&mut self) -> Climb<'_> {
+        let Self { fragment, path, root } = self;
+        Climb { position: fragment.position(), siblings: fragment.proof(), path, root }
     }
 
     /// The fragment.
@@ -91,17 +98,10 @@ impl<'a> Authentic<'a> {
 /// Hashes each fragment's signed bytes.
 pub fn hash_leaves<'a>(fragments: &[Fragment<'a>], hashed: &mut Vec<Hashed<'a>>) {
     for chunk in fragments.chunks(CHUNK) {
-        let (mut bodies, mut leaves) = ([&[][..]; CHUNK], [Digest::default(); CHUNK]);
-        for (body, fragment) in bodies.iter_mut().zip(chunk) {
-            *body = fragment.signed_bytes();
-        }
-        merkle::hash_signed_bytes(&bodies[..chunk.len()], &mut leaves[..chunk.len()]);
-        hashed.extend(
-            chunk
-                .iter()
-                .zip(&leaves)
-                .map(|(&fragment, leaf)| Hashed { fragment, leaf: merkle::cut(leaf) }),
-        );
+        let bodies = chunk.iter().map(|fragment| fragment.signed_bytes());
+        merkle::hash_signed_bytes(bodies, |at, leaf| {
+            hashed.push(Hashed { fragment: chunk[at], leaf })
+        });
     }
 }
 
@@ -109,51 +109,40 @@ pub fn hash_leaves<'a>(fragments: &[Fragment<'a>], hashed: &mut Vec<Hashed<'a>>)
 pub fn climb<'a>(hashed: &[Hashed<'a>], rooted: &mut Vec<Rooted<'a>>) {
     let start = rooted.len();
     rooted.extend(hashed.iter().map(Rooted::at_leaf));
-    rooted[start..].chunks_mut(CHUNK).for_each(climb_chunk);
-}
-
-fn climb_chunk(chunk: &mut [Rooted]) {
-    let (mut pairs, mut parents) = ([[0; _]; CHUNK], [Digest::default(); CHUNK]);
-    for level in 0..MAX_HEIGHT {
-        let is_climbing = |rooted: &Rooted| level < rooted.fragment.height().into();
-        let mut count = 0;
-        for Rooted { fragment, path, .. } in chunk.iter().filter(|rooted| is_climbing(rooted)) {
-            pairs[count] =
-                merkle::pair(&path[level], &fragment.proof()[level], fragment.position(), level);
-            count += 1;
-        }
-        merkle::hash_pairs(&pairs[..count], &mut parents[..count]);
-        for (rooted, parent) in chunk.iter_mut().filter(|rooted| is_climbing(rooted)).zip(&parents)
-        {
-            rooted.root = *parent;
-            if let Some(node) = rooted.path.get_mut(level + 1) {
-                *node = merkle::cut(parent);
-            }
-        }
-    }
+    merkle::climb(rooted[start..].iter_mut().map(Rooted::climb));
 }
 
 /// Checks each fragment's signature of its root under the leader's key beside it.
-/// Fragments with the same key, root and signature share one check.
+/// Fragments with the same key, root and signature share one check, within each 128.
 pub fn authenticate<'a>(
     candidates: &[(Rooted<'a>, PublicKey)],
     verifier: &mut Verifier,
     verdicts: &mut Vec<Option<Authentic<'a>>>,
 ) {
-    let mut checks = Vec::with_capacity(candidates.len());
-    let mut seen = HashMap::with_capacity(candidates.len());
-    let check_numbers: Vec<usize> = candidates
-        .iter()
-        .map(|(rooted, key)| {
+    for chunk in candidates.chunks(CHUNK) {
+        let (mut checks, mut numbers) = (ArrayVec::<Check, CHUNK>::new(), [0; CHUNK]);
+        // A bit for each check, chosen by a few of its bytes, spares nearly every search.
+        let mut seen = [0_u64; 32];
+        for ((rooted, key), number) in chunk.iter().zip(&mut numbers) {
             let (message, signature) = (&rooted.root, rooted.fragment.signature());
-            *seen.entry((key, message, signature)).or_insert_with(|| {
+            let mark = |at: usize| message[at] ^ signature[at] ^ signature[32 + at];
+            let (word, bit) = (&mut seen[usize::from(mark(0) % 32)], 1 << (mark(1) % 64));
+            let is_same =
+                |it: &Check| (it.signature, it.message, it.key) == (signature, message, key);
+            let same = if *word & bit == 0 { None } else { checks.iter().position(is_same) };
+            *word |= bit;
+            *number = same.unwrap_or_else(|| {
                 checks.push(Check { key, message, signature });
                 checks.len() - 1
-            })
-        })
-        .collect();
-    let passed = verifier.verify(&checks);
-    let numbered = candidates.iter().zip(check_numbers);
-    verdicts
-        .extend(numbered.map(|((rooted, _), number)| passed[number].then_some(Authentic(*rooted))));
+            });
+        }
+        let passed = verifier.verify(&checks);
+        for ((rooted, _), number) in chunk.iter().zip(numbers) {
+            if passed[number] {
+                verdicts.push(Some(Authentic(*rooted)));
+            } else {
+                verdicts.push(None);
+            }
+        }
+    }
 }

@@ -4,7 +4,7 @@
 //! bytes with nothing between them, and last the padding, if any of it is not zero. That is enough to
 //! rebuild every fragment.
 
-use std::ops::Range;
+use std::ops::{DerefMut, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use bytes::Bytes;
 use crate::format::{flags_are_valid, parent_is_valid};
 use crate::pages::Buffer;
 use crate::{
-    Coding, END_OF_BATCH, END_OF_BLOCK, Fragment, FragmentBuf, MAX_DATA_INDICES, Root, SetKey,
-    SetPlan, Signature, offset,
+    Coding, DATA_BYTES, END_OF_BATCH, END_OF_BLOCK, Fragment, FragmentBuf, MAX_DATA_INDICES, Root,
+    SetKey, SetPlan, Signature, offset,
 };
 
 const HEADER_BYTES: usize = 152;
@@ -203,37 +203,10 @@ impl WholeSet {
 
     /// All `k + m` fragments by position, as the leader made them. Relay signatures are zero.
     pub fn fragments(&self) -> Vec<FragmentBuf> {
-        let Header {
-            signature,
-            chained_root,
-            key,
-            coding,
-            chain_version,
-            parent_offset,
-            resigned,
-            ..
-        } = self.header;
-        let plan = SetPlan {
-            chain_version,
-            key,
-            coding,
-            parent_offset,
-            chained_root,
-            last_flags: 0,
-            resigned,
-        };
-        let (mut payload, mut padding) =
-            self.image[self.payload.start..].split_at(self.payload.len());
-        let room = coding.shape.fragment_capacity(resigned);
-        let data = (0..).zip(self.pieces()).map(|(position, (flags, len))| {
-            let mut fragment =
-                plan.data_fragment(position, flags, payload.split_off(..len).unwrap_or_default());
-            if let Some(kept) = padding.split_off(..room - len) {
-                fragment[offset::PAYLOAD + len..][..kept.len()].copy_from_slice(kept);
-            }
-            fragment
-        });
-        let set = plan.complete(data.collect(), |_, _| {}, |_| signature);
+        let plan = self.plan();
+        let mut data = vec![vec![0; DATA_BYTES]; plan.coding.shape.k.into()];
+        self.write_data(&mut data);
+        let set = plan.complete(data, |_, _| {}, |_| self.header.signature);
         (0..)
             .zip(set.fragments)
             .map(|(position, bytes)| FragmentBuf::from_parts(bytes, plan.place(position)))
@@ -242,8 +215,34 @@ impl WholeSet {
 
     /// Whether the bytes still give the root, and `leader` signed it. It costs as much as encoding the set.
     pub fn is_signed_by(&self, leader: &crate::PublicKey) -> bool {
-        crate::Authentic::check(self.fragments()[0].view(), leader)
-            .is_some_and(|first| first.root() == self.root())
+        crate::signed::count_signed(std::slice::from_ref(self), leader) == 1
+    }
+
+    pub(crate) fn plan(&self) -> SetPlan {
+        let Header { chained_root, key, coding, chain_version, parent_offset, resigned, .. } =
+            self.header;
+        SetPlan { chain_version, key, coding, parent_offset, chained_root, last_flags: 0, resigned }
+    }
+
+    /// Writes the data shards to the first `k` of `fragments`.
+    pub(crate) fn write_data(&self, fragments: &mut [impl DerefMut<Target = [u8]>]) {
+        let plan = self.plan();
+        let (mut payload, mut padding) =
+            self.image[self.payload.start..].split_at(self.payload.len());
+        let room = plan.coding.shape.fragment_capacity(plan.resigned);
+        for ((position, (flags, len)), fragment) in (0..).zip(self.pieces()).zip(fragments) {
+            plan.write_data(
+                position,
+                flags,
+                payload.split_off(..len).unwrap_or_default(),
+                fragment,
+            );
+            let rest = &mut fragment[offset::PAYLOAD..][len..room];
+            match padding.split_off(..rest.len()) {
+                Some(kept) => rest.copy_from_slice(kept),
+                None => rest.fill(0),
+            }
+        }
     }
 
     fn pieces(&self) -> impl DoubleEndedIterator<Item = (u8, usize)> {

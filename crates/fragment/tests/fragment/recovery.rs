@@ -173,6 +173,29 @@ fn a_damaged_image_is_refused_or_fails_its_signature() {
 }
 
 #[test]
+fn sets_checked_together_pass_up_to_the_first_damaged_one() {
+    let sets = [ragged_set(), honest(&plan(32, 32)), encode_set(&leader(), &plan(5, 4), b"short")];
+    let images = sets.iter().cycle().take(10).map(|set| {
+        let all = 0..set.fragments.len() as u8;
+        gather(set, all).unwrap().recover(&mut Workspace::default()).unwrap().image().to_vec()
+    });
+    let images: Vec<_> = images.collect();
+    let passed = |images: &[Vec<u8>]| {
+        let sets = images.iter().map(|image| WholeSet::from_image(image.clone().into()).unwrap());
+        SignedSet::check_all(sets.collect(), &leader().public()).len()
+    };
+    assert_eq!(passed(&images), 10);
+    for (number, image) in images.iter().enumerate() {
+        // A byte of the signature, and one that the root covers.
+        for at in [0, image.len() - 1] {
+            let mut damaged = images.clone();
+            damaged[number][at] ^= 1;
+            assert_eq!(passed(&damaged), number);
+        }
+    }
+}
+
+#[test]
 fn a_block_is_chained_and_ends_once() {
     let shape = Shape { k: 3, m: 2 };
     for len in [0, shape.capacity(true), shape.capacity(true) + 1, shape.capacity(false), 20_000] {

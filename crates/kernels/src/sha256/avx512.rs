@@ -4,9 +4,10 @@
 
 use std::arch::asm;
 use std::arch::x86_64::*;
+use std::mem::transmute;
 
 use super::constants::*;
-use super::{Digest, Pair, Prefix};
+use super::{Climb, Digest, Node, Pair, Prefix};
 use crate::cache::prefetch_line;
 
 const LANES: usize = 16;
@@ -14,6 +15,10 @@ const LANES: usize = 16;
 const MIN_LANES: usize = 7;
 /// Sixteen short streams are too many for the CPU to foresee, so each is fetched this many blocks ahead.
 const BLOCKS_AHEAD: usize = 6;
+
+const NODE_WORDS: usize = size_of::<Node>() / 4;
+/// The nodes that fit in a block.
+const SQUARE_NODES: usize = LANES / NODE_WORDS;
 
 type State = [__m512i; 8];
 /// Either a block for each lane, or each word of the block across the lanes.
@@ -69,39 +74,95 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
             }
             compress(&mut state, &words_of(rows), unfinished);
         }
-        store_digests(&state, digests);
+        store_digests(&state, digests.iter_mut());
     }
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
 pub fn hash_pairs(prefix: &Prefix, pairs: &[Pair], digests: &mut [Digest]) {
+    for (group, digests) in pairs.chunks(LANES).zip(digests.chunks_mut(LANES)) {
+        let mut rows = [_mm512_setzero_si512(); LANES];
+        for (lane, row) in rows.iter_mut().enumerate() {
+            *row = load_start(&group[lane.min(group.len() - 1)]);
+        }
+        let words = words_of(rows);
+        let pair = words.first_chunk().expect("a pair is shorter than a block");
+        store_digests(&hash_pair(prefix, pair), digests.iter_mut());
+    }
+}
+
+/// Takes at most 16 climbs. Each stays in its lane from the leaf to the root.
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn climb(prefix: &Prefix, climbs: &mut [Climb]) {
+    let zero = _mm512_setzero_si512();
+    let (mut rows, mut positions, mut heights) = ([zero; LANES], [0; LANES], [0; LANES]);
+    for (lane, climb) in climbs.iter().enumerate() {
+        rows[lane] = load_start(&climb.path[0]);
+        (positions[lane], heights[lane]) = (climb.position.into(), climb.siblings.len() as i32);
+    }
+    let tallest = heights.into_iter().max().unwrap_or_default() as usize;
+    // SAFETY: each array is one vector long.
+    let [positions, heights] =
+        unsafe { transmute::<[[i32; LANES]; 2], [__m512i; 2]>([positions, heights]) };
+    let (mut node, mut roots) = ([zero; NODE_WORDS], [zero; 8]);
+    node.copy_from_slice(&words_of(rows)[..NODE_WORDS]);
+
+    for first in (0..tallest).step_by(SQUARE_NODES) {
+        for (row, climb) in rows.iter_mut().zip(&*climbs) {
+            *row = load_start(climb.siblings.get(first..).unwrap_or_default().as_flattened());
+        }
+        // Each sibling gives way to the node that was paired with it.
+        let mut square = words_of(rows);
+        for (level, sibling) in (first..tallest).zip(square.as_chunks_mut::<NODE_WORDS>().0) {
+            let is_right = _mm512_test_epi32_mask(positions, _mm512_set1_epi32(1 << level));
+            let mut pair = [zero; 2 * NODE_WORDS];
+            for at in 0..NODE_WORDS {
+                pair[at] = _mm512_mask_blend_epi32(is_right, node[at], sibling[at]);
+                pair[NODE_WORDS + at] = _mm512_mask_blend_epi32(is_right, sibling[at], node[at]);
+            }
+            let parent = hash_pair(prefix, &pair);
+            *sibling = node;
+            node.copy_from_slice(&parent[..NODE_WORDS]);
+            let is_root = _mm512_cmpeq_epi32_mask(heights, _mm512_set1_epi32(level as i32 + 1));
+            for (root, word) in roots.iter_mut().zip(parent) {
+                *root = _mm512_mask_mov_epi32(*root, is_root, word);
+            }
+        }
+        for (climb, row) in climbs.iter_mut().zip(&words_of(square)) {
+            let end = climb.siblings.len().min(first + SQUARE_NODES);
+            let nodes = climb.path[first.min(end)..end].as_flattened_mut();
+            // SAFETY: a masked store writes only the bytes that the mask selects.
+            unsafe {
+                _mm512_mask_storeu_epi8(nodes.as_mut_ptr().cast(), first_bytes(nodes.len()), *row)
+            };
+        }
+    }
+    store_digests(&roots, climbs.iter_mut().map(|climb| &mut *climb.root));
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+fn hash_pair(prefix: &Prefix, pair: &[__m512i; 2 * NODE_WORDS]) -> State {
     let zero = _mm512_setzero_si512();
     // The prefix is six and a half words, so each later word straddles two words of the pair.
     let straddle =
         |high, low| _mm512_or_si512(_mm512_slli_epi32::<16>(high), _mm512_srli_epi32::<16>(low));
-    let (prefix_words, prefix_end) =
-        (prefix.as_chunks().0, u16::from_be_bytes([prefix[24], prefix[25]]));
-    for (group, digests) in pairs.chunks(LANES).zip(digests.chunks_mut(LANES)) {
-        let mut rows = [zero; LANES];
-        for (lane, row) in rows.iter_mut().enumerate() {
-            *row = load_start(&group[lane.min(group.len() - 1)]);
-        }
-        let (pair, mut words) = (words_of(rows), [zero; LANES]);
-        for (word, bytes) in words.iter_mut().zip(prefix_words) {
-            *word = _mm512_set1_epi32(i32::from_be_bytes(*bytes));
-        }
-        words[6] = straddle(_mm512_set1_epi32(prefix_end.into()), pair[0]);
-        for at in 0..9 {
-            words[7 + at] = straddle(pair[at], pair[at + 1]);
-        }
-        let mut state = initial_state();
-        compress(&mut state, &words, u16::MAX);
-        words = [zero; LANES];
-        words[0] = straddle(pair[9], _mm512_set1_epi32(i32::MIN));
-        words[15] = _mm512_set1_epi32(NODE_BITS);
-        compress(&mut state, &words, u16::MAX);
-        store_digests(&state, digests);
+    let mut words = [zero; LANES];
+    for (word, bytes) in words.iter_mut().zip(prefix.as_chunks().0) {
+        *word = _mm512_set1_epi32(i32::from_be_bytes(*bytes));
     }
+    let prefix_end = u16::from_be_bytes([prefix[24], prefix[25]]);
+    words[6] = straddle(_mm512_set1_epi32(prefix_end.into()), pair[0]);
+    for at in 0..9 {
+        words[7 + at] = straddle(pair[at], pair[at + 1]);
+    }
+    let mut state = initial_state();
+    compress(&mut state, &words, u16::MAX);
+    words = [zero; LANES];
+    words[0] = straddle(pair[9], _mm512_set1_epi32(i32::MIN));
+    words[15] = _mm512_set1_epi32(NODE_BITS);
+    compress(&mut state, &words, u16::MAX);
+    state
 }
 
 #[inline]
@@ -192,10 +253,10 @@ fn words_of(rows: Square) -> Square {
 
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
-fn store_digests(state: &State, digests: &mut [Digest]) {
+fn store_digests<'a>(state: &State, digests: impl Iterator<Item = &'a mut Digest>) {
     let mut square = [_mm512_setzero_si512(); LANES];
     square[..8].copy_from_slice(state);
-    for (digest, row) in digests.iter_mut().zip(&words_of(square)) {
+    for (digest, row) in digests.zip(&words_of(square)) {
         // SAFETY: a digest is 32 bytes.
         unsafe { _mm256_storeu_si256(digest.as_mut_ptr().cast(), _mm512_castsi512_si256(*row)) };
     }

@@ -3,13 +3,16 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod climb;
 #[cfg(target_arch = "x86_64")]
 mod constants;
 #[cfg(target_arch = "x86_64")]
 mod sha_ni;
 
+use arrayvec::ArrayVec;
 use sha2::{Digest as _, Sha256};
 
+pub use self::climb::{Climb, MAX_HEIGHT, Node, cut, pair};
 use crate::CpuPath;
 
 /// A SHA-256 hash.
@@ -32,6 +35,14 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
 /// [`hash_many`] for Merkle nodes, whose fixed size makes them cheaper.
 pub fn hash_pairs(prefix: &Prefix, pairs: &[Pair], digests: &mut [Digest]) {
     Engine::of(CpuPath::active()).hash_pairs(prefix, pairs, digests);
+}
+
+/// Follows each leaf to its root. A parent is the hash of `prefix` followed by its two children.
+///
+/// # Panics
+/// If a climb has more than [`MAX_HEIGHT`] siblings.
+pub fn climb<'a>(prefix: &Prefix, climbs: impl Iterator<Item = Climb<'a>>) {
+    Engine::of(CpuPath::active()).climb(prefix, climbs);
 }
 
 /// Made only by [`Self::of`], so the CPU has what the engine needs.
@@ -106,6 +117,25 @@ impl Engine {
             },
         }
     }
+
+    fn climb<'a>(self, prefix: &Prefix, mut climbs: impl Iterator<Item = Climb<'a>>) {
+        let mut group = ArrayVec::<_, { climb::GROUP }>::new();
+        loop {
+            group.extend(climbs.by_ref().take(climb::GROUP));
+            match self {
+                // SAFETY: the engine's instructions are supported.
+                #[cfg(target_arch = "x86_64")]
+                Self::Avx512 if avx512::share_of(group.len()) > 0 => unsafe {
+                    avx512::climb(prefix, &mut group)
+                },
+                _ => climb::level_by_level(self, prefix, &mut group),
+            }
+            if !group.is_full() {
+                return;
+            }
+            group.clear();
+        }
+    }
 }
 
 fn hash_serially(prefix: &Prefix, bodies: &[impl AsRef<[u8]>], digests: &mut [Digest]) {
@@ -154,6 +184,44 @@ mod tests {
             for range in [0..40, 0..200, 0..1300, 915..1145, 1019..1045] {
                 let lengths: Vec<_> = (0..count).map(|_| rng.random_range(range.clone())).collect();
                 assert_bodies_match_sha2(&lengths, &mut rng);
+            }
+        }
+    }
+
+    #[test]
+    fn climbs_of_mixed_heights_match_sha2() {
+        let mut rng = ChaCha8Rng::seed_from_u64(4);
+        for (count, tallest) in
+            (0..=40).flat_map(|count| (1..=MAX_HEIGHT).map(move |it| (count, it)))
+        {
+            let prefix: Prefix = rng.random();
+            let (mut proofs, mut before, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+            for _ in 0..count {
+                let siblings: Vec<Node> =
+                    (0..rng.random_range(1..=tallest)).map(|_| rng.random()).collect();
+                let (position, mut path, mut root): (u8, [Node; MAX_HEIGHT], Digest) = rng.random();
+                before.push((path, root));
+                let mut node = path[0];
+                for (level, sibling) in siblings.iter().enumerate() {
+                    path[level] = node;
+                    let mut children = [node, *sibling];
+                    children.rotate_left(usize::from(position >> level & 1));
+                    root = Sha256::digest([&prefix, children.as_flattened()].concat()).into();
+                    node.copy_from_slice(&root[..20]);
+                }
+                expected.push((path, root));
+                proofs.push((position, siblings));
+            }
+            for engine in engines() {
+                let mut found = before.clone();
+                let climbs = proofs.iter().zip(&mut found).map(|(proof, (path, root))| Climb {
+                    position: proof.0,
+                    siblings: &proof.1,
+                    path,
+                    root,
+                });
+                engine.climb(&prefix, climbs);
+                assert_eq!(found, expected, "{engine:?} on {count}");
             }
         }
     }

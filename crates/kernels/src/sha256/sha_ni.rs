@@ -24,7 +24,19 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
     for (bodies, digests) in bodies.chunks(STREAMS).zip(digests.chunks_mut(STREAMS)) {
         upcoming.by_ref().take(STREAMS).for_each(prefetch);
         // SAFETY: it needs only the features that this function has.
-        unsafe { tape_sha256::backends::shani_x4_slices(prefix, bodies, digests) };
+        let hash = |bodies: &[&[u8]], digests: &mut [Digest]| unsafe {
+            tape_sha256::backends::shani_x4_slices(prefix, bodies, digests)
+        };
+        // The library interleaves only a full group, which takes as long as two messages alone.
+        if let [first, second, third] = *bodies
+            && bodies.iter().all(|body| block_count(body) == block_count(first))
+        {
+            let mut four = [Digest::default(); STREAMS];
+            hash(&[first, second, third, third], &mut four);
+            digests.copy_from_slice(&four[..3]);
+        } else {
+            hash(bodies, digests);
+        }
     }
 }
 

@@ -10,6 +10,8 @@
 mod blockless;
 mod owed;
 mod text;
+mod watched;
+mod writer;
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
@@ -19,6 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
 pub(crate) use self::owed::{Loss, finished_runs};
+use self::watched::Watched;
+pub(crate) use self::writer::CursorWriter;
 
 const MOST_CONFLICTED_SLOTS: usize = 32;
 /// More than the 84 runs that the default window can hold.
@@ -39,21 +43,21 @@ pub struct Cursor {
     /// The consumer wants nothing of lower slots.
     pub(crate) from_slot: u64,
     pub(crate) backlog: Option<Backlog>,
-    pub(crate) open: BTreeMap<u64, OpenSlot>,
+    pub(crate) open: Watched<BTreeMap<u64, OpenSlot>>,
     /// Slots that the log may still deliver, but that are over for this consumer. `open` overrides it.
-    closed: SlotSet,
+    closed: Watched<SlotSet>,
     /// What the consumer was told, and what it is owed. Its ended slots filter nothing, because one log
     /// never ends a slot twice. They join `closed` when the log changes.
     ///
     /// The log ends the slots that it owes by itself. So a debt has a timer only if this log may never
     /// have seen the block that named it.
-    ancestry: Ancestry,
+    ancestry: Watched<Ancestry>,
     /// The consumer's start slot, or the lowest that it was given since.
-    owed_from: Option<u64>,
+    owed_from: Watched<Option<u64>>,
     /// Slots that the log will not give. The consumer is yet to be told of those that have not ended for it.
-    unavailable: SlotSet,
-    conflicts: BTreeMap<u64, ConflictKinds>,
-    blockless: Blockless,
+    unavailable: Watched<SlotSet>,
+    conflicts: Watched<BTreeMap<u64, ConflictKinds>>,
+    blockless: Watched<Blockless>,
     /// The text was an older version's.
     is_of_older_version: bool,
 }
@@ -134,7 +138,7 @@ impl OpenSlot {
 
 impl Cursor {
     pub(crate) fn new(chain_version: u16) -> Self {
-        Self { chain_version, ancestry: Ancestry::from_floor(u64::MAX), ..Self::default() }
+        Self { chain_version, ancestry: Ancestry::from_floor(u64::MAX).into(), ..Self::default() }
     }
 
     /// Moves to the start of the segment that opens with this checkpoint.
@@ -158,7 +162,7 @@ impl Cursor {
             if !is_no_loss {
                 return false;
             }
-            for (&slot, position) in &mut self.open {
+            for (&slot, position) in self.open.iter_mut() {
                 position.orphaned |= before.has_begun(slot);
             }
         }
@@ -236,7 +240,7 @@ impl Cursor {
 
     /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.
     pub(crate) fn leave_log(&mut self) {
-        self.closed = self.ancestry.ended().clone();
+        *self.closed = self.ancestry.ended().clone();
         self.blockless.has_left_a_log = true;
         self.ancestry.start_timers(Duration::ZERO, u64::MAX);
         for position in self.open.values_mut() {
@@ -250,7 +254,7 @@ impl Cursor {
     /// The fill of version 0.3.0 left no trace in its cursors, so any of their gaps may have been filled.
     pub(crate) fn doubt_old_gaps(&mut self) {
         if self.is_of_older_version {
-            self.closed = self.ancestry.ended().clone();
+            *self.closed = self.ancestry.ended().clone();
         }
     }
 }

@@ -107,7 +107,7 @@ fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
 /// Notes what an event that the consumer gets says of the slots that it is owed.
 fn note_links(cursor: &mut Cursor, kind: &Kind) {
     match kind {
-        Kind::Range(range) => cursor.owe_from(range.slot),
+        Kind::Range(range) => cursor.note_range(range.slot),
         Kind::Late(late) if late.maybe_had => cursor.note_ended([late.slot..=late.slot]),
         Kind::Block(proto::Block { slot, parent_slot, parent_id, .. })
         | Kind::Late(proto::Late { slot, parent_slot, parent_id, .. }) => {
@@ -195,7 +195,7 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             match at.fit(start, end, &root, &chained_root) {
                 Fit::Next => {}
                 Fit::Behind => {
-                    cursor.open.insert(slot, at.adopted());
+                    cursor.open.put(slot, at.adopted());
                     return Ok(Choice::Skip);
                 }
                 Fit::Diverged => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
@@ -211,7 +211,7 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             };
             let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
             let whole = whole.ok_or_else(|| log.damaged(set))?;
-            cursor.open.insert(slot, OpenSlot::after(end, &root));
+            cursor.open.put(slot, OpenSlot::after(end, &root));
             Kind::Range(proto::Range {
                 slot,
                 start,

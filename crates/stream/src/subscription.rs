@@ -9,7 +9,7 @@ use keelway_reassembly::Record;
 use prost::Message;
 
 use crate::{
-    cursor::{Cursor, Loss},
+    cursor::{Cursor, CursorWriter, Loss},
     fault::{Fault, oldest_checkpoint},
     lookahead::Lookahead,
     select::{Logged, precede, select, tell_loss},
@@ -65,7 +65,8 @@ pub struct Subscription {
     /// The consumer's holes whose endings were trimmed before it came to this log.
     unread: SlotSet,
     if_too_old: IfTooOld,
-    gives_cursors: bool,
+    /// `None` if cursors are left empty.
+    writer: Option<CursorWriter>,
 }
 
 /// A batch being filled.
@@ -118,13 +119,13 @@ impl Subscription {
             floor_as_of,
             unread,
             if_too_old,
-            gives_cursors: true,
+            writer: Some(CursorWriter::default()),
         })
     }
 
-    /// Leaves every cursor empty, for a reader that never resumes. A cursor costs time for each open slot.
+    /// Leaves every cursor empty, for a reader that never resumes. A cursor grows with each open slot.
     pub fn without_cursors(self) -> Self {
-        Self { gives_cursors: false, ..self }
+        Self { writer: None, ..self }
     }
 
     /// Says that the consumer has got this block elsewhere, after its slot had ended for it. Call it
@@ -193,8 +194,11 @@ impl Subscription {
         }
     }
 
-    fn cursor_text(&self) -> String {
-        if self.gives_cursors { self.cursor.encode() } else { String::new() }
+    fn cursor_text(&mut self) -> String {
+        let Some(writer) = &mut self.writer else { return String::new() };
+        let text = writer.text_of(&mut self.cursor);
+        debug_assert_eq!(text, self.cursor.to_string());
+        text.into()
     }
 
     fn read_batch(&mut self, log: &LogReader) -> Result<Option<EventBatch>, Fault> {

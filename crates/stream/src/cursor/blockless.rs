@@ -22,7 +22,7 @@ pub(super) struct Blockless {
 impl Cursor {
     /// Notes that the consumer was told how these slots ended, and whether a block may still come.
     pub(crate) fn note_told(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
-        let Blockless { slots: blockless, before_start, .. } = &mut self.blockless;
+        let Blockless { slots: blockless, before_start, .. } = &mut *self.blockless;
         before_start.remove(slots.clone());
         while runs::pop_excess(before_start).is_some() {}
         if may_come_late {
@@ -47,7 +47,7 @@ impl Cursor {
 
     /// Whether the consumer wants to hear of a whole block of `slot`, and if so whether it may have had it.
     pub(crate) fn wants_block(&self, slot: u64) -> Option<bool> {
-        let Blockless { slots, has_left_a_log, before_start } = &self.blockless;
+        let Blockless { slots, has_left_a_log, before_start } = &*self.blockless;
         let is_given = self.open.contains_key(&slot);
         if slot < self.from_slot || (before_start.contains(&slot) && !is_given) {
             None

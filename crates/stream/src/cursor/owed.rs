@@ -33,8 +33,15 @@ impl Cursor {
     /// From here on the consumer is owed this slot and all higher ones.
     pub(crate) fn owe_from(&mut self, slot: u64) {
         let first = self.owed_from.map_or(slot, |from| from.min(slot));
-        self.owed_from = Some(first);
+        *self.owed_from = Some(first);
         self.ancestry.set_floor(first.max(self.from_slot));
+    }
+
+    /// Notes that the consumer was given a range. Most change nothing here, and so keep the cursor's text.
+    pub(crate) fn note_range(&mut self, slot: u64) {
+        if self.owed_from.is_none_or(|first| slot < first) {
+            self.owe_from(slot);
+        }
     }
 
     /// Notes that the consumer was given a block, as ranges or as `late`.

@@ -10,11 +10,12 @@ use keelway_ancestry::{Debt, Doubt, SlotSet, Wanted};
 use keelway_proto::{Refusal, runs};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::Cursor;
 use super::owed::MOST_DEBTS;
+use super::watched::Change;
+use super::{Cursor, CursorWriter};
 
 /// Names the format, and keeps a cursor from looking like a command-line flag.
-const PREFIX: &str = "k1.";
+pub(super) const PREFIX: &str = "k1.";
 /// Room for 25,000 open slots.
 const LONGEST_TEXT_BYTES: usize = 1 << 20;
 
@@ -50,7 +51,13 @@ fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Option<Option<T>> {
 }
 
 impl Cursor {
-    fn body(&self) -> Vec<u8> {
+    /// What the text has before the open slots.
+    pub(super) fn place(&self) -> impl Serialize {
+        (self.chain_version, self.mark, self.next_seq, self.unix_us, self.from_slot, self.backlog)
+    }
+
+    /// Adds what the text has after the open slots.
+    pub(super) fn append_endings(&self, bytes: Vec<u8>) -> Vec<u8> {
         let (chain, blockless) = (&self.ancestry, &self.blockless);
         let debts = |test: &dyn Fn(u64, Debt) -> bool| {
             let slots = chain.owed().filter(|&(slot, debt)| test(slot, debt));
@@ -60,12 +67,10 @@ impl Cursor {
         let disputed =
             debts(&|slot, debt| debt.wanted == Wanted::Another && !chain.ended().contains(slot));
         let parts = (
-            (self.chain_version, self.mark, self.next_seq, self.unix_us, self.from_slot),
-            (self.backlog, &self.open),
-            (RunsOf(|| self.closed.runs()), RunsOf(|| chain.ended().runs()), &self.conflicts),
+            (RunsOf(|| self.closed.runs()), RunsOf(|| chain.ended().runs()), &*self.conflicts),
             // Version 0.3.0 added this part.
             (
-                self.owed_from,
+                *self.owed_from,
                 RunsOf(|| owed.iter().cloned()),
                 RunsOf(|| timed.iter().cloned()),
                 RunsOf(|| self.unavailable.runs()),
@@ -83,16 +88,20 @@ impl Cursor {
                 chain.doubt().since.is_some(),
             ),
         );
-        postcard::to_extend(&parts, Vec::with_capacity(512)).expect("every length is known")
+        postcard::to_extend(&parts, bytes).expect("every length is known")
     }
 
-    pub(crate) fn encode(&self) -> String {
-        let mut bytes = self.body();
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let mut text = String::with_capacity(PREFIX.len() + bytes.len().div_ceil(3) * 4);
-        text.push_str(PREFIX);
-        BASE64_URL_SAFE_NO_PAD.encode_string(bytes, &mut text);
-        text
+    /// Whether anything that [`Self::append_endings`] writes may have changed since the last call.
+    pub(super) fn take_endings_change(&mut self) -> bool {
+        let changes = [
+            self.closed.take_change(),
+            self.ancestry.take_change(),
+            self.conflicts.take_change(),
+            self.owed_from.take_change(),
+            self.unavailable.take_change(),
+            self.blockless.take_change(),
+        ];
+        changes.iter().any(|&change| change != Change::Nothing)
     }
 
     fn decode(text: &str) -> Option<Self> {
@@ -102,8 +111,8 @@ impl Cursor {
         let (rest, mut it) = (&mut rest, Self::new(0));
         (it.chain_version, it.mark, it.next_seq, it.unix_us, it.from_slot) = take(rest)??;
         let (closed, ended): (Slots, Slots);
-        (it.backlog, it.open, closed, ended, it.conflicts) = take(rest)??;
-        it.closed = closed.set();
+        (it.backlog, *it.open, closed, ended, *it.conflicts) = take(rest)??;
+        *it.closed = closed.set();
         closed.0.into_iter().chain(ended.0).for_each(|run| it.ancestry.note_ended(run));
         let (lowest, newest) = (it.ancestry.ended().first(), it.ancestry.ended().last());
 
@@ -123,7 +132,7 @@ impl Cursor {
             )
         });
         owed_from.inspect(|&slot| it.owe_from(slot));
-        it.unavailable = unavailable.set();
+        *it.unavailable = unavailable.set();
         it.restore_debts(&owed, &timed, doubts.as_ref().map(|(disputed, ..)| disputed));
         if let Some((_, doubted, is_timed)) = doubts {
             let since = is_timed.then_some(Duration::ZERO);
@@ -168,7 +177,7 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.encode())
+        f.write_str(CursorWriter::default().text_of(&mut self.clone()))
     }
 }
 
@@ -267,7 +276,9 @@ mod tests {
     #[test]
     fn any_body_with_a_right_checksum_is_refused_or_reads_back() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
-        let body = worn_cursor(20).body();
+        let text = worn_cursor(20).to_string();
+        let mut body = BASE64_URL_SAFE_NO_PAD.decode(&text[PREFIX.len()..]).unwrap();
+        body.truncate(body.len() - 4);
         for _ in 0..20_000 {
             let mut bytes = body.clone();
             for _ in 0..rng.random_range(1..6) {

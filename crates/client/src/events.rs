@@ -4,8 +4,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use keelway_proto::{Event, EventBatch, FilledBlock, Start, SubscribeRequest};
-use tonic::Streaming;
 
+use crate::batches::Batches;
 use crate::fill::{Fill, calls::Calls};
 use crate::{Client, Error};
 
@@ -34,8 +34,8 @@ struct NodeStream {
     /// What the next connection tells the node.
     filled: Vec<FilledBlock>,
     /// Kept here, since a fill's work may interrupt the wait for it.
-    opening: Option<BoxFuture<'static, Result<Streaming<EventBatch>, Error>>>,
-    batches: Option<Streaming<EventBatch>>,
+    opening: Option<BoxFuture<'static, Result<Batches, Error>>>,
+    batches: Option<Batches>,
     pause: Duration,
     /// The cause of the present wait.
     reported: String,
@@ -171,7 +171,7 @@ impl NodeStream {
                 none.insert(opened?)
             }
         };
-        batches.message().await?.ok_or_else(|| Error::Disconnected("the stream ended".into()))
+        batches.next().await
     }
 }
 
@@ -179,9 +179,9 @@ async fn open(
     client: Client,
     request: SubscribeRequest,
     pause: Duration,
-) -> Result<Streaming<EventBatch>, Error> {
+) -> Result<Batches, Error> {
     if !pause.is_zero() {
         tokio::time::sleep(pause).await;
     }
-    Ok(client.connect().await?.subscribe(request).await?.into_inner())
+    Batches::open(client.open_socket()?, request).await
 }

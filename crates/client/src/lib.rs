@@ -16,6 +16,7 @@
 //!
 //! [`Events`] waits for a node that is down or catching up. Every other call makes one try.
 
+mod batches;
 mod events;
 pub mod fill;
 mod history;
@@ -38,6 +39,7 @@ pub use keelway_proto::{
 use proto::keelway_client::KeelwayClient;
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::UnixStream;
+use tonic::codegen::http::HeaderValue;
 use tonic::transport::{Channel, Endpoint};
 
 /// How much the node may send ahead of the reader: 80 ms of the largest blocks.
@@ -187,17 +189,12 @@ impl Client {
     /// Opens one connection, for generated stubs such as the health service's.
     pub async fn channel(&self) -> Result<Channel, Error> {
         // Opened here, not by the connector, so that the caller sees the system's own error.
-        let stream = proto::with_short_path(&self.socket, connect_now)
-            .map_err(|cause| Error::Unreachable { socket: self.socket.clone(), cause })?;
-        let mut stream = Some(TokioIo::new(stream));
+        let mut stream = Some(TokioIo::new(self.open_socket()?));
         let connector = tower::service_fn(move |_| {
             std::future::ready(stream.take().ok_or(io::Error::other("the node hung up")))
         });
-        // The node's status and metrics name a consumer by it.
-        let program = std::env::args_os().next().map(PathBuf::from).unwrap_or_default();
-        let program = program.file_name().unwrap_or_default().as_encoded_bytes();
         let endpoint = Endpoint::from_static("http://localhost");
-        (endpoint.clone().user_agent(program).unwrap_or(endpoint))
+        (user_agent().and_then(|name| endpoint.clone().user_agent(name).ok()).unwrap_or(endpoint))
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_frame_size(LARGEST_FRAME_BYTES)
@@ -205,6 +202,17 @@ impl Client {
             .await
             .map_err(|error| Error::Disconnected(error.to_string()))
     }
+
+    fn open_socket(&self) -> Result<UnixStream, Error> {
+        proto::with_short_path(&self.socket, connect_now)
+            .map_err(|cause| Error::Unreachable { socket: self.socket.clone(), cause })
+    }
+}
+
+/// The program's name, by which the node's status and metrics know a consumer.
+fn user_agent() -> Option<HeaderValue> {
+    let program = PathBuf::from(std::env::args_os().next()?);
+    HeaderValue::from_bytes(program.file_name()?.as_encoded_bytes()).ok()
 }
 
 /// A Unix socket connects at once or not at all, unless it is allowed to wait for a frozen node.

@@ -24,6 +24,11 @@ pub use socket::{SOCKET_NAME, with_short_path};
 /// The encoded `FileDescriptorSet`, for the reflection service.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// gRPC puts a flag for compression and a 32-bit length before each message.
+pub const PREFIX_BYTES: usize = 5;
+/// The default limit of stock clients, which the node keeps to as well.
+pub const LARGEST_MESSAGE_BYTES: usize = 4 << 20;
+
 /// Where a subscription starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Start {

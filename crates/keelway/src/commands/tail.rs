@@ -29,10 +29,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    // The worker reads the socket while this thread prints.
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-    runtime?.block_on(follow(args))
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(follow(args))
 }
 
 async fn follow(args: Args) -> anyhow::Result<ExitCode> {

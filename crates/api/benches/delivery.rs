@@ -1,14 +1,14 @@
-//! Times the way from the log to a consumer: `cargo bench -p keelway-api`.
+//! Times the way from the log to a consumer: `cargo bench -p keelway-api [-- CASE...]`.
 //!
-//! A writer logs 32:32 sets to a real folder (under `TMPDIR`), a server thread serves them and a consumer
-//! thread reads them from the socket. Latency runs from the end of a commit to the consumer.
+//! A writer logs 100 MB/s of sets to a real folder (under `TMPDIR`), a server serves them, and each consumer
+//! reads them from the socket on a thread of its own. Latency runs from the end of a commit to the consumer.
 
 #[path = "../../stream/tests/subscription/rig.rs"]
 mod rig;
 
 use std::{
     path::Path,
-    sync::{Arc, Mutex},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -21,10 +21,32 @@ use keelway_ledger::{Checkpoint, Mark};
 use keelway_log::{Log, Options, Position, RealDisk};
 use keelway_reassembly::{Event, Record};
 
-const SETS_PER_SECOND: u64 = 3250;
+const FRAGMENTS_PER_SECOND: u64 = 104_000;
 const SETS_PER_SLOT: u64 = 1300;
-const LIVE_SECONDS: u64 = 3;
+const LIVE_SECONDS: u64 = 2;
 const BACKLOG_SETS: u64 = 50 * SETS_PER_SLOT;
+/// Slots that stay open are numbered from here.
+const FIRST_IDLE_SLOT: u64 = 400_000_000;
+
+#[derive(Clone, Copy)]
+struct Case {
+    consumers: usize,
+    /// Data fragments in each set.
+    k: u8,
+    /// Slots that are begun and never end. Each cursor names them.
+    idle_slots: u64,
+    /// The fewest sets in a commit.
+    burst: u64,
+}
+
+const USUAL: Case = Case { consumers: 1, k: 32, idle_slots: 0, burst: 1 };
+const LIVE_CASES: [(&str, Case); 5] = [
+    ("live", USUAL),
+    ("20-consumers", Case { consumers: 20, ..USUAL }),
+    ("small-sets", Case { k: 4, ..USUAL }),
+    ("open-slots", Case { k: 4, idle_slots: 295, ..USUAL }),
+    ("bursts", Case { burst: 200, ..USUAL }),
+];
 
 struct NoHost;
 
@@ -66,9 +88,9 @@ struct Writer {
 }
 
 impl Writer {
-    fn new(folder: &Path) -> Self {
+    fn new(folder: &Path, k: u8) -> Self {
         let mut node = rig::TestNode::new(rig::ROOMY_BYTES);
-        node.send(&rig::block_of(1, &[(30, 0); 2]).sets[..1]);
+        node.send(&rig::block_of(1, &[(k, 0); 2]).sets[..1]);
         let entries = node.log().entries(Position::start_of(0), 2).unwrap().entries;
         let set = WholeSet::from_image(node.log().blob(entries[1].position).unwrap()).unwrap();
         let log = Log::open(
@@ -82,40 +104,18 @@ impl Writer {
     }
 
     fn commit(&mut self, sets: u64) {
-        if self.log.wants_new_segment() {
-            let is_open = !self.sets.is_multiple_of(SETS_PER_SLOT);
-            self.checkpoint.sequencer.open =
-                is_open.then_some(self.sets / SETS_PER_SLOT).into_iter().collect();
-            self.log.start_segment(borsh::to_vec(&self.checkpoint).unwrap().into());
-        }
+        self.start_segment_if_due();
         for _ in 0..sets {
-            let (slot, start) =
-                (self.sets / SETS_PER_SLOT, (self.sets % SETS_PER_SLOT) as u32 * 32);
-            let (root, end) = (*self.set.root(), start + 32);
-            // A copy, so that the bytes are as cold as real ones. Subscriptions never read its meta.
-            let set = self
-                .log
-                .append(&Record::Stopped.encode(), Bytes::copy_from_slice(&self.set.image()));
-            let (chained_root, bytes) = (root, self.set.payload_len() as u32);
-            let ready_unix_us = self.sets;
-            self.log_event(Event::Range {
-                slot,
-                start,
-                end,
-                root,
-                chained_root,
-                parent_slot: 0,
-                bytes,
-                set,
-                ready_unix_us,
-            });
+            let slot = self.sets / SETS_PER_SLOT;
+            let end = self.log_range(slot, (self.sets % SETS_PER_SLOT) as u32 * 32);
             self.sets += 1;
             if self.sets.is_multiple_of(SETS_PER_SLOT) {
+                let (id, parent_id) = (*self.set.root(), *self.set.root());
                 self.log_event(Event::Block {
                     slot,
-                    id: root,
-                    parent_slot: 0,
-                    parent_id: root,
+                    id,
+                    parent_slot: slot.saturating_sub(1),
+                    parent_id,
                     end,
                     bytes: 0,
                 });
@@ -123,6 +123,36 @@ impl Writer {
             }
         }
         self.log.commit().unwrap();
+    }
+
+    fn start_segment_if_due(&mut self) {
+        if self.log.wants_new_segment() {
+            let is_open = !self.sets.is_multiple_of(SETS_PER_SLOT);
+            self.checkpoint.sequencer.open =
+                is_open.then_some(self.sets / SETS_PER_SLOT).into_iter().collect();
+            self.log.start_segment(borsh::to_vec(&self.checkpoint).unwrap().into());
+        }
+    }
+
+    /// Returns the range's end.
+    fn log_range(&mut self, slot: u64, start: u32) -> u32 {
+        let (root, end, bytes) = (*self.set.root(), start + 32, self.set.payload_len() as u32);
+        // A copy, so that the bytes are as cold as real ones. Subscriptions never read its meta.
+        let set =
+            self.log.append(&Record::Stopped.encode(), Bytes::copy_from_slice(&self.set.image()));
+        let (chained_root, parent_slot, ready_unix_us) = (root, 0, self.sets);
+        self.log_event(Event::Range {
+            slot,
+            start,
+            end,
+            root,
+            chained_root,
+            parent_slot,
+            bytes,
+            set,
+            ready_unix_us,
+        });
+        end
     }
 
     fn log_event(&mut self, event: Event) {
@@ -158,105 +188,108 @@ fn server_cpu_seconds() -> f64 {
     tasks.filter(|task| is_server(task)).map(|task| cpu_seconds(&task)).sum()
 }
 
-/// Reads from `slot` through set number `last_set`. Returns when each set came, and the thread's CPU time.
-async fn consume(socket: std::path::PathBuf, slot: u64, last_set: u64) -> (Vec<Instant>, f64) {
-    let (mut events, mut arrivals) = (Client::new(socket).subscribe(Start::Slot(slot)), Vec::new());
-    while slot * SETS_PER_SLOT + arrivals.len() as u64 <= last_set {
+/// Returns when each of the first `sets` came, and the thread's CPU time.
+async fn consume(socket: std::path::PathBuf, sets: u64) -> (Vec<Instant>, f64) {
+    let (mut events, mut arrivals) = (Client::new(socket).subscribe(Start::Oldest), Vec::new());
+    while (arrivals.len() as u64) < sets {
         let EventBatch { events, .. } = events.next_batch().await.unwrap();
-        let ranges = events.iter().filter(|event| matches!(event.kind, Some(Kind::Range(_))));
+        let is_timed =
+            |kind: &Kind| matches!(kind, Kind::Range(range) if range.slot < FIRST_IDLE_SLOT);
+        let ranges = events.iter().filter(|event| event.kind.as_ref().is_some_and(is_timed));
         arrivals.extend(std::iter::repeat_n(Instant::now(), ranges.count()));
     }
     (arrivals, cpu_seconds(Path::new("/proc/thread-self")))
 }
 
-fn live(writer: &mut Writer, feed: &Feed, socket: &Path, label: &str) {
-    let sets = (LIVE_SECONDS * SETS_PER_SECOND).next_multiple_of(SETS_PER_SLOT);
-    let consumer = spawn(
-        "consumer",
-        consume(socket.into(), writer.sets / SETS_PER_SLOT, writer.sets + sets - 1),
-    );
+fn live(case: Case, writer: &mut Writer, feed: &Feed, socket: &Path) -> String {
+    let sets_per_second = FRAGMENTS_PER_SECOND / case.k as u64;
+    let sets = (LIVE_SECONDS * sets_per_second).next_multiple_of(case.burst);
+    let consumers: Vec<_> =
+        (0..case.consumers).map(|_| spawn("consumer", consume(socket.into(), sets))).collect();
     thread::sleep(Duration::from_millis(100));
-    let (began, cpu_before, mut committed, mut commits) =
-        (Instant::now(), server_cpu_seconds(), Vec::new(), 0);
-    while (committed.len() as u64) < sets {
-        thread::sleep(Duration::from_micros(500));
-        let due = ((began.elapsed().as_secs_f64() * SETS_PER_SECOND as f64) as u64).min(sets);
-        writer.commit(due - committed.len() as u64);
-        committed.resize(due as usize, Instant::now());
+    (0..case.idle_slots).for_each(|nth| _ = writer.log_range(FIRST_IDLE_SLOT + nth, 0));
+    writer.commit(0);
+    feed.committed();
+    thread::sleep(Duration::from_millis(100));
+    let (began, cpu_before) = (Instant::now(), server_cpu_seconds());
+    let (mut committed, mut commits, mut writers_time) = (Vec::new(), 0, Duration::ZERO);
+    while writer.sets < sets {
+        let next = (writer.sets + case.burst) as f64 / sets_per_second as f64;
+        thread::sleep(Duration::from_secs_f64(next).saturating_sub(began.elapsed()));
+        let due = ((began.elapsed().as_secs_f64() * sets_per_second as f64) as u64).min(sets);
+        writer.commit(due - writer.sets);
+        let durable = Instant::now();
         feed.committed();
-        commits += 1;
+        (writers_time, commits) = (writers_time + durable.elapsed(), commits + 1);
+        committed.resize(due as usize, durable);
     }
-    let ((arrivals, consumer_cpu), seconds) =
-        (consumer.join().unwrap(), began.elapsed().as_secs_f64());
-    let mut latencies: Vec<_> =
-        arrivals.iter().zip(committed).map(|(&came, sent)| (came - sent).as_micros()).collect();
+    let (mut latencies, mut consumer_cpu) = (Vec::new(), 0.0);
+    for consumer in consumers {
+        let (arrivals, cpu) = consumer.join().unwrap();
+        latencies.extend(
+            arrivals.iter().zip(&committed).map(|(&came, &sent)| (came - sent).as_micros()),
+        );
+        consumer_cpu += cpu / case.consumers as f64;
+    }
+    let seconds = began.elapsed().as_secs_f64();
     latencies.sort();
-    let quantile = |per_mille: usize| latencies[latencies.len() * per_mille / 1000];
-    println!(
-        "{label}: p50 {} us, p99 {} us, p99.9 {} us; server {:.3} cores, consumer {:.3}; {:.0} commits/s",
-        quantile(500),
-        quantile(990),
-        quantile(999),
+    let [p50, p99, p999] = [500, 990, 999].map(|at| latencies[latencies.len() * at / 1000]);
+    format!(
+        "p50 {p50} us, p99 {p99} us, p99.9 {p999} us; cores: server {:.3}, writer {:.3}, consumer {:.3}; {:.0} commits/s",
         (server_cpu_seconds() - cpu_before) / seconds,
+        writers_time.as_secs_f64() / seconds,
         consumer_cpu / seconds,
         f64::from(commits) / seconds,
-    );
-}
-
-fn backlog(socket: &Path, set_bytes: usize) -> String {
-    let (began, cpu_before) = (Instant::now(), server_cpu_seconds());
-    let (arrivals, consumer_cpu) =
-        spawn("consumer", consume(socket.into(), 0, BACKLOG_SETS - 1)).join().unwrap();
-    let gigabytes = (arrivals.len() * set_bytes) as f64 / 1e9;
-    let (server, consumer) =
-        ((server_cpu_seconds() - cpu_before) / gigabytes, consumer_cpu / gigabytes);
-    let speed = gigabytes / began.elapsed().as_secs_f64();
-    format!(
-        "backlog: {speed:.2} GB/s; core-seconds a GB: server {server:.2}, consumer {consumer:.2}"
     )
 }
 
-/// The same backlog with no socket, as a host that embeds the node reads it.
-async fn in_process(feed: &Feed, sets: u64) -> String {
-    let (began, mut bytes, mut left) = (Instant::now(), 0, sets);
-    let mut subscriber = feed.subscribe(Start::Oldest).await.unwrap();
-    while left > 0 {
-        for event in subscriber.next_batch().await.unwrap().events {
-            if let Some(Kind::Range(range)) = event.kind {
-                (bytes, left) = (bytes + range.data.len(), left.saturating_sub(1));
-            }
-        }
-    }
-    let gigabytes = bytes as f64 / 1e9;
-    format!("in process, {gigabytes:.1} GB: {:.2} GB/s", gigabytes / began.elapsed().as_secs_f64())
+fn backlog(writer: &mut Writer, feed: &Feed, socket: &Path) -> String {
+    (0..BACKLOG_SETS / 50).for_each(|_| writer.commit(50));
+    let gigabytes = (BACKLOG_SETS * writer.set.payload_len() as u64) as f64 / 1e9;
+    let (began, cpu_before) = (Instant::now(), server_cpu_seconds());
+    let (_, consumer_cpu) = spawn("consumer", consume(socket.into(), BACKLOG_SETS)).join().unwrap();
+    let (server, consumer) =
+        ((server_cpu_seconds() - cpu_before) / gigabytes, consumer_cpu / gigabytes);
+    let speed = gigabytes / began.elapsed().as_secs_f64();
+    let in_process = gigabytes / block_on(read_in_process(feed)).as_secs_f64();
+    format!(
+        "{speed:.2} GB/s; core-seconds a GB: server {server:.2}, consumer {consumer:.2}; in process {in_process:.2} GB/s"
+    )
 }
 
-fn main() {
+/// The backlog with no socket, as a host that embeds the node reads it.
+async fn read_in_process(feed: &Feed) -> Duration {
+    let (began, mut ranges) = (Instant::now(), 0);
+    let mut subscriber = feed.subscribe(Start::Oldest).await.unwrap();
+    while ranges < BACKLOG_SETS {
+        let events = subscriber.next_batch().await.unwrap().events;
+        ranges += events.iter().filter(|it| matches!(it.kind, Some(Kind::Range(_)))).count() as u64;
+    }
+    began.elapsed()
+}
+
+/// Runs a case on a new log and server, unless the command line names only others.
+fn run(name: &str, k: u8, case: impl FnOnce(&mut Writer, &Feed, &Path) -> String) {
+    let named: Vec<_> = std::env::args().skip(1).filter(|arg| !arg.starts_with('-')).collect();
+    if !named.is_empty() && !named.iter().any(|it| it == name) {
+        return;
+    }
     let folder = tempfile::tempdir().unwrap();
     let socket = &folder.path().join(proto::SOCKET_NAME);
-    let mut writer = Writer::new(&folder.path().join("log"));
-    (0..BACKLOG_SETS / 50).for_each(|_| writer.commit(50));
-    let (feed, set_bytes) = (Feed::new(writer.log.reader()), writer.set.payload_len());
+    let mut writer = Writer::new(&folder.path().join("log"), k);
+    writer.commit(0);
+    let feed = Feed::new(writer.log.reader());
     feed.set_readiness(Ok(()));
     let server =
         spawn("server", Server::bind(socket).unwrap().serve(Arc::new(NoHost), feed.clone()));
-    for _ in 0..3 {
-        for sets in [BACKLOG_SETS / 10, BACKLOG_SETS] {
-            println!("{}", block_on(in_process(&feed, sets)));
-        }
-        println!("{}", backlog(socket, set_bytes));
-        live(&mut writer, &feed, socket, "live at 100 MB/s");
-        let busy = Mutex::new(());
-        thread::scope(|scope| {
-            let _until_live_ends = busy.lock();
-            scope.spawn(|| {
-                while busy.try_lock().is_err() {
-                    println!("beside live, {}", backlog(socket, set_bytes));
-                }
-            });
-            live(&mut writer, &feed, socket, "live beside a backlog");
-        });
-    }
+    println!("{name}: {}", case(&mut writer, &feed, socket));
     feed.close();
     server.join().unwrap().unwrap();
+}
+
+fn main() {
+    for (name, case) in LIVE_CASES {
+        run(name, case.k, |writer, feed, socket| live(case, writer, feed, socket));
+    }
+    run("backlog", USUAL.k, backlog);
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, Limited, StreamBody, combinators::UnsyncBoxBody};
 use hyper::body::Incoming;
 use hyper::{Request, Response};
-use keelway_proto::{Refusal, keelway_server};
+use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
 use tonic::body::Body;
 use tonic::service::Routes;
 use tonic::{Code, Status};
@@ -17,20 +17,21 @@ use tower::ServiceExt;
 
 use crate::client::{Caller, Client};
 use crate::memory::{BULK_BYTE, CALL, method_bytes};
-use crate::progress::Outbox;
 use crate::quota::{Permit, Quota};
+use crate::rope::Rope;
+use crate::subscriber::Opened;
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
 pub const MOST_CALLS: usize = 256;
-/// The default of stock clients, and gRPC's prefix.
-const LARGEST_REQUEST_BYTES: usize = (4 << 20) + PREFIX_BYTES;
-const PREFIX_BYTES: usize = 5;
+const LARGEST_REQUEST_BYTES: usize = PREFIX_BYTES + LARGEST_MESSAGE_BYTES;
 /// For the requests that are being read or worked on.
 const MOST_REQUEST_BYTES: usize = 16 << 20;
 /// Not charged, so that large requests can't crowd out `SetTip`. It is all that the stock services get.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// A request that never ends would hold its bytes for ever.
 const REQUEST_TIME: Duration = Duration::from_secs(10);
+
+pub(crate) type Answer = UnsyncBoxBody<Rope, Status>;
 
 pub(crate) struct Admission {
     routes: Routes,
@@ -58,7 +59,7 @@ impl Admission {
         self: &Arc<Self>,
         client: Client,
         request: Request<Incoming>,
-    ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
+    ) -> Result<BoxFuture<'static, Result<Response<Answer>, Refusal>>, Refusal> {
         let (call, admission) = (self.calls.take(&client, 1)?, self.clone());
         Ok(Box::pin(async move { admission.call(client, call, request).await }))
     }
@@ -68,7 +69,7 @@ impl Admission {
         client: Client,
         call: Permit,
         request: Request<Incoming>,
-    ) -> Result<Response<Body>, Refusal> {
+    ) -> Result<Response<Answer>, Refusal> {
         let mut bytes = self.request_bytes.take(&client, 0)?;
         let (mut head, body) = request.into_parts();
         head.extensions.insert(Caller::new(client.clone(), &head.headers));
@@ -83,18 +84,22 @@ impl Admission {
             (Body::new(Limited::new(body, SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
         };
         let permits = Arc::new([call, self.method_bytes.take(&client, more_bytes?)?]);
-        let Ok(response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
+        let Ok(mut response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
         // The library's own refusals, such as of a message that it can't decode. No retry cures them.
         if let Some(status) = response.extensions().get::<Status>()
             && status.code() == Code::Internal
         {
             return Err(Refusal::Invalid(status.message().into()));
         }
-        let outbox = response.extensions().get::<Outbox>().cloned().unwrap_or_default();
+        let subscriber = response.extensions_mut().remove::<Opened>().and_then(Opened::take);
         Ok(response.map(|body| {
-            Body::new(body.map_frame(move |frame| {
-                frame.map_data(|bytes| outbox.attach(bytes, permits.clone()))
-            }))
+            let body = match subscriber {
+                Some(subscriber) => StreamBody::new(subscriber.into_frames()).boxed_unsync(),
+                None => body.map_frame(|frame| frame.map_data(Rope::from)).boxed_unsync(),
+            };
+            // An answer takes memory until it is written, though its call may have ended.
+            body.map_frame(move |frame| frame.map_data(|rope| rope.holding(permits.clone())))
+                .boxed_unsync()
         }))
     }
 }

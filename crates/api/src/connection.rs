@@ -14,6 +14,10 @@ use std::{
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
 
+use crate::tasks::take_turn_to_read;
+
+/// The calls of one read are started before the next read, so this bounds those that wait.
+pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 
@@ -62,13 +66,14 @@ impl AsyncRead for Connection {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        loop {
-            let mut readable = ready!(self.socket()?.poll_read_ready(cx))?;
-            if let Ok(read) =
-                readable.try_io(|socket| socket.get_ref().read(buf.initialize_unfilled()))
-            {
-                return Poll::Ready(read.map(|bytes| buf.advance(bytes)));
-            }
+        let mut readable = ready!(self.socket()?.poll_read_ready(cx))?;
+        if !take_turn_to_read() {
+            return Poll::Pending;
+        }
+        let room = buf.initialize_unfilled_to(buf.remaining().min(LARGEST_READ_BYTES));
+        match readable.try_io(|socket| socket.get_ref().read(room)) {
+            Ok(read) => Poll::Ready(read.map(|bytes| buf.advance(bytes))),
+            Err(_nothing_yet) => self.poll_read(cx, buf),
         }
     }
 }

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use crate::client::Caller;
 use crate::progress::Consumers;
+use crate::tasks::wake_here;
 use crate::{Latencies, Subscriber};
 
 /// Bounds the work of opening one subscription.
@@ -54,8 +55,11 @@ impl Feed {
     }
 
     /// Wakes subscribers. Call it after each commit that holds an event.
+    ///
+    /// The caller itself writes the events to the first few sockets, which takes up to about 0.1 ms.
+    /// It never waits for a consumer or for the disk.
     pub fn committed(&self) {
-        self.ended_below.send_modify(|_| {});
+        wake_here(|| self.ended_below.send_modify(|_| {}));
     }
 
     /// Says that the log will take no more sets of slots below `slot`. Call it as the window moves: it ends

@@ -11,10 +11,12 @@ mod latency;
 mod memory;
 mod progress;
 mod quota;
+mod rope;
 mod seats;
 mod server;
 mod service;
 mod subscriber;
+mod tasks;
 
 pub use admission::MOST_CALLS;
 use bytes::Bytes;

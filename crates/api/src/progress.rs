@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use keelway_proto::{ConsumerStatus, Refusal};
 use parking_lot::Mutex;
 
@@ -41,35 +40,6 @@ pub(crate) struct Receipt {
     pub progress: (u64, u64),
     /// When each live range in the batch became recoverable.
     pub ready_unix_us: Vec<u64>,
-}
-
-/// The receipts of batches that are on their way to the encoder.
-#[derive(Clone, Default)]
-pub(crate) struct Outbox(pub Arc<Mutex<Vec<Receipt>>>);
-
-/// Encoded batches. The connection drops them as it writes their last byte.
-struct Unwritten {
-    bytes: Bytes,
-    _receipts: Vec<Receipt>,
-    /// An answer takes memory until it is written, though its call may have ended.
-    _permits: Arc<[Permit]>,
-}
-
-impl Outbox {
-    /// Ties the receipts so far to the bytes that the encoder has made of their batches.
-    pub fn attach(&self, bytes: Bytes, _permits: Arc<[Permit]>) -> Bytes {
-        Bytes::from_owner(Unwritten {
-            bytes,
-            _permits,
-            _receipts: std::mem::take(&mut self.0.lock()),
-        })
-    }
-}
-
-impl AsRef<[u8]> for Unwritten {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 impl Consumers {

@@ -14,10 +14,7 @@ use std::{
 };
 
 use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::graceful::GracefulShutdown,
-};
+use hyper_util::{rt::TokioIo, server::graceful::GracefulShutdown};
 use keelway_proto::{Refusal, keelway_server};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::time::timeout;
@@ -25,11 +22,11 @@ use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::client::Client;
+use crate::connection::{Connection, LARGEST_READ_BYTES};
 use crate::memory::{self, MOST_MEMORY_BYTES, RECEIVE_WINDOW_BYTES, STREAM_BUFFER_BYTES};
 use crate::seats::Seats;
-use crate::{
-    Backend, Feed, admission::Admission, connection::Connection, quota::Quota, service::Service,
-};
+use crate::tasks::Tasks;
+use crate::{Backend, Feed, admission::Admission, quota::Quota, service::Service};
 
 /// How many connections are served at once.
 pub const MOST_CONNECTIONS: usize = 128;
@@ -39,6 +36,9 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const WAITING_CONNECTIONS: i32 = 128;
 /// Enough for a connection that only hears why it is refused.
 const CALLS_PER_REFUSED_CONNECTION: usize = 8;
+/// A node that was paused finds many calls that their deadline has cancelled. HTTP/2 closes the connection
+/// if more than this many wait to start. A call and its reset take over 16 bytes, so one read has fewer.
+const MOST_CANCELLED_CALLS: usize = LARGEST_READ_BYTES / 16;
 
 /// A listening socket that only its owner can use, or under umask 007 its group too. Dropping it removes the file.
 pub struct Server {
@@ -119,7 +119,7 @@ async fn serve_connections(
         memory::connection(most_calls),
     ));
     let admission = Arc::new(Admission::new(routes, &memory, most_calls));
-    loop {
+    for number in 0.. {
         let stream = accept(&listener).await;
         let client = Client::of(&stream);
         let Ok(stream) = Connection::new(stream) else { continue };
@@ -138,13 +138,15 @@ async fn serve_connections(
         } else {
             memory::calls_per_connection(most_calls)
         };
-        let connection = http2::Builder::new(TokioExecutor::new())
+        let tasks = Tasks::new(number);
+        let connection = http2::Builder::new(tasks.clone())
+            .max_pending_accept_reset_streams(MOST_CANCELLED_CALLS)
             .max_concurrent_streams(calls as u32)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .max_send_buf_size(STREAM_BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), answer);
         let connection = open.watch(connection);
-        tokio::spawn(async move {
+        tasks.spawn_connection(async move {
             tokio::select! {
                 _ = connection => {}
                 () = seat.closing_time() => {}

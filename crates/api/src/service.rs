@@ -17,8 +17,8 @@ use keelway_proto::{
 use tonic::{Request, Response, Status};
 
 use crate::client::Caller;
-use crate::progress::Outbox;
 use crate::quota::Quota;
+use crate::subscriber::Opened;
 use crate::{Backend, Feed, WaitingBlock};
 
 /// For one client. Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
@@ -62,15 +62,8 @@ impl<B: Backend> Keelway for Service<B> {
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let subscriber = self.feed.subscribe_as(caller(&request), request.into_inner()).await?;
-        let outbox = Outbox::default();
-        let batches =
-            stream::try_unfold((subscriber, outbox.clone()), |(mut subscriber, outbox)| async {
-                let (batch, receipt) = subscriber.next_with_receipt().await?;
-                outbox.0.lock().push(receipt);
-                Ok(Some((batch, (subscriber, outbox))))
-            });
-        let mut response = Response::new(batches.boxed());
-        response.extensions_mut().insert(outbox);
+        let mut response = Response::new(stream::empty().boxed());
+        response.extensions_mut().insert(Opened::new(subscriber));
         Ok(response)
     }
 

@@ -6,14 +6,19 @@
 
 use std::sync::Arc;
 
-use futures_util::{FutureExt, future::BoxFuture};
+use bytes::BytesMut;
+use futures_util::{FutureExt, Stream, future::BoxFuture, stream};
+use hyper::{HeaderMap, body::Frame};
 use keelway_pool::Queue;
 use keelway_proto::{Event, EventBatch, Kind, Refusal};
 use keelway_stream::{Polled, Subscription};
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tonic::Status;
 
 use crate::feed::EndedBelow;
 use crate::progress::{Consumer, Receipt};
+use crate::rope::Rope;
 
 type Read = Result<Option<EventBatch>, Refusal>;
 
@@ -37,6 +42,20 @@ enum Reader {
     Gone,
 }
 
+/// Takes a subscriber past the gRPC library, whose encoder would copy each set.
+#[derive(Clone)]
+pub(crate) struct Opened(Arc<Mutex<Option<Subscriber>>>);
+
+impl Opened {
+    pub fn new(subscriber: Subscriber) -> Self {
+        Self(Arc::new(Mutex::new(Some(subscriber))))
+    }
+
+    pub fn take(self) -> Option<Subscriber> {
+        self.0.lock().take()
+    }
+}
+
 impl Subscriber {
     pub(crate) fn new(
         subscription: Subscription,
@@ -53,7 +72,27 @@ impl Subscriber {
         Ok(self.next_with_receipt().await?.0)
     }
 
-    pub(crate) async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
+    /// The body of a gRPC answer. Each batch is read only once the one before has been written.
+    pub(crate) fn into_frames(self) -> impl Stream<Item = Result<Frame<Rope>, Status>> {
+        let state = (self, BytesMut::new(), Arc::new(Semaphore::new(1)));
+        stream::try_unfold(Some(state), |state| async {
+            let Some((mut subscriber, mut buffer, turns)) = state else { return Ok(None) };
+            let turn = turns.clone().acquire_owned().await;
+            Ok(Some(match subscriber.next_with_receipt().await {
+                Ok((batch, receipt)) => {
+                    let message = Rope::encode(&batch, &mut buffer).holding((receipt, turn));
+                    (Frame::data(message), Some((subscriber, buffer, turns)))
+                }
+                Err(refusal) => {
+                    let mut trailers = HeaderMap::new();
+                    Status::from(refusal).add_header(&mut trailers)?;
+                    (Frame::trailers(trailers), None)
+                }
+            }))
+        })
+    }
+
+    async fn next_with_receipt(&mut self) -> Result<(EventBatch, Receipt), Refusal> {
         let (batch, progress) = self.read().await?;
         for event in &batch.events {
             if let Some(Kind::Range(range)) = &event.kind {

@@ -6,8 +6,9 @@ mod rig;
 use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{Arc, Barrier, Mutex},
     thread::JoinHandle,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,10 +27,21 @@ use tonic_reflection::pb::v1 as reflection;
 
 const BIG_SLOT: u64 = 77;
 const UNREADABLE_SLOT: u64 = 78;
+const FREEZING_SLOT: u64 = 79;
+
+struct Freeze(Barrier);
+
+impl Default for Freeze {
+    fn default() -> Self {
+        Self(Barrier::new(2))
+    }
+}
 
 #[derive(Default)]
 struct FakeHost {
     submitted: Mutex<Vec<Bytes>>,
+    /// `set_tip` meets the test here twice if it is given [`FREEZING_SLOT`].
+    freeze: Freeze,
 }
 
 fn big_block() -> FetchedBlock {
@@ -70,6 +82,10 @@ impl Backend for FakeHost {
     }
 
     fn set_tip(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
+        if slot == Some(FREEZING_SLOT) {
+            self.freeze.0.wait();
+            self.freeze.0.wait();
+        }
         Ok(proto::Window { tip: slot.unwrap_or(1), ..proto::Window::default() })
     }
 
@@ -113,6 +129,17 @@ impl Running {
         let running = Self::unready(socket, node);
         running.feed.set_readiness(Ok(()));
         running
+    }
+
+    /// Runs `work` while the server's thread is stuck in a call.
+    async fn while_frozen<T>(&self, client: &Client, work: impl Future<Output = T>) -> T {
+        let (client, host) = (client.clone(), self.host.clone());
+        let call = tokio::spawn(async move { client.set_tip(Some(FREEZING_SLOT)).await });
+        tokio::task::spawn_blocking(move || host.freeze.0.wait()).await.unwrap();
+        let outcome = tokio::time::timeout(Duration::from_secs(20), work).await;
+        self.host.freeze.0.wait();
+        call.await.unwrap().unwrap();
+        outcome.expect("it needs no help from the server's thread")
     }
 }
 
@@ -204,6 +231,59 @@ async fn a_stalled_consumer_holds_up_no_one_and_misses_nothing() {
     }
     read_until_end_of(10, &mut stalled, &mut late).await;
     assert!(early.ended.len() == 10 && early.ended == late.ended);
+}
+
+#[tokio::test]
+async fn a_caught_up_consumer_gets_a_commit_from_the_thread_that_made_it() {
+    let (_folder, socket, client) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let (mut events, mut consumer) = (client.subscribe(Start::Oldest), Consumer::default());
+    events.next_batch().await.unwrap();
+    // Once this is answered, the server has done all that the subscription had asked of it.
+    client.status().await.unwrap();
+    let deliver = async {
+        for slot in 1..=3 {
+            node.send_blocks([slot]);
+            running.feed.committed();
+            read_until_end_of(slot, &mut events, &mut consumer).await;
+        }
+    };
+    running.while_frozen(&client, deliver).await;
+    consumer.assert_has_blocks(1..=3);
+}
+
+#[tokio::test]
+async fn calls_that_time_out_during_a_pause_do_not_end_the_subscription_beside_them() {
+    let (_folder, socket, client) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let stream = tokio::net::UnixStream::connect(&socket).await.unwrap();
+    // This client would itself hang up on many answers to calls that it has cancelled.
+    let opening = h2::client::Builder::new().data_frame_budget(1 << 30).handshake(stream);
+    let (mut calls, connection) = opening.await.unwrap();
+    tokio::spawn(connection);
+    let mut call = |method: &str| {
+        let head = hyper::Request::post(format!("http://localhost/keelway.v1.Keelway/{method}"));
+        let (answer, mut body) = calls.send_request(head.body(()).unwrap(), false).unwrap();
+        body.send_data(Bytes::from_static(&[0; 5]), true).unwrap();
+        (answer, body)
+    };
+    let mut batches = call("Subscribe").0.await.unwrap().into_body();
+    batches.data().await.unwrap().unwrap();
+    let cancel_calls = async {
+        for _ in 0..3000 {
+            let (_answer, mut body) = call("SetTip");
+            tokio::task::yield_now().await;
+            body.send_reset(h2::Reason::CANCEL);
+        }
+    };
+    running.while_frozen(&client, cancel_calls).await;
+    let answer = call("SetTip").0.await.unwrap();
+    assert!(!answer.headers().contains_key("keelway-error"));
+    node.send_blocks([1]);
+    running.feed.committed();
+    batches.data().await.unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use keelway_api::Feed;
-use keelway_fragment::{PublicKey, Schedule, peek_key};
+use keelway_fragment::{PublicKey, Schedule, SignedSet, peek_key};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
 use keelway_reassembly::{Counters, Now, Origin, Outcome, Shared, Window, WindowTracker};
@@ -183,14 +183,10 @@ impl Core {
     /// Gives fragments to a worker, waiting while their slot is over its share of the reports'
     /// queue. Resolves once all of them are settled, or the node has stopped.
     pub async fn feed(&self, fragments: Vec<Bytes>, origin: Origin) {
-        let (received_unix, mut commits) = (self.now().unix, self.commits.subscribe());
+        let received_unix = self.now().unix;
         let (done, mut all_done) = mpsc::channel(1);
         for part in fragments.chunks(SUBMISSION_FRAGMENTS) {
-            let slot = peek_key(&part[0]).map_or(0, |key| key.slot);
-            while !self.is_stopping() && !self.shared.owner().has_room(slot) {
-                // Reports that log nothing, and a stop, bring no commit.
-                let _ = tokio::time::timeout(ROOM_RETRY, commits.changed()).await;
-            }
+            self.wait_for_room(peek_key(&part[0]).map_or(0, |key| key.slot)).await;
             let part =
                 Submission { fragments: part.to_vec(), origin, received_unix, _done: done.clone() };
             let _ = self.submissions.sender.send(part).await;
@@ -198,6 +194,27 @@ impl Core {
         }
         drop(done);
         all_done.recv().await;
+    }
+
+    /// The same for whole sets of one slot, which go straight to the owner.
+    pub async fn feed_sets(&self, sets: Vec<SignedSet>) {
+        self.wait_for_room(sets.first().map_or(0, |set| set.key().slot)).await;
+        let (window, now) = (self.window(), self.now());
+        let rivals = self.shared.owner().take_whole(sets, window, now);
+        self.ledger_thread.unpark();
+        // One is enough to end the slot.
+        if let Some(rival) = rivals.first() {
+            self.feed(vec![Bytes::from_owner(rival.fragments().swap_remove(0))], Origin::Repair)
+                .await;
+        }
+    }
+
+    async fn wait_for_room(&self, slot: u64) {
+        let mut commits = self.commits.subscribe();
+        while !self.is_stopping() && !self.shared.owner().has_room(slot) {
+            // Reports that log nothing, and a stop, bring no commit.
+            let _ = tokio::time::timeout(ROOM_RETRY, commits.changed()).await;
+        }
     }
 
     /// Runs `job` on the ledger thread, once all that the owner has reported so far is applied, or

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
-use keelway_fragment::{MAX_SHARDS, peek_key};
+use keelway_fragment::{MAX_SHARDS, SignedSet, WholeSet, peek_key};
 use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
 
@@ -23,6 +23,11 @@ pub trait Leaders {
     fn leader(&self, slot: u64) -> Option<PublicKey>;
     /// Whether `packet` is a fragment that the slot's leader signed.
     fn is_authentic(&self, slot: u64, packet: &[u8]) -> bool;
+    /// The first of these sets of `slot`, for as long as they are of this chain and its leader
+    /// signed them. It costs as much as encoding them.
+    fn check_sets(&self, _slot: u64, _sets: Vec<WholeSet>) -> Vec<SignedSet> {
+        Vec::new()
+    }
     /// The part of the proof that shows its kind of conflict in the slot, if any does.
     fn check_proof(&self, _slot: u64, _proof: &Proof) -> Option<CheckedProof> {
         None
@@ -49,6 +54,8 @@ pub enum CheckedAnswer {
     Blocks(Page),
     /// For a request for sets.
     Fragments(Fragments),
+    /// For a request for images: those before the first that is wrong.
+    Sets(Vec<SignedSet>),
     /// One for each kind that was asked for.
     Proofs(Vec<CheckedProof>),
     /// The peer took a proof.
@@ -126,6 +133,16 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
                 peek_key(bytes).is_none_or(|set| set.slot == *slot && starts.contains(&set.index))
             });
             CheckedAnswer::Fragments(Fragments(fragments))
+        }
+        (Request::Images { slot, indices }, Answer::Chain(images)) => {
+            // Sets that don't overlap cost no more to check than the request allows for.
+            let mut end = 0;
+            let sets = images.into_iter().map_while(|image| {
+                let set = WholeSet::from_image(image).ok().filter(|set| set.key().slot == *slot)?;
+                let is_next = std::mem::replace(&mut end, set.end()) <= set.key().index;
+                (is_next && set.key().index < indices.end && indices.start < end).then_some(set)
+            });
+            CheckedAnswer::Sets(leaders.check_sets(*slot, sets.collect()))
         }
         (&Request::Proofs { slot, kinds }, Answer::Proofs(proofs)) => {
             let by_kind = BTreeMap::from_iter(proofs.iter().map(|proof| (proof.kind, proof)));

@@ -14,7 +14,9 @@ use keelway_reassembly::FarLink;
 use sha2::{Digest, Sha256};
 
 /// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
+/// That of version 0.4.0, which a node speaks too. It has the same relay tree and the same greetings.
+pub const OLDEST_PROTOCOL_VERSION: u16 = 2;
 /// The largest encoded [`Call`]: a proof of 134 fragments fits.
 pub const MAX_CALL_BYTES: usize = 192 << 10;
 /// The largest encoded [`Reply`]: eight proofs fit, and so do the sets of one request.
@@ -151,14 +153,27 @@ pub enum Request {
         /// In order, not empty, and at most [`MAX_SURVEY_RANGES`].
         slots: Vec<Range<u64>>,
     },
+    /// The logged sets that meet `indices`, as they are. The answer is an [`Answer::Chain`].
+    Images {
+        /// The slot.
+        slot: u64,
+        /// Data indices, at most [`MAX_REQUEST_INDICES`].
+        indices: Range<u32>,
+    },
+    /// "Which of your blocks name a parent far below them?"
+    FarLinks {
+        /// The lowest parent of interest.
+        first_slot: u64,
+    },
 }
 
 impl Request {
-    /// "Which of your blocks name a parent far below them, from this slot on?"
-    ///
-    /// It is a request for proofs of no kind. Version 0.4.0 knows that, and answers with none.
-    pub fn far_links(first_slot: u64) -> Self {
-        Self::Proofs { slot: first_slot, kinds: 0 }
+    /// The first version of the protocol that has it. An older peer must not be sent it.
+    pub fn first_version(&self) -> u16 {
+        match self {
+            Self::Images { .. } | Self::FarLinks { .. } => 3,
+            _ => OLDEST_PROTOCOL_VERSION,
+        }
     }
 }
 
@@ -174,7 +189,7 @@ pub enum Answer {
     Fragments(#[borsh(deserialize_with = "at_most::<MAX_REPLY_FRAGMENTS, _, _>")] Vec<Bytes>),
     /// For [`Request::Proofs`].
     Proofs(#[borsh(deserialize_with = "at_most::<PROOF_KINDS, _, _>")] Vec<Proof>),
-    /// For [`Request::Chain`]: images of whole sets, last set first.
+    /// Images of whole sets: last first for [`Request::Chain`], and in order for [`Request::Images`].
     Chain(#[borsh(deserialize_with = "at_most::<MAX_REPLY_SETS, _, _>")] Vec<Bytes>),
     /// For [`Request::TakeProof`].
     Taken,
@@ -188,7 +203,7 @@ pub enum Answer {
         /// The node's log has trimmed no slot from this one on.
         reaches_from: u64,
     },
-    /// For [`Request::far_links`], which version 0.4.0 never sends.
+    /// For [`Request::FarLinks`].
     FarLinks(#[borsh(deserialize_with = "at_most::<{ FarLink::MOST }, _, _>")] Vec<FarLink>),
 }
 
@@ -256,7 +271,10 @@ impl Message for Call {
                     && indices.end - indices.start <= MAX_REQUEST_INDICES
                     && held.len() <= MAX_REQUEST_INDICES as usize
             }
-            Request::Proofs { .. } => true,
+            Request::Images { indices, .. } => {
+                is_index_range(indices) && indices.end - indices.start <= MAX_REQUEST_INDICES
+            }
+            Request::Proofs { .. } | Request::FarLinks { .. } => true,
             Request::Chain { indices, .. } => *indices <= MAX_REQUEST_INDICES,
             Request::TakeProof(proof) => proof.is_valid(),
             Request::Blocks { slots } => {

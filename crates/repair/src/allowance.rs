@@ -6,14 +6,16 @@
 
 use std::time::Duration;
 
-/// The most requests for sets and proofs that one partner has open.
+/// The most requests for fragments and proofs that one partner has open.
 pub const MAX_OPEN_REQUESTS: usize = 32;
+/// The same for images, which many connections share.
+pub(super) const MAX_OPEN_TRANSFERS: usize = 128;
 /// The most data indices in one request: 315 kB.
 pub const REQUEST_INDICES: u32 = 256;
-/// The allowance is in data indices, and runs from 39 kB to 10 MB.
+/// The allowance is in data indices, and runs from 39 kB to 33 MB.
 pub(super) const LEAST: u32 = 32;
 pub(super) const FIRST: u32 = 128;
-const MOST: u32 = MAX_OPEN_REQUESTS as u32 * REQUEST_INDICES;
+const MOST: u32 = MAX_OPEN_TRANSFERS as u32 * REQUEST_INDICES;
 
 /// A request is quick if it is durable within this time and the slack, and slow after twice that.
 const QUICK: Duration = Duration::from_millis(400);

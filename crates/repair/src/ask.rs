@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 
-use super::partner::{OpenRequest, Partner, Want, span};
+use super::partner::{Need, OpenRequest, Partner, Want, span};
 use super::view::{SlotView, View};
 use super::{Action, Leaders, Repairer};
 use keelway_peers::{Holding, Request};
 
 /// A partner with this many indices of a slot open is getting through it quickly.
 const STREAMING_INDICES: u32 = 2048;
+/// Repaired fragments of older slots than this are not relayed, so whole sets will do.
+const FRESH_SLOTS: u64 = 8;
 /// Each stretch of an offer costs about as much work as this many indices.
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
@@ -72,7 +74,8 @@ impl Repairer {
         for sharing in order {
             for lane in lanes {
                 for &slot in lane {
-                    let is_full = |p: &Partner| p.offers.is_empty() || p.room(false).is_none();
+                    let is_full =
+                        |p: &Partner| p.offers.is_empty() || p.room(p.need_of_old()).is_none();
                     if self.partners.iter().all(is_full)
                         || (slot < window_from && !self.may_fill(slot, view, now))
                     {
@@ -128,7 +131,12 @@ impl Repairer {
         nearest_first.sort_by_key(|&at| self.partners[at].round_trip);
         for at in nearest_first {
             let partner = &self.partners[at];
-            if !partner.offers.contains_key(&slot) || partner.room(is_live).is_none() {
+            let need = match is_live {
+                true => Need::Live,
+                false if slot < view.tip.saturating_sub(FRESH_SLOTS) => partner.need_of_old(),
+                false => Need::Fragments,
+            };
+            if !partner.offers.contains_key(&slot) || partner.room(need).is_none() {
                 continue;
             }
             // What it has failed to give goes last, or a damaged record would cost all that follows.
@@ -150,26 +158,34 @@ impl Repairer {
                 continue;
             }
             let partner = &mut self.partners[at];
-            while let Some(room) = partner.room(is_live)
+            while let Some(room) = partner.room(need)
                 && let Some(want) = taken.next_want(mine, &partner.offers[&slot], room)
+                && (matches!(want, Want::Sets(_))
+                    || need != Need::Images
+                    || partner.room(Need::Fragments).is_some())
             {
                 taken.add(&want);
                 let sets = |indices: Range<u32>| {
                     let held = partial_sets.iter().filter(|(set, _)| indices.contains(set));
                     Request::Sets { slot, held: held.copied().collect(), indices }
                 };
+                let is_whole = need == Need::Images && matches!(want, Want::Sets(_));
                 let request = match &want {
+                    Want::Sets(stretches) if is_whole => {
+                        Request::Images { slot, indices: span(stretches) }
+                    }
                     Want::Sets(stretches) => sets(span(stretches)),
                     Want::Rival => sets(span(&partner.offers[&slot].ranges)),
                     &Want::Proofs(kinds) => Request::Proofs { slot, kinds },
                 };
                 self.counters.requests += 1;
-                let reservation = partner.reservation(is_repair);
+                let reservation = partner.reservation(is_repair, is_whole);
                 let id = partner.call(request, now, out);
                 let open = OpenRequest {
                     id,
                     slot,
                     want,
+                    is_whole,
                     sent_at: now,
                     reservation,
                     answered_at: None,

@@ -15,7 +15,8 @@
 //! `hold` which slots must not end yet.
 //!
 //! The driver calls [`Repairer::step`] after each reply or failure, when the view has changed, and
-//! at the time that `step` returns. Calls to one peer must arrive in order or not at all.
+//! at the time that `step` returns. Calls to one peer must arrive in order or not at all, except those
+//! for images, which go by the [transfer](keelway_transfer)'s connections and may overtake each other.
 
 mod allowance;
 mod ask;
@@ -68,6 +69,7 @@ pub use self::slot_plan::POLLS_PER_SLOT;
 use self::slot_plan::SlotPlan;
 use self::sweep::Sweep;
 pub use self::view::{SlotView, View};
+use keelway_fragment::SignedSet;
 use keelway_peers::Call;
 use keelway_peers::PeerList;
 pub use keelway_peers::checked::Leaders;
@@ -90,6 +92,8 @@ pub enum Action {
     HangUp(PublicKey),
     /// Feed these to the owners, as repaired packets.
     Ingest(Vec<Bytes>),
+    /// Give these to the owner. They are of one slot.
+    IngestSets(Vec<SignedSet>),
     /// Pass this to the ledger, which takes it only if the slot has ended.
     LateProof(CheckedProof),
     /// Run a [transfer](keelway_transfer) for this block, give it to the ledger, and then call
@@ -268,6 +272,11 @@ impl Repairer {
         }
     }
 
+    /// The connection to `peer` has this version of the protocol. Until then it counts as the oldest.
+    pub fn note_version(&mut self, peer: PublicKey, version: u16) {
+        self.position(&peer).inspect(|&at| self.partners[at].version = version);
+    }
+
     /// Takes a reply.
     pub fn on_reply(
         &mut self,
@@ -309,11 +318,18 @@ impl Repairer {
             }
             return;
         }
-        let Some(open) = partner.requests.iter_mut().find(|open| open.answered_at.is_none()) else {
-            return;
-        };
-        if open.id != reply.id {
-            return;
+        // Images may overtake anything. Other answers come in order.
+        let is_whole = partner.requests.iter().any(|open| open.id == reply.id && open.is_whole);
+        let mut awaited = partner.requests.iter_mut().filter(|open| open.answered_at.is_none());
+        let open = awaited.find(|open| if is_whole { open.id == reply.id } else { !open.is_whole });
+        let Some(open) = open.filter(|open| open.id == reply.id) else { return };
+        if let Answer::Sets(sets) = &reply.answer
+            && !sets.is_empty()
+        {
+            (open.answered_at, partner.waiting_since) = (Some(now), now);
+            self.counters.fragments +=
+                sets.iter().map(|set| u64::from(set.coding().shape.k)).sum::<u64>();
+            return out.push(Action::IngestSets(sets.clone()));
         }
         let fragments = match (&open.want, reply.answer) {
             (Want::Sets(_) | Want::Rival, Answer::Fragments(fragments)) => fragments.into(),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelway_fragment::{Authentic, Fragment, Root, Schedule, WholeSet};
+use keelway_fragment::{Authentic, Fragment, Root, Schedule, SignedSet, WholeSet};
 use keelway_ledger::LedgerError;
 use keelway_log::LogError;
 use keelway_reassembly::{
@@ -239,6 +239,12 @@ impl Leaders for Chain {
             Fragment::parse(packet, self.version).ok().filter(|it| it.key().slot == slot);
         let signed = fragment.zip(self.schedule.leader(slot));
         signed.is_some_and(|(fragment, leader)| Authentic::check(fragment, leader).is_some())
+    }
+
+    fn check_sets(&self, slot: u64, sets: Vec<WholeSet>) -> Vec<SignedSet> {
+        let Some(leader) = self.schedule.leader(slot) else { return Vec::new() };
+        let own = sets.into_iter().take_while(|set| set.chain_version() == self.version);
+        own.map_while(|set| SignedSet::check(set, leader)).collect()
     }
 
     fn check_proof(&self, slot: u64, proof: &Proof) -> Option<CheckedProof> {

@@ -7,12 +7,12 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
-use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS};
+use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS, MAX_OPEN_TRANSFERS};
 use super::survey::Survey;
 use super::view::View;
 use super::{Action, Leaders};
 use keelway_peers::checked::Offers;
-use keelway_peers::{Call, Holding, Request};
+use keelway_peers::{Call, Holding, OLDEST_PROTOCOL_VERSION, Request};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -35,6 +35,17 @@ pub(super) enum Want {
     Proofs(u8),
 }
 
+/// How a slot's sets are asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    /// As fragments, ahead of all else.
+    Live,
+    /// As fragments, which the node can relay.
+    Fragments,
+    /// Whole, as the partner has logged them.
+    Images,
+}
+
 /// From the start of the first stretch to the end of the last.
 pub(super) fn span(stretches: &[Range<u32>]) -> Range<u32> {
     stretches.first().map_or(0, |it| it.start)..stretches.last().map_or(0, |it| it.end)
@@ -46,6 +57,8 @@ pub(super) struct OpenRequest {
     pub id: u64,
     pub slot: u64,
     pub want: Want,
+    /// It asks for images of whole sets, and not for fragments.
+    pub is_whole: bool,
     pub sent_at: Duration,
     /// For how long other partners leave it to this one.
     pub reservation: Duration,
@@ -106,6 +119,8 @@ pub(super) enum Kind {
 pub(super) struct Partner {
     pub identity: PublicKey,
     pub kind: Kind,
+    /// Of the peer protocol.
+    pub version: u16,
     last_id: u64,
     pub since: Duration,
     /// When it last answered, or was asked after a time with nothing to answer.
@@ -148,6 +163,7 @@ impl Partner {
         Self {
             identity,
             kind,
+            version: OLDEST_PROTOCOL_VERSION,
             last_id: 0,
             polled_below: 0,
             late_offers: BTreeMap::new(),
@@ -222,25 +238,38 @@ impl Partner {
             self.round_trip.min(if self.round_trip < PATIENCE { took } else { took / 3 });
     }
 
-    /// The data indices that it was asked for and that are not durable yet.
-    pub fn open_indices(&self) -> u32 {
-        self.requests.iter().map(OpenRequest::indices).sum()
+    /// Whether it can be asked for images.
+    pub fn has_images(&self) -> bool {
+        self.version > OLDEST_PROTOCOL_VERSION
+    }
+
+    /// Its requests for images, or its others, that are not durable yet, and their data indices.
+    fn open(&self, is_whole: bool) -> (usize, u32) {
+        let open = self.requests.iter().filter(|open| open.is_whole == is_whole);
+        (open.clone().count(), open.map(OpenRequest::indices).sum())
     }
 
     /// How many indices the next request may ask for, if there is room for one. A live slot
     /// may go past the allowance, so that it never waits for old ones.
-    pub fn room(&self, is_live: bool) -> Option<u32> {
-        let (extra, requests) = match is_live {
-            true => (allowance::FIRST, MAX_OPEN_REQUESTS),
-            false => (0, MAX_OPEN_REQUESTS - REQUESTS_KEPT_FREE),
+    pub fn room(&self, need: Need) -> Option<u32> {
+        let (extra, most_requests) = match need {
+            Need::Live => (allowance::FIRST, MAX_OPEN_REQUESTS),
+            Need::Fragments => (0, MAX_OPEN_REQUESTS - REQUESTS_KEPT_FREE),
+            Need::Images => (0, MAX_OPEN_TRANSFERS),
         };
-        (self.open_indices() < self.allowance.indices() + extra && self.requests.len() < requests)
+        let (requests, indices) = self.open(need == Need::Images);
+        (indices < self.allowance.indices() + extra && requests < most_requests)
             .then(|| self.allowance.request_indices())
     }
 
+    /// How it is asked for a slot that is too old to be relayed.
+    pub fn need_of_old(&self) -> Need {
+        if self.has_images() { Need::Images } else { Need::Fragments }
+    }
+
     /// For how long a new request is left to this partner. Repair of the window can't wait long.
-    pub fn reservation(&self, is_repair: bool) -> Duration {
-        match is_repair && self.open_indices() < allowance::FIRST {
+    pub fn reservation(&self, is_repair: bool, is_whole: bool) -> Duration {
+        match is_repair && self.open(is_whole).1 < allowance::FIRST {
             true => (self.round_trip * 3 / 2 + SHORT_RESERVATION).min(RESERVATION),
             false => RESERVATION + 2 * allowance::slack(self.round_trip),
         }

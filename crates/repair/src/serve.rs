@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
 use keelway_reassembly::FarLink;
-use keelway_reassembly::{LatePart, LeakyBucket};
+use keelway_reassembly::LeakyBucket;
 
 use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request};
 
@@ -55,7 +55,10 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
         Request::Sets { slot, indices, held } => {
             join_sets(rebuild_sets(store, *slot, indices.clone(), held))
         }
-        Request::Proofs { slot, kinds: 0 } => Answer::FarLinks(store.far_links(*slot)),
+        Request::Images { slot, indices } => {
+            Answer::Chain(store.sets(*slot, indices.clone()).iter().map(WholeSet::image).collect())
+        }
+        Request::FarLinks { first_slot } => Answer::FarLinks(store.far_links(*first_slot)),
         Request::Proofs { slot, kinds } => {
             let mut proofs = store.proofs(*slot);
             proofs.retain(|proof| kinds >> proof.kind & 1 == 1);
@@ -111,16 +114,6 @@ pub(crate) fn join_sets(mut sets: Vec<(u32, Vec<Bytes>)>) -> Answer {
     Answer::Fragments(fragments.take(MAX_REPLY_FRAGMENTS).collect())
 }
 
-/// What the workers must be fed in place of a fetched part, if its slot has not ended.
-pub fn packets_of(part: &LatePart) -> Vec<Bytes> {
-    match part {
-        LatePart::Set { set, .. } => completing(set, Positions::default()),
-        LatePart::Conflict(proof) => {
-            proof.fragments().iter().cloned().map(Bytes::from_owner).collect()
-        }
-    }
-}
-
 /// The fewest fragments that bring `held` to k positions. One is parity, so that the asker need not
 /// search for the shape; the rest are data, so that it has little to decode.
 fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
@@ -142,9 +135,9 @@ impl RateLimit {
     /// How far ahead a peer may get.
     const BURST: Duration = Duration::from_millis(200);
 
-    /// When the peer's next request may be served.
-    pub fn opens_at(&self) -> Duration {
-        self.0.due(Self::BURST)
+    /// When the peer's next request may be served. Transfers leave half of the burst to live repair.
+    pub fn opens_at(&self, is_transfer: bool) -> Duration {
+        self.0.due(if is_transfer { Self::BURST / 2 } else { Self::BURST })
     }
 
     /// Whether it is as good as new, and can be forgotten.
@@ -170,6 +163,7 @@ impl RateLimit {
             Request::Blocks { .. } => Duration::from_millis(20),
             // Each fragment may be forged, and cost a signature check.
             Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
+            Request::Images { .. } => Duration::from_micros(250),
             _ => Duration::from_millis(1),
         };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);

@@ -53,6 +53,8 @@ impl Host for BusyHost {
         watch::channel(()).1
     }
 
+    async fn ingest_sets(&self, _: Vec<keelway_fragment::SignedSet>) {}
+
     async fn ingest(&self, _: Vec<Bytes>) {
         self.fed.fetch_add(1, Relaxed);
         std::future::pending().await

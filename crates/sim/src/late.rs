@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bytes::Bytes;
 use keelway_fragment::PublicKey;
 use keelway_ledger::Ledger;
 use keelway_reassembly::{LatePart, Now, Window};
-use keelway_repair::serve::packets_of;
 use keelway_repair::{LateBlock, LateEnd};
 use keelway_transfer::draft::Draft;
 use rand::Rng;
@@ -23,8 +21,8 @@ type Parts = Box<dyn Iterator<Item = Option<LatePart>>>;
 /// Fetches go by the numbers that repair gave them.
 pub(crate) struct LateFetches {
     pub proofs: Vec<LatePart>,
-    /// For the workers: the blocks whose slots had not ended.
-    pub packets: Vec<Bytes>,
+    /// For the owner: the blocks whose slots had not ended.
+    pub unended: Vec<LatePart>,
     fetcher: Fetcher,
     running: BTreeMap<u64, Task<(Draft, BTreeSet<PublicKey>)>>,
     /// The ledger takes one block at a time.
@@ -35,7 +33,7 @@ impl LateFetches {
     pub fn new(fetcher: Fetcher) -> Self {
         Self {
             proofs: Vec::new(),
-            packets: Vec::new(),
+            unended: Vec::new(),
             fetcher,
             running: BTreeMap::new(),
             fetched: VecDeque::new(),
@@ -71,7 +69,7 @@ impl LateFetches {
             let Some((draft, givers)) = task.poll() else { return true };
             let parts: Parts = match draft.finish_late() {
                 Ok(parts) if !ledger.sequencer().lacking(window).has_ended(draft.slot()) => {
-                    self.packets.extend(parts.flatten().flat_map(|part| packets_of(&part)));
+                    self.unended.extend(parts.flatten());
                     Box::new(std::iter::empty())
                 }
                 Ok(parts) => Box::new(parts.map(Result::ok)),

@@ -1,6 +1,6 @@
 //! A running node's part in a cluster: the production relay routes, repairer and server.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,9 @@ use bytes::Bytes;
 use keelway_fragment::{PublicKey, Root, SetKey, SignedSet};
 use keelway_ledger::Pipeline;
 use keelway_peers::checked::OpenCalls;
-use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
+use keelway_peers::{
+    Answer, Call, Message, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, PeerList, Reply, Request,
+};
 use keelway_reassembly::{LatePart, Now, Origin, RelayFilter, Window};
 use keelway_relay::Routes;
 use keelway_repair::local::{Chain, LocalLog};
@@ -31,6 +33,13 @@ use crate::world::Moment;
 
 /// A node whose ledger takes this long to give repair its view is congested.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
+const TRANSFER_LINKS: u64 = 3;
+
+/// A quarter of the nodes speak only the oldest protocol.
+fn version_of(node: usize, at: &Moment<'_>) -> u16 {
+    let is_old = at.scenario.seed.derive("protocol", node as u64)[0].is_multiple_of(4);
+    if is_old { OLDEST_PROTOCOL_VERSION } else { PROTOCOL_VERSION }
+}
 
 pub(crate) struct Member {
     index: usize,
@@ -40,8 +49,10 @@ pub(crate) struct Member {
     log: LocalLog,
     late: LateFetches,
     comparisons: Comparisons,
-    links: BTreeMap<PublicKey, Link>,
-    open_calls: BTreeMap<PublicKey, OpenCalls>,
+    /// By peer and number. 0 is for repair, and the others for images.
+    links: BTreeMap<(PublicKey, u64), (Link, OpenCalls)>,
+    /// Whole sets that wait for the owner.
+    pub sets: VecDeque<Vec<SignedSet>>,
     actions: Vec<Action>,
     due: Duration,
     ledger_idle_at: Duration,
@@ -66,7 +77,7 @@ impl Member {
             comparisons: Comparisons::new(fetcher.clone()),
             late: LateFetches::new(fetcher),
             links: BTreeMap::new(),
-            open_calls: BTreeMap::new(),
+            sets: VecDeque::new(),
             actions: Vec::new(),
             due: at.now,
             ledger_idle_at: at.now,
@@ -126,14 +137,16 @@ impl Member {
 
     pub fn take(&mut self, delivery: Delivery, at: &mut Moment<'_>) -> Result<()> {
         let peer_on =
-            |link: Link| self.links.iter().find(|(_, own)| **own == link).map(|(peer, _)| *peer);
+            |link: Link| self.links.iter().find(|(_, own)| own.0 == link).map(|(key, _)| *key);
         match delivery {
             Delivery::Call(link, call) => return self.serve(link, call, at),
-            Delivery::Reply(link, reply) if let Some(peer) = peer_on(link) => {
+            Delivery::Reply(link, reply) if let Some(key @ (peer, _)) = peer_on(link) => {
+                let version = version_of(self.index, at).min(version_of(link.server, at));
+                self.repairer.note_version(peer, version);
                 let real = without_false_ids(&reply, link.server, at);
                 self.wiretap.note_reply(peer, &real, at.network.held_at_first_poll.get(&link));
                 let chain = chain(&self.schedule);
-                match self.open_calls.entry(peer).or_default().check(reply, &chain) {
+                match self.links.get_mut(&key).and_then(|(_, open)| open.check(reply, &chain)) {
                     Some(reply) => {
                         self.repairer.on_reply(peer, reply, &chain, at.now, &mut self.actions)
                     }
@@ -141,7 +154,7 @@ impl Member {
                 }
                 self.act(at)?;
             }
-            Delivery::Refused(link) if let Some(peer) = peer_on(link) => {
+            Delivery::Refused(link) if let Some((peer, _)) = peer_on(link) => {
                 self.hang_up(peer);
                 self.repairer.on_failure(peer, "refused", at.now, &mut self.actions);
             }
@@ -166,8 +179,13 @@ impl Member {
             self.repairer.on_late_done(end, at.now, &mut self.actions);
             self.due = at.now;
         }
-        let packets = std::mem::take(&mut self.late.packets);
-        self.ingest(packets, at);
+        for part in std::mem::take(&mut self.late.unended) {
+            match part {
+                LatePart::Set { set, .. } => self.sets.push_back(vec![set]),
+                LatePart::Conflict(proof) => self
+                    .ingest(proof.fragments().iter().cloned().map(Bytes::from_owner).collect(), at),
+            }
+        }
     }
 
     /// Call it in each step in which the ledger has committed all that it had.
@@ -232,6 +250,10 @@ impl Member {
                     at.tally.note_many("fragment repaired", fragments.len());
                     self.ingest(fragments, at);
                 }
+                Action::IngestSets(sets) => {
+                    at.tally.note_many("set transferred", sets.len());
+                    self.sets.push_back(sets);
+                }
                 Action::LateProof(proof) => self.late.proofs.push(LatePart::Conflict(proof)),
                 Action::FetchLate(block) => self.late.start(block),
                 Action::CancelLate(number) => self.late.cancel(number),
@@ -250,8 +272,7 @@ impl Member {
     }
 
     fn hang_up(&mut self, peer: PublicKey) {
-        self.links.remove(&peer);
-        self.open_calls.remove(&peer);
+        self.links.retain(|(to, _), _| *to != peer);
         self.wiretap.note_hang_up(peer);
     }
 
@@ -262,10 +283,12 @@ impl Member {
         let Some(server) = address.and_then(|address| at.network.node_at(address)) else {
             return Ok(());
         };
-        let link =
-            *self.links.entry(peer).or_insert_with(|| at.network.connect(self.index, server));
-        self.open_calls.entry(peer).or_default().push(call.clone());
-        at.network.carry(link, Delivery::Call(link, call), at.now);
+        let is_transfer = matches!(call.request, Request::Images { .. });
+        let number = if is_transfer { 1 + call.id % TRANSFER_LINKS } else { 0 };
+        let connect = || (at.network.connect(self.index, server), OpenCalls::default());
+        let (link, open) = self.links.entry((peer, number)).or_insert_with(connect);
+        open.push(call.clone());
+        at.network.carry(*link, Delivery::Call(*link, call), at.now);
         Ok(())
     }
 
@@ -277,6 +300,10 @@ impl Member {
 
     fn serve(&mut self, link: Link, call: Call, at: &mut Moment<'_>) -> Result<()> {
         ensure!(call.is_valid(), "a call breaks the protocol's limits");
+        ensure!(
+            call.request.first_version() <= version_of(self.index, at),
+            "a call is of a later protocol"
+        );
         if let Request::TakeProof(proof) = &call.request {
             self.ingest(proof.fragments.clone(), at);
         }

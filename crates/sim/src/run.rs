@@ -160,7 +160,12 @@ impl Run {
 
     /// Whether [`Self::feed`] has anything to take.
     pub fn has_input(&self, datagrams: &VecDeque<(Bytes, Origin)>) -> bool {
-        !datagrams.is_empty() || self.next_submission_has_room()
+        !datagrams.is_empty() || self.next_submission_has_room() || self.next_sets_have_room()
+    }
+
+    fn next_sets_have_room(&self) -> bool {
+        let next = self.member.as_ref().and_then(|member| member.sets.front()?.first());
+        next.is_some_and(|set| self.pipeline.shared.owner().has_room(set.key().slot))
     }
 
     fn next_submission_has_room(&self) -> bool {
@@ -177,6 +182,14 @@ impl Run {
         load: Load,
         at: &mut Moment<'_>,
     ) -> Result<()> {
+        if self.next_sets_have_room()
+            && let Some(sets) = self.member.as_mut().and_then(|member| member.sets.pop_front())
+        {
+            let rivals = self.pipeline.shared.owner().take_whole(sets, self.window, now);
+            let witness =
+                rivals.first().map(|set| Bytes::from_owner(set.fragments().swap_remove(0)));
+            self.submitted.extend(witness.map(|bytes| (bytes, Origin::Repair)));
+        }
         let is_submission =
             self.next_submission_has_room() && (datagrams.is_empty() || at.rng.random());
         let source = if is_submission { &mut self.submitted } else { datagrams };

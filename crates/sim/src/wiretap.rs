@@ -58,7 +58,10 @@ impl Wiretap {
             let tail = self.true_window.clone().next().unwrap_or(u64::MAX).min(self.tail);
             self.polled.insert(peer, polled.start.max(tail)..polled.end);
         }
-        if let Request::Sets { slot, .. } | Request::Proofs { slot, .. } = call.request {
+        if let Request::Sets { slot, .. }
+        | Request::Images { slot, .. }
+        | Request::Proofs { slot, .. } = call.request
+        {
             self.unmet.entry(peer).or_default().insert(call.id, slot);
         }
     }
@@ -68,11 +71,11 @@ impl Wiretap {
         let is_for_request = unmet.contains_key(&reply.id);
         // A peer may have trimmed a slot that has left the window since it offered it.
         if let Some(slot) = unmet.get(&reply.id).filter(|&&slot| slot < self.held_below)
-            && reply.answer == Answer::Fragments(Vec::new())
+            && matches!(&reply.answer, Answer::Fragments(sent) | Answer::Chain(sent) if sent.is_empty())
         {
             self.first_offers.entry(peer).and_modify(|first| _ = first.remove(slot));
         }
-        if matches!(&reply.answer, Answer::Fragments(sent) if !sent.is_empty())
+        if matches!(&reply.answer, Answer::Fragments(sent) | Answer::Chain(sent) if !sent.is_empty())
             || matches!(&reply.answer, Answer::Proofs(sent) if !sent.is_empty())
         {
             unmet.remove(&reply.id);

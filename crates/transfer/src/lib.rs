@@ -11,6 +11,7 @@ pub mod draft;
 pub mod fetch;
 pub mod history;
 mod limit;
+pub mod links;
 mod race;
 mod shared;
 

@@ -156,7 +156,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                     );
                 }
                 Action::FetchLate(block) => assert_eq!(SCHEDULE.leader(block.slot), Some(&block.leader)),
-                Action::LateProof(..) | Action::Compare { .. } | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
+                Action::IngestSets(_) | Action::LateProof(..) | Action::Compare { .. } | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
             }
         }
     }

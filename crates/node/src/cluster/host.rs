@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use keelway_fragment::SignedSet;
 use keelway_ledger::Ledger;
 use keelway_pool::{Queue, run};
 use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::Host;
-use keelway_repair::serve::packets_of;
 use keelway_repair::{Repairer, View};
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
 use tokio::sync::{Mutex, watch};
@@ -51,8 +51,15 @@ impl PeerHost {
                 };
                 self.core.with_ledger(log).await == Some(true)
             } else {
-                let packets = move || parts.iter().flat_map(packets_of).collect();
-                self.ingest(run(Queue::Host, packets).await).await;
+                for part in parts {
+                    match part {
+                        LatePart::Set { set, .. } => self.ingest_sets(vec![set]).await,
+                        LatePart::Conflict(proof) => {
+                            let fragments = proof.fragments().iter().cloned();
+                            self.ingest(fragments.map(Bytes::from_owner).collect()).await
+                        }
+                    }
+                }
                 true
             };
             if is_last || !is_taken {
@@ -145,6 +152,10 @@ impl Host for PeerHost {
 
     fn commits(&self) -> watch::Receiver<()> {
         self.core.commits.subscribe()
+    }
+
+    async fn ingest_sets(&self, sets: Vec<SignedSet>) {
+        self.core.feed_sets(sets).await;
     }
 
     async fn ingest(&self, fragments: Vec<Bytes>) {

@@ -71,7 +71,7 @@ async fn odd_answers_and_requests_cause_no_panic() {
                 _ if rng.random_ratio(1, 30) => Answer::CatchingUp,
                 Request::Holdings { .. } => Answer::Holdings(odd_holdings(rng, false)),
                 Request::Blocks { .. } => page(odd_holdings(rng, true), odd_slot(rng)),
-                Request::Chain { .. } => Answer::Chain(junk),
+                Request::Chain { .. } | Request::Images { .. } => Answer::Chain(junk),
                 Request::Proofs { kinds, .. } => {
                     Answer::Proofs(vec![Proof { kind: kinds.ilog2() as u8, fragments: junk }])
                 }
@@ -103,7 +103,9 @@ async fn odd_answers_and_requests_cause_no_panic() {
                     slots: edges.chunks_exact(2).map(|it| it[0]..it[1]).collect(),
                 },
                 3 => Request::TakeProof(Proof { kind: 7, fragments: vec![Bytes::new(); 2] }),
-                4..8 => Request::Proofs { slot, kinds: 255 },
+                4 => Request::FarLinks { first_slot: slot },
+                12 | 13 => Request::Images { slot, indices: start..(start + 512).min(65_536) },
+                5..8 => Request::Proofs { slot, kinds: 255 },
                 8..12 => Request::Chain { slot, root: [0; 32], indices: start.min(512) },
                 _ => {
                     let held = vec![(start, (0..=255).collect()); 512];

@@ -101,6 +101,9 @@ async fn a_slow_holders_block_comes_whether_or_not_its_slot_has_ended() {
             _ if !is_offering.load(Relaxed) => (NOW, serve(&[], request, 8)),
             Request::Holdings { .. } => (NOW, Answer::Holdings(vec![blocks[0].offer()])),
             Request::Sets { .. } => (ms(3000), Answer::Fragments(blocks[0].fragments.clone())),
+            Request::Images { .. } => {
+                (ms(3000), Answer::Chain(blocks[0].sets.iter().map(|it| it.1.clone()).collect()))
+            }
             Request::Chain { .. } => (ms(3000), serve(&blocks, request, 8)),
             _ => (NOW, serve(&blocks, request, 8)),
         })

@@ -119,6 +119,7 @@ async fn time_to_gap(offers_live_slots: bool) -> Option<Duration> {
         }
         Request::Sets { slot: 1000.., .. } => (NOW, Answer::Fragments(vec![Bytes::new()])),
         Request::Sets { .. } => (ms(100), Answer::Fragments(Vec::new())),
+        Request::Images { .. } => (ms(100), Answer::Chain(Vec::new())),
         Request::Blocks { .. } => {
             let first = listed.fetch_add(3, Relaxed);
             let offer = Holding { ranges: vec![0..1], ..Holding::default() };

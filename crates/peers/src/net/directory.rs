@@ -4,6 +4,7 @@
 //! what members prove, and the directory holds the result for the relay, repair and the server.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::Endpoint;
+use super::{Connection, Endpoint, Protocol};
 use crate::list::{Peer, PeerList, PeerListError};
 
 /// A spare gets fragments for this long after it last asked.
@@ -394,9 +395,12 @@ impl Directory {
     }
 
     /// For reading. Changes go through [`Self::update`].
-    /// Where a member or a follower is now.
-    pub fn address_of(&self, peer: &PublicKey) -> Option<SocketAddr> {
-        self.state().address_of(peer)
+    /// Connects to a member or a follower, wherever it is now. Has no timeout.
+    pub async fn connect(&self, peer: PublicKey, protocol: Protocol) -> io::Result<Connection> {
+        let address = self.state().address_of(&peer);
+        let address = address.ok_or_else(|| io::Error::other("it has left the list"))?;
+        let endpoint = self.endpoint();
+        endpoint.open(endpoint.dial(address).await?, peer, protocol).await
     }
 
     pub(super) fn state(&self) -> MutexGuard<'_, State> {

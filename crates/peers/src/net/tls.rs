@@ -27,13 +27,14 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::list::Peer;
-use crate::message::{Call, Message, PROTOCOL_VERSION, Reply};
+use crate::message::{Call, Message, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Reply};
 
 /// The DER that comes before an Ed25519 key in a `SubjectPublicKeyInfo` (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
 const GREETING_SUFFIX: &str = "/postscript/greeting";
+const TRANSFER_SUFFIX: &str = "/transfer";
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// What a connection is for. The handshake names it, with the chain and the protocol's version.
@@ -43,6 +44,8 @@ pub enum Protocol {
     Repair,
     /// One [`Greeting`](super::Greeting) each way.
     Greeting,
+    /// Calls for old blocks, which yield to live repair. A node of protocol 2 takes it as `Repair`.
+    Transfer,
 }
 
 /// What a greeting needs to know of its connection.
@@ -58,6 +61,8 @@ pub struct Connection {
     pub key: PublicKey,
     /// What it is for.
     pub protocol: Protocol,
+    /// The newest version of the protocol that both ends speak.
+    pub version: u16,
     pub(super) ends: Ends,
     stream: Stream,
 }
@@ -67,18 +72,23 @@ impl Connection {
         let (socket, state) = stream.get_ref();
         let name = state.alpn_protocol();
         let name = name.ok_or_else(|| io::Error::other("it names no protocol version"))?;
-        if name.starts_with(b"keelway/1/") {
+        let name = str::from_utf8(name).map_err(io::Error::other)?;
+        let version = name.split('/').nth(1).and_then(|it| it.parse().ok()).unwrap_or_default();
+        if version < OLDEST_PROTOCOL_VERSION {
             return Err(io::Error::other("it speaks peer protocol 1, as Keelway 0.2.0 does"));
         }
-        let is_greeting = name.ends_with(GREETING_SUFFIX.as_bytes());
-        let protocol = if is_greeting { Protocol::Greeting } else { Protocol::Repair };
+        let protocol = match name {
+            _ if name.ends_with(GREETING_SUFFIX) => Protocol::Greeting,
+            _ if name.ends_with(TRANSFER_SUFFIX) => Protocol::Transfer,
+            _ => Protocol::Repair,
+        };
         let key = state.peer_certificates().and_then(|keys| parse_key(keys.first()?).ok());
         let key = key.ok_or_else(|| io::Error::other("it proved no key"))?;
         let ends = Ends {
             local: socket.local_addr()?.ip().to_canonical(),
             remote: socket.peer_addr()?.ip().to_canonical(),
         };
-        Ok(Self { key, protocol, ends, stream })
+        Ok(Self { key, protocol, version, ends, stream })
     }
 
     /// Its two halves.
@@ -94,7 +104,7 @@ pub struct Endpoint {
     pub(super) signer: Arc<dyn Signer>,
     source: Option<IpAddr>,
     /// One for each [`Protocol`].
-    connectors: [TlsConnector; 2],
+    connectors: [TlsConnector; 3],
     acceptor: TlsAcceptor,
 }
 
@@ -104,7 +114,7 @@ impl Endpoint {
         Self::speaking(PROTOCOL_VERSION, signer, chain_version)
     }
 
-    /// Like [`Self::new`], but its handshakes name this `version` of the peer protocol.
+    /// Like [`Self::new`], but its handshakes name no later `version` of the peer protocol than this.
     pub fn speaking(version: u16, signer: Arc<dyn Signer>, chain_version: u16) -> Self {
         const SUPPORTED: &str = "ring has cipher suites for TLS 1.3";
         let identity = signer.public();
@@ -113,7 +123,11 @@ impl Endpoint {
         let name = |version, suffix| {
             format!("keelway/{version}/chain/{chain_version}{suffix}").into_bytes()
         };
-        let [repair, greeting] = ["", GREETING_SUFFIX].map(|it| name(version, it));
+        let oldest = version.min(OLDEST_PROTOCOL_VERSION);
+        // Newest first, since a server takes the first of its own names that it is offered.
+        let repair = Vec::from_iter((oldest..=version).rev().map(|it| name(it, "")));
+        let transfer = Vec::from_iter((version > oldest).then(|| name(version, TRANSFER_SUFFIX)));
+        let greeting = vec![name(oldest, GREETING_SUFFIX)];
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -130,7 +144,11 @@ impl Endpoint {
             )));
         client.resumption = Resumption::disabled();
         // Protocol 1 is offered only to tell such a peer from one of another chain.
-        let offers = [vec![repair.clone(), name(1, "")], vec![greeting.clone()]];
+        let offers = [
+            [&repair[..], &[name(1, "")]].concat(),
+            greeting.clone(),
+            [&transfer[..], &repair].concat(),
+        ];
         let connectors = offers.map(|offered| {
             client.alpn_protocols = offered;
             Arc::new(client.clone()).into()
@@ -141,7 +159,7 @@ impl Endpoint {
             .expect(SUPPORTED)
             .with_client_cert_verifier(Arc::new(KeyProof))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![repair, greeting];
+        server.alpn_protocols = [transfer, repair, greeting].concat();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -206,13 +224,13 @@ impl Endpoint {
         Connection::new(self.acceptor.accept(stream).await?.into())
     }
 
-    /// Like [`Self::answer`], for a server that takes only [`Protocol::Repair`].
+    /// Like [`Self::answer`], for a server that takes no greetings.
     pub async fn accept(
         &self,
         stream: TcpStream,
     ) -> io::Result<(PublicKey, Sender<Reply>, Receiver<Call>)> {
         let connection = Some(self.answer(stream).await?);
-        let connection = connection.filter(|it| it.protocol == Protocol::Repair);
+        let connection = connection.filter(|it| it.protocol != Protocol::Greeting);
         let connection = connection.ok_or_else(|| io::Error::other("it came to greet"))?;
         let (key, (sender, receiver)) = (connection.key, connection.split());
         Ok((key, sender, receiver))

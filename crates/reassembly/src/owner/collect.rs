@@ -75,7 +75,7 @@ impl Owner {
     }
 
     /// Whether a slot takes no new set. The sequencer closes it at the first one past the limit.
-    fn is_closed(&self, slot: u64) -> bool {
+    pub(super) fn is_closed(&self, slot: u64) -> bool {
         match self.sets.slots.get(&slot) {
             Some(slot) => slot.rows.len() > MAX_SETS_PER_SLOT,
             None => self.closed.contains(slot),

@@ -11,6 +11,7 @@ mod reports;
 mod sets;
 mod shape_search;
 mod shortcut;
+mod whole;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -43,8 +43,9 @@ impl<H: Host> Service<H> {
         [mine, theirs]: [Root; 2],
     ) -> Option<()> {
         let request = Request::Chain { slot, root: theirs, indices: 1 };
-        let room_for = |bytes| (bytes <= LARGEST_SET_BYTES).then_some(());
-        let (Answer::Chain(images), ()) = self.call(peer, request, room_for).await.ok()? else {
+        let Answer::Chain(images) =
+            self.links.call_briefly(peer, request, LARGEST_SET_BYTES).await?
+        else {
             return None;
         };
         let service = self.clone();

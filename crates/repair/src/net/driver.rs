@@ -1,5 +1,6 @@
 //! Runs the [`Repairer`] against real connections and a real clock.
 
+use std::any::Any;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
@@ -8,9 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use keelway_peers::net::Protocol;
 use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep_until;
 
@@ -38,13 +40,23 @@ const SHARED_ANSWER_BYTES: usize = 5 * MAX_REPLY_BYTES;
 struct Event {
     peer: PublicKey,
     link: tokio::task::Id,
-    /// A reply comes with its memory, which is held until the owners have had it.
-    what: io::Result<(CheckedReply, OwnedSemaphorePermit)>,
+    what: io::Result<News>,
 }
+
+enum News {
+    /// The peer speaks this version of the protocol.
+    Connected(u16),
+    /// A reply comes with its memory, which is held until the owner has had it.
+    Reply(CheckedReply, Memory),
+}
+
+type Memory = Box<dyn Any + Send>;
 
 struct Link {
     calls: mpsc::Sender<Call>,
     task: AbortHandle,
+    /// The calls for images, which go by the connections for transfers. They end with the link.
+    transfers: JoinSet<()>,
 }
 
 struct Driver<H> {
@@ -165,12 +177,13 @@ impl<H: Host> Driver<H> {
         }
         let (host, now) = (&self.service.parts.host, self.service.now());
         match what {
-            Ok((reply, room)) => {
+            Ok(News::Connected(version)) => self.repairer.note_version(peer, version),
+            Ok(News::Reply(reply, room)) => {
                 self.repairer.on_reply(peer, reply, &host.chain(), now, &mut self.actions);
                 self.act(Some(room));
             }
             Err(error) => {
-                self.links.remove(&peer);
+                self.hang_up(peer);
                 self.repairer.on_failure(peer, &error.to_string(), now, &mut self.actions);
                 self.act(None);
             }
@@ -179,15 +192,19 @@ impl<H: Host> Driver<H> {
     }
 
     /// `room` is for the reply that caused the actions.
-    fn act(&mut self, mut room: Option<OwnedSemaphorePermit>) {
+    fn act(&mut self, mut room: Option<Memory>) {
         while self.link_tasks.try_join_next().is_some() {}
         for action in std::mem::take(&mut self.actions) {
             let service = self.service.clone();
             match action {
-                // If the call is lost, the repairer's timeout replaces the partner.
-                Action::Call { peer, call } => drop(self.link(peer).try_send(call)),
-                Action::HangUp(peer) => {
-                    self.links.remove(&peer).iter().for_each(|l| l.task.abort())
+                Action::Call { peer, call } => self.call(peer, call),
+                Action::HangUp(peer) => self.hang_up(peer),
+                Action::IngestSets(sets) => {
+                    let room = room.take();
+                    self.ingests.spawn(async move {
+                        service.parts.host.ingest_sets(sets).await;
+                        drop(room);
+                    });
                 }
                 Action::Ingest(fragments) => {
                     let room = room.take();
@@ -207,7 +224,7 @@ impl<H: Host> Driver<H> {
                 }
                 Action::RelayProofs { slot, kinds, peers } => {
                     let links: Vec<_> =
-                        peers.into_iter().map(|peer| self.link(peer).clone()).collect();
+                        peers.into_iter().map(|peer| self.link(peer).calls.clone()).collect();
                     keelway_pool::spawn(keelway_pool::Queue::Peers, move || {
                         let proofs = service.parts.host.log().proofs(slot).into_iter();
                         for proof in proofs.filter(|proof| kinds >> proof.kind & 1 == 1) {
@@ -225,8 +242,28 @@ impl<H: Host> Driver<H> {
         }
     }
 
-    fn link(&mut self, peer: PublicKey) -> &mpsc::Sender<Call> {
-        let link = self.links.entry(peer).or_insert_with(|| {
+    fn call(&mut self, peer: PublicKey, call: Call) {
+        let Request::Images { indices, .. } = &call.request else {
+            // If the call is lost, the repairer's timeout replaces the partner.
+            return drop(self.link(peer).calls.try_send(call));
+        };
+        let (service, events, indices) = (self.service.clone(), self.events.clone(), indices.len());
+        let Link { task, transfers, .. } = self.link(peer);
+        let link = task.id();
+        while transfers.try_join_next().is_some() {}
+        transfers.spawn(async move {
+            let answered = service.fetch_images(peer, call, indices).await;
+            let what = answered.map(|(reply, room)| News::Reply(reply, Box::new(room)));
+            let _ = events.send(Event { peer, link, what }).await;
+        });
+    }
+
+    fn hang_up(&mut self, peer: PublicKey) {
+        self.links.remove(&peer).iter().for_each(|link| link.task.abort());
+    }
+
+    fn link(&mut self, peer: PublicKey) -> &mut Link {
+        self.links.entry(peer).or_insert_with(|| {
             let (calls, queued) = mpsc::channel(CALLS_QUEUED);
             let (service, events) = (self.service.clone(), self.events.clone());
             let memory = self.answer_memory.clone();
@@ -235,9 +272,8 @@ impl<H: Host> Driver<H> {
                 let _ =
                     events.send(Event { peer, link: tokio::task::id(), what: Err(error) }).await;
             });
-            Link { calls, task }
-        });
-        &link.calls
+            Link { calls, task, transfers: JoinSet::new() }
+        })
     }
 
     fn publish(&self) {
@@ -270,8 +306,13 @@ async fn carry<H: Host>(
     events: &mpsc::Sender<Event>,
     shared_memory: Arc<Semaphore>,
 ) -> io::Result<Infallible> {
-    let (mut sender, mut receiver) = service.connect(peer).await?;
+    let connection = service.parts.directory.connect(peer, Protocol::Repair).await?;
     let hung_up = || io::Error::other("this node hung up");
+    let tell = async |news| {
+        let event = Event { peer, link: tokio::task::id(), what: Ok(news) };
+        events.send(event).await.map_err(|_| hung_up())
+    };
+    let (version, (mut sender, mut receiver)) = (connection.version, connection.split());
     // A reply that nobody asked for ends the connection, so a partner can't flood this node.
     let open = parking_lot::Mutex::new(OpenCalls::default());
     let send = async {
@@ -282,6 +323,7 @@ async fn carry<H: Host>(
         }
     };
     let receive = async {
+        tell(News::Connected(version)).await?;
         let own_memory = Arc::new(Semaphore::new(OWN_ANSWER_BYTES));
         loop {
             let size = receiver.next_size().await?;
@@ -295,8 +337,7 @@ async fn carry<H: Host>(
             service.count(Counter::ReceivedBytes, bytes);
             let reply = open.lock().check(reply, &service.parts.host.chain());
             let reply = reply.ok_or_else(|| io::Error::other("it answered what was not asked"))?;
-            let event = Event { peer, link: tokio::task::id(), what: Ok((reply, room)) };
-            events.send(event).await.map_err(|_| hung_up())?;
+            tell(News::Reply(reply, Box::new(room))).await?;
         }
     };
     tokio::select! {

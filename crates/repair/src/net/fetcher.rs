@@ -8,18 +8,19 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
+use keelway_reassembly::FarLink;
 use keelway_signature::PublicKey;
+use keelway_transfer::links::{Query, Room, Stalled, is_hang_up};
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 
-use super::links::Stalled;
 use super::{Host, Service};
 use crate::Leaders;
-use keelway_peers::checked::Page;
-use keelway_peers::{Answer, Request};
+use keelway_peers::checked::{CheckedReply, Page};
+use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::Listing;
-use keelway_transfer::{Ask, Outcome, Plan, Report, Route, Scope};
+use keelway_transfer::{Ask, FIRST_PATIENCE, Outcome, Plan, Report, Route, Scope};
 
 /// An answer's last set may reach this far beyond the indices asked for.
 const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
@@ -27,11 +28,17 @@ const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
 const EXCESS_INDICES: usize = 384;
 /// Twice what a full page takes.
 const LARGEST_LISTING_BYTES: usize = 32 << 10;
+const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
+
+/// Even a set of one index is shorter, as an image, than a parity fragment.
+fn image_bytes(indices: usize) -> usize {
+    indices * PARITY_BYTES
+}
 
 struct NetRoute<'a, H> {
     service: &'a Service<H>,
     draft: &'a Arc<Draft>,
-    excess: Semaphore,
+    excess: Arc<Semaphore>,
 }
 
 impl<H: Host> Route for NetRoute<'_, H> {
@@ -48,14 +55,13 @@ impl<H: Host> Route for NetRoute<'_, H> {
     }
 
     async fn ask(&self, Ask { peer, root, indices, patience }: Ask) -> Outcome {
-        use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
-        // Even a set of one index is shorter, as an image, than a parity fragment.
-        let room_for = |bytes: usize| {
-            let excess = bytes.div_ceil(PARITY_BYTES).saturating_sub(indices as usize + OVERSHOOT);
-            self.excess.try_acquire_many(excess as u32).ok()
+        let query = Query {
+            request: Request::Chain { slot: self.draft.slot(), root, indices },
+            patience,
+            most_bytes: image_bytes(indices as usize + OVERSHOOT),
+            excess: Some(self.excess.clone()),
         };
-        let request = Request::Chain { slot: self.draft.slot(), root, indices };
-        match self.service.call_patiently(peer, request, patience, room_for).await {
+        match self.service.links.call(peer, query).await {
             Ok((Answer::Chain(images), _room)) => {
                 let draft = self.draft.clone();
                 let add = move || draft.add_images(images, root);
@@ -63,10 +69,10 @@ impl<H: Host> Route for NetRoute<'_, H> {
             }
             Ok(_) => Outcome::Refused,
             Err(error) if error.get_ref().is_some_and(|it| it.is::<Stalled>()) => Outcome::Stalled,
-            Err(error) => match error.kind() {
-                TimedOut | UnexpectedEof | ConnectionReset | BrokenPipe => Outcome::Interrupted,
-                _ => Outcome::Refused,
-            },
+            Err(error) if error.kind() == io::ErrorKind::TimedOut || is_hang_up(&error) => {
+                Outcome::Interrupted
+            }
+            Err(_) => Outcome::Refused,
         }
     }
 }
@@ -77,9 +83,36 @@ impl<H: Host> Service<H> {
         let is_search = plan.scope == Scope::Everyone;
         let _turn = OptionFuture::from(is_search.then(|| self.searches.acquire())).await;
         let everyone = || self.peers_to_ask(self.parts.host.chain().leader(draft.slot()));
-        let route =
-            NetRoute { service: &self, draft: &draft, excess: Semaphore::new(EXCESS_INDICES) };
+        let route = NetRoute {
+            service: &self,
+            draft: &draft,
+            excess: Arc::new(Semaphore::new(image_bytes(EXCESS_INDICES))),
+        };
         self.transfers.run(&route, plan, everyone).await
+    }
+
+    /// Makes a call for the images of so many data indices, and checks them away from live work.
+    pub(super) async fn fetch_images(
+        &self,
+        peer: PublicKey,
+        Call { id, request }: Call,
+        indices: usize,
+    ) -> io::Result<(CheckedReply, Room)> {
+        let (patience, most_bytes) = (FIRST_PATIENCE, image_bytes(indices + 2 * OVERSHOOT));
+        let query = Query { request: request.clone(), patience, most_bytes, excess: None };
+        let (answer, room) = self.links.call(peer, query).await?;
+        let chain = self.parts.host.chain();
+        let check = move || (Reply { id, answer }.check(&request, &chain), room);
+        Ok(keelway_pool::run(Queue::Host, check).await)
+    }
+
+    /// The links that the peer claims to parents from `first_slot` on. None if it does not say.
+    pub async fn far_links(self: Arc<Self>, peer: PublicKey, first_slot: u64) -> Vec<FarLink> {
+        let request = Request::FarLinks { first_slot };
+        match self.links.call_briefly(peer, request, LARGEST_FAR_LINKS_BYTES).await {
+            Some(Answer::FarLinks(links)) => links,
+            _ => Vec::new(),
+        }
     }
 
     /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.
@@ -88,9 +121,8 @@ impl<H: Host> Service<H> {
         peer: PublicKey,
         slots: Range<u64>,
     ) -> Option<Listing> {
-        let room_for = |bytes| (bytes <= LARGEST_LISTING_BYTES).then_some(());
         let request = Request::Blocks { slots: vec![slots.clone()] };
-        let (answer, ()) = self.call(peer, request, room_for).await.ok()?;
+        let answer = self.links.call_briefly(peer, request, LARGEST_LISTING_BYTES).await?;
         Page::check(&[slots], answer).map(Listing::from)
     }
 

@@ -2,9 +2,7 @@
 
 mod compare;
 mod driver;
-mod far_links;
 mod fetcher;
-mod links;
 mod server;
 
 use std::sync::Arc;
@@ -12,8 +10,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_fragment::SignedSet;
 use keelway_reassembly::{CheckedProof, SlotSet};
 use keelway_signature::PublicKey;
+use keelway_transfer::links::Links;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
@@ -22,8 +22,7 @@ use tokio::time::Instant;
 use crate::local::{Chain, LocalLog};
 use crate::{Readiness, Repairer, View};
 use keelway_peers::PeerList;
-use keelway_peers::net::{Directory, Greeter, Receiver, Sender};
-use keelway_peers::{Call, Reply};
+use keelway_peers::net::{Directory, Greeter};
 use keelway_peers::{Counter, Counters};
 use keelway_transfer::Transfers;
 use keelway_transfer::draft::{Draft, Drafts};
@@ -48,7 +47,7 @@ pub trait Host: Send + Sync + 'static {
     fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
     /// What its drafts start from.
     fn drafts(&self) -> Drafts;
-    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, or to the workers if its
+    /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole, or to the owner if its
     /// slot has not ended. Returns whether they took it.
     fn log_late(&self, draft: Arc<Draft>) -> impl Future<Output = bool> + Send;
     /// Gives the ledger the proof of a conflict in a slot that may have ended.
@@ -59,6 +58,8 @@ pub trait Host: Send + Sync + 'static {
     fn commits(&self) -> watch::Receiver<()>;
     /// Feeds repaired packets to the owners, waiting for room.
     fn ingest(&self, fragments: Vec<Bytes>) -> impl Future<Output = ()> + Send;
+    /// The same for whole sets of one slot.
+    fn ingest_sets(&self, sets: Vec<SignedSet>) -> impl Future<Output = ()> + Send;
 }
 
 /// What a [`Service`] is made from.
@@ -86,13 +87,14 @@ pub struct Service<H> {
     is_lagging: AtomicBool,
     transfers: Transfers,
     searches: Semaphore,
-    links: links::Links,
+    links: Links,
 }
 
 impl<H: Host> Service<H> {
     /// Does nothing until [`Self::run`]. Peers compare their stakes from the `tip` on.
     pub fn new(parts: Parts<H>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
         let greeter = Arc::new(Greeter::new(parts.directory.clone(), tip));
+        let links = Links::new(parts.directory.clone(), parts.counters.clone());
         Arc::new(Self {
             parts,
             greeter,
@@ -101,7 +103,7 @@ impl<H: Host> Service<H> {
             is_lagging: AtomicBool::new(false),
             transfers: Transfers::default(),
             searches: Semaphore::new(CONCURRENT_SEARCHES),
-            links: links::Links::new(),
+            links,
         })
     }
 
@@ -129,11 +131,5 @@ impl<H: Host> Service<H> {
 
     fn count(&self, counter: Counter, amount: usize) {
         self.parts.counters.add(counter, amount);
-    }
-
-    async fn connect(&self, peer: PublicKey) -> std::io::Result<(Sender<Call>, Receiver<Reply>)> {
-        let address = self.parts.directory.address_of(&peer);
-        let address = address.ok_or_else(|| std::io::Error::other("it has left the list"))?;
-        self.parts.directory.endpoint().connect(peer, address).await
     }
 }

@@ -28,8 +28,10 @@ use keelway_peers::{Answer, Call, Reply, Request};
 
 /// TLS buffers up to 50 kB for each.
 const CONNECTIONS: usize = 192;
-/// One for repair, and the rest for transfers.
-const CONNECTIONS_PER_PEER: usize = 1 + super::links::LINKS_PER_PEER;
+/// For each peer, by whether they are for transfers. One of protocol 2 calls them all repair.
+const CONNECTIONS_PER_PEER: [usize; 2] = [3, keelway_transfer::links::MOST_PER_PEER];
+/// The requests of each kind that a peer may have made and not yet paid for.
+const TURNS: usize = 3;
 /// Long calls that wait to be worked on, and answers that wait for a peer to read them.
 const WAITING_BYTES: usize = 5 << 20;
 /// What TLS may buffer of an answer, which is counted with it.
@@ -40,7 +42,7 @@ const SMALL_CALL_BYTES: usize = 4 << 10;
 const POLLS_TAKEN: usize = 2;
 /// Proofs that wait for the owners.
 const PROOFS_TAKEN: usize = 4;
-/// Requests that read the log at one time.
+/// Requests that read the log at one time: for repair, and as many again for transfers.
 const WORKERS: usize = 2;
 /// Most of the time for a set goes on waiting for the disk, so a request is spread over threads.
 const INDICES_PER_THREAD: u32 = 128;
@@ -49,12 +51,20 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 const IDLE_TIME: Duration = Duration::from_secs(30);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(10);
 
+/// A peer's connections for repair, or those for transfers. Each kind is limited by itself, so
+/// transfers never take the place or the turn of live repair.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Party {
+    peer: PublicKey,
+    is_transfer: bool,
+}
+
 struct Server<H> {
     service: Arc<Service<H>>,
-    connections: Mutex<Permits<PublicKey>>,
-    waiting: Mutex<Permits<PublicKey>>,
+    connections: Mutex<Permits<Party>>,
+    waiting: Mutex<Permits<Party>>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
-    workers: Arc<Semaphore>,
+    workers: [Arc<Semaphore>; 2],
     polls: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
 }
@@ -66,10 +76,10 @@ enum Admitted {
 
 /// Kept by identity, so that more connections, or new ones, give a peer no more.
 struct Account {
-    connections: Permits<()>,
+    connections: [Permits<()>; 2],
     limit: RateLimit,
     /// For requests that are not charged yet. Each connection and each such request holds a reference.
-    turns: Arc<Semaphore>,
+    turns: [Arc<Semaphore>; 2],
     /// See [`Server::must_warn`].
     was_warned: bool,
 }
@@ -81,7 +91,7 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
         connections: Mutex::new(Permits::new(CONNECTIONS)),
         waiting: Mutex::new(Permits::new(WAITING_BYTES)),
         accounts: Mutex::default(),
-        workers: Arc::new(Semaphore::new(WORKERS)),
+        workers: [WORKERS; 2].map(|count| Arc::new(Semaphore::new(count))),
         polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
         proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
     });
@@ -133,7 +143,7 @@ impl<H: Host> Server<H> {
     async fn admit(&self, stream: TcpStream) -> Option<Admitted> {
         let directory = &self.service.parts.directory;
         let connection = directory.endpoint().answer(stream).await.ok()?;
-        if connection.protocol == Protocol::Repair {
+        if connection.protocol != Protocol::Greeting {
             return directory
                 .admits(&connection.key)
                 .then(|| Admitted::Repair(Box::new(connection)));
@@ -142,24 +152,27 @@ impl<H: Host> Server<H> {
     }
 
     async fn attend(self: &Arc<Self>, connection: Connection) {
-        let (peer, (sender, receiver)) = (connection.key, connection.split());
+        let party @ Party { peer, is_transfer } =
+            Party { peer: connection.key, is_transfer: connection.protocol == Protocol::Transfer };
+        let (kind, (sender, receiver)) = (usize::from(is_transfer), connection.split());
         let now = self.service.now();
         let (own_permit, turns) = {
             let mut accounts = self.accounts.lock();
-            accounts
-                .retain(|_, kept| Arc::strong_count(&kept.turns) > 1 || !kept.limit.is_paid(now));
+            accounts.retain(|_, kept| {
+                kept.turns.iter().any(|it| Arc::strong_count(it) > 1) || !kept.limit.is_paid(now)
+            });
             let new = || Account {
-                connections: Permits::new(CONNECTIONS_PER_PEER),
+                connections: CONNECTIONS_PER_PEER.map(Permits::new),
                 limit: RateLimit::default(),
-                turns: Arc::new(Semaphore::new(CONNECTIONS_PER_PEER)),
+                turns: [TURNS; 2].map(|count| Arc::new(Semaphore::new(count))),
                 was_warned: false,
             };
             let account = accounts.entry(peer).or_insert_with(new);
-            (account.connections.take((), 1), account.turns.clone())
+            (account.connections[kind].take((), 1), account.turns[kind].clone())
         };
-        let permit = self.connections.lock().take(peer, 1);
+        let permit = self.connections.lock().take(party, 1);
         tokio::select! {
-            _ = self.serve(peer, turns, sender, receiver) => {}
+            _ = self.serve(party, turns, sender, receiver) => {}
             _ = own_permit => {}
             _ = permit => {}
         }
@@ -167,7 +180,7 @@ impl<H: Host> Server<H> {
 
     async fn serve(
         self: &Arc<Self>,
-        peer: PublicKey,
+        party @ Party { peer, is_transfer }: Party,
         turns: Arc<Semaphore>,
         mut sender: Sender<Reply>,
         mut receiver: Receiver<Call>,
@@ -179,12 +192,12 @@ impl<H: Host> Server<H> {
                 return Ok(());
             }
             let turn = acquire(&turns).await?;
-            let opens_at = self.with_limit(&peer, |limit| limit.opens_at());
+            let opens_at = self.with_limit(&peer, |limit| limit.opens_at(is_transfer));
             if opens_at > service.now() {
                 service.count(Counter::ThrottledRequests, 1);
                 sleep_until(service.started + opens_at).await;
             }
-            let permit = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(peer, bytes));
+            let permit = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(party, bytes));
             if permit.is_some() {
                 // Those who lost their permits to it free their calls first.
                 yield_now().await;
@@ -192,13 +205,13 @@ impl<H: Host> Server<H> {
             let (call, room) = tokio::select! {
                 biased;
                 Some(_) = OptionFuture::from(permit) => return Ok(()),
-                next = self.next_call(&mut receiver) => next?,
+                next = self.next_call(&mut receiver, is_transfer) => next?,
             };
             // A task of its own, so that turning this connection out can't make the work free.
             let reply = self.clone().reply_and_charge(peer, call, (turn, room));
             let frame = tokio::spawn(reply).await?;
             let bytes = frame.len();
-            let permit = self.waiting.lock().take(peer, bytes + TLS_BUFFER_BYTES);
+            let permit = self.waiting.lock().take(party, bytes + TLS_BUFFER_BYTES);
             tokio::select! {
                 sent = timeout(IDLE_TIME, sender.send_frame(frame)) => sent??,
                 _ = permit => return Ok(()),
@@ -212,13 +225,14 @@ impl<H: Host> Server<H> {
     async fn next_call(
         &self,
         receiver: &mut Receiver<Call>,
+        is_transfer: bool,
     ) -> io::Result<(Call, OwnedSemaphorePermit)> {
         let (call, bytes) = timeout(IDLE_TIME, receiver.receive()).await??;
         self.service.count(Counter::ReceivedBytes, bytes);
         let room = match call.request {
             Request::Holdings { .. } => &self.polls,
             Request::TakeProof(_) => &self.proofs,
-            _ => &self.workers,
+            _ => &self.workers[usize::from(is_transfer)],
         };
         Ok((call, acquire(room).await?))
     }

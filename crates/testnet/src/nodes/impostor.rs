@@ -259,7 +259,10 @@ impl Impostor {
                 let kind = kinds.trailing_zeros().min(7) as u8;
                 Answer::Proofs(vec![Proof { kind, fragments: state.offer(slot, self.serving) }])
             }
-            Request::Chain { slot, .. } => Answer::Chain(state.offer(slot, self.serving)),
+            Request::Chain { slot, .. } | Request::Images { slot, .. } => {
+                Answer::Chain(state.offer(slot, self.serving))
+            }
+            Request::FarLinks { .. } => Answer::FarLinks(Vec::new()),
             Request::TakeProof(_) => Answer::Taken,
         }
     }

@@ -217,6 +217,12 @@ impl Liar {
                 let resigned = real.iter().map(|image| self.signed_anew(image, &image[64..96]));
                 Answer::Chain(resigned.chain(forged).collect())
             }
+            (Request::Images { .. }, Answer::Chain(real)) if self.rng.random() => {
+                Answer::Chain(real.iter().map(|it| self.signed_anew(it, &it[64..96])).collect())
+            }
+            (Request::Images { slot, .. }, _) if slots.contains(slot) => Answer::Chain(
+                self.forgery(*slot).images.iter().rev().map(|it| it.1.clone()).collect(),
+            ),
             (Request::Sets { .. }, Answer::Fragments(real)) if self.rng.random() => {
                 let resigned = real.iter().take(32).filter_map(|bytes| {
                     let root = Fragment::parse(bytes, self.chain_version).ok()?.root();
@@ -255,7 +261,9 @@ impl Liar {
         let junk = vec![Bytes::from_static(b"junk"); self.rng.random_range(0..2)];
         match request {
             Request::Sets { .. } => self.rng.random::<bool>().then_some(Answer::Fragments(junk)),
-            Request::Chain { .. } => self.rng.random::<bool>().then_some(Answer::Chain(junk)),
+            Request::Chain { .. } | Request::Images { .. } => {
+                self.rng.random::<bool>().then_some(Answer::Chain(junk))
+            }
             Request::Proofs { .. } => self.rng.random::<bool>().then_some(Answer::Proofs(vec![])),
             _ => Some(offer(request, honest, slots, |slot, real| match (slot % 4, real) {
                 (0 | 1, Some(real)) => real,

@@ -1,0 +1,310 @@
+//! The connections that all transfers and listings share. Polls and live repair have their own.
+//!
+//! A connection carries many calls at once, and answers them in order. One connection moves little
+//! over a long link that loses packets, so a busy peer gets more of them, the farther it is.
+//! Each connection has one answer in memory at a time. The others wait in TCP.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use keelway_peers::net::{Directory, Protocol, Receiver, Sender};
+use keelway_peers::{Answer, Call, Counter, Counters, PROTOCOL_VERSION, Reply, Request};
+use keelway_signature::PublicKey;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::FIRST_PATIENCE;
+
+/// A node of protocol 2 serves three connections for each peer, and repair has one of them.
+const LEAST_PER_PEER: usize = 2;
+/// For a peer of this protocol: so many if it is near, and one more for each 20 ms of round trip.
+const NEAR_PER_PEER: usize = 4;
+const HANDSHAKE_PER_LINK: Duration = Duration::from_millis(40);
+/// The most connections to one peer.
+pub const MOST_PER_PEER: usize = 16;
+/// The peers that have a connection, and all connections beyond the first of each.
+const MOST_PEERS: usize = 96;
+const MOST_EXTRA: usize = 56;
+/// A connection with less than this to carry is not worth a further one's handshake.
+const BUSY_BYTES: usize = 256 << 10;
+/// An answer stands still if less than this comes of it within the patience. It is half a TLS record.
+const LEAST_PROGRESS_BYTES: usize = 8 << 10;
+/// How often a connection looks whether its answer moves, and whether anyone still waits for one.
+const RECHECK: Duration = Duration::from_millis(250);
+const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
+/// The peer may well have closed an older one.
+const LONGEST_IDLE: Duration = Duration::from_secs(5);
+
+/// A request, and the bounds on its answer.
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// What is asked.
+    pub request: Request,
+    /// How long the answer may stand still. It may take any time while its bytes keep coming.
+    pub patience: Duration,
+    /// The size of the longest honest answer.
+    pub most_bytes: usize,
+    /// Further bytes that it may take, if they are free.
+    pub excess: Option<Arc<Semaphore>>,
+}
+
+/// The memory of an answer. Its connection reads no other until this is dropped.
+#[derive(Debug)]
+pub struct Room {
+    _turn: OwnedSemaphorePermit,
+    _excess: Option<OwnedSemaphorePermit>,
+}
+
+/// The peer was reached, but its answer stood still.
+#[derive(Debug, thiserror::Error)]
+#[error("its answer stood still")]
+pub struct Stalled;
+
+/// One node's connections for transfers.
+pub struct Links {
+    peers: Mutex<HashMap<PublicKey, PeerLinks>>,
+    extra: Arc<Semaphore>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    directory: Arc<Directory>,
+    counters: Arc<Counters>,
+    first: Semaphore,
+    /// Has one idle first connection make way.
+    crowded: Notify,
+}
+
+#[derive(Default)]
+struct PeerLinks {
+    links: Vec<Link>,
+    /// How many it may have. 0 until a handshake has shown its version and its distance.
+    most: Arc<AtomicUsize>,
+}
+
+struct Link {
+    jobs: mpsc::UnboundedSender<Job>,
+    /// The `most_bytes` of its jobs. Each caller that still waits holds a reference.
+    load: Arc<AtomicUsize>,
+}
+
+/// One that is dropped unanswered has failed through no fault of its own, and is tried again.
+struct Job {
+    query: Query,
+    done: oneshot::Sender<io::Result<(Answer, Room)>>,
+}
+
+impl Links {
+    /// Connects to nobody until it is called.
+    pub fn new(directory: Arc<Directory>, counters: Arc<Counters>) -> Self {
+        let (first, crowded) = (Semaphore::new(MOST_PEERS), Notify::new());
+        Self {
+            peers: Mutex::default(),
+            extra: Arc::new(Semaphore::new(MOST_EXTRA)),
+            shared: Arc::new(Shared { directory, counters, first, crowded }),
+        }
+    }
+
+    /// Makes one request that has a short answer. It does not wait long behind others.
+    pub async fn call_briefly(
+        &self,
+        peer: PublicKey,
+        request: Request,
+        most_bytes: usize,
+    ) -> Option<Answer> {
+        let query = Query { request, patience: FIRST_PATIENCE, most_bytes, excess: None };
+        let answered = timeout(3 * FIRST_PATIENCE, self.call(peer, query)).await;
+        answered.ok()?.ok().map(|(answer, _)| answer)
+    }
+
+    /// Makes one request. It fails with [`ErrorKind::Unsupported`] if the peer's protocol lacks it.
+    pub async fn call(&self, peer: PublicKey, query: Query) -> io::Result<(Answer, Room)> {
+        for _ in 0..2 {
+            let (done, outcome) = oneshot::channel();
+            let _caller = self.queue(peer, Job { query: query.clone(), done });
+            if let Ok(outcome) = outcome.await {
+                return outcome;
+            }
+        }
+        Err(ErrorKind::ConnectionReset.into())
+    }
+
+    /// Gives the job to the connection that has the least to carry, or to a new one.
+    fn queue(&self, peer: PublicKey, job: Job) -> Arc<AtomicUsize> {
+        let mut peers = self.peers.lock();
+        peers.retain(|_, it| {
+            it.links.retain(|link| !link.jobs.is_closed());
+            !it.links.is_empty()
+        });
+        let PeerLinks { links, most } = peers.entry(peer).or_default();
+        let loads = links.iter().map(|link| link.load.load(Relaxed)).enumerate();
+        let (mut at, load) = loads.min_by_key(|&(_, load)| load).unwrap_or_default();
+        let wants_more = (load > 0 && links.len() < LEAST_PER_PEER)
+            || (load >= BUSY_BYTES && links.len() < most.load(Relaxed));
+        let extra = wants_more.then(|| self.extra.clone().try_acquire_owned().ok()).flatten();
+        if links.is_empty() || extra.is_some() {
+            let ((jobs, queued), load) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
+            let (shared, most) = (self.shared.clone(), most.clone());
+            tokio::spawn(Carrier { shared, peer, load: load.clone(), most, extra }.run(queued));
+            at = links.len();
+            links.push(Link { jobs, load });
+        }
+        links[at].load.fetch_add(job.query.most_bytes, Relaxed);
+        let _ = links[at].jobs.send(job);
+        links[at].load.clone()
+    }
+}
+
+/// The task of one connection.
+struct Carrier {
+    shared: Arc<Shared>,
+    peer: PublicKey,
+    load: Arc<AtomicUsize>,
+    most: Arc<AtomicUsize>,
+    /// `None` for a peer's first connection.
+    extra: Option<OwnedSemaphorePermit>,
+}
+
+impl Carrier {
+    async fn run(self, mut queued: mpsc::UnboundedReceiver<Job>) {
+        let Shared { first, crowded, .. } = &*self.shared;
+        let _first = match self.extra {
+            Some(_) => None,
+            None => match first.try_acquire() {
+                Ok(permit) => Some(permit),
+                Err(_) => {
+                    crowded.notify_one();
+                    first.acquire().await.ok()
+                }
+            },
+        };
+        match self.connect().await {
+            Ok((version, sender, receiver)) => {
+                let (sent, open) = mpsc::unbounded_channel();
+                tokio::select! {
+                    _ = self.send(version, sender, &mut queued, sent) => {}
+                    () = self.receive(receiver, open) => {}
+                }
+            }
+            Err(_) if self.extra.is_some() && self.most.load(Relaxed) > 0 => self.use_fewer(),
+            Err(error) => {
+                queued.close();
+                while let Ok(job) = queued.try_recv() {
+                    let _ = job.done.send(Err(io::Error::new(error.kind(), error.to_string())));
+                }
+            }
+        }
+    }
+
+    async fn connect(&self) -> io::Result<(u16, Sender<Call>, Receiver<Reply>)> {
+        self.check_callers()?;
+        let (began, connect) =
+            (Instant::now(), self.shared.directory.connect(self.peer, Protocol::Transfer));
+        let connection = timeout(HANDSHAKE_TIME, connect).await??;
+        let by_distance = began.elapsed().div_duration_f32(HANDSHAKE_PER_LINK) as usize;
+        let most = match connection.version {
+            PROTOCOL_VERSION => MOST_PER_PEER.min(NEAR_PER_PEER + by_distance),
+            _ => LEAST_PER_PEER,
+        };
+        let _ = self.most.compare_exchange(0, most, Relaxed, Relaxed);
+        let (version, (sender, receiver)) = (connection.version, connection.split());
+        Ok((version, sender, receiver))
+    }
+
+    /// A peer that is short of connections or of memory hangs up on the node that has the most.
+    fn use_fewer(&self) {
+        self.most.update(Relaxed, Relaxed, |most| most.saturating_sub(1).max(LEAST_PER_PEER));
+    }
+
+    /// Beside the callers, only the [`Link`] and this task refer to the load.
+    fn check_callers(&self) -> io::Result<()> {
+        (Arc::strong_count(&self.load) > 2).then_some(()).ok_or(ErrorKind::Interrupted.into())
+    }
+
+    async fn send(
+        &self,
+        version: u16,
+        mut sender: Sender<Call>,
+        queued: &mut mpsc::UnboundedReceiver<Job>,
+        sent: mpsc::UnboundedSender<Job>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let job = queued.recv().await.ok_or(ErrorKind::Interrupted)?;
+            if job.done.is_closed() || version < job.query.request.first_version() {
+                self.finish(job, Err(ErrorKind::Unsupported.into()));
+                continue;
+            }
+            let call = Call { id: 0, request: job.query.request.clone() };
+            let _ = sent.send(job);
+            self.shared.counters.add(Counter::SentBytes, sender.send(&call).await?);
+        }
+    }
+
+    /// Ends when the connection has failed or is no longer needed.
+    async fn receive(&self, mut receiver: Receiver<Reply>, mut open: mpsc::UnboundedReceiver<Job>) {
+        let (turns, mut has_answered) = (Arc::new(Semaphore::new(1)), false);
+        loop {
+            let may_make_way = self.extra.is_none() && self.load.load(Relaxed) == 0;
+            let job = tokio::select! {
+                biased;
+                Some(job) = open.recv() => job,
+                () = sleep(LONGEST_IDLE) => return,
+                () = self.shared.crowded.notified(), if may_make_way => return,
+            };
+            let Ok(_turn) = turns.clone().acquire_owned().await else { return };
+            match self.read(&mut receiver, &job.query).await {
+                Ok((answer, _excess)) => self.finish(job, Ok((answer, Room { _turn, _excess }))),
+                Err(error) if has_answered && is_hang_up(&error) => return self.use_fewer(),
+                Err(error) => return self.finish(job, Err(error)),
+            }
+            has_answered = true;
+        }
+    }
+
+    async fn read(
+        &self,
+        receiver: &mut Receiver<Reply>,
+        query: &Query,
+    ) -> io::Result<(Answer, Option<OwnedSemaphorePermit>)> {
+        let (mut excess, mut moved_at, mut moved_to) = (None, Instant::now(), 0);
+        loop {
+            let read = async {
+                let over = receiver.next_size().await?.saturating_sub(query.most_bytes);
+                if over > 0 && excess.is_none() {
+                    let take = |free: Arc<Semaphore>| free.try_acquire_many_owned(over as u32).ok();
+                    excess =
+                        Some(query.excess.clone().and_then(take).ok_or(ErrorKind::InvalidData)?);
+                }
+                receiver.receive().await
+            };
+            if let Ok(received) = timeout(RECHECK, read).await {
+                let (reply, bytes) = received?;
+                self.shared.counters.add(Counter::ReceivedBytes, bytes);
+                return Ok((reply.answer, excess));
+            }
+            self.check_callers()?;
+            if receiver.buffered_bytes() >= moved_to + LEAST_PROGRESS_BYTES {
+                (moved_at, moved_to) = (Instant::now(), receiver.buffered_bytes());
+            } else if moved_at.elapsed() >= query.patience {
+                return Err(io::Error::new(ErrorKind::TimedOut, Stalled));
+            }
+        }
+    }
+
+    fn finish(&self, job: Job, outcome: io::Result<(Answer, Room)>) {
+        self.load.fetch_sub(job.query.most_bytes, Relaxed);
+        let _ = job.done.send(outcome);
+    }
+}
+
+/// Whether the other end has closed the connection.
+pub fn is_hang_up(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
+}

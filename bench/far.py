@@ -5,7 +5,7 @@
 
 Each case is ROUND_TRIP_MS:LOSS_PERCENT. A link with loss also holds back 5% of its packets for
 10 ms. The peers and the node run in two network namespaces of their own, joined by TUN devices with
-an MTU of 1,500. Needs root and iproute2.
+an MTU of 1,500. With `--loopback` they share one, and the cases only count the runs. Needs root and iproute2.
 """
 
 import argparse
@@ -138,12 +138,19 @@ def wait_until_ready(keelway: str, node: Path, blocks: int = 0) -> dict[str, Any
     sys.exit(f"{node} was not ready within {PATIENCE_S} s: {status.get('not_ready_reason')}")
 
 
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("keelway")
     parser.add_argument("cases", nargs="+", metavar="CASE")
     parser.add_argument("--peers", type=int, default=48)
     parser.add_argument("--blocks", type=int, default=24, help="of 32 MB each")
+    parser.add_argument("--serve-rate", default="2GiB")
+    parser.add_argument("--loopback", action="store_true")
     args = parser.parse_args()
     if not os.environ.get("INSIDE"):
         os.execvpe("unshare", ["unshare", "--net", *sys.argv], os.environ | {"INSIDE": "1"})
@@ -156,29 +163,35 @@ def main() -> None:
         other = stack.enter_context(running("unshare", "--net", "sleep", "1h")).pid
         while os.readlink(f"/proc/{other}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.01)
-        far_away = ("nsenter", "--net", "--target", other)
+        far_away: tuple[object, ...] = ("nsenter", "--net", "--target", other)
         run("ip", "link", "set", "node", "netns", other)
         run("ip", "link", "set", "lo", "up")
         for where, device, ip in [((), "peers", PEERS_IP), (far_away, "node", NODE_IP)]:
+            if args.loopback:
+                where, device = (), "lo"
             run(*where, "ip", "address", "add", f"{ip}/24", "dev", device)
             run(*where, "ip", "link", "set", device, "txqueuelen", 10_000, "up")
 
         def node(n: int) -> tuple[object, ...]:
             flags = ("--window-behind", 1000, "--memory-limit", "2GiB", "--log-level", "error")
-            return (args.keelway, "run", "--config", folder / str(n) / "keelway.toml", *flags)
+            config = ("--config", folder / str(n) / "keelway.toml")
+            return (args.keelway, "run", *config, "--serve-rate", args.serve_rate, *flags)
 
-        for n in range(1, args.peers + 1):
-            stack.enter_context(running(*node(n)))
+        peers = [stack.enter_context(running(*node(n))).pid for n in range(1, args.peers + 1)]
         for n in range(1, args.peers + 1):
             wait_until_ready(args.keelway, folder / str(n))
         os.sync()
         for case in args.cases:
             shutil.rmtree(folder / "0" / "data", ignore_errors=True)
-            began = time.monotonic()
-            with linked(ends, case), running(*far_away, *node(0)):
+            began, before = time.monotonic(), sum(map(cpu_seconds, peers))
+            where = () if args.loopback else far_away
+            with linked(ends, case), running(*where, *node(0)) as fetcher:
                 status = wait_until_ready(args.keelway, folder / "0", args.blocks)
                 took = time.monotonic() - began
+                spent = cpu_seconds(fetcher.pid), sum(map(cpu_seconds, peers)) - before
+            per_gb = (seconds * 1e9 / size for seconds in spent)
             print(f"{case}: {size / 1e6:.0f} MB in {took:.1f} s, {size / 1e6 / took:.0f} MB/s")
+            print("    core-seconds a GB: {:.1f} to fetch, {:.1f} to serve".format(*per_gb))
             print(f"    {status['peers']}", flush=True)
 
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
 use keelway_fragment::Root;
 use keelway_pool::{Queue, run};
-use keelway_transfer::draft::{Drafts, Found, Unfound};
+use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
 use keelway_transfer::{Limit, Plan, Report, Scope};
 
 use crate::NodeHandle;
@@ -20,15 +20,16 @@ pub fn drafts(core: &Core) -> Drafts {
 pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
     let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
-    find_within(node, slot, id, plan, &mut Report::default()).await
+    find_within(node, slot, id, plan, None, &mut Report::default()).await
 }
 
-/// Asks the log, and then peers for what it lacks. What they did goes in `report`.
+/// Asks the log, and then peers for what it and a `begun` draft lack. What they did goes in `report`.
 pub async fn find_within(
     node: &NodeHandle,
     slot: u64,
     id: Root,
     plan: Plan,
+    begun: Option<Arc<Draft>>,
     report: &mut Report,
 ) -> Result<WaitingBlock, Refusal> {
     let core = &node.core;
@@ -37,8 +38,12 @@ pub async fn find_within(
     let leader = core.schedule().leader(slot).copied();
     let found = match leader.filter(|_| plan.scope != Scope::Holders(Vec::new())) {
         Some(leader) => {
-            let draft =
-                run(Queue::Host, move || Arc::new(drafts.for_caller((slot, id), leader))).await;
+            let draft = match begun {
+                Some(draft) => draft,
+                None => {
+                    run(Queue::Host, move || Arc::new(drafts.for_caller((slot, id), leader))).await
+                }
+            };
             if draft.wanted().is_some() {
                 *report = node.cluster.fetch(draft.clone(), plan).await;
             }

@@ -1,5 +1,6 @@
 //! Whole blocks by slot range.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use keelway_pool::Queue;
 use keelway_reassembly::{FarLink, SlotSet};
 use keelway_transfer::history::{self, BlockName, Listing, Sources, Step};
 use keelway_transfer::{Plan, Report};
+use parking_lot::Mutex;
 
+use crate::cluster::Ahead;
 use crate::{NodeHandle, fetch};
 
 /// The blocks of a range of slots, oldest first, from [`NodeHandle::history`].
@@ -26,7 +29,13 @@ impl History {
         }
         node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
         let slots = first_slot..last_slot.saturating_add(1);
-        Ok(Self { steps: history::History::new(LogAndPeers(node.clone()), slots), node })
+        Ok(Self {
+            steps: history::History::new(
+                LogAndPeers { node: node.clone(), ahead: Mutex::default() },
+                slots,
+            ),
+            node,
+        })
     }
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
@@ -65,18 +74,21 @@ impl History {
     }
 }
 
-struct LogAndPeers(NodeHandle);
+struct LogAndPeers {
+    node: NodeHandle,
+    ahead: Mutex<BTreeMap<BlockName, Ahead>>,
+}
 
 impl Sources for LogAndPeers {
     type Block = WaitingBlock;
     type Error = Refusal;
 
     fn peers(&self) -> Vec<PublicKey> {
-        self.0.cluster.peers_to_ask()
+        self.node.cluster.peers_to_ask()
     }
 
     fn now(&self) -> Duration {
-        self.0.core.now().monotonic
+        self.node.core.now().monotonic
     }
 
     fn cut_off(&self) -> Refusal {
@@ -86,7 +98,7 @@ impl Sources for LogAndPeers {
     }
 
     async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
-        let archive = self.0.core.archive.clone();
+        let archive = self.node.core.archive.clone();
         let held = keelway_pool::run(Queue::Host, move || archive.held_in(slot..slot + 1)).await;
         let (_, held) = held.ok()?.slots.into_iter().next()?;
         held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
@@ -94,27 +106,33 @@ impl Sources for LogAndPeers {
 
     async fn far_links(&self, peer: Option<PublicKey>, first_slot: u64) -> Vec<FarLink> {
         match peer {
-            Some(peer) => self.0.cluster.far_links(peer, first_slot).await,
-            None => self.0.core.archive.far_links(first_slot),
+            Some(peer) => self.node.cluster.far_links(peer, first_slot).await,
+            None => self.node.core.archive.far_links(first_slot),
         }
     }
 
     fn far_parents(&self) -> SlotSet {
-        self.0.core.archive.far_parents()
+        self.node.core.archive.far_parents()
     }
 
     async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
-        let Some(peer) = peer else { return list_log(&self.0, slots).await };
+        let Some(peer) = peer else { return list_log(&self.node, slots).await };
         // A peer's block is of no use without the key that must have signed it.
-        let schedule = self.0.core.schedule();
+        let schedule = self.node.core.schedule();
         let first = slots.start.max(schedule.first_slot().unwrap_or(u64::MAX));
         let end = slots.end.min(schedule.last_slot().unwrap_or(0).saturating_add(1));
         let mut listing = Listing { next: end, ..Listing::default() };
         if first < end {
-            listing = self.0.cluster.list_blocks(peer, first..end).await?;
+            listing = self.node.cluster.list_blocks(peer, first..end).await?;
         }
         listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
         Some(Listing { next: if listing.next < end { listing.next } else { slots.end }, ..listing })
+    }
+
+    fn fetch_ahead(&self, block: BlockName, plan: Plan) {
+        let leader = self.node.core.schedule().leader(block.0).copied();
+        let begun = leader.and_then(|leader| self.node.cluster.fetch_ahead(block, leader, plan));
+        self.ahead.lock().extend(begun.map(|ahead| (block, ahead)));
     }
 
     async fn fetch(
@@ -123,7 +141,12 @@ impl Sources for LogAndPeers {
         plan: Plan,
         report: &mut Report,
     ) -> Result<Option<(WaitingBlock, BlockName)>, Refusal> {
-        match fetch::find_within(&self.0, slot, id, plan, report).await {
+        let ahead = self.ahead.lock().extract_if(..=(slot, id), |_, _| true).last();
+        let begun = match ahead.filter(|(block, _)| *block == (slot, id)) {
+            Some((_, ahead)) => ahead.into_draft().await,
+            None => None,
+        };
+        match fetch::find_within(&self.node, slot, id, plan, begun, report).await {
             Ok(waiting) => {
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);

@@ -1,12 +1,13 @@
 //! Chooses which late block to fetch. A slot that has ended takes no more packets, so its block is
 //! fetched whole, from the partners that offer it.
 //!
-//! Blocks come one at a time, and leaders take turns. A fetch that is slow holds up only its own
-//! holders: after a second, other partners get a fetch beside it. Small blocks from far away take a
-//! round trip each and hardly any of the link, so they come side by side, from one holder each.
+//! Large blocks come one at a time, and leaders take turns. A fetch that is slow holds up only its own
+//! holders: after a second, other partners get a fetch beside it. Small blocks take a round trip each
+//! and hardly any of the link, so they come side by side: one from each far holder at first, and
+//! *extra* ones from each holder that has delivered quickly.
 //!
 //! A slot that has not ended is fetched whole too if its only holder was too slow for repair, which
-//! waits 2 s for an answer. Its sets then go to the workers, so that it comes as ranges.
+//! waits 2 s for an answer. Its sets then go to the owner, so that it comes as ranges.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,6 +25,12 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// The same for a small block whose holders are all farther than `NEAR`.
 const SHORT_HEAD_START: Duration = Duration::from_millis(10);
 const NEAR: Duration = Duration::from_millis(20);
+/// The most extra fetches, and the most data indices of their blocks.
+const MOST_EXTRA: usize = 32;
+const SMALL_INDICES: usize = 128;
+/// A holder earns so many extra fetches with each block that is logged within this time.
+const EXTRA_EARNED: usize = 3;
+const QUICK: Duration = Duration::from_secs(3);
 
 /// A block to fetch whole and to log.
 #[derive(Clone, Debug)]
@@ -38,12 +45,15 @@ pub struct LateBlock {
     pub leader: PublicKey,
     /// The partners that offer it, nearest first.
     pub holders: Vec<PublicKey>,
+    /// It takes none of the places for late blocks, and is given up unless it is small and quick.
+    pub is_extra: bool,
 }
 
 impl LateBlock {
     /// The plan for its transfer.
     pub fn plan(&self) -> Plan {
-        Plan { scope: Scope::Holders(self.holders.clone()), limit: Limit::Background }
+        let limit = if self.is_extra { Limit::Small } else { Limit::Background };
+        Plan { scope: Scope::Holders(self.holders.clone()), limit }
     }
 }
 
@@ -76,10 +86,10 @@ pub(super) struct LateFetches {
 impl LateFetches {
     /// When a step may start another fetch beside the running ones.
     pub fn next_start(&self) -> Option<Duration> {
-        self.running.last().map(|(_, began)| *began + self.head_start)
+        self.placed().last().map(|(_, began)| *began + self.head_start)
     }
 
-    /// The slots whose sets will go to the workers.
+    /// The slots whose sets will go to the owner.
     pub fn open_slots(&self) -> impl Iterator<Item = u64> {
         self.open_slots.iter().copied()
     }
@@ -92,13 +102,18 @@ impl LateFetches {
         self.timed_out.extend(whole.map(|(&slot, offer)| (partner.identity, slot, offer.clone())));
     }
 
+    /// The fetches that are not extra.
+    fn placed(&self) -> impl Iterator<Item = &(LateBlock, Duration)> {
+        self.running.iter().filter(|(block, _)| !block.is_extra)
+    }
+
     fn is_busy(&self, peer: &PublicKey) -> bool {
-        self.running.iter().any(|(block, _)| block.holders.contains(peer))
+        self.placed().any(|(block, _)| block.holders.contains(peer))
     }
 
     /// One more than the most may start. The slowest transfer then makes way by itself.
     fn is_full(&self) -> bool {
-        self.running.len() > MOST_BACKGROUND_BLOCKS
+        self.placed().count() > MOST_BACKGROUND_BLOCKS
     }
 
     fn start(&mut self, block: LateBlock, now: Duration, out: &mut Vec<Action>) {
@@ -131,7 +146,32 @@ impl LateFetches {
         let holders =
             free.iter().filter(|it| it.late_offers.get(&slot).is_some_and(|it| it.id == offer.id));
         let (number, holders) = (self.last_number + 1, holders.map(|it| it.identity).collect());
-        Some((LateBlock { number, slot, id: offer.id?, leader, holders }, offer.indices()))
+        let block = LateBlock { number, slot, id: offer.id?, leader, holders, is_extra: false };
+        Some((block, offer.indices()))
+    }
+
+    /// The next small block that nobody is asked for, from the partner that has the fewest extra.
+    fn choose_extra(
+        &self,
+        partners: &[Partner],
+        leaders: &impl Leaders,
+    ) -> Option<(LateBlock, usize)> {
+        let extra = self.running.iter().map(|(block, _)| block).filter(|block| block.is_extra);
+        (extra.clone().count() < MOST_EXTRA).then_some(())?;
+        let running = BTreeSet::from_iter(self.running.iter().map(|(block, _)| block.slot));
+        let offers = partners.iter().filter_map(|partner| {
+            let open = extra.clone().filter(|block| block.holders == [partner.identity]).count();
+            (open < partner.extra_late).then_some(())?;
+            let small = (partner.late_offers.iter())
+                .filter(|(slot, offer)| offer.indices() <= SMALL_INDICES && !running.contains(slot))
+                .filter_map(|(&slot, offer)| Some((leaders.leader(slot)?, slot, offer)));
+            let next = small.min_by_key(|&(leader, slot, _)| (self.turns.get(&leader), slot))?;
+            Some(((open, partner.round_trip), partner.identity, next))
+        });
+        let (_, holder, (leader, slot, offer)) = offers.min_by_key(|it| it.0)?;
+        let (number, holders) = (self.last_number + 1, vec![holder]);
+        let block = LateBlock { number, slot, id: offer.id?, leader, holders, is_extra: true };
+        Some((block, offer.indices()))
     }
 }
 
@@ -151,10 +191,25 @@ impl Repairer {
             partner.late_offers.retain(|&slot, _| leaders.leader(slot).is_some());
         }
         self.fetch_from_slow_holders(view, leaders, now, out);
-        if view.congested
-            || self.late.is_full()
-            || self.late.next_start().is_some_and(|at| now < at)
+        if view.congested {
+            return;
+        }
+        self.fill_place(view, leaders, now, out);
+        while let Some((block, indices)) = self.late.choose_extra(&self.partners, leaders)
+            && self.budget.admits((block.slot, indices), 0, self.window_from(view), view, now)
         {
+            self.late.start(block, now, out);
+        }
+    }
+
+    fn fill_place(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        if self.late.is_full() || self.late.next_start().is_some_and(|at| now < at) {
             return;
         }
         let Some((mut block, indices)) = self.late.choose(&self.partners, leaders, now) else {
@@ -187,7 +242,11 @@ impl Repairer {
                 && let Some((id, leader)) = offer.id.zip(leaders.leader(slot))
             {
                 let (number, holders) = (self.late.last_number + 1, vec![peer]);
-                self.late.start(LateBlock { number, slot, id, leader, holders }, now, out);
+                self.late.start(
+                    LateBlock { number, slot, id, leader, holders, is_extra: false },
+                    now,
+                    out,
+                );
             }
         }
         let open = || self.late.running.iter().map(|(it, _)| it).filter(|it| view.is_open(it.slot));
@@ -205,11 +264,17 @@ impl Repairer {
         let Some(at) = self.late.running.iter().position(|(it, _)| it.number == end.number) else {
             return;
         };
-        let (LateBlock { slot, holders, .. }, _) = self.late.running.remove(at);
+        let (LateBlock { slot, holders, .. }, began) = self.late.running.remove(at);
         for holder in holders {
             let Some(at) = self.position(&holder) else { continue };
             self.partners[at].late_offers.remove(&slot);
-            if end.is_logged && end.givers.contains(&holder) {
+            let has_delivered = end.is_logged && end.givers.contains(&holder);
+            let extra = &mut self.partners[at].extra_late;
+            *extra = match has_delivered && now < began + QUICK {
+                true => MOST_EXTRA.min(*extra + EXTRA_EARNED),
+                false => *extra / 2,
+            };
+            if has_delivered {
                 self.partners[at].note_delivery(slot, now);
             } else if !end.is_logged && !self.partners[at].excuse_failed_offer() {
                 self.replace(at, Fault::Fruitless, "it withheld what it offered", now, out);

@@ -147,6 +147,8 @@ pub(super) struct Partner {
     pub offers: BTreeMap<u64, Holding>,
     /// The same for whole blocks whose slots have ended here.
     pub late_offers: BTreeMap<u64, Holding>,
+    /// How many small ones of those it may be asked for side by side.
+    pub extra_late: usize,
     /// What it held at its first answer and the node still lacks. `None` before that answer.
     pub debt: Option<BTreeMap<u64, Holding>>,
     /// A slot beyond the poll that it named in that answer. If there is one, the node's tip may be stale.
@@ -167,6 +169,7 @@ impl Partner {
             last_id: 0,
             polled_below: 0,
             late_offers: BTreeMap::new(),
+            extra_late: 0,
             since: now,
             waiting_since: now,
             polled_at: None,

@@ -207,11 +207,17 @@ fn a_node_that_lacks_nothing_makes_no_survey_and_one_that_lacks_a_slot_few() {
 }
 
 #[test]
-fn late_blocks_come_one_at_a_time_with_leaders_in_turn() {
+fn large_late_blocks_come_one_at_a_time_with_leaders_in_turn() {
     let mut ended = vec![1, 2, 3, 101, 102, 201];
     let (mut node, held, mut order) = (Node::new(0, list(3), 0, &ended), ended.clone(), vec![]);
     while !ended.is_empty() {
-        node.run(secs(2), |_, request| holding(&held, request));
+        node.run(secs(2), |_, request| {
+            let mut answer = holding(&held, request)?;
+            if let Answer::Blocks { held, .. } = &mut answer {
+                held.iter_mut().for_each(|(_, offer)| offer.ranges[0].end = 129);
+            }
+            Some(answer)
+        });
         assert_eq!(node.fetches.len(), 1);
         order.push(node.end_fetch(true));
         ended.retain(|slot| !order.contains(slot));
@@ -241,6 +247,27 @@ fn small_late_blocks_come_side_by_side_after_a_holder_died_in_mid_fetch() {
     node.run(Duration::from_millis(300), |peer, it| holding(&ended, it).filter(|_| peer != dead));
     let slots = BTreeSet::from_iter(node.fetches.iter().map(|block| block.slot));
     assert!(slots.len() >= 3, "{slots:?}");
+}
+
+/// Each round stands for a round trip, in which all fetches end.
+#[test]
+fn holders_that_deliver_give_hundreds_of_small_blocks_in_a_few_rounds_and_others_one_at_a_time() {
+    for delivers in [true, false] {
+        let mut ended = Vec::from_iter(0..225);
+        let (mut node, held) = (Node::new(0, list(4), 0, &ended), ended.clone());
+        node.round_trip = Duration::from_millis(200);
+        assert!(node.run_until(secs(5), |_, request| holding(&held, request), Node::has_fetch));
+        for _ in 0..10 {
+            node.run(Duration::from_millis(200), |_, request| holding(&held, request));
+            assert!(node.fetches.len() <= if delivers { 35 } else { 3 });
+            while node.has_fetch() {
+                let slot = node.end_fetch(delivers);
+                ended.retain(|&other| !delivers || other != slot);
+            }
+            node.set_ended(&ended);
+        }
+        assert_eq!(ended.len(), if delivers { 0 } else { 225 });
+    }
 }
 
 #[test]

@@ -27,7 +27,7 @@ use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 
-pub use self::limit::{Limit, VERSIONS_TIME};
+pub use self::limit::{Limit, SMALL_BYTES, VERSIONS_TIME};
 use self::race::Race;
 use self::shared::Shared;
 pub use self::shared::{FIRST_PATIENCE, MOST_BACKGROUND_BLOCKS};

@@ -12,12 +12,17 @@ const LISTED_BYTES_PER_S: f64 = 4000.0;
 /// A caller that needs the block waits this long, and further while a holder keeps up this rate.
 const NEEDED_TIME: Duration = Duration::from_secs(300);
 const NEEDED_BYTES_PER_S: f64 = 1000.0;
+/// A small block's sets take no more than this, which is 128 data indices.
+pub const SMALL_BYTES: u64 = 160_000;
+const SMALL_TIME: Duration = Duration::from_secs(8);
 
 /// Who waits for a block, which decides when its transfer is given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Limit {
     /// Nobody waits, as for a late block. Answers that are on their way may always finish.
     Background,
+    /// One of many that are fetched ahead of their turn. It is given up unless it is small and quick.
+    Small,
     /// A caller needs this very block.
     Needed,
     /// History waits for a block that is only listed. Its holders may be slow, but may not trickle.
@@ -45,6 +50,8 @@ impl Progress {
         let earned = |rate| Duration::from_secs_f64(self.bytes as f64 / rate);
         let allowed = match limit {
             Limit::Background => return None,
+            Limit::Small if self.bytes > SMALL_BYTES => Duration::ZERO,
+            Limit::Small => SMALL_TIME,
             Limit::Needed => NEEDED_TIME + earned(NEEDED_BYTES_PER_S),
             Limit::Listed if self.bytes == 0 => IDLE_TIME,
             Limit::Listed => VERSIONS_TIME + earned(LISTED_BYTES_PER_S),

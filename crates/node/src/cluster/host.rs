@@ -11,8 +11,9 @@ use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::Host;
 use keelway_repair::{Repairer, View};
+use keelway_transfer::SMALL_BYTES;
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{RwLock, watch};
 
 use crate::core::Core;
 
@@ -25,8 +26,8 @@ const LATE_SETS_AT_ONCE: usize = 32;
 pub struct PeerHost {
     pub core: Arc<Core>,
     pub log: Arc<LocalLog>,
-    /// Late blocks take turns, so that only one commit's worth of their sets is in memory.
-    pub late_turn: Mutex<()>,
+    /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
+    pub late_turn: RwLock<()>,
 }
 
 impl PeerHost {
@@ -35,10 +36,15 @@ impl PeerHost {
         let (core, slot) = (self.core.clone(), draft.slot());
         let has_ended =
             move |ledger: &mut Ledger| ledger.sequencer().lacking(core.window()).has_ended(slot);
+        let sized = draft.clone();
+        let (sets, bytes) = run(Queue::Host, move || sized.size()).await;
+        let _turn = match sets < LATE_SETS_AT_ONCE && bytes <= SMALL_BYTES {
+            true => (Some(self.late_turn.read().await), None),
+            false => (None, Some(self.late_turn.write().await)),
+        };
         let has_ended = self.core.with_ledger(has_ended).await != Some(false);
         let mut rest = run(Queue::Host, move || draft.finish_late()).await?;
         loop {
-            let _turn = self.late_turn.lock().await;
             let read = move || {
                 (rest.by_ref().take(LATE_SETS_AT_ONCE).collect::<Result<Vec<_>, _>>(), rest)
             };

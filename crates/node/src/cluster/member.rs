@@ -28,6 +28,8 @@ pub struct Member {
     service: Arc<Service<PeerHost>>,
     counters: Arc<Counters>,
     pub runtime: Handle,
+    /// For the blocks that History fetches ahead.
+    pub room_ahead: Arc<tokio::sync::Semaphore>,
     stop: Arc<Notify>,
     takeover: TakeoverFile,
 }
@@ -81,7 +83,9 @@ impl Member {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, handle) = (Arc::new(Notify::new()), runtime.handle().clone());
         let takeover = TakeoverFile::new(core, directory.clone());
-        let member = Self { directory, service, counters, runtime: handle, stop, takeover };
+        let room_ahead = Arc::new(tokio::sync::Semaphore::new(super::ahead::MOST_AHEAD));
+        let member =
+            Self { directory, service, counters, runtime: handle, room_ahead, stop, takeover };
 
         let (core, service, stop) = (core.clone(), member.service.clone(), member.stop.clone());
         let run = async move {
@@ -149,10 +153,17 @@ impl Member {
         &self,
         job: impl FnOnce(Arc<Service<PeerHost>>) -> F,
     ) -> Option<F::Output> {
-        // A set of tasks, so that a caller who gives up ends the job.
+        self.spawn(job).join_next().await?.ok()
+    }
+
+    /// Starts such a job. It is a set of tasks, so that a caller who gives up ends the job.
+    pub fn spawn<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        job: impl FnOnce(Arc<Service<PeerHost>>) -> F,
+    ) -> tokio::task::JoinSet<F::Output> {
         let mut task = tokio::task::JoinSet::new();
         task.spawn_on(job(self.service.clone()), &self.runtime);
-        task.join_next().await?.ok()
+        task
     }
 
     pub fn peers_to_ask(&self) -> Vec<keelway_fragment::PublicKey> {

@@ -1,5 +1,6 @@
 //! Joins a node to its peers. Without a peer list it only forwards.
 
+mod ahead;
 mod host;
 mod member;
 mod relay;
@@ -18,10 +19,11 @@ use keelway_peers::net::Role;
 use keelway_reassembly::Origin;
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
-use keelway_transfer::history::Listing;
+use keelway_transfer::history::{BlockName, Listing};
 use keelway_transfer::{Plan, Report};
 use parking_lot::Mutex;
 
+pub use self::ahead::Ahead;
 pub use self::member::listen_on;
 use self::member::{Member, Run};
 use crate::core::Core;
@@ -120,6 +122,12 @@ impl Cluster {
     pub async fn fetch(&self, draft: Arc<Draft>, plan: Plan) -> Report {
         let Some(member) = &self.member else { return Report::default() };
         member.run(|service| service.fetch(draft, plan)).await.unwrap_or_default()
+    }
+
+    /// Begins a draft for a caller, if there is room for one more.
+    pub fn fetch_ahead(&self, block: BlockName, leader: PublicKey, plan: Plan) -> Option<Ahead> {
+        let (member, drafts) = (self.member.as_ref()?, crate::fetch::drafts(&self.core));
+        Ahead::begin(member, move || drafts.for_caller(block, leader), plan)
     }
 
     /// The other members, likeliest to answer first.

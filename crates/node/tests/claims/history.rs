@@ -136,3 +136,24 @@ async fn a_leaders_trickled_versions_do_not_hold_up_history() {
     assert_eq!(blocks.iter().filter(|(slot, _)| *slot > 500).count(), 11);
     assert!(began.elapsed() < ms(8000), "{} blocks took {:?}", blocks.len(), began.elapsed());
 }
+
+/// The peer sits on the first block until it is asked for the second.
+#[tokio::test]
+async fn history_asks_for_the_next_blocks_while_one_is_on_its_way() {
+    let (rig, blocks) = (Rig::new(2), Served::chain(500..512));
+    let is_asked_ahead = AtomicBool::new(false);
+    mock(&rig, 1, move |request| match request {
+        Request::Chain { slot: 500, .. } if !is_asked_ahead.load(Relaxed) => {
+            (ms(60_000), Answer::CatchingUp)
+        }
+        _ => {
+            is_asked_ahead.fetch_or(matches!(request, Request::Chain { .. }), Relaxed);
+            (NOW, serve(&blocks, request, 8))
+        }
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    let (blocks, gaps) = subject.history(500..512).await;
+    assert_eq!((blocks.len(), gaps), (12, vec![]));
+}

@@ -12,8 +12,8 @@ use std::time::Duration;
 use keelway_peers::net::Protocol;
 use keelway_reassembly::SlotSet;
 use keelway_signature::PublicKey;
-use tokio::sync::{Mutex, Semaphore, mpsc};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::sleep_until;
 
 use super::{Host, Parts, Service};
@@ -78,20 +78,16 @@ struct Driver<H> {
 struct LateTasks {
     tasks: JoinSet<LateEnd>,
     by_number: HashMap<u64, AbortHandle>,
-    /// The ledger takes one late block at a time.
-    ledger: Arc<Mutex<()>>,
 }
 
 impl LateTasks {
     fn start<H: Host>(&mut self, service: Arc<Service<H>>, block: LateBlock) {
         let LateBlock { number, slot, id, leader, .. } = block;
-        let ledger = self.ledger.clone();
         let task = self.tasks.spawn(async move {
             let drafts = service.parts.host.drafts();
             let draft = move || Arc::new(drafts.for_log((slot, id), leader));
             let draft = keelway_pool::run(keelway_pool::Queue::Host, draft).await;
             let givers = service.clone().fetch(draft.clone(), block.plan()).await.givers;
-            let _turn = ledger.lock().await;
             LateEnd { number, is_logged: service.parts.host.log_late(draft).await, givers }
         });
         self.by_number.retain(|_, task| !task.is_finished());
@@ -124,6 +120,9 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         while let Ok(event) = inbox.try_recv() {
             driver.take(event);
         }
+        while let Some(ended) = driver.late.tasks.try_join_next() {
+            driver.end_late(ended);
+        }
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
         view.followers = directory.followers();
@@ -145,10 +144,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                     }
                 }
                 Some(ended) = driver.late.tasks.join_next() => {
-                    if let Ok(end) = ended {
-                        driver.repairer.on_late_done(end, service.now(), &mut driver.actions);
-                        driver.act(None);
-                    }
+                    driver.end_late(ended);
                     break;
                 }
                 Some(Ok((peer, compared))) = driver.comparisons.join_next() => {
@@ -189,6 +185,13 @@ impl<H: Host> Driver<H> {
             }
         }
         self.repairer.has_news()
+    }
+
+    fn end_late(&mut self, ended: Result<LateEnd, JoinError>) {
+        if let Ok(end) = ended {
+            self.repairer.on_late_done(end, self.service.now(), &mut self.actions);
+            self.act(None);
+        }
     }
 
     /// `room` is for the reply that caused the actions.

@@ -178,6 +178,11 @@ impl Draft {
         gain
     }
 
+    /// How many sets it has, and the bytes that it keeps of them. It may wait for the disk.
+    pub fn size(&self) -> (usize, u64) {
+        self.work.lock().as_ref().map_or((0, 0), |work| (work.sets.len(), work.bytes.into()))
+    }
+
     /// The block's slot.
     pub fn slot(&self) -> u64 {
         self.slot

@@ -71,6 +71,7 @@ impl<S: Sources> History<S> {
             let is_tail_unknown = !tail.is_empty() && self.blocks_past_end == 0;
             match self.wanted.pop_first().filter(|((slot, _), _)| *slot < end_of_use) {
                 Some((name, wanted)) => {
+                    self.fetch_ahead();
                     if let Some(block) = self.take(name, wanted).await? {
                         return Ok(Some(Step::Block(block)));
                     }

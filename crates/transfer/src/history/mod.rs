@@ -77,6 +77,8 @@ pub trait Sources {
     }
     /// The slots that blocks of the log name as their parents from over [`keelway_reassembly::ANCHOR_SLOTS`] slots above.
     fn far_parents(&self) -> SlotSet;
+    /// Says that [`Self::fetch`] will soon be called for this block, which only peers list.
+    fn fetch_ahead(&self, _block: BlockName, _plan: Plan) {}
     /// The block and the parent that it names, from the log or else from peers. What those
     /// did goes in `report`.
     fn fetch(

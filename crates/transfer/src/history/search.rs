@@ -25,6 +25,8 @@ const MOST_WASTE: Duration = Duration::from_secs(3);
 const LEAST_WASTE: Duration = Duration::from_millis(50);
 /// A listing that is cut shorter than this counts as waste.
 const LEAST_USEFUL_PAGE: usize = 16;
+/// Small blocks that are fetched ahead of their turn. Each would otherwise take its own round trips.
+const BLOCKS_AHEAD: usize = 16;
 
 /// The log and the peers, and how far each has listed.
 pub(super) struct Search {
@@ -68,9 +70,28 @@ pub(super) struct Wanted {
     holders: Vec<usize>,
     /// A checked block names it, so it is known to exist.
     pub is_parent: bool,
+    is_begun: bool,
 }
 
 impl<S: Sources> History<S> {
+    /// Begins the next blocks of the range. Slots with several versions must share their time, and wait.
+    pub(super) fn fetch_ahead(&mut self) {
+        let slots = Vec::from_iter(self.wanted.keys().take(BLOCKS_AHEAD + 1).map(|name| name.0));
+        for (&name, wanted) in self.wanted.iter_mut().take(BLOCKS_AHEAD) {
+            let holders = wanted.holders.iter().map(|&number| &self.search.sources[number]);
+            let useful = holders.filter(|source| source.waste.is_zero() && source.answers());
+            if name.0 < self.slots.end
+                && slots.iter().filter(|&&slot| slot == name.0).count() == 1
+                && let Some(peers) = useful.map(|source| source.peer).collect::<Option<Vec<_>>>()
+                && !peers.is_empty()
+                && !std::mem::replace(&mut wanted.is_begun, true)
+            {
+                let plan = Plan { scope: Scope::Holders(peers), limit: Limit::Small };
+                self.store.fetch_ahead(name, plan);
+            }
+        }
+    }
+
     /// The block's parent, and the block too unless it is past the range.
     pub(super) async fn fetch(
         &mut self,
@@ -245,7 +266,7 @@ impl<S: Sources> History<S> {
 
 impl Wanted {
     pub fn held_by(sources: impl Iterator<Item = usize>) -> Self {
-        Self { holders: sources.collect(), is_parent: false }
+        Self { holders: sources.collect(), ..Self::default() }
     }
 }
 

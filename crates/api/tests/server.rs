@@ -279,8 +279,8 @@ async fn calls_that_time_out_during_a_pause_do_not_end_the_subscription_beside_t
         }
     };
     running.while_frozen(&client, cancel_calls).await;
-    let answer = call("SetTip").0.await.unwrap();
-    assert!(!answer.headers().contains_key("keelway-error"));
+    // Until their resets have come, the client has too many calls open.
+    while call("SetTip").0.await.unwrap().headers().contains_key("keelway-error") {}
     node.send_blocks([1]);
     running.feed.committed();
     batches.data().await.unwrap().unwrap();

@@ -57,7 +57,14 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
                 Some(early_block) => prefetch(next_group, early_block),
             }
             let (mut rows, mut unfinished) = ([_mm512_setzero_si512(); LANES], u16::MAX);
-            if (1..inner_end).contains(&block) {
+            if block == 0 && inner_end > 0 {
+                for (row, body) in rows.iter_mut().zip(lanes) {
+                    let source = body.as_ptr().wrapping_sub(PREFIX_BYTES).cast();
+                    // SAFETY: the mask leaves out the prefix, and the body fills the rest of the block.
+                    *row =
+                        unsafe { _mm512_mask_loadu_epi8(prefix, u64::MAX << PREFIX_BYTES, source) };
+                }
+            } else if block < inner_end {
                 for (row, body) in rows.iter_mut().zip(lanes) {
                     // SAFETY: an inner block lies wholly inside the body.
                     *row = unsafe {
@@ -72,7 +79,7 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
                     unfinished ^= u16::from(block >= block_count(body)) << lane;
                 }
             }
-            compress(&mut state, &words_of(rows), unfinished);
+            compress::<true>(&mut state, &words_of(rows), unfinished);
         }
         store_digests(&state, digests.iter_mut());
     }
@@ -157,11 +164,11 @@ fn hash_pair(prefix: &Prefix, pair: &[__m512i; 2 * NODE_WORDS]) -> State {
         words[7 + at] = straddle(pair[at], pair[at + 1]);
     }
     let mut state = initial_state();
-    compress(&mut state, &words, u16::MAX);
+    compress::<false>(&mut state, &words, u16::MAX);
     words = [zero; LANES];
     words[0] = straddle(pair[9], _mm512_set1_epi32(i32::MIN));
     words[15] = _mm512_set1_epi32(NODE_BITS);
-    compress(&mut state, &words, u16::MAX);
+    compress::<false>(&mut state, &words, u16::MAX);
     state
 }
 
@@ -275,10 +282,12 @@ fn add(a: __m512i, b: __m512i) -> __m512i {
 }
 
 /// Adds one block to the state of the lanes in `unfinished`.
-#[inline(never)]
+///
+/// Leaves have a copy of their own. With one caller it is inlined, and the state stays in registers.
+#[inline]
 #[allow(unused_assignments, reason = "the last rounds extend no words")]
 #[target_feature(enable = "avx512f")]
-fn compress(state: &mut State, words: &Square, unfinished: u16) {
+fn compress<const OF_LEAVES: bool>(state: &mut State, words: &Square, unfinished: u16) {
     use {_mm512_ror_epi32 as ror, _mm512_srli_epi32 as shr, _mm512_ternarylogic_epi32 as logic};
     const XOR: i32 = 0x96;
     const CHOOSE: i32 = 0xCA;

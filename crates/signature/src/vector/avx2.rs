@@ -126,10 +126,9 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    fn permute(self, flip: usize, set: usize) -> Self {
-        let sources: [u32; 8] =
-            std::array::from_fn(|half| ((half ^ (2 * flip)) | (2 * set)) as u32);
-        vector!(_mm256_permutevar8x32_epi32(self.0, bytemuck::cast(sources)))
+    fn permute(self, sources: Self) -> Self {
+        let halves = sources.shl(1).or(sources.shl(33)).or(Self::splat(1 << 32));
+        vector!(_mm256_permutevar8x32_epi32(self.0, halves.0))
     }
 
     #[inline(always)]
@@ -144,6 +143,11 @@ impl Lanes for Avx2 {
             vector!(_mm256_permute2x128_si256::<0x31>(even[0].0, even[1].0)),
             vector!(_mm256_permute2x128_si256::<0x31>(odd[0].0, odd[1].0)),
         ]
+    }
+
+    #[inline(always)]
+    fn from_array([a, b, c, d, ..]: [u64; MAX_LANES]) -> Self {
+        Self(bytemuck::cast([a, b, c, d]))
     }
 
     #[inline(always)]

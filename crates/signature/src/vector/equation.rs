@@ -9,12 +9,16 @@ use std::array;
 use super::backend::prefetch;
 use super::field::{Lanes, MAX_LANES, Mask};
 use super::point::{Point, Ratios, has_small_order};
+use super::quad::Quad;
 use super::scalar;
 use super::table::{BASE_COMBS, COLUMNS, Entry, IDENTITY, KEY_COMBS, Step, Teeth};
 use super::words::{self, Words};
 
 /// How far memory is asked for ahead of its use. A miss also walks the page tables, which is slow in a VM.
-const PREFETCH_STEPS: usize = 20;
+const PREFETCH_STEPS: usize = 10;
+/// The first steps are asked for all at once, and a CPU drops some of such a burst. So each is asked
+/// for again this far ahead.
+const REPEAT_STEPS: usize = 3;
 
 /// The entries that one check adds in a column. The last column has one more, for an even k.
 const TERMS: usize = KEY_COMBS.0.len() + BASE_COMBS.0.len();
@@ -54,29 +58,39 @@ pub fn solve_with_tables<V: Lanes>(equations: &[Equation], base: &[Entry], verdi
 
     let mut next = 0;
     for group in equations.chunks(V::LANES) {
-        let (mut width, mut columns) = split::<V>(group);
+        let (width, columns) = split::<V>(group);
         let mut sum = Ratios::<V>::of_addend(&steps[next].load(), steps[next].negative);
         for term in 1..=columns * TERMS {
             if term % TERMS == 0 && term < columns * TERMS {
                 sum = sum.doubled();
             }
-            if let Some(later) = steps.get(next + term - 1 + PREFETCH_STEPS) {
-                prefetch_step::<V>(later);
-            }
+            prefetch_after::<V>(&steps, next + term - 1);
             let step = &steps[next + term];
             sum = sum.point().add_affine(&step.load(), step.negative);
         }
         next += columns * TERMS + 1;
-        if let Some(later) = steps.get(next - 1 + PREFETCH_STEPS) {
-            prefetch_step::<V>(later);
-        }
+        prefetch_after::<V>(&steps, next - 1);
         let mut sum = sum.point();
-        while width < V::LANES {
-            sum = sum.doubled(columns).add(&sum.permute(width, 0).scaled(), 0);
-            (width, columns) = (2 * width, 2 * columns);
+        if width < V::LANES {
+            sum = join_lanes(&sum, group);
         }
         conclude(&sum, group, Mask::MAX, verdicts);
     }
+}
+
+/// Sums the lanes of each check into its first, by Horner's rule.
+#[inline(always)]
+fn join_lanes<V: Lanes>(parts: &Point<V>, group: &[Equation]) -> Point<V> {
+    let (width, columns) = split::<V>(group);
+    let (addends, mut sums) = (parts.scaled(), *parts);
+    for first in (0..group.len()).step_by(Quad::<V>::POINTS) {
+        let mut sum = Quad::of(parts, first);
+        for lane in (first + width..V::LANES).step_by(width) {
+            sum = sum.doubled(columns).add(&addends, lane);
+        }
+        sums = sums.blend(Mask::MAX << first, &sum.point(first));
+    }
+    sums
 }
 
 /// How far apart the lanes of one check are, and how many columns each lane sums.
@@ -152,6 +166,18 @@ fn ladder_digits(scalar: Words) -> [i8; LADDER_DIGITS] {
         let window = (sum[digit / 16] >> (4 * (digit % 16))) as i8;
         if digit == LADDER_DIGITS - 1 { window } else { (window & 15) - 8 }
     })
+}
+
+#[inline(always)]
+fn prefetch_after<V: Lanes>(steps: &[Step], done: usize) {
+    if done + REPEAT_STEPS < PREFETCH_STEPS
+        && let Some(soon) = steps.get(done + REPEAT_STEPS)
+    {
+        prefetch_step::<V>(soon);
+    }
+    if let Some(later) = steps.get(done + PREFETCH_STEPS) {
+        prefetch_step::<V>(later);
+    }
 }
 
 #[inline(always)]

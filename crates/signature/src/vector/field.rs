@@ -40,10 +40,11 @@ pub trait Lanes: Copy {
     fn shr(self, bits: usize) -> Self;
     /// Takes the lanes in `mask` from `other`.
     fn blend(self, mask: Mask, other: Self) -> Self;
-    /// Lane `i` takes the value of lane `(i ^ flip) | set`.
-    fn permute(self, flip: usize, set: usize) -> Self;
+    /// Each lane takes the value of the lane that it names in `sources`, modulo the number of lanes.
+    fn permute(self, sources: Self) -> Self;
     /// Vector `i` gets word `i` of each lane's number.
     fn transpose(numbers: [&Words; MAX_LANES]) -> [Self; 4];
+    fn from_array(lanes: [u64; MAX_LANES]) -> Self;
     fn to_array(self) -> [u64; MAX_LANES];
     /// The lanes whose top bit is set.
     fn signs(self) -> Mask;
@@ -163,9 +164,9 @@ impl<V: Lanes> Element<V> {
 
     /// See [`Lanes::permute`].
     #[inline(always)]
-    pub fn permute(mut self, flip: usize, set: usize) -> Self {
+    pub fn permute(mut self, sources: V) -> Self {
         for limb in 0..LIMBS {
-            self.0[limb] = self.0[limb].permute(flip, set);
+            self.0[limb] = self.0[limb].permute(sources);
         }
         self
     }
@@ -173,9 +174,11 @@ impl<V: Lanes> Element<V> {
     /// Inverts all lanes with one scalar inversion. No lane may be zero.
     #[inline(always)]
     pub fn inverse(self) -> Self {
+        const NEIGHBOURS: [[u64; MAX_LANES]; 3] =
+            [[1, 0, 3, 2, 5, 4, 7, 6], [2, 3, 0, 1, 6, 7, 4, 5], [4, 5, 6, 7, 0, 1, 2, 3]];
         let (mut product, mut others) = (self, Self::splat(words::ONE));
         for level in 0..V::LANES.ilog2() {
-            let neighbours = product.permute(1 << level, 0);
+            let neighbours = product.permute(V::from_array(NEIGHBOURS[level as usize]));
             others = (others * neighbours).carry();
             product = (product * neighbours).carry();
         }
@@ -225,8 +228,14 @@ impl<V: Lanes> Loose<V> {
 
     /// See [`Lanes::permute`].
     #[inline(always)]
-    pub fn permute(self, flip: usize, set: usize) -> Self {
-        Element::<V>(self.0).permute(flip, set).loose()
+    pub fn permute(self, sources: V) -> Self {
+        Element::<V>(self.0).permute(sources).loose()
+    }
+
+    /// Takes the lanes in `mask` from `other`.
+    #[inline(always)]
+    pub fn blend(self, mask: Mask, other: Self) -> Self {
+        Element::<V>(self.0).blend(mask, Element(other.0)).loose()
     }
 }
 

@@ -93,9 +93,8 @@ impl Lanes for Ifma {
     }
 
     #[inline(always)]
-    fn permute(self, flip: usize, set: usize) -> Self {
-        let sources: [usize; 8] = std::array::from_fn(|lane| (lane ^ flip) | set);
-        vector!(_mm512_permutexvar_epi64(bytemuck::cast(sources), self.0))
+    fn permute(self, sources: Self) -> Self {
+        vector!(_mm512_permutexvar_epi64(sources.0, self.0))
     }
 
     #[inline(always)]
@@ -112,6 +111,11 @@ impl Lanes for Ifma {
             vector!(_mm512_shuffle_i64x2::<0b11_01_11_01>(even[0].0, even[1].0)),
             vector!(_mm512_shuffle_i64x2::<0b11_01_11_01>(odd[0].0, odd[1].0)),
         ]
+    }
+
+    #[inline(always)]
+    fn from_array(lanes: [u64; MAX_LANES]) -> Self {
+        Self(bytemuck::cast(lanes))
     }
 
     #[inline(always)]

@@ -11,6 +11,7 @@ mod equation;
 mod field;
 mod ifma;
 mod point;
+mod quad;
 mod scalar;
 mod sha512;
 mod table;

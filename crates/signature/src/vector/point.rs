@@ -114,15 +114,14 @@ impl<V: Lanes> Point<V> {
         Scaled { addend, twice_z: (self.z + self.z).carry() }
     }
 
-    /// See [`Lanes::permute`].
+    /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
-    pub fn permute(&self, flip: usize, set: usize) -> Self {
-        let Self { x, y, z, t } = self;
+    pub fn blend(&self, mask: Mask, other: &Self) -> Self {
         Self {
-            x: x.permute(flip, set),
-            y: y.permute(flip, set),
-            z: z.permute(flip, set),
-            t: t.permute(flip, set),
+            x: self.x.blend(mask, other.x),
+            y: self.y.blend(mask, other.y),
+            z: self.z.blend(mask, other.z),
+            t: self.t.blend(mask, other.t),
         }
     }
 

@@ -8,6 +8,7 @@
 
 use super::field::{Element, Lanes, MAX_LANES, Mask};
 use super::point::{Addend, Point, Scaled};
+use super::quad::Quad;
 use super::words::{self, Words};
 
 /// An [`Addend`] with 2 z = 1. The alignment keeps it on two cache lines.
@@ -136,7 +137,7 @@ pub fn fill<V: Lanes>(point: &[u8; 32], combs: Combs, table: &mut Vec<Entry>) ->
     }
     table.clear();
     table.reserve_exact(combs.table_len() + V::LANES);
-    let (mut tooth, lane_bits) = (point, V::LANES.ilog2() as usize);
+    let (mut tooth, lane_bits) = (Quad::of(&point, 0), V::LANES.ilog2() as usize);
     let (mut strides, mut sums, mut scaled) = (Vec::new(), Vec::new(), Vec::new());
     for &teeth in combs.0 {
         // The lanes of the first vector differ in the lowest teeth. Only the last tooth is positive in all.
@@ -147,10 +148,10 @@ pub fn fill<V: Lanes>(point: &[u8; 32], combs: Combs, table: &mut Vec<Entry>) ->
                 _ if number < teeth - 1 => Mask::MAX,
                 _ => 0,
             };
-            first = first.add(&tooth.scaled(), negative);
+            first = first.add(&tooth.point(0).scaled(), negative);
             tooth = tooth.doubled(1);
             if negative == Mask::MAX {
-                strides.push(tooth.scaled());
+                strides.push(tooth.point(0).scaled());
             }
             tooth = tooth.doubled(COLUMNS - 1);
         }

@@ -50,22 +50,16 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
             (inner_end, blocks) =
                 (inner_end.min(inner_blocks_end(body)), blocks.max(block_count(body)));
         }
-        let mut state = initial_state();
+        let (mut state, mut words) = (initial_state(), [_mm512_setzero_si512(); LANES]);
         for block in 0..blocks {
             match (block + BLOCKS_AHEAD).checked_sub(blocks) {
                 None => prefetch(&lanes, block + BLOCKS_AHEAD),
                 Some(early_block) => prefetch(next_group, early_block),
             }
-            let (mut rows, mut unfinished) = ([_mm512_setzero_si512(); LANES], u16::MAX);
-            if block == 0 && inner_end > 0 {
-                for (row, body) in rows.iter_mut().zip(lanes) {
-                    let source = body.as_ptr().wrapping_sub(PREFIX_BYTES).cast();
-                    // SAFETY: the mask leaves out the prefix, and the body fills the rest of the block.
-                    *row =
-                        unsafe { _mm512_mask_loadu_epi8(prefix, u64::MAX << PREFIX_BYTES, source) };
-                }
-            } else if block < inner_end {
-                for (row, body) in rows.iter_mut().zip(lanes) {
+            let mut unfinished = u16::MAX;
+            if (1..inner_end).contains(&block) {
+                let mut rows = [_mm512_setzero_si512(); LANES];
+                for (row, body) in rows.iter_mut().zip(&lanes) {
                     // SAFETY: an inner block lies wholly inside the body.
                     *row = unsafe {
                         _mm512_loadu_si512(
@@ -73,13 +67,11 @@ pub fn hash_many(prefix: &Prefix, bodies: &[&[u8]], digests: &mut [Digest]) {
                         )
                     };
                 }
+                words = words_of(rows);
             } else {
-                for (lane, (row, body)) in rows.iter_mut().zip(lanes).enumerate() {
-                    *row = edge_block(prefix, body, block);
-                    unfinished ^= u16::from(block >= block_count(body)) << lane;
-                }
+                unfinished = edge_words(prefix, &lanes, block, &mut words);
             }
-            compress::<true>(&mut state, &words_of(rows), unfinished);
+            compress(&mut state, &words, unfinished);
         }
         store_digests(&state, digests.iter_mut());
     }
@@ -164,11 +156,11 @@ fn hash_pair(prefix: &Prefix, pair: &[__m512i; 2 * NODE_WORDS]) -> State {
         words[7 + at] = straddle(pair[at], pair[at + 1]);
     }
     let mut state = initial_state();
-    compress::<false>(&mut state, &words, u16::MAX);
+    compress(&mut state, &words, u16::MAX);
     words = [zero; LANES];
     words[0] = straddle(pair[9], _mm512_set1_epi32(i32::MIN));
     words[15] = _mm512_set1_epi32(NODE_BITS);
-    compress::<false>(&mut state, &words, u16::MAX);
+    compress(&mut state, &words, u16::MAX);
     state
 }
 
@@ -194,6 +186,29 @@ fn first_bytes(count: usize) -> u64 {
 fn load_start(bytes: &[u8]) -> __m512i {
     // SAFETY: a masked load reads only the bytes that the mask selects.
     unsafe { _mm512_maskz_loadu_epi8(first_bytes(bytes.len()), bytes.as_ptr().cast()) }
+}
+
+/// Writes any block of each message to `words`, and returns the lanes that have such a block.
+///
+/// Inlined, it would make the rows of inner blocks go through memory too.
+#[inline(never)]
+#[target_feature(enable = "avx512f,avx512bw")]
+fn edge_words(prefix: __m512i, lanes: &[&[u8]; LANES], block: usize, words: &mut Square) -> u16 {
+    let (mut rows, mut unfinished) = ([_mm512_setzero_si512(); LANES], u16::MAX);
+    if block == 0 && lanes.iter().all(|body| inner_blocks_end(body) > 0) {
+        for (row, body) in rows.iter_mut().zip(lanes) {
+            let source = body.as_ptr().wrapping_sub(PREFIX_BYTES).cast();
+            // SAFETY: the mask leaves out the prefix, and the body fills the rest of the block.
+            *row = unsafe { _mm512_mask_loadu_epi8(prefix, u64::MAX << PREFIX_BYTES, source) };
+        }
+    } else {
+        for (lane, (row, body)) in rows.iter_mut().zip(lanes).enumerate() {
+            *row = edge_block(prefix, body, block);
+            unfinished ^= u16::from(block >= block_count(body)) << lane;
+        }
+    }
+    *words = words_of(rows);
+    unfinished
 }
 
 /// Any block of the padded message. Blocks past its end are zero.
@@ -282,12 +297,10 @@ fn add(a: __m512i, b: __m512i) -> __m512i {
 }
 
 /// Adds one block to the state of the lanes in `unfinished`.
-///
-/// Leaves have a copy of their own. With one caller it is inlined, and the state stays in registers.
-#[inline]
+#[inline(never)]
 #[allow(unused_assignments, reason = "the last rounds extend no words")]
 #[target_feature(enable = "avx512f")]
-fn compress<const OF_LEAVES: bool>(state: &mut State, words: &Square, unfinished: u16) {
+fn compress(state: &mut State, words: &Square, unfinished: u16) {
     use {_mm512_ror_epi32 as ror, _mm512_srli_epi32 as shr, _mm512_ternarylogic_epi32 as logic};
     const XOR: i32 = 0x96;
     const CHOOSE: i32 = 0xCA;

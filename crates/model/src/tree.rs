@@ -162,8 +162,8 @@ impl<'a> Spread<'a> {
                 .clone()
                 .for_each(|it| echoes.on_sent(key, it, it < K as u8, it, Duration::ZERO));
             let is_back = |&it: &u8| self.arrival(set, it.into(), leader.node) < now;
-            positions.filter(is_back).for_each(|position| echoes.on_echo(key, position));
-            for position in echoes.due(ECHO_WAIT).into_iter().map(usize::from) {
+            positions.filter(is_back).for_each(|position| echoes.on_echo(key, position, ECHO_WAIT));
+            for position in echoes.to_reroute(ECHO_WAIT).into_iter().map(usize::from) {
                 let at = set * POSITIONS + position;
                 for hop in leader.routes.second_hops(self.id(set, position), &leader.is_dead(now)) {
                     let again =

@@ -19,6 +19,8 @@ pub enum Counter {
     RelayUnsegmented,
     /// Fragments of the node's own blocks that went to a substitute.
     RelaySubstituted,
+    /// About how many of the sent datagrams a device's queue dropped later.
+    RelayLostInQueue,
     /// Bytes of peer messages sent.
     SentBytes,
     /// Bytes of peer messages received.

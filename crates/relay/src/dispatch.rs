@@ -13,7 +13,7 @@ use super::liveness::{PROBE_INTERVAL, PROBE_SLOTS_AHEAD};
 use super::outlet::Outlet;
 use super::permit::Permits;
 use super::round::Round;
-use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_fresh};
+use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_fresh, is_repaired};
 use super::{Shared, Slots};
 use keelway_peers::Counter;
 
@@ -21,6 +21,9 @@ use keelway_peers::Counter;
 const COST_PER_THREAD: usize = 400;
 /// How often an idle member looks for a coming slot of its own.
 const IDLE_WAIT: Duration = Duration::from_millis(100);
+
+/// A fragment, and where it goes in the tree, if anywhere.
+type Routed = (Option<Hop>, Relayed);
 
 pub(super) struct Dispatcher<S> {
     pub shared: Arc<Shared>,
@@ -44,8 +47,9 @@ impl<S: Slots> Dispatcher<S> {
             }
             let (fragments, too_old) = self.shared.queue.lock().waiting.take(&routes, tip, now);
             self.shared.counters.add(Counter::RelayDropped, too_old);
-            let overdue = self.shared.echoes.lock().due(now);
-            let round = Arc::new(self.plan(&routes, &fragments, &overdue, tip));
+            let fragments = self.route(&routes, fragments, tip);
+            let overdue = self.overdue(&routes, now);
+            let round = Arc::new(self.plan(&routes, &fragments, &overdue));
             self.await_echoes(&routes, fragments, now);
             for helper in self.helpers.iter().take(round.cost() / COST_PER_THREAD) {
                 let _ = helper.try_send(round.clone());
@@ -60,14 +64,42 @@ impl<S: Slots> Dispatcher<S> {
         judge_at.map_or(probe_at, |judge_at| judge_at.min(probe_at))
     }
 
-    fn await_echoes(&self, routes: &Routes, mut fragments: Vec<Relayed>, now: Duration) {
-        fragments.retain(|it| {
-            self.shared.is_own(it.key.slot) && routes.members(it.key.slot) > FEW_MEMBERS
-        });
+    fn route(&mut self, routes: &Routes, fragments: Vec<Relayed>, tip: u64) -> Vec<Routed> {
+        // Every other node has what this one fetches to catch up.
+        let is_old_news = fragments.iter().any(is_repaired) && self.slots.is_catching_up();
+        let route = |it| {
+            let is_wanted = is_fresh(&it, tip) && !(is_old_news && is_repaired(&it));
+            (is_wanted.then(|| self.hop(routes, &it)).flatten(), it)
+        };
+        fragments.into_iter().map(route).collect()
+    }
+
+    /// Only a member gets echoes.
+    fn await_echoes(&self, routes: &Routes, mut fragments: Vec<Routed>, now: Duration) {
+        fragments.retain(|(_, it)| self.shared.is_own(it.key.slot) && routes.own_entry().is_some());
         let mut echoes = self.shared.echoes.lock();
-        for it in fragments {
-            echoes.on_sent(it.key, it.position, it.bytes.len() < PARITY_BYTES, it, now);
+        for (hop, it) in fragments {
+            let is_data = it.bytes.len() < PARITY_BYTES;
+            match hop {
+                Some(Hop::Members) => echoes.on_own_duty(it.key, is_data, now),
+                Some(_) => echoes.on_sent(it.key, it.position, is_data, it, now),
+                None => {}
+            }
         }
+    }
+
+    /// The node's own fragments that have not come back in time, with where they go now.
+    fn overdue(&mut self, routes: &Routes, now: Duration) -> Vec<Routed> {
+        let mut echoes = self.shared.echoes.lock();
+        let (repeated, rerouted) = (echoes.to_repeat(now), echoes.to_reroute(now));
+        drop(echoes);
+        let mut overdue: Vec<_> =
+            repeated.into_iter().map(|it| (self.hop(routes, &it), it)).collect();
+        for it in rerouted.iter().filter(|it| self.key_for(routes, it.key.slot).is_some()) {
+            let hops = routes.second_hops(fragment_id(it.key, it.position), &|it| self.is_dead(it));
+            overdue.extend(hops.into_iter().map(|hop| (Some(hop), it.clone())));
+        }
+        overdue
     }
 
     /// Returns the time until the next call.
@@ -92,29 +124,17 @@ impl<S: Slots> Dispatcher<S> {
         routes.signer.as_deref().filter(|_| self.slots.leader(slot) == Some(me))
     }
 
-    fn plan(
-        &mut self,
-        routes: &Routes,
-        fragments: &[Relayed],
-        overdue: &[Relayed],
-        tip: u64,
-    ) -> Round {
+    fn plan(&mut self, routes: &Routes, fragments: &[Routed], overdue: &[Routed]) -> Round {
         let mut hops = BTreeMap::<_, Vec<_>>::new();
-        for fragment in fragments.iter().filter(|fragment| is_fresh(fragment, tip)) {
-            if let Some(hop) = self.hop(routes, fragment) {
+        for (hop, fragment) in overdue.iter().chain(fragments) {
+            if let Some(hop) = *hop {
                 hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
-            }
-        }
-        for fragment in overdue.iter().filter(|it| self.key_for(routes, it.key.slot).is_some()) {
-            let id = fragment_id(fragment.key, fragment.position);
-            for hop in routes.second_hops(id, &|peer| self.is_dead(peer)) {
-                hops.entry((hop, id.slot)).or_default().push(fragment);
             }
         }
         let mut round = Round::default();
         if !routes.forward_to.is_empty() {
             round.add(
-                fragments.iter().map(|it| &it.bytes[..]).collect(),
+                fragments.iter().map(|(_, it)| &it.bytes[..]).collect(),
                 &routes.forward_to,
                 false,
             );

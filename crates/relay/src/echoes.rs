@@ -1,8 +1,11 @@
-//! How a leader finds sets that too few relays passed on, without I/O.
+//! How a leader finds sets that did not get into the tree, without I/O.
 //!
-//! A relay that withholds its fragments can still answer probes, and one that has just died is not
-//! yet known to be dead. But the leader is a member too, so each relay's fragment comes back to
-//! it. Without enough of these echoes no other node has the set, and repair would take seconds.
+//! The leader is a member too, so each relay's fragment comes back to it. Without enough of these
+//! echoes no other node has the set, and repair would take many round trips. There are two causes:
+//!
+//! - The leader's link dropped a burst. Once a set has taken longer than the sets around it, its
+//!   fragments are *repeated* to the same relays.
+//! - Relays withhold it, or have just died. After [`ECHO_WAIT`], fragments are *rerouted* to substitutes.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
@@ -11,80 +14,216 @@ use keelway_fragment::{Positions, SetKey};
 
 /// The longest round trips, and a relay's turn.
 pub const ECHO_WAIT: Duration = Duration::from_millis(300);
+/// A set is repeated once it has taken this much longer than the latest set that came back.
+const JITTER: Duration = Duration::from_millis(15);
 /// A set is safe with this many positions over its k, as others lose a few too.
 const MARGIN: usize = 4;
-/// Of each set, only the last positions are kept. A short set lacks about half of them.
-const KEPT_PER_SET: usize = 20;
-/// 20 MB, which lasts a full load for a quarter of a second.
+/// A set that relays withhold lacks about half as many positions.
+const REROUTED_PER_SET: usize = 20;
+/// 20 MB. Past half of it, a set keeps only what can be rerouted, and then it lasts a full load
+/// for a quarter of a second.
 const MOST_KEPT: usize = 16_384;
 /// A leader that hears nothing must not add much to everyone's load.
-const RESENT_PER_SLOT: usize = 4096;
+const REROUTED_PER_SLOT: usize = 4096;
 
 struct Watched<T> {
     data_fragments: usize,
+    /// The positions that went to other members, and the number that the leader relayed itself.
+    handed_on: Positions,
+    own_duty: usize,
     echoed: Positions,
     kept: BTreeMap<u8, T>,
+    sent_at: Duration,
+}
+
+impl<T> Watched<T> {
+    /// The leader's own duty has no echo. It took the same link, so it is taken to have fared alike.
+    fn is_safe(&self) -> bool {
+        let (echoed, handed_on) = (self.echoed.len(), self.handed_on.len());
+        echoed == handed_on
+            || echoed * (handed_on + self.own_duty) >= (self.data_fragments + MARGIN) * handed_on
+    }
 }
 
 /// The leader's sets that are on their way. `T` is a fragment.
 pub struct Echoes<T> {
     sets: HashMap<SetKey, Watched<T>>,
-    deadlines: VecDeque<(Duration, SetKey)>,
+    /// When each set was sent, oldest first. The first `judged` have had their chance of a repeat.
+    order: VecDeque<(Duration, SetKey)>,
+    judged: usize,
     kept: usize,
-    /// The last slot that had any resent, and how many.
-    resent: (u64, usize),
+    /// Of the sets that have come back, the one sent last: when that was, and how long it took.
+    latest: Option<(Duration, Duration)>,
+    /// The last slot that had any rerouted, and how many.
+    rerouted: (u64, usize),
 }
 
 impl<T> Default for Echoes<T> {
     fn default() -> Self {
-        Self { sets: HashMap::new(), deadlines: VecDeque::new(), kept: 0, resent: (0, 0) }
+        let (sets, order) = Default::default();
+        Self { sets, order, judged: 0, kept: 0, latest: None, rerouted: (0, 0) }
     }
 }
 
-impl<T> Echoes<T> {
+impl<T: Clone> Echoes<T> {
     /// Notes that a fragment has left for its relay.
     pub fn on_sent(&mut self, key: SetKey, position: u8, is_data: bool, it: T, now: Duration) {
+        let kept = self.kept;
+        let set = self.count(key, is_data, now);
+        set.handed_on.insert(position);
+        let is_new = set.kept.insert(position, it).is_none();
+        let is_over =
+            kept >= MOST_KEPT || kept >= MOST_KEPT / 2 && set.kept.len() > REROUTED_PER_SET;
+        if is_new && is_over {
+            set.kept.pop_first();
+        } else {
+            self.kept += usize::from(is_new);
+        }
+    }
+
+    /// Notes that the leader has sent a fragment to every member itself.
+    pub fn on_own_duty(&mut self, key: SetKey, is_data: bool, now: Duration) {
+        self.count(key, is_data, now).own_duty += 1;
+    }
+
+    fn count(&mut self, key: SetKey, is_data: bool, now: Duration) -> &mut Watched<T> {
         let set = self.sets.entry(key).or_insert_with(|| {
-            self.deadlines.push_back((now + ECHO_WAIT, key));
-            Watched { data_fragments: 0, echoed: Positions::default(), kept: BTreeMap::new() }
+            self.order.push_back((now, key));
+            let (data_fragments, own_duty, handed_on, echoed, kept) = Default::default();
+            Watched { data_fragments, handed_on, own_duty, echoed, kept, sent_at: now }
         });
         set.data_fragments += usize::from(is_data);
-        self.kept += usize::from(set.kept.insert(position, it).is_none());
-        if set.kept.len() > KEPT_PER_SET || self.kept > MOST_KEPT {
-            set.kept.pop_first();
-            self.kept -= 1;
-        }
+        set
     }
 
     /// Notes that a fragment has come back.
-    pub fn on_echo(&mut self, key: SetKey, position: u8) {
-        let Some(set) = self.sets.get_mut(&key) else { return };
+    pub fn on_echo(&mut self, key: SetKey, position: u8, now: Duration) {
+        let set = self.sets.get_mut(&key).filter(|set| set.handed_on.contains(position));
+        let Some(set) = set else { return };
+        let was_safe = set.is_safe();
         set.echoed.insert(position);
         self.kept -= usize::from(set.kept.remove(&position).is_some());
-        if set.echoed.len() >= set.data_fragments + MARGIN {
+        if !was_safe && set.is_safe() {
             self.kept -= std::mem::take(&mut set.kept).len();
+            self.latest = self.latest.max(Some((set.sent_at, now.saturating_sub(set.sent_at))));
         }
     }
 
-    /// When [`Self::due`] may next have anything.
-    pub fn next_deadline(&self) -> Option<Duration> {
-        self.deadlines.front().map(|&(deadline, _)| deadline)
+    /// Whether any set is on its way.
+    pub fn is_waiting(&self) -> bool {
+        !self.order.is_empty()
     }
 
-    /// The fragments to send again, through substitutes. Each comes out at most once.
-    pub fn due(&mut self, now: Duration) -> Vec<T> {
+    /// When [`Self::to_repeat`] or [`Self::to_reroute`] may next have anything.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        let reroute_at = self.order.front().map(|&(sent_at, _)| sent_at + ECHO_WAIT);
+        reroute_at.into_iter().chain(self.next_repeat().map(|(at, _)| at)).min()
+    }
+
+    fn next_repeat(&self) -> Option<(Duration, SetKey)> {
+        let ((sent_at, key), (_, took)) = (*self.order.get(self.judged)?, self.latest?);
+        Some((sent_at + took + JITTER, key))
+    }
+
+    /// The fragments to send to their relays again. Each comes out at most once.
+    pub fn to_repeat(&mut self, now: Duration) -> Vec<T> {
         let mut again = Vec::new();
-        while let Some((_, key)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
-            let kept = self.sets.remove(&key).map(|set| set.kept).unwrap_or_default();
-            self.kept -= kept.len();
-            if self.resent.0 != key.slot {
-                self.resent = (key.slot, 0);
-            }
-            if self.resent.1 < RESENT_PER_SLOT {
-                self.resent.1 += kept.len();
-                again.extend(kept.into_values());
+        while let Some((_, key)) = self.next_repeat().filter(|&(at, _)| at <= now) {
+            self.judged += 1;
+            let set = &self.sets[&key];
+            if !set.is_safe() {
+                again.extend(set.kept.values().cloned());
             }
         }
         again
+    }
+
+    /// The fragments to send through substitutes. Each comes out at most once.
+    pub fn to_reroute(&mut self, now: Duration) -> Vec<T> {
+        let mut again = Vec::new();
+        while let Some((sent_at, key)) = self.order.pop_front_if(|it| it.0 + ECHO_WAIT <= now) {
+            self.judged = self.judged.saturating_sub(1);
+            let set = self.sets.remove(&key).expect("each key in the order has its set");
+            self.kept -= set.kept.len();
+            if set.is_safe() {
+                continue;
+            }
+            // Nothing sent since has come back either, so repeats would only load a slow link.
+            self.latest.take_if(|(latest, _)| *latest < sent_at);
+            if self.rerouted.0 != key.slot {
+                self.rerouted = (key.slot, 0);
+            }
+            if self.rerouted.1 < REROUTED_PER_SLOT {
+                self.rerouted.1 += set.kept.len().min(REROUTED_PER_SET);
+                again.extend(set.kept.into_values().rev().take(REROUTED_PER_SET));
+            }
+        }
+        again
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn key(set: u32) -> SetKey {
+        SetKey { slot: 7, index: 32 * set }
+    }
+
+    /// Sends a 32:32 set at its number's millisecond. The leader relays the last `own` positions.
+    fn send(echoes: &mut Echoes<(u32, u8)>, set: u32, own: u8) {
+        (0..64 - own).for_each(|at| echoes.on_sent(key(set), at, at < 32, (set, at), set * MS));
+        (0..own).for_each(|_| echoes.on_own_duty(key(set), false, set * MS));
+    }
+
+    fn echo(echoes: &mut Echoes<(u32, u8)>, set: u32, positions: Range<u8>, took_ms: u32) {
+        positions.for_each(|at| echoes.on_echo(key(set), at, (set + took_ms) * MS));
+    }
+
+    #[test]
+    fn a_lost_set_is_repeated_once_after_the_time_that_its_neighbours_took() {
+        let mut echoes = Echoes::default();
+        (0..3).for_each(|set| send(&mut echoes, set, 0));
+        echo(&mut echoes, 0, 0..36, 100);
+        echo(&mut echoes, 1, 0..10, 100);
+        echo(&mut echoes, 2, 0..64, 70);
+        assert_eq!(echoes.to_repeat(70 * MS + JITTER), []);
+        assert_eq!(echoes.next_deadline(), Some(71 * MS + JITTER));
+        assert_eq!(echoes.to_repeat(100 * MS), Vec::from_iter((10..64).map(|at| (1, at))));
+        assert_eq!(echoes.to_repeat(299 * MS), []);
+        assert_eq!(echoes.to_reroute(302 * MS), Vec::from_iter((44..64).rev().map(|at| (1, at))));
+        assert_eq!((echoes.kept, echoes.next_deadline()), (0, None));
+    }
+
+    #[test]
+    fn the_leaders_own_duty_needs_no_echo_and_is_not_repeated() {
+        let mut echoes = Echoes::default();
+        (0..2).for_each(|set| send(&mut echoes, set, 32));
+        echo(&mut echoes, 0, 0..18, 10);
+        echo(&mut echoes, 1, 0..17, 10);
+        assert_eq!(echoes.to_repeat(100 * MS), Vec::from_iter((17..32).map(|at| (1, at))));
+    }
+
+    #[test]
+    fn repeats_end_when_nothing_comes_back() {
+        let mut echoes = Echoes::default();
+        (0..3).for_each(|set| send(&mut echoes, set, 0));
+        assert_eq!(echoes.to_repeat(250 * MS), []);
+        echo(&mut echoes, 0, 0..64, 10);
+        assert_eq!(echoes.to_repeat(250 * MS).len(), 2 * 64);
+        echoes.to_reroute(600 * MS);
+        echoes.on_sent(SetKey { slot: 8, index: 0 }, 0, true, (0, 0), 600 * MS);
+        assert_eq!(echoes.to_repeat(800 * MS), []);
+    }
+
+    #[test]
+    fn what_is_kept_is_bounded() {
+        let mut echoes = Echoes::default();
+        (0..1000).for_each(|set| send(&mut echoes, set, 0));
+        assert_eq!(echoes.sets.values().map(|set| set.kept.len()).sum::<usize>(), MOST_KEPT);
     }
 }

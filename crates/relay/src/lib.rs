@@ -3,6 +3,7 @@
 //! Slots share one queue fairly. It is bounded in length and in age, and what does not fit is
 //! counted and left to the erasure code and to repair.
 
+mod departures;
 mod dispatch;
 mod echoes;
 mod liveness;
@@ -49,6 +50,8 @@ pub trait Slots: Send + 'static {
     fn tip(&self) -> u64;
     /// The slot's scheduled leader.
     fn leader(&self, slot: u64) -> Option<PublicKey>;
+    /// Whether the node is still fetching what its peers held at its start.
+    fn is_catching_up(&self) -> bool;
 }
 
 #[derive(Default)]
@@ -140,7 +143,8 @@ impl Relay {
         slots: impl Slots,
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
-        let new_outlet = || Outlet::new(listen, counters.clone());
+        let stamped = Arc::<departures::Stamped>::default();
+        let new_outlet = || Outlet::new(listen, stamped.clone(), counters.clone());
         let shared = Arc::new(Shared {
             routes: ArcSwap::from_pointee(routes),
             own_slots: [const { AtomicU64::new(u64::MAX) }; OWN_SLOTS],
@@ -203,10 +207,11 @@ impl Relay {
         let mut take = |probe| self.on_probe(probe, &mut answers_left);
         packets.retain(|it| Probe::parse(it.bytes).map(&mut take).is_none());
         let mut echoes = shared.echoes.lock();
-        if echoes.next_deadline().is_some() {
+        if echoes.is_waiting() {
+            let now = shared.now();
             let fragments =
                 packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());
-            fragments.for_each(|fragment| echoes.on_echo(fragment.key(), fragment.position()));
+            fragments.for_each(|fragment| echoes.on_echo(fragment.key(), fragment.position(), now));
         }
         before - packets.len()
     }

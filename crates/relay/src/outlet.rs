@@ -1,6 +1,6 @@
 //! One thread's sockets. They wait for the uplink, and never for a destination.
 //!
-//! Nothing is remembered about a destination, so no fault of one can outlast it or reach another.
+//! No send depends on how an earlier one to its destination fared, so no fault of one can outlast it or reach another.
 
 use std::collections::BTreeSet;
 use std::io::{self, IoSlice};
@@ -14,6 +14,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::round::Batch;
+use crate::departures::{DATAGRAMS_PER_SAMPLE, Departures, RECEIVE_BUFFER_BYTES, Stamped};
 use keelway_peers::Peer;
 use keelway_peers::{Counter, Counters};
 
@@ -44,20 +45,43 @@ pub fn check_kernel() -> Result<(), OldKernel> {
     }
 }
 
-pub(super) struct Outlet {
+/// A socket, and its samples.
+struct Line {
+    socket: Socket,
+    departures: Departures,
+}
+
+pub(crate) struct Outlet {
     listen: IpAddr,
-    /// For IPv4 and IPv6, if the machine has them.
-    sockets: [Option<Socket>; 2],
+    /// By the address that each sends from: `listen`, and whichever the route gives in IPv4 and
+    /// IPv6, if the machine has them.
+    lines: Vec<(IpAddr, Line)>,
+    /// A replaced one, until its samples are settled.
+    retired: Option<Line>,
+    /// Datagrams since the last sample.
+    unsampled: usize,
+    stamped: Arc<Stamped>,
     counters: Arc<Counters>,
 }
 
 impl Outlet {
-    /// Datagrams of `listen`'s family come from that address.
-    pub fn new(listen: IpAddr, counters: Arc<Counters>) -> io::Result<Self> {
-        let other = open(listen, !listen.is_ipv6()).ok();
-        let mut sockets = [Some(open(listen, listen.is_ipv6())?), other];
-        sockets.rotate_left(listen.is_ipv6().into());
-        Ok(Self { listen, sockets, counters })
+    pub fn new(listen: IpAddr, stamped: Arc<Stamped>, counters: Arc<Counters>) -> io::Result<Self> {
+        let mut lines = vec![(listen, open(listen)?)];
+        let others = [false, true].map(any_address).into_iter().filter(|&any| any != listen);
+        lines.extend(others.filter_map(|any| Some((any, open(any).ok()?))));
+        Ok(Self { listen, lines, retired: None, unsampled: 0, stamped, counters })
+    }
+
+    /// Datagrams of `listen`'s family come from that address, except for multicast. Linux sends
+    /// that by the link that has the source address, wherever the group is routed.
+    fn source_for(&self, to: SocketAddr) -> IpAddr {
+        let is_bound = to.is_ipv6() == self.listen.is_ipv6() && !to.ip().is_multicast();
+        if is_bound { self.listen } else { any_address(to.is_ipv6()) }
+    }
+
+    fn line_for(&self, to: SocketAddr) -> Result<usize, Errno> {
+        let source = self.source_for(to);
+        self.lines.iter().position(|line| line.0 == source).ok_or(Errno::EAFNOSUPPORT)
     }
 
     /// Sends one datagram that is no fragment, or loses it. Never waits.
@@ -74,7 +98,8 @@ impl Outlet {
 
     /// Sends fragments, and counts each as sent or as lost.
     pub fn send(&mut self, sends: &[Send]) {
-        let mut refused = self.offer(sends);
+        self.count_lost_samples();
+        let mut refused = self.offer_with_sample(sends);
         // If only a few destinations are refused, the full queue is theirs and not the uplink's.
         let count = |sends: &[Send]| sends.iter().map(|send| send.1).collect::<BTreeSet<_>>().len();
         if !refused.is_empty() && count(&refused) > count(sends) / 2 {
@@ -87,6 +112,36 @@ impl Outlet {
         self.count(Counter::RelayErrors, &refused);
     }
 
+    fn count_lost_samples(&mut self) {
+        for line in self.lines.iter_mut().map(|line| &mut line.1).chain(&mut self.retired) {
+            let lost = line.departures.take_lost(&line.socket, &self.stamped);
+            if lost > 0 {
+                self.counters.add(Counter::RelayLostInQueue, lost);
+            }
+        }
+        self.retired.take_if(|line| line.departures.is_empty());
+    }
+
+    /// As [`Self::offer`], and one of `sends` is a sample if that is due.
+    fn offer_with_sample<'a>(&mut self, sends: &[Send<'a>]) -> Vec<Send<'a>> {
+        let datagrams = sends.iter().map(|(batch, _)| batch.datagrams()).sum();
+        self.unsampled += datagrams;
+        if rand::random_range(0..DATAGRAMS_PER_SAMPLE) >= datagrams {
+            return self.offer(sends);
+        }
+        let (before, rest) = sends.split_at(rand::random_range(0..sends.len()));
+        let (mut refused, sample, to) = (self.offer(before), &rest[..1], rest[0].1);
+        let sent = self.line_for(to).and_then(|at| {
+            let Line { socket, departures } = &mut self.lines[at].1;
+            let what = (to.ip(), std::mem::take(&mut self.unsampled));
+            departures.sample(socket, what, &self.stamped, || send_batches(socket, sample))
+        });
+        let (sent, rest) = rest.split_at(sent.unwrap_or(0));
+        self.count_sent(sent);
+        refused.extend(self.offer(rest));
+        refused
+    }
+
     /// Returns the sends for which a device's queue had no room.
     fn offer<'a>(&mut self, mut sends: &[Send<'a>]) -> Vec<Send<'a>> {
         let (mut refused, mut failures) = (Vec::new(), 0);
@@ -94,11 +149,7 @@ impl Outlet {
             let result = self.try_send(sends);
             failures += 1;
             match result {
-                Ok(sent) => {
-                    self.count(Counter::RelayPackets, &sends[..sent]);
-                    let bytes = sends[..sent].iter().map(|(batch, _)| batch.bytes.len()).sum();
-                    self.counters.add(Counter::RelayBytes, bytes);
-                }
+                Ok(sent) => self.count_sent(&sends[..sent]),
                 Err(Errno::ENOBUFS) => refused.push(first),
                 Err(Errno::EAGAIN) if failures <= TRIES => {
                     match failures {
@@ -131,26 +182,32 @@ impl Outlet {
         static SAID: Once = Once::new();
         SAID.call_once(|| tracing::warn!(%to, %cause, "a route refuses UDP_SEGMENT, so relaying over it takes more CPU"));
         self.count(Counter::RelayUnsegmented, &sends);
-        self.count(Counter::RelayPackets, &sends[..1]);
-        self.counters.add(Counter::RelayBytes, batch.datagram_bytes);
+        self.count_sent(&sends[..1]);
         let refused = self.offer(&sends[1..]);
         self.count(Counter::RelayErrors, &refused);
     }
 
     /// Returns how many were sent, which is at least one, or the error of the first.
     fn try_send(&self, sends: &[Send]) -> Result<usize, Errno> {
-        let is_ipv6 = sends[0].1.is_ipv6();
-        let socket = self.sockets[usize::from(is_ipv6)].as_ref().ok_or(Errno::EAFNOSUPPORT)?;
-        let family = sends.iter().take_while(|(_, to)| to.is_ipv6() == is_ipv6).count();
-        send_batches(socket, &sends[..family])
+        let (source, line) = (self.source_for(sends[0].1), self.line_for(sends[0].1)?);
+        let alike = sends.iter().take_while(|&&(_, to)| self.source_for(to) == source).count();
+        send_batches(&self.lines[line].1.socket, &sends[..alike])
     }
 
     /// A send buffer that does not drain holds datagrams for dead machines on the local network,
     /// which stay while ARP tries for seconds. A new socket has an empty one.
     fn replace_socket(&mut self, to: SocketAddr) {
-        if let Ok(socket) = open(self.listen, to.is_ipv6()) {
-            self.sockets[usize::from(to.is_ipv6())] = Some(socket);
+        if let Ok(at) = self.line_for(to)
+            && let Ok(new) = open(self.lines[at].0)
+        {
+            let old = std::mem::replace(&mut self.lines[at].1, new);
+            self.retired = self.retired.take().or(Some(old).filter(|it| !it.departures.is_empty()));
         }
+    }
+
+    fn count_sent(&self, sends: &[Send]) {
+        self.count(Counter::RelayPackets, sends);
+        self.counters.add(Counter::RelayBytes, sends.iter().map(|send| send.0.bytes.len()).sum());
     }
 
     fn count(&self, counter: Counter, sends: &[Send]) {
@@ -160,15 +217,17 @@ impl Outlet {
     }
 }
 
-fn open(listen: IpAddr, is_ipv6: bool) -> io::Result<Socket> {
-    let any = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-    let source = SocketAddr::new(if listen.is_ipv6() == is_ipv6 { listen } else { any }, 0);
+fn any_address(is_ipv6: bool) -> IpAddr {
+    if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() }
+}
+
+fn open(source: IpAddr) -> io::Result<Line> {
+    let source = SocketAddr::new(source, 0);
     let socket = Socket::new(Domain::for_address(source), Type::DGRAM.nonblocking(), None)?;
     socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
-    // Nothing reads it or its errors, so let the kernel keep as little as it can.
-    socket.set_recv_buffer_size(0)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // Without this option, a send that a full queue drops is reported as done.
-    if is_ipv6 {
+    if source.is_ipv6() {
         setsockopt(&socket, sockopt::Ipv6RecvErr, &true)?;
         socket.set_multicast_hops_v6(MULTICAST_HOPS)?;
     } else {
@@ -176,7 +235,7 @@ fn open(listen: IpAddr, is_ipv6: bool) -> io::Result<Socket> {
         socket.set_multicast_ttl_v4(MULTICAST_HOPS)?;
     }
     socket.bind(&source.into())?;
-    Ok(socket)
+    Ok(Line { socket, departures: Departures::default() })
 }
 
 /// The control message that gives a batch's datagram length.

@@ -173,9 +173,12 @@ impl Routes {
 
 /// Whether other members can still use the fragment.
 pub(super) fn is_fresh(fragment: &Relayed, tip: u64) -> bool {
-    let is_repaired = matches!(
+    !is_repaired(fragment) || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS)
+}
+
+pub(crate) fn is_repaired(fragment: &Relayed) -> bool {
+    matches!(
         fragment.source,
         RelaySource::Arrived(Origin::Repair) | RelaySource::Recovered { repaired: true }
-    );
-    !is_repaired || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS)
+    )
 }

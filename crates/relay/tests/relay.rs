@@ -18,7 +18,9 @@ fn key(node: u8) -> Keypair {
 }
 
 /// Node 0 leads every slot.
-struct Chain;
+struct Chain {
+    is_catching_up: bool,
+}
 
 impl Slots for Chain {
     fn tip(&self) -> u64 {
@@ -28,11 +30,27 @@ impl Slots for Chain {
     fn leader(&self, _: u64) -> Option<PublicKey> {
         Some(key(0).public())
     }
+
+    fn is_catching_up(&self) -> bool {
+        self.is_catching_up
+    }
 }
 
 fn start(routes: Routes) -> (Relay, Arc<Counters>) {
-    let (counters, any) = (Arc::<Counters>::default(), [0; 4].into());
-    (Relay::start(routes, 2, any, Chain, counters.clone()).unwrap(), counters)
+    start_at([0; 4], routes, Chain { is_catching_up: false })
+}
+
+fn start_at(listen: [u8; 4], routes: Routes, chain: Chain) -> (Relay, Arc<Counters>) {
+    let counters = Arc::<Counters>::default();
+    (Relay::start(routes, 2, listen.into(), chain, counters.clone()).unwrap(), counters)
+}
+
+/// The routes of `node` among two equal members, of which the other is at `other`.
+fn one_of_two(node: u8, other: SocketAddr) -> Routes {
+    let peers = [(node, on_link(1)), (1 - node, other)];
+    let peers = peers.map(|(node, at)| Peer::new(key(node).public(), at, 1));
+    let list = Arc::new(PeerList::new(peers.into()).unwrap());
+    Routes::new(Some((list, key(node).public())), Vec::new())
 }
 
 fn forwarding(to: &[SocketAddr]) -> (Relay, Arc<Counters>) {
@@ -232,4 +250,52 @@ fn a_flood_of_probes_gets_few_answers_and_only_at_the_listed_address() {
     assert_eq!((relay.inspect(&mut packets, 1), packets.len()), (100, 0));
     leader.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
     assert_eq!(std::iter::from_fn(|| leader.recv(&mut [0; 100]).ok()).count(), 8);
+}
+
+#[test]
+fn a_multicast_group_is_reached_by_its_route_and_not_by_the_link_of_listen() {
+    let tunnel = "ip link add tunnel type veth peer name beyond; ip link set tunnel up
+        ip link set beyond up; ip address add 10.8.0.1/24 dev tunnel; ip route add 239.0.0.0/8 dev tunnel";
+    if is_in_namespace(tunnel) {
+        // It gets a copy of only what leaves by the link on which it has joined.
+        let ((socket, group), (member, address)) =
+            (listener("239.1.1.1:0"), listener("10.8.0.1:0"));
+        socket.join_multicast_v4(&[239, 1, 1, 1].into(), &[10, 8, 0, 1].into()).unwrap();
+        let routes = Routes::new(None, vec![group, address]);
+        let (relay, _) = start_at([10, 9, 0, 1], routes, Chain { is_catching_up: false });
+        expect_sets(&relay, &socket, 1);
+        assert_eq!(member.recv_from(&mut [0; 8]).unwrap().1.ip(), on_link(1).ip());
+    }
+}
+
+/// Like fq_codel, `pfifo_head_drop` takes every send, and drops packets that it took earlier.
+#[test]
+fn what_the_uplinks_queue_drops_after_the_send_is_counted() {
+    let links = "ip neighbour add 10.9.0.2 lladdr 02:00:00:00:00:02 dev out
+        tc qdisc add dev out root handle 1: htb default 1
+        tc class add dev out parent 1: classid 1:1 htb rate 20mbit quantum 1500
+        tc qdisc add dev out parent 1:1 pfifo_head_drop limit 2";
+    if is_in_namespace(links) {
+        let ((_socket, near), mut index) = (listener("127.0.0.1:0"), 0);
+        let ((overfull, lossy), (calm, lossless)) =
+            (forwarding(&[on_link(2)]), forwarding(&[near]));
+        wait_until("the loss shows", || {
+            index += 1;
+            [&overfull, &calm].iter().for_each(|relay| relay.pass_on(&mut set(TIP, index)));
+            lossy.get(Counter::RelayLostInQueue) > lossy.get(Counter::RelayPackets) / 4
+        });
+        assert_eq!(lossy.get(Counter::RelayErrors), 0);
+        assert_eq!(lossless.get(Counter::RelayLostInQueue), 0);
+    }
+}
+
+#[test]
+fn a_node_that_is_catching_up_passes_on_only_what_came_down_the_tree() {
+    let (socket, other) = listener("127.0.0.1:0");
+    let (relay, _) = start_at([0; 4], one_of_two(1, other), Chain { is_catching_up: true });
+    let source = RelaySource::Arrived(Origin::Repair);
+    let fetched = |it| Relayed { source, bytes: vec![u8::MAX; DATA_BYTES], ..it };
+    let mut fragments: Vec<_> = set(TIP, 0).into_iter().map(fetched).chain(set(TIP, 32)).collect();
+    relay.pass_on(&mut fragments);
+    assert!((0..32).all(|_| receive(&socket)[0] < 64));
 }

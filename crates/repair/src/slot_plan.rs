@@ -41,6 +41,7 @@ pub(super) struct SlotPlan {
     quiet_since: Duration,
     stalled: bool,
     has_hole: bool,
+    has_set: bool,
     /// The place in [`WAITS_MS`].
     nudges: usize,
     polls: u32,
@@ -60,6 +61,7 @@ impl SlotPlan {
             quiet_since: now,
             stalled: false,
             has_hole: false,
+            has_set: false,
             nudges: 0,
             polls: 0,
             failed_by: BTreeSet::new(),
@@ -72,6 +74,7 @@ impl SlotPlan {
             (self.prefix_end, self.quiet_since, self.nudges) = (slot.prefix_end(), now, 0);
         }
         self.has_hole = slot.has_hole();
+        self.has_set = !slot.holding.ranges.is_empty();
         self.stalled |= now >= self.quiet_since + STALL;
     }
 
@@ -91,10 +94,16 @@ impl SlotPlan {
 
     /// The first nudge costs one poll. Later ones cost many, so they wait until the tree has had its
     /// time: a `round_trip` to the farthest partner if there is a hole, and else the rest of the slot.
+    ///
+    /// Until a slot has a whole set, even the first nudge waits for that round trip. A near relay's
+    /// fragments come that long before the rest, and the leader's neighbour would otherwise fetch
+    /// each set from the leader just ahead of the tree.
     pub fn next_nudge(&self, round_trip: Duration) -> Option<Duration> {
         let wait = WAITS_MS.get(self.nudges).filter(|_| self.polls < POLLS_PER_SLOT)?;
         let due = self.quiet_since + Duration::from_millis(*wait);
         Some(match self.nudges {
+            0 if !self.has_set => due + round_trip,
+            1 if !self.has_set => due,
             1 if self.has_hole => due.max(self.quiet_since + round_trip.saturating_sub(STALL)),
             1 => (self.quiet_since + TAIL_WAIT).max(self.began_at + SLOT_TIME),
             _ => due,

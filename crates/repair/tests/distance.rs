@@ -120,6 +120,19 @@ fn only_a_large_backlog_far_away_gets_many_partners() {
     assert!(partners(10, FULL_BLOCK) <= 12);
 }
 
+/// The leader's neighbour would otherwise fetch every set from the leader, just ahead of the tree.
+#[test]
+fn nobody_is_polled_for_a_slot_until_the_tree_has_had_time_for_its_first_set() {
+    let mut far = Far::new(200, 0);
+    far.run(20_000);
+    let partial_sets = vec![(0, Positions::from_iter(0..16))];
+    far.view.slots.insert(99, SlotView { partial_sets, ..SlotView::default() });
+    far.run(200);
+    assert_eq!(far.repairer.counters().stall_polls, 0);
+    far.run(40);
+    assert_eq!(far.repairer.counters().stall_polls, 1);
+}
+
 #[test]
 fn a_stall_that_the_tree_can_explain_costs_one_poll() {
     let awaits_runs =

@@ -22,6 +22,10 @@ impl Slots for Chain {
     fn leader(&self, slot: u64) -> Option<PublicKey> {
         self.0.upgrade()?.schedule().leader(slot).copied()
     }
+
+    fn is_catching_up(&self) -> bool {
+        self.0.upgrade().is_some_and(|core| core.readiness.lock().peers.is_err())
+    }
 }
 
 pub fn start(core: &Arc<Core>, counters: Arc<Counters>) -> io::Result<Relay> {
@@ -37,7 +41,7 @@ pub fn status(relay: &Relay, tip: u64) -> Option<RelayStatus> {
         packets: count(Counter::RelayPackets),
         bytes: count(Counter::RelayBytes),
         dropped: count(Counter::RelayDropped),
-        errors: count(Counter::RelayErrors),
+        errors: count(Counter::RelayErrors) + count(Counter::RelayLostInQueue),
         unsegmented: count(Counter::RelayUnsegmented),
         substituted: count(Counter::RelaySubstituted),
         duty_bits_per_s: routes.duty_bits_per_s(tip),

@@ -107,3 +107,30 @@ async fn the_leader_sends_a_set_again_only_if_its_relays_withhold_it() {
     assert_eq!(relayed.len(), 64);
     assert_eq!(withheld[64..].iter().collect::<BTreeSet<_>>().len(), 20);
 }
+
+#[tokio::test]
+async fn the_leader_repeats_a_set_that_its_link_dropped_to_the_same_relay() {
+    let mut rig = Rig::new(2);
+    let relay = UdpSocket::bind(rig.peers[1].address).unwrap();
+    relay.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+    rig.start(0);
+    // On a busy machine, a block's echoes can take so long that the leader has stopped waiting.
+    for slot in TIP..TIP + 16 {
+        rig.nodes[&0].submit_fragments(Block::new(slot, 2, 0).fragments()).await.unwrap();
+        let (mut lost, mut buffer, started) = (BTreeSet::new(), [0; 1500], Instant::now());
+        while started.elapsed() < ECHO_WAIT * 2 {
+            let Ok(length) = relay.recv(&mut buffer) else { continue };
+            let Ok(fragment) = Fragment::parse(&buffer[..length], CHAIN) else {
+                let answer = Probe::parse(&buffer[..length]).unwrap().answer(&key(1).public());
+                relay.send_to(&answer.unwrap().to_bytes(), rig.peers[0].address).unwrap();
+                continue;
+            };
+            if fragment.key().index > 0 {
+                relay.send_to(fragment.bytes(), rig.peers[0].address).unwrap();
+            } else if !lost.insert((fragment.key(), fragment.position())) {
+                return;
+            }
+        }
+    }
+    panic!("no lost set was sent again");
+}

@@ -42,6 +42,8 @@ pub(super) struct SlotPlan {
     stalled: bool,
     has_hole: bool,
     has_set: bool,
+    /// A whole set lies beyond the hole.
+    is_overtaken: bool,
     /// The place in [`WAITS_MS`].
     nudges: usize,
     polls: u32,
@@ -62,6 +64,7 @@ impl SlotPlan {
             stalled: false,
             has_hole: false,
             has_set: false,
+            is_overtaken: false,
             nudges: 0,
             polls: 0,
             failed_by: BTreeSet::new(),
@@ -74,6 +77,7 @@ impl SlotPlan {
             (self.prefix_end, self.quiet_since, self.nudges) = (slot.prefix_end(), now, 0);
         }
         self.has_hole = slot.has_hole();
+        self.is_overtaken = slot.holding.ranges.last().is_some_and(|last| last.start > 0);
         self.has_set = !slot.holding.ranges.is_empty();
         self.stalled |= now >= self.quiet_since + STALL;
     }
@@ -94,6 +98,8 @@ impl SlotPlan {
 
     /// The first nudge costs one poll. Later ones cost many, so they wait until the tree has had its
     /// time: a `round_trip` to the farthest partner if there is a hole, and else the rest of the slot.
+    /// A hole that later sets have overtaken is lost, so all partners are polled for it at once, and
+    /// only the search for new ones waits.
     ///
     /// Until a slot has a whole set, even the first nudge waits for that round trip. A near relay's
     /// fragments come that long before the rest, and the leader's neighbour would otherwise fetch
@@ -101,10 +107,12 @@ impl SlotPlan {
     pub fn next_nudge(&self, round_trip: Duration) -> Option<Duration> {
         let wait = WAITS_MS.get(self.nudges).filter(|_| self.polls < POLLS_PER_SLOT)?;
         let due = self.quiet_since + Duration::from_millis(*wait);
+        let after_round_trip = due.max(self.quiet_since + round_trip.saturating_sub(STALL));
         Some(match self.nudges {
             0 if !self.has_set => due + round_trip,
-            1 if !self.has_set => due,
-            1 if self.has_hole => due.max(self.quiet_since + round_trip.saturating_sub(STALL)),
+            1 if !self.has_set || self.is_overtaken => due,
+            1 if self.has_hole => after_round_trip,
+            2 if self.is_overtaken => after_round_trip,
             1 => (self.quiet_since + TAIL_WAIT).max(self.began_at + SLOT_TIME),
             _ => due,
         })

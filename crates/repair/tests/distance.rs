@@ -134,6 +134,19 @@ fn nobody_is_polled_for_a_slot_until_the_tree_has_had_time_for_its_first_set() {
 }
 
 #[test]
+fn every_partner_is_polled_at_once_for_a_set_that_later_ones_have_overtaken() {
+    let mut far = Far::new(200, 0);
+    far.run(20_000);
+    let (holding, partners) =
+        (Holding { ranges: vec![0..32, 64..96], ..Holding::default() }, far.called.len());
+    far.view.slots.insert(99, SlotView { holding, ..SlotView::default() });
+    far.run(80);
+    assert!(far.repairer.counters().stall_polls >= 3);
+    far.run(120);
+    assert_eq!(far.called.len(), partners, "no new partner is called before those can answer");
+}
+
+#[test]
 fn a_stall_that_the_tree_can_explain_costs_one_poll() {
     let awaits_runs =
         SlotView { partial_sets: vec![(0, Positions::from_iter(0..16))], ..SlotView::default() };

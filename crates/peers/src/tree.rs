@@ -8,6 +8,8 @@
 //! There is no state for a slot, and only integer arithmetic, so all machines agree. Every
 //! constant here is part of the peer protocol.
 
+use std::ops::Range;
+
 use crate::duty::{self, WHOLE};
 use crate::list::{Peer, PeerIndex};
 
@@ -41,6 +43,11 @@ impl FragmentId {
         short_runs + self.set_index.saturating_sub(SHORT_RUNS_END) / RUN_INDICES
     }
 
+    /// How many data indices the fragment's run has.
+    pub fn run_indices(self) -> u32 {
+        if self.set_index < SHORT_RUNS_END { SHORT_RUN_INDICES } else { RUN_INDICES }
+    }
+
     /// A fraction of 2^64. With its bits reversed, the position is even for sets of any size.
     fn place(self) -> u64 {
         let turn = TURN_PER_RUN.wrapping_mul(self.run().into());
@@ -65,7 +72,9 @@ pub struct Tree {
     members: Vec<PeerIndex>,
     /// For each member, where its stretch of the ring ends.
     relay_ends: Vec<u64>,
-    /// The same for the ring of substitutes, which is shared by what upload the duty leaves.
+    /// The same stretches by peer, so that a node can tell its own fragments without a search.
+    stretches: Vec<Range<u64>>,
+    /// The ends for the ring of substitutes, which is shared by what upload the duty leaves.
     substitute_ends: Vec<u64>,
 }
 
@@ -77,12 +86,16 @@ impl Tree {
         stakes.sort_unstable();
         let offers: Vec<_> =
             stakes.iter().map(|&(stake, i)| (stake, peers[usize::from(i)].upload)).collect();
-        let [relay_ends, substitute_ends] = duty::shares(&offers).map(|shares| {
+        let [relay_ends, substitute_ends]: [Vec<u64>; 2] = duty::shares(&offers).map(|shares| {
             let add = |sum: &mut u64, share| Some((*sum += share, *sum).1);
             shares.into_iter().scan(0, add).collect()
         });
-        let members = stakes.into_iter().map(|(_, index)| index).collect();
-        Self { members, relay_ends, substitute_ends }
+        let members: Vec<_> = stakes.into_iter().map(|(_, index)| index).collect();
+        let (mut stretches, mut start) = (vec![0..0; peers.len()], 0);
+        for (&member, &end) in members.iter().zip(&relay_ends) {
+            stretches[usize::from(member)] = std::mem::replace(&mut start, end)..end;
+        }
+        Self { members, relay_ends, stretches, substitute_ends }
     }
 
     /// Everyone who gets the fragments, in rising order of stake.
@@ -92,14 +105,18 @@ impl Tree {
 
     /// Each member with the share of all fragments that it relays.
     pub fn duties(&self) -> impl Iterator<Item = (PeerIndex, f64)> {
-        let starts = [0].iter().chain(&self.relay_ends);
-        let shares = starts.zip(&self.relay_ends).map(|(start, end)| (end - start) as f64);
-        self.members.iter().copied().zip(shares.map(|share| share / WHOLE as f64))
+        let share = |Range { start, end }: &Range<u64>| (end - start) as f64 / WHOLE as f64;
+        self.members.iter().map(move |&it| (it, share(&self.stretches[usize::from(it)])))
     }
 
     /// The relay of `fragment`. `None` if there are no members.
     pub fn first_hop(&self, fragment: FragmentId) -> Option<PeerIndex> {
         self.member_at(&self.relay_ends, fragment.place())
+    }
+
+    /// Whether `node` is the relay of `fragment`.
+    pub fn is_relay(&self, node: PeerIndex, fragment: FragmentId) -> bool {
+        self.stretches[usize::from(node)].contains(&on_ring(fragment.place()))
     }
 
     /// The only members that the leader may name in place of the relay, in order of preference.
@@ -112,7 +129,7 @@ impl Tree {
 
     /// Appends the members to which `node` passes `fragment`, unless it is named a substitute.
     pub fn children(&self, node: PeerIndex, fragment: FragmentId, out: &mut Vec<PeerIndex>) {
-        if self.first_hop(fragment) == Some(node) {
+        if self.is_relay(node, fragment) {
             out.extend(self.members.iter().filter(|&&member| member != node));
         }
     }
@@ -123,7 +140,11 @@ impl Tree {
     }
 
     fn member_at(&self, ends: &[u64], place: u64) -> Option<PeerIndex> {
-        let place = place >> (u64::BITS - WHOLE.ilog2());
-        self.members.get(ends.partition_point(|&end| end <= place)).copied()
+        self.members.get(ends.partition_point(|&end| end <= on_ring(place))).copied()
     }
+}
+
+/// A fraction of 2^64 as one of [`WHOLE`].
+fn on_ring(place: u64) -> u64 {
+    place >> (u64::BITS - WHOLE.ilog2())
 }

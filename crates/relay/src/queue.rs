@@ -1,7 +1,9 @@
 //! What waits to be passed on, and when the upload has room for it, without I/O.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use keelway_fragment::Shape;
 use keelway_reassembly::{FairQueue, LeakyBucket, RelaySource, Relayed};
 
 use super::route::{Routes, fragment_id, is_fresh};
@@ -24,6 +26,9 @@ const PAYING_PACKETS_PER_S: u64 = 300_000;
 /// Dear slots may fill the uplink only this far ahead, since others' fragments then wait behind them.
 const SPARE_BURST: Duration = Duration::from_millis(10);
 
+/// A relay is idle if it has sent nothing for this many times its [`batching_wait`].
+const IDLE_WAITS: u32 = 2;
+
 /// How long a fragment waits for the rest of its run. The more a round costs, the more that saves.
 pub fn batching_wait(members: usize) -> Duration {
     Duration::from_nanos(members as u64 * 800).min(Duration::from_millis(2))
@@ -44,6 +49,9 @@ pub struct RelayQueue {
     fragments: FairQueue<(Duration, Relayed)>,
     /// When the next round starts, if anything waits.
     pub due_at: Option<Duration>,
+    last_round_at: Option<Duration>,
+    /// The sets that each begun run lacks, by slot, run and position, since the last round.
+    lacking: BTreeMap<(u64, u32, u8), u32>,
     /// The time that the upload needs for the duty of all rounds so far.
     duty: LeakyBucket,
 }
@@ -59,7 +67,8 @@ impl RelayQueue {
         now: Duration,
     ) -> usize {
         let Some(slot) = fragments.first().map(|first| first.key.slot) else { return 0 };
-        let due_at = now + batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
+        let wait = batching_wait(if is_own(slot) { 0 } else { routes.members(slot) });
+        let due_at = if self.completes_runs(fragments, wait, now) { now } else { now + wait };
         self.due_at = Some(self.due_at.map_or(due_at, |known| known.min(due_at)));
         let (waiting, mut dropped) = (&mut self.fragments, 0);
         waiting.advance(now);
@@ -82,6 +91,21 @@ impl RelayQueue {
             }
         }
         dropped
+    }
+
+    /// Whether waiting would gather no more: with these, the relay has its position of every set of
+    /// each run that it has begun. One whose runs follow each other closely waits all the same, to
+    /// send several in one batch.
+    fn completes_runs(&mut self, fragments: &[Relayed], wait: Duration, now: Duration) -> bool {
+        if wait.is_zero() || self.last_round_at.is_some_and(|at| now < at + IDLE_WAITS * wait) {
+            return false;
+        }
+        for id in fragments.iter().map(|it| fragment_id(it.key, it.position)) {
+            let sets = id.run_indices() / u32::from(Shape::STANDARD.k);
+            let lacking = self.lacking.entry((id.slot, id.run(), id.position)).or_insert(sets);
+            *lacking = lacking.saturating_sub(1);
+        }
+        self.lacking.values().all(|&sets| sets == 0)
     }
 
     /// Takes a round's worth, once that has had time to fill. Also returns how many were too old.
@@ -117,6 +141,10 @@ impl RelayQueue {
             self.duty.charge(copy_time * u32::from(is_duty && is_fresh(&fragment, tip)), now);
             fragments.push(fragment);
         }
+        self.lacking.clear();
+        if !fragments.is_empty() {
+            self.last_round_at = Some(now);
+        }
         if self.fragments.items() == 0 {
             self.due_at = None;
         }
@@ -147,5 +175,42 @@ impl Uplink {
     /// When it will have carried all that was sent.
     pub fn free_at(&self) -> Duration {
         self.0.due(Duration::ZERO)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use keelway_fragment::SetKey;
+    use keelway_peers::{Peer, PeerList};
+    use keelway_signature::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn an_idle_relay_sends_a_run_once_it_is_whole_and_a_busy_one_gathers_more() {
+        let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, n], 1).into(), 1);
+        let list = Arc::new(PeerList::new((1..=100).map(peer).collect()).unwrap());
+        let (routes, wait) =
+            (Routes::new(Some((list, PublicKey([1; 32]))), vec![]), batching_wait(100));
+        let mut queue = RelayQueue::default();
+        let mut sent_after = |sets: &[u32], now| {
+            let fragment = |set: &u32| Relayed {
+                key: SetKey { slot: 1, index: 32 * set },
+                position: 0,
+                bytes: Vec::new(),
+                source: RelaySource::Recovered { repaired: false },
+                permit: None,
+                packets: 64,
+            };
+            queue.push(&mut sets.iter().map(fragment).collect(), &routes, |_| false, now);
+            queue.take(&routes, 1, now).0.len()
+        };
+        assert_eq!(sent_after(&[0], wait), 1, "a block's first runs have one set");
+        assert_eq!(sent_after(&[32, 33, 35], 10 * wait), 0);
+        assert_eq!(sent_after(&[34], 10 * wait), 4);
+        assert_eq!(sent_after(&[36, 37, 38, 39], 11 * wait), 0);
+        assert_eq!(sent_after(&[40], 12 * wait), 5);
     }
 }

@@ -148,7 +148,7 @@ impl Routes {
     }
 
     pub(super) fn relays(&self, id: FragmentId) -> bool {
-        self.member().is_some_and(|(list, me)| list.tree(id.slot).first_hop(id) == Some(me))
+        self.member().is_some_and(|(list, me)| list.tree(id.slot).is_relay(me, id))
     }
 
     /// About how many datagrams it takes to pass on another leader's fragment.

@@ -64,7 +64,7 @@ pub(crate) struct Journal {
 
 impl Store for Journal {
     fn append(&mut self, record: Record, blob: Bytes) -> Position {
-        let position = self.log.append(&record.encode(), blob);
+        let position = self.log.append(record.encode_in(&mut [0; _]), blob);
         self.appended.push(Logged { position, record });
         position
     }

@@ -27,7 +27,7 @@ struct Discard;
 
 impl Store for Discard {
     fn append(&mut self, record: Record, blob: Bytes) -> Position {
-        std::hint::black_box((record.encode(), blob));
+        std::hint::black_box((record.encode_in(&mut [0; _]), blob));
         Position::default()
     }
 

@@ -136,7 +136,7 @@ pub fn encode_commit<'a>(
 ) {
     out.reuse_for(len as usize);
     out[len as usize..].fill(0);
-    let mut sums = Vec::new();
+    let mut sums = Vec::with_capacity(records.size_hint().0 * SUM_BYTES);
     for (at, meta, blob) in records {
         let record = &mut out[(at.offset() - position.offset()) as usize..];
         let (frame, rest) = record.split_at_mut(RECORD_HEAD_BYTES + meta.len());

@@ -1,8 +1,8 @@
 //! Housekeeping that commits must not wait for: writing indexes, trimming, preparing the next file,
 //! and measuring the disk.
 //!
-//! Chores run in order on the shared pool, or at once if the disk allows no threads. The writer does
-//! those that are left when it needs them done, so a busy pool never holds up a commit. A chore that
+//! Chores run in order on the shared pool, or at once if the disk allows no threads. If the next file
+//! is not there in time, the writer does those that are left, so a busy pool never holds up a commit. A chore that
 //! finds no room or descriptor is skipped, since the log works without it.
 
 use std::collections::VecDeque;
@@ -60,6 +60,8 @@ struct Work {
     segment_bytes: u64,
     chores: Mutex<VecDeque<Chore>>,
     spare: Mutex<Option<Spare>>,
+    /// Held while the spare is made or written to, and during no other chore.
+    making: Mutex<Making>,
     /// A trimmed segment whose file a full disk would not let go. Later ones must wait for it.
     unretired: Mutex<Option<u64>>,
     failure: Mutex<Option<LogError>>,
@@ -68,9 +70,15 @@ struct Work {
 /// Whoever holds this does the chores.
 struct Worker {
     work: Arc<Work>,
-    filling: Option<Filling>,
     gauge: Gauge,
     saved_peak_bytes: u64,
+}
+
+#[derive(Default)]
+struct Making {
+    /// The files below this one are the writer's, so a chore that comes late must leave them alone.
+    taken_below: u64,
+    filling: Option<Filling>,
 }
 
 /// A spare that is being written out.
@@ -94,13 +102,14 @@ impl Keeper {
             segment_bytes: options.segment_bytes,
             chores: Mutex::default(),
             spare: None.into(),
+            making: Mutex::default(),
             unretired: None.into(),
             failure: None.into(),
         });
         if let Some(file) = spare {
             work.adopt(file)?;
         }
-        let worker = Worker { work: work.clone(), filling: None, gauge, saved_peak_bytes };
+        let worker = Worker { work: work.clone(), gauge, saved_peak_bytes };
         Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)) })
     }
 
@@ -122,12 +131,14 @@ impl Keeper {
         while worker.step(may_fill).is_some() {}
     }
 
-    /// Hands over the file for `segment`, making it now if it was not prepared.
+    /// Hands over the file for `segment`, making it now if it was not prepared. Otherwise this waits
+    /// for one write of a filling at most.
     pub fn take_spare(&mut self, segment: u64) -> Result<Spare, LogError> {
-        self.finish();
+        if self.work.spare.lock().is_none() {
+            self.finish();
+        }
         self.check()?;
-        self.work.prepare(segment)?;
-        Ok(self.work.spare.lock().take().expect("it was just prepared"))
+        self.work.take_spare(segment)
     }
 
     /// The size of the next segment's file, or 0 if it is not ready.
@@ -153,8 +164,8 @@ impl Worker {
         if self.work.failure.lock().is_some() {
             return None;
         }
-        let outcome = match self.filling.take() {
-            Some(filling) => self.fill(filling, may_fill),
+        let outcome = match self.work.go_on_filling(may_fill) {
+            Some(outcome) => outcome,
             None => {
                 let chore = self.work.chores.lock().pop_front()?;
                 self.run(chore).map(|()| Duration::ZERO)
@@ -192,39 +203,58 @@ impl Worker {
                 Ok(())
             }
             Chore::Prepare { segment, fill } => {
+                let mut making = work.making.lock();
+                if segment < making.taken_below {
+                    return Ok(());
+                }
                 let spare = work.prepare(segment)?;
                 if fill && spare.size < work.segment_bytes {
                     let offset = spare.size / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
                     let zeros = Blocks::of_huge_page(FILL_BYTES as usize).swap_remove(0);
-                    self.filling = Some(Filling { spare, offset, zeros });
+                    making.filling = Some(Filling { spare, offset, zeros });
                 }
                 Ok(())
             }
         }
     }
-
-    fn fill(&mut self, mut filling: Filling, goes_on: bool) -> Result<Duration, LogError> {
-        let Filling { spare: Spare { file, size }, offset, zeros } = &mut filling;
-        let (disk, mut outcome) = (&self.work.folder.disk, Ok(Duration::ZERO));
-        if goes_on && *offset < self.work.segment_bytes {
-            zeros.reuse_for(FILL_BYTES.min(self.work.segment_bytes - *offset) as usize);
-            let began = disk.now();
-            let Err(error) = file.write(*offset, zeros) else {
-                *offset += zeros.len() as u64;
-                self.filling = Some(filling);
-                return Ok(FILL_PAUSE.max((disk.now() - began) * FILL_PAUSE_PER_WRITE));
-            };
-            // On a full disk, commits need the room more.
-            file.truncate(*size)?;
-            outcome = Err(error);
-        }
-        file.sync()?;
-        self.work.adopt(filling.spare.file)?;
-        outcome
-    }
 }
 
 impl Work {
+    fn take_spare(&self, segment: u64) -> Result<Spare, LogError> {
+        let mut making = self.making.lock();
+        let Spare { file, size } = self.prepare(segment)?;
+        // The first commit's sync covers the zeros.
+        let size = making.filling.take().map_or(size, |filling| filling.offset.max(size));
+        (making.taken_below, *self.spare.lock()) = (segment + 1, None);
+        Ok(Spare { file, size })
+    }
+
+    /// Makes the next write of the filling, if there is one, and returns the pause after it.
+    fn go_on_filling(&self, goes_on: bool) -> Option<Result<Duration, LogError>> {
+        let mut making = self.making.lock();
+        let filling = making.filling.as_mut()?;
+        let mut outcome = Ok(Duration::ZERO);
+        if goes_on && filling.offset < self.segment_bytes {
+            outcome = self.write_zeros(filling);
+            if outcome.is_ok() {
+                return Some(outcome);
+            }
+        }
+        let Spare { file, size } = making.filling.take()?.spare;
+        // On a full disk, commits need the room more.
+        let cut = if outcome.is_err() { file.truncate(size) } else { Ok(()) };
+        Some(cut.and_then(|()| file.sync()).and_then(|()| self.adopt(file)).and(outcome))
+    }
+
+    fn write_zeros(&self, filling: &mut Filling) -> Result<Duration, LogError> {
+        let (Filling { spare, offset, zeros }, disk) = (filling, &self.folder.disk);
+        zeros.reuse_for(FILL_BYTES.min(self.segment_bytes - *offset) as usize);
+        let began = disk.now();
+        spare.file.write(*offset, zeros)?;
+        *offset += zeros.len() as u64;
+        Ok(FILL_PAUSE.max((disk.now() - began) * FILL_PAUSE_PER_WRITE))
+    }
+
     fn write_index(&self, segment: u64, extent: Extent, index: &Index) -> Result<(), LogError> {
         let file = self.folder.segment(segment)?;
         file.write_durably(extent.end, &index.encode(self.folder.secret, file.at(extent.end)))
@@ -286,6 +316,21 @@ mod tests {
 
     use super::*;
     use crate::SimDisk;
+
+    #[test]
+    fn a_chore_that_comes_after_its_file_was_taken_leaves_it_alone() {
+        let disk = Arc::new(SimDisk::new(1).with_threads(|| Duration::ZERO));
+        let folder = Folder::open_or_create(disk, 7).unwrap();
+        let (options, spare) = (Options::new(7, 64 * FILL_BYTES), folder.segment_or_create(1));
+        let mut keeper = Keeper::new(folder.clone(), options, spare.ok()).unwrap();
+        let mut busy_worker = keeper.worker.lock();
+        keeper.work.chores.lock().push_back(Chore::Prepare { segment: 1, fill: true });
+        let taken = keeper.work.take_spare(1).unwrap();
+        while busy_worker.step(true).is_some() {}
+        drop(busy_worker);
+        assert_eq!((taken.file.size().unwrap(), keeper.spare_bytes()), (0, 0));
+        assert_eq!(keeper.take_spare(2).unwrap().file.segment, 2);
+    }
 
     #[test]
     fn the_pause_after_a_stalled_write_holds_up_neither_the_writer_nor_a_stop() {

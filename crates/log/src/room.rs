@@ -19,6 +19,8 @@ use crate::{Disk, LogError, Options};
 
 /// Three of the largest fetched blocks. On a small disk the margin is an eighth of it.
 const MOST_MARGIN_BYTES: u64 = 256 << 20;
+/// No program takes this much between two measurements.
+const AMPLE_BYTES: u64 = 16 << 30;
 /// The floor is this much below the log's peak, or half of the peak if that is more.
 const MOST_BYTES_GIVEN_UP: u64 = 1 << 30;
 /// How long freed room may take to show as free, and how long a hidden limit is heeded.
@@ -65,6 +67,8 @@ pub(crate) struct Shares {
     capacity_bytes: u64,
     can_give: bool,
     is_lacking: bool,
+    /// Whether the disk is so far from full that it need seldom be measured.
+    pub is_ample: bool,
 }
 
 impl Room {
@@ -158,6 +162,7 @@ impl Gauge {
             capacity_bytes: allowed_bytes.min(left),
             can_give,
             is_lacking: !can_give && left.saturating_sub(log_bytes) < margin / 2,
+            is_ample: left.saturating_sub(log_bytes) > AMPLE_BYTES,
         };
         (floor_by_peak > least).then_some(self.peak_bytes)
     }

@@ -27,6 +27,8 @@ use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
 
+const MEASURE_AMPLE_ROOM_EVERY: Duration = Duration::from_secs(3);
+
 /// A larger buffer is given back after its commit.
 const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
@@ -53,7 +55,8 @@ pub struct Log {
     finished: Records,
     /// The last commit met a full disk, and a trim is to make room.
     out_of_room: bool,
-    /// By the caller's clock.
+    /// By the caller's clock, when it last asked for a measurement, and when one was last made.
+    asked_at: Duration,
     measured_at: Duration,
     failure: Option<LogError>,
 }
@@ -140,6 +143,7 @@ impl Log {
             buffer: Blocks::default(),
             finished: Records::default(),
             out_of_room: false,
+            asked_at: Duration::ZERO,
             measured_at: Duration::ZERO,
             failure: None,
         };
@@ -290,7 +294,7 @@ impl Log {
     /// After a write has found no room.
     fn may_shrink(&mut self) -> bool {
         self.folder.room.note_refusal();
-        self.measure_room(self.measured_at);
+        self.measure_room(self.asked_at);
         !self.sealed_sizes.is_empty()
             && self.file_bytes() + self.keeper.spare_bytes() > self.folder.room.shares().floor_bytes
     }
@@ -298,8 +302,14 @@ impl Log {
     /// Has the disk's [room](LogReader::room) measured in the background, which may make a
     /// [trim](Self::segment_to_trim) due. Call it a few times a second.
     pub fn measure_room(&mut self, now: Duration) {
-        self.measured_at = now;
+        self.asked_at = now;
         let was_refused = self.folder.room.was_refused();
+        // Each measurement wakes a thread, which a light node would notice.
+        let is_ample = self.folder.disk.allows_threads() && self.folder.room.shares().is_ample;
+        if is_ample && !was_refused && now < self.measured_at + MEASURE_AMPLE_ROOM_EVERY {
+            return;
+        }
+        self.measured_at = now;
         if self.sealed_sizes.is_measured() {
             self.keeper.assign(Chore::Measure { log_bytes: self.file_bytes(), now });
         }

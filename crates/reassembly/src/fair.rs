@@ -185,6 +185,11 @@ impl<T> FairQueue<T> {
         self.lanes.get(&slot).map_or(0.0, Lane::cost_per_packet)
     }
 
+    /// What a slot has lately cost for each packet that arrived, duplicates included.
+    pub fn cost_per_arrival(&self, slot: u64) -> f32 {
+        self.lanes.get(&slot).map_or(0.0, Lane::cost_per_arrival)
+    }
+
     /// A slot's recent packets, and those of all slots.
     pub fn packets(&self, slot: u64) -> (usize, usize) {
         (self.lanes.get(&slot).map_or(0, |lane| lane.recent_packets), self.recent_packets)

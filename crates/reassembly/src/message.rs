@@ -27,6 +27,8 @@ pub enum Report {
     Failed { facts: Witnessed, proof: Vec<FragmentBuf> },
     /// An incomplete set was let go.
     Dropped { key: SetKey, held: Positions, reason: DropReason },
+    /// The rest of this batch was saved up: the slot's recent packets are too few to pay for its sets.
+    SavedUp { slot: u64 },
 }
 
 impl Report {
@@ -36,6 +38,7 @@ impl Report {
             Self::Claim { facts, .. } | Self::Failed { facts, .. } => facts.claim.key.slot,
             Self::Stalled { key, .. } | Self::Dropped { key, .. } => key.slot,
             Self::Recovered { set, .. } => set.key().slot,
+            Self::SavedUp { slot } => *slot,
         }
     }
 
@@ -48,7 +51,7 @@ impl Report {
                 Self::Recovered { set, .. } => set.image().len().next_multiple_of(CELL_BYTES),
                 // The sequencer still holds its witnesses, and will log them.
                 Self::Dropped { .. } => 2 * CELL_BYTES,
-                Self::Stalled { .. } => 0,
+                Self::Stalled { .. } | Self::SavedUp { .. } => 0,
             }
     }
 }

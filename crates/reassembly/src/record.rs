@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::Root;
-use keelway_log::Position;
+use keelway_log::{MAX_META_BYTES, Position};
 
 use crate::{Claim, ConflictKind, HostSlots};
 
@@ -203,6 +203,14 @@ impl Record {
     /// The stored form.
     pub fn encode(&self) -> Vec<u8> {
         borsh::to_vec(self).expect("writing to memory")
+    }
+
+    /// The stored form, at the start of `room`.
+    pub fn encode_in<'a>(&self, room: &'a mut [u8; MAX_META_BYTES]) -> &'a [u8] {
+        let mut rest = &mut room[..];
+        self.serialize(&mut rest).expect("every record fits in a meta");
+        let len = MAX_META_BYTES - rest.len();
+        &room[..len]
     }
 
     /// Reads the stored form.

@@ -75,6 +75,11 @@ fn backlogs_beside_a_block_without_parity_while_many_slots_are_open() {
 }
 
 #[test]
+fn a_large_shuffled_slot_that_is_saved_up() {
+    assert_within_bounds("73", Cost::LogBytes, 60_000_000);
+}
+
+#[test]
 fn full_blocks_that_come_as_data_and_then_parity() {
     assert_within_bounds("97", Cost::LogBytes, 40_000_000);
 }

@@ -8,6 +8,8 @@ use crate::{FairQueue, Report};
 
 /// What a packet pays for, in bytes of reports. One of a 32:32 set costs about half of it.
 const PRICE: f32 = 2560.0;
+/// No set whose packets have all just come costs this much for each.
+const SAVED_UP_PRICE: f32 = 4.0 * PRICE;
 /// Filing a set's news takes the ledger as long as logging this many bytes.
 const FILING_BYTES: usize = 2048;
 /// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
@@ -15,7 +17,11 @@ const LONGEST_MADE_UP: Duration = Duration::from_millis(25);
 
 /// It takes time and no room, so a slot rides out a slow commit as far as the memory allows.
 fn filing_cost(batch: &[Report]) -> usize {
-    FILING_BYTES * batch.iter().filter(|it| !matches!(it, Report::Stalled { .. })).count()
+    FILING_BYTES
+        * batch
+            .iter()
+            .filter(|it| !matches!(it, Report::Stalled { .. } | Report::SavedUp { .. }))
+            .count()
 }
 
 #[derive(Default)]
@@ -33,8 +39,12 @@ pub(super) struct Reports {
 }
 
 impl Reports {
-    pub fn push(&mut self, slot: u64, batch: Vec<Report>) {
+    pub fn push(&mut self, slot: u64, mut batch: Vec<Report>) {
         self.queue.charge(slot, filing_cost(&batch));
+        let has_set = batch.iter().any(|it| matches!(it, Report::Recovered { .. }));
+        if has_set && self.queue.cost_per_arrival(slot) > SAVED_UP_PRICE {
+            batch.insert(0, Report::SavedUp { slot });
+        }
         self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 

@@ -27,6 +27,8 @@ const OPEN_SLOT_BYTES: usize = 128;
 const READ_BYTES: usize = 30_000;
 /// How far a slot whose packets pay may run ahead of the pace: 24 MB.
 const PAID_BURST: Duration = Duration::from_millis(40);
+/// The most recent packets that a [`FairQueue`](crate::FairQueue) counts at 250,000 a second.
+const FULL_LOAD_PACKETS: usize = 50_000;
 /// The backlog is looked at again when this much more may be released.
 const LEAST_RELEASE: Duration = Duration::from_millis(1);
 
@@ -49,7 +51,7 @@ impl Sequencer {
             let cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn)
                 + self.release(slot, |released, _| released < EVENTS_PER_TURN, turn);
             self.backlog.note_turn(slot, cost);
-            self.pace.iter_mut().for_each(|pace| pace.charge(cost, now.monotonic));
+            self.charge_pace(cost, now.monotonic);
         }
     }
 
@@ -91,9 +93,15 @@ impl Sequencer {
     ) {
         let (cost, now) = (self.release(slot, may_go, turn), turn.now.monotonic);
         self.backlog.note_overtaking(cost);
-        if let Some(pace) = self.pace.as_mut().filter(|it| it.due(2 * Pace::SPARE_BURST) <= now) {
-            pace.charge(cost, now);
+        if self.pace.as_ref().is_some_and(|pace| pace.due(2 * Pace::SPARE_BURST) <= now) {
+            self.charge_pace(cost, now);
         }
+    }
+
+    /// Past full load the pace rises with the packets, or a backlog would never catch up with them.
+    fn charge_pace(&mut self, cost: usize, now: Duration) {
+        let packets = self.backlog.packets(0).1.max(FULL_LOAD_PACKETS);
+        self.pace.iter_mut().for_each(|pace| pace.charge(cost * FULL_LOAD_PACKETS / packets, now));
     }
 
     /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot

@@ -166,6 +166,7 @@ impl Sequencer {
         let turn = &mut Turn { now, store };
         match part {
             LatePart::Set { set, .. } if self.is_collecting_late(set.key().slot) => {
+                self.backlog.credit(set.key().slot, set.coding().shape.k.into());
                 self.take_whole(&set, set.coding().shape.k, now.unix, turn);
                 self.settle(now, turn.store);
                 true

@@ -139,14 +139,18 @@ impl Sequencer {
         let turn = &mut Turn { now, store };
         let tracked = self.slots.len();
         self.backlog.advance(now.monotonic);
+        let mut is_saved_up = false;
         for report in batch {
             match report {
                 _ if self.closing.contains_key(&report.slot()) => {}
                 Report::Claim { facts, held } => self.take_claim(facts, held, turn),
                 Report::Stalled { key, held } => self.note_progress(key, held),
                 Report::Recovered { set, repaired, received_unix } => {
+                    let packets = if is_saved_up { 1 } else { set.coding().shape.k };
+                    self.backlog.credit(set.key().slot, packets.into());
                     self.take_whole(&set, repaired, received_unix, turn);
                 }
+                Report::SavedUp { .. } => is_saved_up = true,
                 Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
                 Report::Dropped { key, held, reason } => {
                     self.report_drop(key, held.len() as u8, reason, turn);
@@ -228,9 +232,8 @@ impl Sequencer {
         }
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         slot.collecting.remove(&key.index);
-        self.backlog.credit(key.slot, claim.least_k.into());
         if slot.may_log_sets() {
-            let bytes = set.payload().len() as u32;
+            let bytes = set.payload_len() as u32;
             let received_unix_us = received.as_micros() as u64;
             let logged = LoggedSet { claim, bytes, repaired, received_unix_us };
             self.append(Record::Set(logged), set.image(), turn);

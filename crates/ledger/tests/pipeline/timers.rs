@@ -57,6 +57,18 @@ fn the_timers_of_a_member_stop_while_it_is_cut_off_or_paused() {
 }
 
 #[test]
+fn a_slot_whose_first_fragment_came_early_does_not_expire_while_the_member_is_cut_off() {
+    let mut outage = Outage::new(true);
+    outage.rig.send(&child(&outage.rig, 1_016, 1_005).data()[..1]);
+    // The cut comes 156 slots after the fragment, but only 145 after the slot's own time.
+    outage.run(0..156, true);
+    outage.run(156..1_000, false);
+    assert_eq!(outage.rig.story(1_016), "");
+    outage.run(1_000..1_010, true);
+    assert_eq!(outage.rig.story(1_016), "dA");
+}
+
+#[test]
 fn a_slot_that_a_partner_is_delivering_does_not_end_until_it_stops() {
     let cases = [
         (1_001, (false, vec![(1_002, 1_005)])),

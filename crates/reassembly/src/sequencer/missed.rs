@@ -121,7 +121,9 @@ impl Sequencer {
             .into_iter()
             .for_each(|it| self.note_begun(it));
         self.ancestry.start_timers(window.waited, window.tip);
-        let started = |&slot| (slot, self.timers.get(&slot).copied().unwrap_or(window.waited));
+        // A fragment that comes early starts no timer before its slot's own time.
+        let earlier = |slot| self.timers.get(&slot).copied().filter(|_| slot <= window.tip);
+        let started = |&slot| (slot, earlier(slot).unwrap_or(window.waited));
         self.timers = self.slots.keys().map(started).collect();
         self.end_overdue(window, turn);
     }

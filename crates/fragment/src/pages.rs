@@ -97,6 +97,11 @@ fn map_page(options: &mut MmapOptions) -> MmapMut {
         .unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; PAGE_BYTES]>()))
 }
 
+/// How much can be taken without asking the system.
+pub fn spare_page_bytes() -> usize {
+    PAGES.lock().spare.len() * PAGE_BYTES
+}
+
 /// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
 pub fn reserve_pages(bytes: usize) {
     while PAGES.lock().spare.len() < (bytes / PAGE_BYTES).min(MOST_SPARE_PAGES) {

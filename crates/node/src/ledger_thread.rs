@@ -6,17 +6,22 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use keelway_fragment::{reserve_pages, spare_page_bytes};
 use keelway_ledger::{Begun, Durable, Ledger, LedgerError};
 use keelway_log::Position;
-use keelway_pool::Queue;
+use keelway_pool::{Queue, Task};
 use keelway_reassembly::{Record, SLOT_DURATION};
 use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
+use crate::footprint;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// A job waits for the reports that came before it, but no longer than this for one slot's backlog.
 const JOB_PATIENCE: Duration = Duration::from_millis(50);
+/// The log keeps its newest sets in memory, so when load begins, the workers need 24 MiB of new pages.
+/// The pool makes this much ready whenever half of it is gone.
+const READY_PAGE_BYTES: usize = 3 << 20;
 
 /// Runs on the ledger thread, just after a commit has begun.
 pub type Job = Box<dyn FnOnce(&mut Ledger) -> Answer + Send>;
@@ -27,6 +32,8 @@ pub struct LedgerThread {
     core: Arc<Core>,
     ledger: Ledger,
     summaries: SummaryWriter,
+    /// A small node has none, and takes its pages as it needs them.
+    page_supply: Option<Task<()>>,
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
 }
@@ -38,7 +45,12 @@ impl LedgerThread {
         ledger: Ledger,
         summaries: SummaryWriter,
     ) -> Result<Self, LedgerError> {
-        let mut this = Self { core, ledger, summaries, answers: VecDeque::new() };
+        let supply = |_: &mut ()| {
+            reserve_pages(READY_PAGE_BYTES);
+            None
+        };
+        let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
+        let mut this = Self { core, ledger, summaries, page_supply, answers: VecDeque::new() };
         match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
@@ -177,6 +189,9 @@ impl LedgerThread {
             core.history.lock().note_commit(&logged, &self.ledger, sync_time, now);
             if logged.iter().any(|logged| matches!(logged.record, Record::Started { .. })) {
                 core.change_readiness(|readiness| readiness.mark_is_logged = true);
+            }
+            if spare_page_bytes() < READY_PAGE_BYTES / 2 {
+                self.page_supply.iter().for_each(|supply| supply.wake_after(Duration::ZERO));
             }
             self.summaries.note_commit();
             core.commits.send_replace(());

@@ -187,6 +187,8 @@ pub struct WindowTracker {
     /// The tip, the monotonic time and [`Window::waited`] when the tip last jumped.
     steady_since: (u64, Duration, Duration),
     repair_from: Option<u64>,
+    /// The lowest slot that a partner is delivering. A mere offer must hold no ending back.
+    delivering_from: u64,
     /// See [`Window::waited`], and the monotonic time up to which that is counted.
     waited: Duration,
     counted_to: Duration,
@@ -213,6 +215,7 @@ impl WindowTracker {
             newest_signed: 0,
             steady_since: (0, now.monotonic, Duration::ZERO),
             repair_from: None,
+            delivering_from: u64::MAX,
             waited: Duration::ZERO,
             counted_to: now.monotonic,
             timers_stop: Duration::MAX,
@@ -276,6 +279,7 @@ impl WindowTracker {
                 self.tip_logged_unix = Some(logged_unix);
             }
         }
+        self.delivering_from = sequencer.first_held_open().unwrap_or(u64::MAX);
         let seen = || sequencer.seen_slots_newest_first().take(MOST_SLOTS_SEARCHED);
         let (known, span) = (self.most_leaders_reached, self.settings.behind);
         let stretches = seen().take_while(|&end| end > known).zip(seen().skip(span as usize / 2));
@@ -319,7 +323,9 @@ impl WindowTracker {
             }
         };
         let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
-        let first = self.tail_of(least).min(root).min(self.repair_from.unwrap_or(u64::MAX));
+        let tail = self.tail_of(least).min(root);
+        let first = tail.min(self.repair_from.unwrap_or(u64::MAX));
+        let awaited_from = tail.min(self.delivering_from);
         // Unlike a gap, the end of a begun slot can't be false. So it waits only for time, as the log's own do.
         let is_steady = self.steady_for(tip, now) >= patience;
         Window {
@@ -332,9 +338,13 @@ impl WindowTracker {
             last: most.saturating_add(ahead),
             expire_below: passed.min(root),
             gap_below,
-            lost_below: if has_waited { passed.min(gap_below).min(first) } else { 0 },
-            owed_below: gap_below.min(self.repair_from.unwrap_or(u64::MAX)),
-            abandon_below: if is_steady { passed.min(self.newest_signed).min(first) } else { 0 },
+            lost_below: if has_waited { passed.min(gap_below).min(awaited_from) } else { 0 },
+            owed_below: gap_below.min(self.delivering_from),
+            abandon_below: if is_steady {
+                passed.min(self.newest_signed).min(awaited_from)
+            } else {
+                0
+            },
             waited: self.waited,
             patience,
             host: self.host_has_set.then(|| self.host()),

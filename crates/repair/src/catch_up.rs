@@ -115,6 +115,7 @@ impl CatchUp {
     }
 
     /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
+    /// Pass the leader only if an awaited peer delivered, since no other's blocks are a reason to wait.
     pub fn note_delivery(
         &mut self,
         (slot, leader): (u64, Option<PublicKey>),
@@ -134,10 +135,8 @@ impl CatchUp {
     /// doubt if its leader and the awaited peers together are few enough to be liars. Nothing
     /// limits how many leaders outside the list lie, so those don't count.
     pub fn may_be_a_lie(&self, leader: Option<PublicKey>, roster: &Roster) -> bool {
-        let is_further_member = leader.is_some_and(|leader| {
-            let is_awaited = self.answered.contains(&leader) && !self.matched.contains(&leader);
-            !is_awaited && roster.list.index_of(&leader).is_some()
-        });
+        let is_further_member =
+            leader.is_some_and(|it| !self.awaits(&it) && roster.list.index_of(&it).is_some());
         let involved = self.awaited() + usize::from(is_further_member);
         !self.matched.is_empty() && involved <= roster.most_liars()
     }
@@ -145,6 +144,10 @@ impl CatchUp {
     /// The node itself is holding answers up, which is no peer's fault.
     pub fn extend_wait(&mut self, now: Duration) {
         self.gives_up_at = self.gives_up_at.and(Some(now + WAIT));
+    }
+
+    pub fn awaits(&self, peer: &PublicKey) -> bool {
+        self.answered.contains(peer) && !self.matched.contains(peer)
     }
 
     /// How many peers have answered, and have not given all that they held.

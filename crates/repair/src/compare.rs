@@ -4,6 +4,9 @@
 //! The node compares the slots that left its window while a peer was silent, once that peer
 //! answers. It also compares the slots around an old block with the peer that supplied it, since
 //! that peer was somewhere that this node was not.
+//!
+//! A restart forgets what was due. So the newest blocks of earlier runs are compared with the first
+//! partners, and with the peers that were silent while the node caught up.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,8 +22,12 @@ const MOST_RUNNING: usize = 4;
 const DELAY: Duration = Duration::from_secs(2);
 /// A peer that is not a partner is called at most this often.
 const RETRY: Duration = Duration::from_secs(30);
-/// An old block is a sign that the peers are back that fell silent up to this many windows before it.
+/// A peer's silence may be noticed this many windows late. An old block is a sign that the peers
+/// are back that fell silent up to twice as many before it.
 const WINDOWS_BACK: u64 = 3;
+/// How far back a start compares: under two hours, or 256 pages from each peer.
+const SLOTS_BACK_AT_A_START: u64 = 16_384;
+const PARTNERS_AT_A_START: usize = 4;
 
 #[derive(Debug, Default)]
 struct Due {
@@ -53,6 +60,8 @@ pub(super) struct Comparisons {
     due: BTreeMap<PublicKey, Due>,
     /// The regular window at the last step.
     window: Range<u64>,
+    /// The slots behind the window from the first one that an earlier run logged, until the node is ready.
+    of_earlier_runs: Option<Range<u64>>,
 }
 
 impl Comparisons {
@@ -71,29 +80,52 @@ impl Comparisons {
         self.due.entry(peer).or_default().silent_from.get_or_insert(self.window.start);
     }
 
+    /// The peer did not answer its first call, so it may have been out of reach for a round of the sweep.
+    pub fn note_absence(&mut self, peer: PublicKey) {
+        let Range { start, end } = self.window;
+        let from = start.saturating_sub(WINDOWS_BACK * (end - start));
+        self.due.entry(peer).or_default().silent_from.get_or_insert(from);
+    }
+
+    /// The peer has answered a poll of the whole window, so polls show its versions from there on.
+    pub fn note_window_polled(&mut self, peer: PublicKey, window_from: u64, now: Duration) {
+        self.due.entry(peer).and_modify(|due| due.wake(window_from, now + DELAY));
+    }
+
     /// `peer` has supplied `slot`, which had left the window.
     pub fn note_old_block(&mut self, peer: PublicKey, slot: u64, now: Duration) {
         let Range { start: window_from, end } = self.window;
         let reach = end - window_from;
         let around = slot.saturating_sub(reach)..slot.saturating_add(reach).min(window_from);
         self.add(peer, around, now + DELAY);
-        let lately = Some(slot.saturating_sub(WINDOWS_BACK * reach));
+        let lately = Some(slot.saturating_sub(2 * WINDOWS_BACK * reach));
         for due in self.due.values_mut().filter(|due| due.silent_from >= lately) {
             due.wake(window_from, due.failed_at.map_or(now + DELAY, |at| at + RETRY));
+            // More slots may leave the window before a partner is polled for all of it.
+            due.silent_from = Some(window_from);
         }
     }
 }
 
 impl Repairer {
     pub(super) fn compare(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
-        let Comparisons { due, window } = &mut self.comparisons;
+        let Comparisons { due, window, of_earlier_runs } = &mut self.comparisons;
         *window = view.polled.clone();
         if self.catch_up.is_some() {
+            of_earlier_runs.get_or_insert_with(|| {
+                let from = window.start.saturating_sub(SLOTS_BACK_AT_A_START);
+                let from = from.max(view.lacking.slots.start);
+                let hole = view.lacking.ranges(from).next().filter(|hole| hole.start == from);
+                hole.map_or(from, |hole| hole.end)..window.start
+            });
             return;
         }
-        for partner in self.partners.iter().filter(|partner| partner.is_serving) {
-            let Some(due) = due.get_mut(&partner.identity) else { continue };
-            due.wake(window.start, now + DELAY);
+        if let Some(slots) = of_earlier_runs.take() {
+            let serving = self.partners.iter().filter(|partner| partner.is_serving);
+            for partner in serving.take(PARTNERS_AT_A_START) {
+                due.entry(partner.identity).or_default().at.get_or_insert(now + DELAY);
+            }
+            due.values_mut().for_each(|due| due.add(slots.clone()));
         }
         due.retain(|_, it| it.is_running || it.silent_from.is_some() || !it.slots.is_empty());
         let running = due.values().filter(|it| it.is_running).count();
@@ -113,11 +145,13 @@ impl Repairer {
 
     /// An [`Action::Compare`] has ended. It dealt with the `compared` slots, or else the peer failed.
     pub fn on_compared(&mut self, peer: PublicKey, compared: Option<Range<u64>>, now: Duration) {
+        let is_partner = self.position(&peer).is_some();
         let Some(due) = self.comparisons.due.get_mut(&peer) else { return };
         due.is_running = false;
         match compared.filter(|slots| !slots.is_empty()) {
             Some(slots) => {
                 due.slots.remove(slots);
+                due.silent_from.take_if(|_| !is_partner && due.slots.is_empty());
                 due.at = due.at.max(Some(now));
             }
             None => {

@@ -251,9 +251,11 @@ impl Repairer {
         }
         let open = || self.late.running.iter().map(|(it, _)| it).filter(|it| view.is_open(it.slot));
         // Repair would only crowd the slow link. Catching up must go on judging the peer, though.
+        // One that has since delivered in time was not slow but cut off, and so may that fetch be.
         for block in open().filter(|_| self.catch_up.is_none()) {
             let holders =
                 self.partners.iter_mut().filter(|it| block.holders.contains(&it.identity));
+            let holders = holders.filter(|holder| holder.believed_from.is_none());
             holders.for_each(|holder| _ = holder.offers.remove(&block.slot));
         }
         self.late.open_slots = open().map(|block| block.slot).collect();

@@ -31,7 +31,7 @@ pub mod local;
 pub mod net;
 mod partner;
 mod poll;
-mod rivals;
+pub mod rivals;
 mod roster;
 pub mod serve;
 mod slot_plan;
@@ -289,9 +289,14 @@ impl Repairer {
         let Some(at) = self.position(&peer) else { return };
         let partner = &mut self.partners[at];
         let poll = partner.open_poll.take_if(|poll| poll.id == reply.id);
-        if poll.is_some() {
+        if let Some(open) = &poll {
             partner.is_serving = !matches!(reply.answer, Answer::CatchingUp);
             self.contact.note_poll(partner.is_serving);
+            if !partner.is_serving {
+                self.comparisons.note_silence(peer);
+            } else if partner.polled_at == Some(open.sent_at) {
+                self.comparisons.note_window_polled(peer, open.slots.start, now);
+            }
         }
         self.contact.note_answer(partner, &mut self.roster, now);
         if let Some(poll) = poll {
@@ -434,12 +439,9 @@ impl Repairer {
             for (slot, indices) in partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
                 if let Some(catch_up) = &mut self.catch_up {
-                    catch_up.note_delivery(
-                        (slot, leaders.leader(slot)),
-                        indices,
-                        &self.roster,
-                        now,
-                    );
+                    let leader =
+                        leaders.leader(slot).filter(|_| catch_up.awaits(&partner.identity));
+                    catch_up.note_delivery((slot, leader), indices, &self.roster, now);
                     // Old slots may have to wait for the window, and no consumer waits for their end.
                     partner.believed_from = Some(0);
                 }
@@ -496,6 +498,7 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
+        let has_answered = self.partners[at].has_answered();
         let Partner { identity, kind, .. } = self.partners.remove(at);
         out.push(Action::HangUp(identity));
         if kind == Kind::Follower {
@@ -504,7 +507,10 @@ impl Repairer {
         match fault {
             Fault::Silent => {
                 self.counters.silent_partners += 1;
-                self.comparisons.note_silence(identity);
+                match has_answered {
+                    true => self.comparisons.note_silence(identity),
+                    false => self.comparisons.note_absence(identity),
+                }
             }
             Fault::Fruitless => self.counters.fruitless_partners += 1,
         }

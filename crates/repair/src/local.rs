@@ -1,6 +1,5 @@
 //! Shows a node's own log, sequencer and schedule to repair and serving.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,17 +68,12 @@ impl LocalLog {
         *self.lacking.lock() = view.lacking.clone();
     }
 
-    /// The slots among these blocks of which the log holds another version.
-    /// Each comes with the log's id and the other. It may wait for the disk.
-    pub fn rivals_among(&self, blocks: &BTreeMap<u64, Root>) -> Vec<(u64, Root, Root)> {
-        let slots = Vec::from_iter(blocks.keys().map(|&slot| slot..slot.saturating_add(1)));
+    /// What the log holds of these slots, however old. It may wait for the disk.
+    pub(crate) fn held_among(&self, slots: impl Iterator<Item = u64>) -> Vec<(u64, Holding)> {
+        let slots = Vec::from_iter(slots.map(|slot| slot..slot.saturating_add(1)));
         let pages = slots.chunks(MOST_SLOTS_PER_LOOK_UP);
         let held = pages.filter_map(|slots| self.read(self.archive.held_among(slots)));
-        let rivals = held.flat_map(|page| page.slots).filter_map(|(slot, held)| {
-            let (mine, theirs) = (to_wire(held).id?, *blocks.get(&slot)?);
-            (mine != theirs).then_some((slot, mine, theirs))
-        });
-        rivals.collect()
+        held.flat_map(|page| page.slots).map(|(slot, held)| (slot, to_wire(held))).collect()
     }
 
     fn holding(&self, slot: u64) -> Option<Holding> {

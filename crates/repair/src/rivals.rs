@@ -1,30 +1,104 @@
-//! Judges a set that a peer shows of another version of a block in the log.
+//! Compares old blocks with a peer's, and gets the proof if the two hold different versions of one,
+//! or the peer knows of a conflict. The node and the simulator each supply their own I/O.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
-use keelway_fragment::{Root, SignedSet, WholeSet};
+use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root, SignedSet, WholeSet};
+use keelway_peers::checked::Page;
+use keelway_peers::{Answer, Holding, Request};
 use keelway_reassembly::{CheckedProof, Claim, ConflictKind, LatePart};
-use keelway_signature::PublicKey;
 
-use crate::local::LocalLog;
+use crate::Leaders;
+use crate::local::{Chain, LocalLog};
 use crate::serve::Store;
 
-impl LocalLog {
-    /// The proof that `image` and the last set of the log's block `mine` make, unless the log has one
-    /// of that slot already. `None` if they make none. It may wait for the disk.
-    pub fn judge_rival(
+/// The longest answer is a proof with every fragment of one set.
+const LARGEST_ANSWER_BYTES: usize = 3 * MAX_SHARDS as usize * PARITY_BYTES;
+
+/// The two sides of a comparison.
+pub trait Sides {
+    /// Asks the peer. `None` if it gives no answer of at most this size.
+    fn ask(&self, request: Request, most_bytes: usize) -> impl Future<Output = Option<Answer>>;
+    /// Runs work that may wait for this node's disk.
+    fn with_log<T: Send + 'static>(
         &self,
-        (slot, mine): (u64, Root),
-        image: Bytes,
-        leader: &PublicKey,
-        chain_version: u16,
-    ) -> Option<Option<CheckedProof>> {
-        let theirs = SignedSet::check(WholeSet::from_image(image).ok()?, leader)?;
-        let is_asked_for = theirs.key().slot == slot && theirs.chain_version() == chain_version;
-        let mine = self.chain(slot, &mine, 1).pop().filter(|_| is_asked_for)?;
-        let conflict = LatePart::conflict(&theirs, Claim::witnesses_of(&mine));
-        let LatePart::Conflict(proof) = conflict? else { return None };
-        // This can read a window's records, so it comes only after the evidence.
-        let known = self.proofs(slot);
-        Some(known.iter().all(|it| it.kind == ConflictKind::ParentRoot as u8).then_some(proof))
+        work: impl FnOnce(&LocalLog, &Chain) -> T + Send + 'static,
+    ) -> impl Future<Output = T>;
+    /// Gives the ledger the proof that a block in its log has another version.
+    fn log_rival(&self, proof: CheckedProof);
+}
+
+/// Compares the first page of these slots, and returns the slots that it covered. `None` if the
+/// peer does not answer, or can't show what it lists.
+pub async fn compare(sides: &impl Sides, slots: Range<u64>) -> Option<Range<u64>> {
+    let request = Request::Blocks { slots: vec![slots.clone()] };
+    let answer = sides.ask(request, LARGEST_ANSWER_BYTES).await?;
+    let Page { held, listed_below, .. } = Page::check(std::slice::from_ref(&slots), answer)?;
+    let disputes = sides.with_log(move |log, chain| disputes(log, chain, &held)).await;
+    for (slot, mine, request) in disputes {
+        let answer = sides.ask(request, LARGEST_ANSWER_BYTES).await?;
+        let judge = move |log: &LocalLog, chain: &Chain| judge(log, chain, (slot, mine), answer);
+        sides.with_log(judge).await?.into_iter().for_each(|proof| sides.log_rival(proof));
+    }
+    Some(slots.start..listed_below.min(slots.end))
+}
+
+/// The log's blocks that the peer's list calls into question, each with the request for the evidence.
+fn disputes(
+    log: &LocalLog,
+    chain: &Chain,
+    theirs: &BTreeMap<u64, Holding>,
+) -> Vec<(u64, Root, Request)> {
+    // Without a slot's schedule, nothing of it can be checked.
+    let slots = theirs.keys().copied().filter(|&slot| chain.leader(slot).is_some());
+    let dispute = |(slot, mine): (u64, Holding)| {
+        let (theirs, id) = (theirs.get(&slot)?, mine.id.filter(|_| !mine.is_conflicted())?);
+        let request = match theirs.id.filter(|&root| root != id) {
+            // The last sets of two versions always break a rule between them.
+            Some(root) => Request::Chain { slot, root, indices: 1 },
+            None if theirs.is_conflicted() => {
+                Request::Proofs { slot, kinds: 1 << theirs.proof_kinds.trailing_zeros() }
+            }
+            None => return None,
+        };
+        Some((slot, id, request))
+    };
+    log.held_among(slots).into_iter().filter_map(dispute).collect()
+}
+
+/// The proof against the log's block that the answer gives, unless the log has one of that slot
+/// already. `None` if it gives none.
+fn judge(
+    log: &LocalLog,
+    chain: &Chain,
+    block @ (slot, _): (u64, Root),
+    answer: Answer,
+) -> Option<Option<CheckedProof>> {
+    let proof = match answer {
+        Answer::Chain(images) => conflict_with(log, chain, block, images.into_iter().next()?)?,
+        Answer::Proofs(proofs) => chain.check_proof(slot, proofs.first()?)?,
+        _ => return None,
+    };
+    proof.kind().abandons().then_some(())?;
+    // This can read a window's records, so it comes only after the evidence.
+    let known = log.proofs(slot);
+    Some(known.iter().all(|it| it.kind == ConflictKind::ParentRoot as u8).then_some(proof))
+}
+
+/// The proof that `image` makes with the last set of the log's block.
+fn conflict_with(
+    log: &LocalLog,
+    chain: &Chain,
+    (slot, mine): (u64, Root),
+    image: Bytes,
+) -> Option<CheckedProof> {
+    let theirs = SignedSet::check(WholeSet::from_image(image).ok()?, &chain.leader(slot)?)?;
+    let is_asked_for = theirs.key().slot == slot && theirs.chain_version() == chain.version;
+    let mine = log.chain(slot, &mine, 1).pop().filter(|_| is_asked_for)?;
+    match LatePart::conflict(&theirs, Claim::witnesses_of(&mine))? {
+        LatePart::Conflict(proof) => Some(proof),
+        LatePart::Set { .. } => None,
     }
 }

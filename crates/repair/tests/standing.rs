@@ -354,6 +354,27 @@ fn the_slots_that_left_the_window_during_a_cut_are_compared_once_with_the_other_
 }
 
 #[test]
+fn the_blocks_of_an_earlier_run_are_compared_with_the_first_partners_and_the_silent() {
+    let mut node = Node::new(0, 4, 0, 800);
+    let mut closed = SlotSet::default();
+    closed.insert_run(900..950);
+    node.view.lacking = Lacking::new(800..TIP + 2, closed, SlotSet::default());
+    node.run(10, |peer, request| hold_nothing(request).filter(|_| peer == 1));
+    assert!(node.is_ready());
+    node.run(60, |_, request| hold_nothing(request));
+    node.compared.sort_by_key(|(peer, _)| *peer);
+    assert_eq!(node.compared, [1, 2, 3].map(|peer| (peer, 900..TIP - 10)));
+}
+
+#[test]
+fn a_peer_that_is_found_silent_at_the_first_call_is_compared_from_further_back() {
+    let mut node = Node::new(0, 4, 0, 800);
+    node.run(10, |peer, request| hold_nothing(request).filter(|_| peer != 3));
+    node.run(60, |_, request| hold_nothing(request));
+    assert_eq!(node.compared, [(3, TIP - 46..TIP - 10)]);
+}
+
+#[test]
 fn the_slots_around_an_old_block_are_compared_with_the_peer_that_supplied_it() {
     let mut node = Node::new(0, 4, 0, 800);
     node.run(10, |peer, request| serve(900..900 + u64::from(peer == 2), 32, request));

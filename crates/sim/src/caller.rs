@@ -67,6 +67,7 @@ impl Caller {
         let State { unsent, links, .. } = &mut *self.0.lock();
         for (number, peer, request) in unsent.drain(..) {
             if let Some(server) = list.find(&peer).and_then(|it| at.network.node_at(it.address)) {
+                crate::trace(asker, at.now, format_args!("asks node {server}: {request:?}"));
                 let link = at.network.connect(asker, server);
                 links.insert(link, number);
                 at.network.carry(link, Delivery::Call(link, Call { id: 0, request }), at.now);

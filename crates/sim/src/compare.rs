@@ -1,5 +1,6 @@
 //! Compares old blocks with a peer's when repair asks for that, as the node does.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use keelway_fragment::PublicKey;
@@ -7,8 +8,8 @@ use keelway_ledger::Ledger;
 use keelway_peers::{Answer, Request};
 use keelway_reassembly::{CheckedProof, Now};
 use keelway_repair::Repairer;
-use keelway_repair::local::LocalLog;
-use keelway_transfer::history::Sources;
+use keelway_repair::local::{Chain, LocalLog};
+use keelway_repair::rivals::{Sides, compare};
 
 use crate::Tally;
 use crate::caller::Task;
@@ -29,11 +30,8 @@ impl Comparisons {
     }
 
     pub fn start(&mut self, peer: PublicKey, slots: Range<u64>) {
-        let fetcher = self.fetcher.clone();
-        let task = Task::new(async move {
-            let mut proofs = Vec::new();
-            (compare(&fetcher, peer, slots, &mut proofs).await, proofs)
-        });
+        let sides = SimSides { fetcher: self.fetcher.clone(), peer, proofs: RefCell::default() };
+        let task = Task::new(async move { (compare(&sides, slots).await, sides.proofs.take()) });
         self.running.push((peer, task));
     }
 
@@ -59,20 +57,23 @@ impl Comparisons {
     }
 }
 
-async fn compare(
-    fetcher: &Fetcher,
+struct SimSides {
+    fetcher: Fetcher,
     peer: PublicKey,
-    slots: Range<u64>,
-    proofs: &mut Vec<CheckedProof>,
-) -> Option<Range<u64>> {
-    let listing = fetcher.list(Some(peer), slots.clone()).await?;
-    let log = LocalLog::new(fetcher.archive.clone());
-    for (slot, mine, root) in log.rivals_among(&listing.blocks) {
-        let Some(leader) = fetcher.schedule.get().leader(slot).copied() else { continue };
-        let answer = fetcher.caller.call(peer, Request::Chain { slot, root, indices: 1 }).await;
-        let Ok(Answer::Chain(images)) = answer else { return None };
-        let image = images.into_iter().next()?;
-        proofs.extend(log.judge_rival((slot, mine), image, &leader, CHAIN_VERSION)?);
+    proofs: RefCell<Vec<CheckedProof>>,
+}
+
+impl Sides for SimSides {
+    async fn ask(&self, request: Request, _: usize) -> Option<Answer> {
+        self.fetcher.caller.call(self.peer, request).await.ok()
     }
-    Some(slots.start..listing.next.min(slots.end))
+
+    async fn with_log<T>(&self, work: impl FnOnce(&LocalLog, &Chain) -> T) -> T {
+        let chain = Chain { schedule: self.fetcher.schedule.get(), version: CHAIN_VERSION };
+        work(&LocalLog::new(self.fetcher.archive.clone()), &chain)
+    }
+
+    fn log_rival(&self, proof: CheckedProof) {
+        self.proofs.borrow_mut().push(proof);
+    }
 }

@@ -1,5 +1,6 @@
 //! A consumer that keeps its cursor through everything, and checks what it is given.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -30,6 +31,8 @@ pub(crate) struct Consumer {
     /// What it had before it was refused and started over.
     earlier: Vec<StreamRules>,
     pub stalled_until: Duration,
+    /// The slots that its log had ended before their time when it began.
+    ended_early: Range<u64>,
 }
 
 /// What a poll needs beside the log.
@@ -64,6 +67,7 @@ impl Consumer {
             rules: StreamRules::default(),
             earlier: Vec::new(),
             stalled_until: Duration::ZERO,
+            ended_early: 0..0,
         }
     }
 
@@ -160,6 +164,8 @@ impl Consumer {
         }
         let mut start = self.start.clone();
         if !matches!(start, Start::Cursor(_)) {
+            let first_unended = (at.tip..).find(|&slot| !at.history.has_ended(slot));
+            self.ended_early = at.tip..first_unended.unwrap_or(at.tip);
             crate::trace(
                 at.node,
                 at.now,
@@ -217,7 +223,9 @@ impl Consumer {
             Kind::Gap(gap) if event.seq == 0 => tip.max(gap.first_slot),
             _ => tip,
         };
-        self.rules.note_tip((tip..).find(|&slot| !at.history.has_ended(slot)).unwrap_or(tip));
+        // Those stay ended for it on another log.
+        let has_ended = |slot| at.history.has_ended(slot) || self.ended_early.contains(&slot);
+        self.rules.note_tip((tip..).find(|&slot| !has_ended(slot)).unwrap_or(tip));
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;
         if event.seq > 0 {

@@ -143,6 +143,11 @@ impl Member {
             Delivery::Reply(link, reply) if let Some(key @ (peer, _)) = peer_on(link) => {
                 let version = version_of(self.index, at).min(version_of(link.server, at));
                 self.repairer.note_version(peer, version);
+                crate::trace(
+                    self.index,
+                    at.now,
+                    format_args!("hears from {peer}: {:?}", reply.answer),
+                );
                 let real = without_false_ids(&reply, link.server, at);
                 self.wiretap.note_reply(peer, &real, at.network.held_at_first_poll.get(&link));
                 let chain = chain(&self.schedule);
@@ -257,7 +262,14 @@ impl Member {
                 Action::LateProof(proof) => self.late.proofs.push(LatePart::Conflict(proof)),
                 Action::FetchLate(block) => self.late.start(block),
                 Action::CancelLate(number) => self.late.cancel(number),
-                Action::Compare { peer, slots } => self.comparisons.start(peer, slots),
+                Action::Compare { peer, slots } => {
+                    crate::trace(
+                        self.index,
+                        at.now,
+                        format_args!("compares {slots:?} with {peer}"),
+                    );
+                    self.comparisons.start(peer, slots);
+                }
                 Action::RelayProofs { slot, kinds, peers } => {
                     for proof in
                         self.log.proofs(slot).into_iter().filter(|one| kinds >> one.kind & 1 == 1)
@@ -278,6 +290,7 @@ impl Member {
 
     fn call(&mut self, peer: PublicKey, call: Call, at: &mut Moment<'_>) -> Result<()> {
         self.wiretap.note_call(peer, &call);
+        crate::trace(self.index, at.now, format_args!("calls {peer}: {:?}", call.request));
         at.tally.note("call to a peer");
         let address = self.list.find(&peer).map(|peer| peer.address);
         let Some(server) = address.and_then(|address| at.network.node_at(address)) else {

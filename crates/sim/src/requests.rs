@@ -68,12 +68,14 @@ impl HistoryCall {
         match step {
             Step::Block(fetched) => {
                 at.tally.note("block from History");
+                crate::trace(at.node, at.now, format_args!("History gives {}", fetched.block.slot));
                 check_given(&fetched, at)?;
                 self.check_place(&fetched, at)?;
                 Ok(HistoryItem::Block(fetched))
             }
             Step::Missing { slots, .. } => {
                 at.tally.note("gap from History");
+                crate::trace(at.node, at.now, format_args!("History names the gap {slots:?}"));
                 let (first_slot, last_slot) = (slots.start, slots.end - 1);
                 let is_within = self.slots.contains(&first_slot) && self.slots.contains(&last_slot);
                 ensure!(is_within && !slots.is_empty(), "it names {slots:?}");

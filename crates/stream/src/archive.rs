@@ -213,6 +213,9 @@ impl Archive {
             let index = late.following(indexes.remove(&slot));
             indexes.insert(slot, index);
         })?;
+        self.with_slots(|slots| {
+            indexes.iter_mut().for_each(|(&slot, it)| it.add_proofs(slots.late.conflicts_of(slot)));
+        });
         Ok(indexes)
     }
 

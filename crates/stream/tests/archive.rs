@@ -272,6 +272,36 @@ fn summaries_go_on_across_restarts_within_their_limit() {
 }
 
 #[test]
+fn a_damaged_last_summary_is_rebuilt_while_the_log_has_its_slot_and_named_after_that() {
+    let (data_dir, mut node) = (tempfile::tempdir().unwrap(), Node::new(1 << 20));
+    let damage_and_restart = |node: &Node| {
+        let path = data_dir.path().join("slots/0000000000.segment");
+        let mut bytes = std::fs::read(&path).unwrap();
+        let in_summary = bytes.windows(32).rposition(|it| it == leader().public().0).unwrap();
+        bytes[in_summary] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        drop(node.summary_writer(data_dir.path(), 1 << 24));
+        recall(data_dir.path(), 1).map_err(|error| error.to_string())
+    };
+    node.send_blocks(1..2);
+    node.close_below(2);
+    drop(node.summary_writer(data_dir.path(), 1 << 24));
+    let summary = recall(data_dir.path(), 1).unwrap().unwrap();
+    assert_eq!(damage_and_restart(&node), Ok(Some(summary)));
+
+    let writer = node.summary_writer(data_dir.path(), 1 << 24);
+    // These slots stay open, so no later summary is saved.
+    for slot in 2.. {
+        node.send_sets(&block(slot, 0));
+        if node.reader().segments().start > 0 {
+            break;
+        }
+    }
+    drop(writer);
+    assert!(damage_and_restart(&node).unwrap_err().contains("0000000000.segment"));
+}
+
+#[test]
 fn an_audit_goes_down_to_the_signatures() {
     let mut node = Node::new(ROOMY);
     node.send_blocks(1..9);

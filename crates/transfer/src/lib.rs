@@ -104,7 +104,7 @@ pub struct Gain {
 pub struct Report {
     /// Those that gave checked sets.
     pub givers: BTreeSet<PublicKey>,
-    /// Those whose last request got no answer. They are what makes a transfer slow to fail.
+    /// Those that left a request unanswered, and gave no set after it. They are what makes a transfer slow to fail.
     pub stalled: Vec<PublicKey>,
     /// Its [`Limit`] ended it.
     pub is_out_of_time: bool,

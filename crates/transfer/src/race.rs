@@ -32,7 +32,7 @@ struct Candidate {
     rests_until: Duration,
     /// Its last answer added sets, or it has a head start.
     is_ahead: bool,
-    /// Its last request got no answer.
+    /// A request got no answer, and it has given no set since.
     is_stalled: bool,
 }
 
@@ -143,7 +143,9 @@ impl<'a> Race<'a> {
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
             (self.progress.renewed_at, self.at_once) = (now, PEERS_AT_ONCE);
         }
-        candidate.is_stalled = matches!(outcome, Outcome::Interrupted | Outcome::Stalled);
+        let had_stalled = candidate.is_stalled && gain.proven == 0;
+        candidate.is_stalled =
+            had_stalled || matches!(outcome, Outcome::Interrupted | Outcome::Stalled);
         candidate.lacks = lacks_root.then_some(ask.root);
         let is_good = gain.proven >= ask.indices && now < asked_at + QUICK;
         if std::mem::replace(&mut candidate.is_ahead, gain.added > 0) || candidate.is_ahead {

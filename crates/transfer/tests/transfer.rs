@@ -23,6 +23,8 @@ enum Peer {
     Sends(f64),
     /// Gives one set of 200 bytes every 1.5 s.
     Trickles,
+    /// Lets its first answer stand still, and then says that it has nothing.
+    Baits,
     Dead,
 }
 
@@ -64,6 +66,11 @@ impl Route for Block<'_> {
                 let sets = root[0].min(indices.div_ceil(SET_INDICES) as u8);
                 (sets, 64_000, f64::from(sets) * 64_000.0 / rate)
             }
+            Peer::Baits if self.node.asked.borrow().len() == 1 => {
+                sleep(patience).await;
+                return Outcome::Stalled;
+            }
+            Peer::Baits => (0, 0, 0.0),
             Peer::Trickles => (1, 200, 1.5),
             Peer::Dead => {
                 sleep(secs(2.0)).await;
@@ -132,6 +139,15 @@ async fn blocks_that_move_side_by_side_spread_over_their_holders() {
     let node = Node::new(&[Peer::Sends(1e6); 4]);
     join_all((0..8).map(|_| node.fetch(1, &[0, 1, 2, 3], Limit::Background))).await;
     assert_eq!(*node.asked.borrow(), [0, 1, 2, 3, 0, 1, 2, 3]);
+}
+
+/// History asks such a peer for no further parents.
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_stalls_and_then_has_nothing_is_reported() {
+    let (node, baiter) = (Node::new(&[Peer::Baits]), PublicKey([0; 32]));
+    let block = Block { node: &node, sets_left: 1.into() };
+    let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+    assert_eq!(node.transfers.run(&block, plan, || vec![baiter]).await.stalled, [baiter]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -77,6 +77,15 @@ fn the_hosts_root_holds_the_tail() {
 }
 
 #[test]
+fn a_slot_that_a_peer_only_offers_holds_no_consumers_ending_back() {
+    let source = TipSource::Host { tip: 1_000 };
+    let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+    tracker.hold_for_repair(Some(300));
+    let window = tracker.window(Now { monotonic: SLOT_DURATION * 200, ..Now::default() });
+    assert_eq!((window.first, window.lost_below, window.owed_below), (300, 850, 1_000));
+}
+
+#[test]
 fn slots_that_only_the_root_holds_stay_within_the_rows() {
     let held = Window { first: 0, expire_below: 0, ..at(1_000) };
     let memory = MemoryLimits { rows: 400, ..MemoryLimits::default() };

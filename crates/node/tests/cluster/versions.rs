@@ -4,13 +4,14 @@ use keelway_node::proto::Kind;
 
 use crate::rig::{Block, Rig, TIP, events_until, until};
 
-/// With a short window, the slot is closed by the time that the other side is back.
+/// With a short window, the slot is closed by the time that the other side is back. That side has
+/// another version, or the same one and a proof.
 #[tokio::test]
 async fn versions_from_two_sides_of_a_long_cut_are_reported_and_the_block_stays() {
-    for window_behind in [1, 150] {
+    for (window_behind, has_both) in [(1, false), (150, false), (1, true)] {
         let (mut rig, [one, other]) = (Rig::new(3), [0, 1].map(|it| Block::new(TIP, 2, it)));
         rig.settings.window_behind = window_behind;
-        rig.preload(2, &[&other]).await;
+        rig.preload(2, &[&one, &other][usize::from(!has_both)..]).await;
         (0..2).for_each(|node| rig.start(node));
         rig.until_ready().await;
         rig.nodes[&0].submit_fragments(one.fragments()).await.unwrap();

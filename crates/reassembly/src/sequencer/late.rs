@@ -26,6 +26,8 @@ use crate::{
 /// twice as many slots as a node keeps of past schedules.
 const MOST_HOLES: usize = 65_536;
 const MOST_FAR_PARENTS: usize = 4096;
+/// They add 17 bytes each to a checkpoint. The oldest in the log makes way.
+const MOST_CONFLICTS: usize = 4096;
 
 /// A block that names a parent over [`ANCHOR_SLOTS`] slots below it. Each is given by slot and id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -84,6 +86,10 @@ pub struct LateBlocks {
     /// The latest links behind `far_parents`. Version 0.4.0 did not write them.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub far_links: BTreeSet<FarLink>,
+    /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
+    /// records ends at its `Closed`, so later ones are found here. Version 0.4.0 did not write them.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    conflicts: BTreeMap<(u64, ConflictKind), Position>,
 }
 
 impl LateBlocks {
@@ -103,6 +109,7 @@ impl LateBlocks {
                 self.far_links.pop_first();
             }
         }
+        self.note_conflicts(record, position);
         match *record {
             Record::GivenUp { start, end } => self.wanted.insert_run(start..end),
             Record::Event {
@@ -127,6 +134,33 @@ impl LateBlocks {
         }
     }
 
+    fn note_conflicts(&mut self, record: &Record, position: Position) {
+        let conflicts = &mut self.conflicts;
+        match *record {
+            Record::Event { event: Event::Conflict { slot, kind, .. }, .. } => {
+                conflicts.entry((slot, kind)).or_insert(position);
+                if conflicts.len() > MOST_CONFLICTS {
+                    let oldest = conflicts.values().min().copied();
+                    conflicts.retain(|_, at| Some(*at) != oldest);
+                }
+            }
+            Record::Closed { slot } => {
+                for &kind in ConflictKind::ALL {
+                    if conflicts.get(&(slot, kind)).is_some_and(|at| *at < position) {
+                        conflicts.remove(&(slot, kind));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The records of a slot's conflicts that were found after it had closed, or while it is not closed.
+    pub fn conflicts_of(&self, slot: u64) -> impl Iterator<Item = (ConflictKind, Position)> {
+        let kinds = ConflictKind::ALL.iter();
+        kinds.filter_map(move |&kind| Some((kind, *self.conflicts.get(&(slot, kind))?)))
+    }
+
     /// The segment in which a slot's late block, or the conflict that it showed, starts.
     pub fn segment_of(&self, slot: u64) -> Option<u64> {
         self.by_segment.iter().find(|(_, slots)| slots.contains(slot)).map(|(&segment, _)| segment)
@@ -147,6 +181,7 @@ impl LateBlocks {
         self.wanted.remove_run(0..slot);
         self.by_segment = self.by_segment.split_off(&segment);
         self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
+        self.conflicts.retain(|_, position| position.segment() >= segment);
         self.links.forget_before(segment);
     }
 }

@@ -97,6 +97,10 @@ impl Sequencer {
         self.held_open = slots;
     }
 
+    pub(crate) fn first_held_open(&self) -> Option<u64> {
+        self.held_open.first()
+    }
+
     /// The slots with an authentic fragment.
     pub(crate) fn seen_slots_newest_first(&self) -> impl Iterator<Item = u64> {
         std::iter::successors(self.seen_below(u64::MAX), |&slot| self.seen_below(slot))

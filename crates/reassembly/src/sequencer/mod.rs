@@ -227,7 +227,7 @@ impl Sequencer {
         let (key, is_one_too_many) = (claim.key, self.is_one_too_many(claim.key));
         if is_one_too_many {
             self.settle(turn.now, turn.store);
-        } else if !self.admit(&claim, &[], turn) {
+        } else if !self.admit(&claim, || Claim::witnesses_of(set), turn) {
             return;
         }
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
@@ -267,7 +267,7 @@ impl Sequencer {
             return false;
         }
         let known = self.slots.get(&key.slot).and_then(|slot| slot.claim(key.index));
-        let is_admitted = self.admit(&facts.claim, &facts.witnesses, turn);
+        let is_admitted = self.admit(&facts.claim, || facts.witnesses.to_vec(), turn);
         if let Some(slot) = self.slots.get_mut(&key.slot).filter(|_| is_admitted) {
             let remnant = slot.collecting.get(&key.index).map_or(known, |set| set.remnant);
             slot.collecting.insert(key.index, Partial { held, facts, remnant });
@@ -277,7 +277,12 @@ impl Sequencer {
 
     /// Files a claim. Returns false if it is not to be worked on: its slot is closed or over its
     /// limit of sets, or its set has another root.
-    fn admit(&mut self, claim: &Claim, witnesses: &[FragmentBuf], turn: &mut Turn<'_>) -> bool {
+    fn admit(
+        &mut self,
+        claim: &Claim,
+        witnesses: impl FnOnce() -> Vec<FragmentBuf>,
+        turn: &mut Turn<'_>,
+    ) -> bool {
         let (key, tagged) = (claim.key, claim.tagged());
         if self.is_closed(key.slot) || self.is_arriving(key.slot) {
             // The owner may have opened the set just before the slot was closed.
@@ -295,12 +300,12 @@ impl Sequencer {
         let slot = self.track(key.slot);
         match slot.claim(key.index) {
             Some(known) if known.root != tagged.root => {
-                self.report_conflict(ConflictKind::Equivocation, key, None, witnesses.into(), turn);
+                self.report_conflict(ConflictKind::Equivocation, key, None, witnesses(), turn);
                 return false;
             }
             // The owner has not seen both, since the set was dropped in between.
             Some(known) if known.contradicts(&tagged) => {
-                self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses.into(), turn);
+                self.report_conflict(ConflictKind::BadSet, key, Some(key), witnesses(), turn);
                 return true;
             }
             _ => {}

@@ -1,12 +1,8 @@
 //! Letting go of slots.
 
 use super::slot::{Ending, Slot};
-use super::{Sequencer, SlotStatus, Store, Turn};
+use super::{Sequencer, Store, Turn};
 use crate::{AbandonReason, Now, Window};
-
-/// A parent is kept for its child while the window's tail is at most this far ahead of it.
-const NEIGHBOUR_SLOTS: u64 = 32;
-const MOST_AWAITING: usize = 256;
 
 impl Sequencer {
     /// Closes what has left the window. Call it at the start, and then about once a slot.
@@ -24,13 +20,9 @@ impl Sequencer {
         // Ended slots outlast a jump of the clock too, but not at the cost of more than a window.
         let room = (window.held_above - window.held_below).saturating_add(1);
         let mut excess = (self.slots.len() as u64).saturating_sub(room);
-        let kept = self.awaiting_neighbours(window);
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
         let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
         self.close_all(Self::close, turn, |slot, state| {
-            if kept.binary_search(&slot).is_ok() {
-                return false;
-            }
             let makes_way = excess > 0 && slot < window.held_below;
             let is_due =
                 !state.may_complete() && (overdue.binary_search(&slot).is_ok() || makes_way);
@@ -40,23 +32,6 @@ impl Sequencer {
         self.make_room(window, turn);
         self.window = Some(window);
         self.limit_open_slots(turn);
-    }
-
-    /// Old slots come in any order, and a `parent_root` gets into its slot's summary, and to peers, only
-    /// while the slot is tracked. These have a neighbour that may yet come.
-    fn awaiting_neighbours(&self, window: Window) -> Vec<u64> {
-        if window.first >= window.held_below {
-            return Vec::new();
-        }
-        let is_to_come = |slot| matches!(self.status(slot), SlotStatus::Unseen | SlotStatus::Open);
-        let held =
-            self.slots.range(window.first.saturating_sub(NEIGHBOUR_SLOTS)..window.held_below);
-        held.filter(|(slot, state)| {
-            is_to_come(**slot + 1) || state.parent_slot().is_some_and(is_to_come)
-        })
-        .map(|(&slot, _)| slot)
-        .take(MOST_AWAITING)
-        .collect()
     }
 
     /// Closes every slot with a record in this segment or an older one, so that it can be trimmed.

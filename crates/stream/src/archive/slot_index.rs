@@ -147,10 +147,8 @@ impl SlotIndex {
                 }
                 self.list_set(position, claim);
             }
-            Record::Event { event: Event::Conflict { kind, .. }, .. }
-                if self.proofs.iter().all(|(proven, _)| proven != kind) =>
-            {
-                self.proofs.push((*kind, position));
+            Record::Event { event: Event::Conflict { kind, .. }, .. } => {
+                self.add_proofs([(*kind, position)]);
             }
             Record::Event { event, .. } => {
                 self.facts.ending = Ending::of(event).or(self.facts.ending);
@@ -159,6 +157,15 @@ impl SlotIndex {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Keeps the first of each kind.
+    pub fn add_proofs(&mut self, proofs: impl IntoIterator<Item = (ConflictKind, Position)>) {
+        for (kind, position) in proofs {
+            if self.proofs.iter().all(|(proven, _)| *proven != kind) {
+                self.proofs.push((kind, position));
+            }
         }
     }
 

@@ -93,7 +93,11 @@ impl Slots {
             }
             return;
         }
-        let Some(slot) = record.slot().filter(|&slot| !self.closed.contains(slot)) else { return };
+        let Some(slot) = record.slot() else { return };
+        if self.closed.contains(slot) {
+            let cached = self.cached.get_mut(&slot).into_iter();
+            return cached.for_each(|index| index.add_proofs(self.late.conflicts_of(slot)));
+        }
         self.unclosed.note(slot, position, record);
         if matches!(record, Record::Closed { .. })
             && let Some(index) = self.unclosed.remove(slot)
@@ -104,11 +108,12 @@ impl Slots {
     }
 
     /// Keeps the index of a closed slot, at the cost of the oldest.
-    pub fn cache(&mut self, slot: u64, index: SlotIndex) {
+    pub fn cache(&mut self, slot: u64, mut index: SlotIndex) {
         // A search of the disk can be overtaken by the slot's late block.
         if !index.is_late && self.late.segment_of(slot).is_some() {
             return;
         }
+        index.add_proofs(self.late.conflicts_of(slot));
         self.take_cached(slot);
         self.cached_bytes += index.bytes();
         self.cached.insert(slot, index);

@@ -95,30 +95,31 @@ impl SlotSummary {
 
     /// Sums up what the log holds of a slot. `None` if it holds nothing.
     pub fn from_log(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
-        let mut draft = Draft::of_late_records(reader, slot)?;
-        if draft.is_none() {
-            draft = Draft::of_first_records(reader, slot)?;
-        }
-        Ok(draft.map(|mut draft| {
-            draft.read_proofs(reader, usize::MAX);
-            draft.finish(None)
-        }))
-    }
-}
-
-impl Draft {
-    fn of_late_records(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
         let Some(newest) = reader.segments().next_back() else { return Ok(None) };
         let mut late = Checkpoint::read(reader, newest)?.sequencer.late.unwrap_or_default();
         walk(reader, &mut Position::start_of(newest), |position, record| {
             late.note(record, position);
             Ok(ControlFlow::Continue(()))
         })?;
+        late.forget_before(0, reader.segments().start);
         let (segments, mut found) = (late.segment_of(slot).map(|segment| (slot, segment)), None);
         read_late(reader, segments.into_iter().collect(), |_, draft| found = Some(draft))?;
-        Ok(found)
+        if found.is_none() {
+            found = Draft::of_first_records(reader, slot)?;
+        }
+        let Some(mut draft) = found else { return Ok(None) };
+        for (_, mut position) in late.conflicts_of(slot) {
+            walk(reader, &mut position, |position, record| {
+                draft.note(position, record);
+                Ok(ControlFlow::Break(()))
+            })?;
+        }
+        draft.read_proofs(reader, usize::MAX);
+        Ok(Some(draft.finish(None)))
     }
+}
 
+impl Draft {
     fn of_first_records(reader: &LogReader, slot: u64) -> Result<Option<Self>, LedgerError> {
         let Some(first) = first_segment_of(reader, slot)? else { return Ok(None) };
         let mut draft = first.head_is_trimmed.then(|| Draft::new(slot, first.segment, true));

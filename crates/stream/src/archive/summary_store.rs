@@ -63,6 +63,8 @@ enum Key {
     Gap(Range<u64>),
     /// The main log has been summed up as far as this.
     ReadTo(Position),
+    /// The blob is a [`SlotSummary`] of just a conflict that was found after the slot had closed.
+    LaterConflict(u64),
 }
 
 /// What the store says of a slot.
@@ -81,21 +83,33 @@ pub fn recall(data_dir: &Path, slot: u64) -> Result<Option<Remembered>, LedgerEr
         Err(LogError::NoLog { .. }) => return Ok(None),
         opened => opened?,
     };
-    find_last(&store, |position, key| match key {
-        Key::Slot(summed_up) if summed_up == slot => {
-            let summary =
-                borsh::from_slice(&store.blob(position)?).map_err(|_| store.damaged(position))?;
-            Ok(Some(Remembered::Summary(summary)))
+    let read = |position| {
+        SlotSummary::try_from_slice(&store.blob(position)?).map_err(|_| store.damaged(position))
+    };
+    let mut later = Vec::new();
+    let mut found = find_last(&store, |position, key| match key {
+        Key::Slot(of) if of == slot => Ok(Some(Remembered::Summary(read(position)?.into()))),
+        Key::LaterConflict(of) if of == slot => {
+            later.extend(read(position)?.conflicts);
+            Ok(None)
         }
         Key::Gap(slots) if slots.contains(&slot) => Ok(Some(Remembered::Gap(slots))),
         _ => Ok(None),
-    })
+    })?;
+    if let Some(Remembered::Summary(summary)) = &mut found {
+        for conflict in later {
+            if summary.conflicts.iter().all(|it| it.kind != conflict.kind) {
+                summary.conflicts.push(conflict);
+            }
+        }
+    }
+    Ok(found)
 }
 
 /// What `pick` makes of the newest record that it makes anything of.
 fn find_last<T>(
     store: &LogReader,
-    pick: impl Fn(Position, Key) -> Result<Option<T>, LogError>,
+    mut pick: impl FnMut(Position, Key) -> Result<Option<T>, LogError>,
 ) -> Result<Option<T>, LedgerError> {
     for segment in store.segments().rev() {
         let entries = match store.entries_of(segment) {
@@ -212,6 +226,10 @@ struct Follower {
     summed_up_to: Position,
     /// When to save at the latest, and the oldest segment that the unsaved summaries come from.
     unsaved: Option<(Instant, u64)>,
+    /// That segment, even while a full disk puts the saving off.
+    unsaved_from: Option<u64>,
+    /// The same for the last commit, unless it is sealed.
+    unsealed_from: Option<u64>,
 }
 
 impl Follower {
@@ -221,8 +239,19 @@ impl Follower {
         })?;
         // A position past the end is from a log that has been wiped or rolled back.
         let summed_up_to = saved.filter(|saved| *saved <= log.end()).unwrap_or_default();
-        let (next, drafts, late, closed, unsaved) = Default::default();
-        Ok(Self { log, store, leader_of, next, drafts, late, closed, summed_up_to, unsaved })
+        Ok(Self {
+            unsealed_from: saved.map(|_| 0),
+            log,
+            store,
+            leader_of,
+            next: None,
+            drafts: BTreeMap::new(),
+            late: LateRecords::default(),
+            closed: SlotSet::default(),
+            summed_up_to,
+            unsaved: None,
+            unsaved_from: None,
+        })
     }
 
     fn step(&mut self, is_last: bool) -> Result<Option<Duration>, LedgerError> {
@@ -232,6 +261,20 @@ impl Follower {
         let is_due = |(due, first)| is_last || first < oldest || Instant::now() >= due;
         if self.unsaved.is_some_and(is_due) {
             self.save()?;
+        }
+        // Damage to the last commit passes for a torn tail, and is mended from the main log. A seal
+        // takes a block, so it waits until that is no longer possible.
+        if self.unsealed_from.is_some_and(|first| first < oldest) {
+            match self.unsaved {
+                // The next commit seals it too, unless a full disk has put that off.
+                Some((_, first)) if first < u64::MAX => self.save()?,
+                Some(_) => {}
+                None if self.store.seal()? => {
+                    self.unsealed_from = None;
+                    self.trim()?;
+                }
+                None => {}
+            }
         }
         Ok(if allowance == 0 { Some(Duration::ZERO) } else { self.unsaved.map(|_| READ_EVERY) })
     }
@@ -276,12 +319,18 @@ impl Follower {
         self.summed_up_to = self.summed_up_to.max(position.after());
         if let ControlFlow::Break(late) = self.late.note(position, record) {
             if let Some((slot, draft)) = late.filter(|_| is_new) {
-                self.add_summary(slot, draft);
+                self.add_summary(Key::Slot, slot, draft);
             }
             return;
         }
         match (record.slot(), record) {
-            (Some(slot), _) if self.closed.contains(slot) => {}
+            (Some(slot), _) if self.closed.contains(slot) => {
+                if is_new && matches!(record, Record::Event { event: Event::Conflict { .. }, .. }) {
+                    let mut draft = Draft::new(slot, position.segment(), true);
+                    draft.note(position, record);
+                    self.add_summary(Key::LaterConflict, slot, draft);
+                }
+            }
             (Some(slot), _) => {
                 let has_room_for_proof =
                     matches!(record, Record::Event { event: Event::Conflict { .. }, .. })
@@ -302,7 +351,7 @@ impl Follower {
                     self.closed.fill_holes_below(oldest);
                 }
                 if is_last && let Some(draft) = self.drafts.remove(&slot).filter(|_| is_new) {
-                    self.add_summary(slot, draft);
+                    self.add_summary(Key::Slot, slot, draft);
                 }
             }
             (None, &Record::Event { event: Event::Gap { start, end }, .. }) if is_new => {
@@ -313,16 +362,17 @@ impl Follower {
         }
     }
 
-    fn add_summary(&mut self, slot: u64, mut draft: Draft) {
+    fn add_summary(&mut self, key: fn(u64) -> Key, slot: u64, mut draft: Draft) {
         draft.read_proofs(&self.log, MOST_PROOF_BYTES);
         let first_segment = draft.first_segment;
         let summary = borsh::to_vec(&draft.finish((self.leader_of)(slot)));
         let summary = summary.expect("writing to memory").into();
-        self.add(&Key::Slot(slot), summary, SAVE_EVERY, first_segment);
+        self.add(&key(slot), summary, SAVE_EVERY, first_segment);
     }
 
     fn add(&mut self, key: &Key, blob: Bytes, save_within: Duration, first_segment: u64) {
         self.append(key, blob);
+        self.unsaved_from = Some(first_segment.min(self.unsaved_from.unwrap_or(u64::MAX)));
         let due = Instant::now() + save_within;
         let (earlier_due, earlier_first) = self.unsaved.unwrap_or((due, first_segment));
         self.unsaved = Some((due.min(earlier_due), first_segment.min(earlier_first)));
@@ -340,13 +390,17 @@ impl Follower {
     fn save(&mut self) -> Result<(), LogError> {
         self.append(&Key::ReadTo(self.summed_up_to), Bytes::new());
         match self.log.room().write(Duration::ZERO, || self.store.commit()) {
-            Ok(()) => self.unsaved = None,
+            Ok(()) => (self.unsaved, self.unsealed_from) = (None, self.unsaved_from.take()),
             Err(error) if error.is_temporary() => {
                 self.unsaved = Some((Instant::now() + RETRY_AFTER, u64::MAX));
                 return Ok(());
             }
             Err(error) => return Err(error),
         }
+        self.trim()
+    }
+
+    fn trim(&mut self) -> Result<(), LogError> {
         while let Some(oldest) = self.store.segment_to_trim() {
             self.store.trim_through(oldest)?;
         }

@@ -5,7 +5,9 @@ use std::ops::Range;
 use keelway_fragment::{Root, SignedSet};
 use keelway_ledger::{Ledger, decode_record};
 use keelway_log::{Position, RealDisk};
-use keelway_reassembly::{Event, HostSlots, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record};
+use keelway_reassembly::{
+    Event, HostSlots, LatePart, MAX_LOG_BYTES_PER_SLOT, MAX_SETS_PER_SLOT, Record,
+};
 
 use super::*;
 
@@ -104,6 +106,35 @@ impl Node {
         assert_eq!(lacking(&node.pipeline.books, 4), [1, 2]);
         node
     }
+}
+
+#[test]
+fn a_conflict_that_is_found_after_its_slot_has_closed_is_found_like_any_other() {
+    let (data_dir, mut node) = (tempfile::tempdir().unwrap(), Node::new(ROOMY));
+    let warm = Archive::new(node.reader());
+    node.send_blocks(1..20);
+    drop(node.summary_writer(data_dir.path(), 1 << 20));
+    assert!(warm.proofs(5).unwrap().is_empty());
+    let rival = whole(5, &block(5, 1)).remove(0);
+    let LatePart::Conflict(proof) = warm.check_late(5).unwrap().next(rival).unwrap() else {
+        panic!()
+    };
+    node.pipeline.books.log_rival(&proof, Now::default());
+    node.send_blocks(20..30);
+    drop(node.summary_writer(data_dir.path(), 1 << 20));
+
+    let check = |archive: &Archive| {
+        assert_eq!(archive.held_in(5..6).unwrap().slots[&5].proof_kinds, [proof.kind()]);
+        let served = archive.proofs(5).unwrap().pop().unwrap();
+        verify_proof(served.kind, 5, &served.fragments, &schedule_of(&leader()), CHAIN).unwrap();
+        let summary = SlotSummary::from_log(archive.reader(), 5).unwrap().unwrap();
+        assert!(matches!(summary.ending, Some((Ending::Complete { .. }, _))));
+        assert_eq!(summary.conflicts[0].proof, served.fragments);
+        let summary = SlotSummary { leader: Some(leader().public().0), ..summary };
+        assert_eq!(recall(data_dir.path(), 5).unwrap(), Some(Remembered::Summary(summary.into())));
+    };
+    check(&warm);
+    check(&Archive::new(node.restart(ROOMY).reader()));
 }
 
 #[test]
@@ -221,6 +252,18 @@ fn a_late_block_that_contradicts_the_log_is_a_conflict_with_a_proof() {
         verify_proof(kind, 1, &proof.fragments, &schedule_of(&leader()), CHAIN).unwrap();
         assert!(!node.log_late(1, &blocks[1]), "no late block follows a conflict");
     }
+}
+
+#[test]
+fn a_late_set_that_contradicts_one_that_is_still_collecting_has_a_proof() {
+    let (mut node, blocks) = (Node::new(ROOMY), chain(0..3));
+    node.send_sets(blocks[0].iter().chain(&blocks[2]));
+    node.send(&child(1, 0, blocks[0][4].root, 1)[0].fragments[..1]);
+    node.pipeline.books.tick(Window { gap_below: 3, ..Window::EVERYTHING }, Now::default());
+    node.send(&[]);
+    node.log_late(1, &blocks[1]);
+    let proof = Archive::new(node.reader()).proofs(1).unwrap().remove(0);
+    verify_proof(proof.kind, 1, &proof.fragments, &schedule_of(&leader()), CHAIN).unwrap();
 }
 
 #[test]

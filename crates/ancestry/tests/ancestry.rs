@@ -68,3 +68,13 @@ fn an_abandoned_parent_under_the_floor_owes_its_holes_once_the_floor_falls() {
     let owed = Vec::from_iter(chain.owed().map(|(slot, _)| slot));
     assert_eq!(Vec::from_iter(chain.settle(&owed, &SlotSet::default()).runs()), [68..=68]);
 }
+
+/// Closing a slot asks whether there is any hole under it. A walk of all holes would take hours here.
+#[test]
+fn the_first_hole_under_a_slot_is_found_without_walking_the_history() {
+    let (mut chain, runs) = (Ancestry::from_floor(0), 300_000);
+    (0..runs).for_each(|run| chain.note_ended(32 * run + 4..=32 * run + 31));
+    for start in (0..runs).map(|run| 32 * run) {
+        assert_eq!(chain.holes_under(start + 31).next(), Some(start..start + 4));
+    }
+}

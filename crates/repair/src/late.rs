@@ -196,7 +196,8 @@ impl Repairer {
         }
         self.fill_place(view, leaders, now, out);
         while let Some((block, indices)) = self.late.choose_extra(&self.partners, leaders)
-            && self.budget.admits((block.slot, indices), 0, self.window_from(view), view, now)
+            && let open = self.late.running.len() * SMALL_INDICES
+            && self.budget.admits((block.slot, indices), open, self.window_from(view), view, now)
         {
             self.late.start(block, now, out);
         }
@@ -215,7 +216,8 @@ impl Repairer {
         let Some((mut block, indices)) = self.late.choose(&self.partners, leaders, now) else {
             return self.late.turns.retain(|_, _| !self.late.running.is_empty());
         };
-        if !self.budget.admits((block.slot, indices), 0, self.window_from(view), view, now) {
+        let open = (self.late.running.len() - self.late.placed().count()) * SMALL_INDICES;
+        if !self.budget.admits((block.slot, indices), open, self.window_from(view), view, now) {
             return;
         }
         let nearest = self.position(&block.holders[0]).map(|at| self.partners[at].round_trip);

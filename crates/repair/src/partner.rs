@@ -330,7 +330,7 @@ impl Partner {
             self.beyond_poll = beyond.filter(|_| self.beyond_poll.is_none() || poll.is_tip_unsure);
         }
         if self.below_poll.take_if(|newest| polled.contains(newest)).is_some() {
-            self.debt.get_or_insert_default().extend(offers.clone());
+            self.debt.iter_mut().for_each(|debt| debt.extend(offers.clone()));
         }
         // It can't owe what it no longer offers: it has trimmed its log, or it lied.
         self.debt.get_or_insert_default().retain(|slot, owed| {

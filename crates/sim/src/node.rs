@@ -396,8 +396,11 @@ impl Node {
                 check_record(&record, &run.schedule, at.truth)?;
             }
             self.history.note(position, record, at.tally)?;
+            // Before its host has spoken, a node can't tell where its log begins.
+            if run.has_tip() {
+                self.history.note_start(tip);
+            }
             match record {
-                Record::Started { .. } => self.history.note_start(tip),
                 Record::Set(_) => _ = self.first_logged_in.get_or_insert(tip),
                 Record::Event {
                     event: Event::Block { slot, .. } | Event::Late { slot, .. },

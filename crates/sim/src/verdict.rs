@@ -89,16 +89,16 @@ pub(crate) fn check_all_ended(node: &Node) -> Result<()> {
     ensure!(kept == (0, 0), "bytes and sets still in memory: {kept:?}");
     let unended = node.history.unended_slots();
     ensure!(unended.is_empty(), "slots that never ended: {unended:?}");
-    check_none_open(node, false)
+    check_none_open(node, false, &BTreeSet::new())
 }
 
 /// No consumer has a slot open, of those that fill or of the others. A fill may be at work at any time.
-/// A slot that has ended does not end again, even if a fill has begun its block and nobody has the rest.
-pub(crate) fn check_none_open(node: &Node, fills: bool) -> Result<()> {
+/// A slot that has ended does not end again, so it stays open if a fill has begun a block that is not `kept`.
+pub(crate) fn check_none_open(node: &Node, fills: bool, kept: &BTreeSet<u64>) -> Result<()> {
     let consumers = node.consumers.iter().filter(|consumer| consumer.fills == fills);
     for rules in consumers.map(|consumer| &consumer.rules) {
         let mut open = rules.open_slots();
-        open.retain(|&slot| !rules.is_settled(slot));
+        open.retain(|slot| !fills || kept.contains(slot) || !rules.is_settled(*slot));
         ensure!(open.is_empty(), "a consumer still waits for {open:?}");
     }
     Ok(())

@@ -181,7 +181,8 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     // This covers the blocks that first reached an honest node in the calm, as from a slow peer.
     let (deadline, all) = (at.now + LONGEST_SEARCH, slots.collect());
     step_until(&mut nodes, deadline, at, |nodes, at| {
-        nodes.iter().try_for_each(|node| check_none_open(node, true))?;
+        let kept = kept_by_any(nodes, at);
+        nodes.iter().try_for_each(|node| check_none_open(node, true, &kept))?;
         check_sides_compared(nodes, at)?;
         check_none_lost(nodes, &all, at)
     })

@@ -155,7 +155,10 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                         now,
                     );
                 }
-                Action::FetchLate(block) => assert_eq!(SCHEDULE.leader(block.slot), Some(&block.leader)),
+                Action::FetchLate(block) => {
+                    assert!(view.lacking.contains(block.slot));
+                    assert_eq!(SCHEDULE.leader(block.slot), Some(&block.leader));
+                }
                 Action::IngestSets(_) | Action::LateProof(..) | Action::Compare { .. } | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
             }
         }

@@ -80,6 +80,7 @@ fn the_hosts_root_holds_the_tail() {
 fn a_slot_that_a_peer_only_offers_holds_no_consumers_ending_back() {
     let source = TipSource::Host { tip: 1_000 };
     let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+    tracker.set_source(source);
     tracker.hold_for_repair(Some(300));
     let window = tracker.window(Now { monotonic: SLOT_DURATION * 200, ..Now::default() });
     assert_eq!((window.first, window.lost_below, window.owed_below), (300, 850, 1_000));

@@ -9,7 +9,11 @@
 //! So no matrix is inverted and nothing is cached: no loss pattern is new. Where a fast Fourier transform
 //! is cheaper, as for the parity of a 32:32 set, the formula gives only the shards that it starts from.
 
+#[cfg(target_arch = "x86_64")]
+mod few;
 mod field;
+#[cfg(target_arch = "x86_64")]
+mod many;
 #[cfg(target_arch = "x86_64")]
 mod transform;
 #[cfg(target_arch = "x86_64")]
@@ -70,7 +74,7 @@ fn with_tables(known: &[(u8, &[u8])], wanted: &mut [(u8, &mut [u8])]) {
     for (x, output) in wanted {
         output.fill(0);
         for (i, shard) in known {
-            let divisor = divide(products.at(*i), divide(products.at(*x), *x ^ i));
+            let divisor = products.divisor(*i, *x);
             let quotients = &QUOTIENTS[usize::from(divisor)];
             output
                 .iter_mut()
@@ -111,7 +115,13 @@ mod tests {
     fn every_count_of_known_and_wanted_shards() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for count in 1..=MAX_KNOWN {
-            for (k, m) in [(count, 1), (count, count), (1, count), (count, 256 - count)] {
+            for (k, m) in [
+                (count, 1),
+                (count, 2 + count % 9),
+                (count, count),
+                (1, count),
+                (count, 256 - count),
+            ] {
                 assert_matches_the_library(k, m, rng.random_range(883..=1087), &mut rng);
             }
         }
@@ -149,6 +159,7 @@ mod tests {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
         for len in 1..=1100 {
             assert_matches_the_library(3, 7, len, &mut rng);
+            assert_matches_the_library(3, 9, len, &mut rng);
         }
     }
 }

@@ -1,17 +1,16 @@
-//! Interpolation in vector registers, one column of the shards at a time. Each known column is divided
-//! by its product once, into aligned memory. The sums then need only the fixed divisors `x - i`.
+//! Interpolation in vector registers: the choice of method, and division on each instruction set.
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
-use std::mem::MaybeUninit;
 
-use super::MAX_KNOWN;
-use super::field::{Products, divide};
+use super::field::divide;
 use super::transform::{self, POINTS};
+use super::{few, many};
 
 /// The transform costs about as much as this many terms of the sums.
 const TRANSFORM_TERMS: usize = 320;
-const COLUMN_VECTORS: usize = 4;
+/// Shards are worked on a column at a time, which is at most this wide.
+pub const COLUMN_VECTORS: usize = 4;
 /// The widest column.
 pub const MIN_SHARD_BYTES: usize = COLUMN_VECTORS * size_of::<__m512i>();
 
@@ -51,10 +50,9 @@ pub trait Vector: Copy {
     }
 }
 
-type Column<V> = [<V as Vector>::Dividend; COLUMN_VECTORS];
-
+/// `FIT` is how many runs of four vectors the registers have room to sum.
 #[inline(always)]
-unsafe fn interpolate<V: Vector, const ROWS: usize>(
+unsafe fn interpolate<V: Vector, const FIT: usize>(
     known: &[(u8, &[u8])],
     wanted: &mut [(u8, &mut [u8])],
     len: usize,
@@ -70,9 +68,13 @@ unsafe fn interpolate<V: Vector, const ROWS: usize>(
     }
     let (summed, transformed) =
         wanted.split_at_mut(wanted.len() - if transforms { upper_count } else { 0 });
-    if !summed.is_empty() {
-        // SAFETY: the caller has the instructions, and vouches for the lengths.
-        unsafe { sum::<V, ROWS>(known, summed, len) };
+    // SAFETY: the caller has the instructions, and vouches for the lengths.
+    unsafe {
+        match summed.len() {
+            0 => {}
+            1..=few::MAX_WANTED => few::sum::<V, FIT>(known, summed, len),
+            _ => many::sum::<V, FIT>(known, summed, len),
+        }
     }
     if transforms {
         let (mut lower, mut upper) = ([known[0].1; POINTS], [const { None }; POINTS]);
@@ -86,87 +88,6 @@ unsafe fn interpolate<V: Vector, const ROWS: usize>(
         }
         // SAFETY: as above.
         unsafe { transform::extend::<V>(&lower, &mut upper, len) };
-    }
-}
-
-/// Lagrange's formula. `ROWS` wanted shards are summed together: as many as leave their columns in registers.
-#[inline(always)]
-unsafe fn sum<V: Vector, const ROWS: usize>(
-    known: &[(u8, &[u8])],
-    wanted: &mut [(u8, &mut [u8])],
-    len: usize,
-) {
-    let points = known.iter().map(|(i, _)| *i).chain(wanted.iter().map(|(x, _)| *x));
-    let products = Products::new(known, points.max().unwrap_or_default());
-    let mut columns = [MaybeUninit::<Column<V>>::uninit(); MAX_KNOWN];
-    let (columns, width) = (&mut columns[..known.len()], COLUMN_VECTORS * size_of::<V>());
-    // The last column overlaps the one before it, and writes the same bytes again.
-    for start in (0..len).step_by(width).map(|start| start.min(len - width)) {
-        // SAFETY: each shard has `width` bytes from `start`, and each column is written before it is read.
-        unsafe {
-            for (column, (i, shard)) in columns.iter_mut().zip(known) {
-                let (source, product) = (shard.as_ptr().add(start).cast::<V>(), products.at(*i));
-                let column = column.as_mut_ptr().cast::<V::Dividend>();
-                for at in 0..COLUMN_VECTORS {
-                    column
-                        .add(at)
-                        .write(source.add(at).read_unaligned().divided_by(product).prepare());
-                }
-            }
-            let (columns, (groups, rest)) =
-                (columns.assume_init_ref(), wanted.as_chunks_mut::<ROWS>());
-            for group in groups {
-                sum_columns::<V, ROWS>(known, columns, &products, group, start);
-            }
-            for single in rest.as_chunks_mut::<1>().0 {
-                sum_columns::<V, 1>(known, columns, &products, single, start);
-            }
-        }
-    }
-}
-
-#[inline(always)]
-unsafe fn sum_columns<V: Vector, const ROWS: usize>(
-    known: &[(u8, &[u8])],
-    columns: &[Column<V>],
-    products: &Products,
-    wanted: &mut [(u8, &mut [u8]); ROWS],
-    start: usize,
-) {
-    let points: [u8; ROWS] = std::array::from_fn(|row| wanted[row].0);
-    // SAFETY: the caller has the instructions, and each shard has a whole column from `start`.
-    unsafe {
-        let mut sums = [[V::zero(); COLUMN_VECTORS]; ROWS];
-        let paired = if V::ADDS_THREE { known.len() & !1 } else { 0 };
-        let twos = columns[..paired].as_chunks::<2>().0.iter().zip(known.as_chunks::<2>().0);
-        for ([first, second], [(i, _), (j, _)]) in twos {
-            add_column(&mut sums, first, points.map(|x| x ^ i));
-            add_column(&mut sums, second, points.map(|x| x ^ j));
-        }
-        for (column, (i, _)) in columns[paired..].iter().zip(&known[paired..]) {
-            add_column(&mut sums, column, points.map(|x| x ^ i));
-        }
-        for row in 0..ROWS {
-            let target = wanted[row].1.as_mut_ptr().add(start).cast::<V>();
-            let inverse = divide(1, products.at(points[row]));
-            for (at, sum) in sums[row].into_iter().enumerate() {
-                target.add(at).write_unaligned(sum.divided_by(inverse));
-            }
-        }
-    }
-}
-
-#[inline(always)]
-unsafe fn add_column<V: Vector, const ROWS: usize>(
-    sums: &mut [[V; COLUMN_VECTORS]; ROWS],
-    column: &Column<V>,
-    divisors: [u8; ROWS],
-) {
-    for (at, dividend) in column.iter().enumerate() {
-        for row in 0..ROWS {
-            // SAFETY: the caller has the instructions.
-            sums[row][at] = unsafe { sums[row][at].add_quotient(*dividend, divisors[row]) };
-        }
     }
 }
 

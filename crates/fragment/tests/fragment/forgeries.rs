@@ -77,6 +77,19 @@ fn a_mixed_batch_gives_each_fragment_its_own_verdict() {
 }
 
 #[test]
+fn a_check_is_not_shared_with_a_fragment_that_differs_in_one_byte() {
+    let set = honest(&plan(1, 1));
+    let places: Vec<_> = (0..64).chain(offset::PAYLOAD..1000).collect();
+    for places in places.chunks(127) {
+        let mut batch = vec![set.fragments[0].clone(); 1 + places.len()];
+        batch[1..].iter_mut().zip(places).for_each(|(packet, at)| packet[*at] ^= 1);
+        let mut expected = vec![None; batch.len()];
+        expected[0] = Some(set.root);
+        assert_eq!(verdicts(&batch, leader().public()), expected);
+    }
+}
+
+#[test]
 fn a_shared_check_is_not_shared_between_leaders() {
     let set = honest(&plan(1, 1));
     let rooted = Hashed::new(parse(&set.fragments[0])).climb();

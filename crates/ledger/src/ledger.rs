@@ -158,6 +158,11 @@ impl Ledger {
         }
     }
 
+    /// See [`Log::reserve_buffer`].
+    pub fn reserve_buffer(&mut self) {
+        self.journal.log.reserve_buffer();
+    }
+
     /// See [`Sequencer::hold_open`].
     pub fn hold_open(&mut self, slots: SlotSet) {
         self.sequencer.hold_open(slots);

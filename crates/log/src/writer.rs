@@ -425,18 +425,23 @@ impl Log {
         let fill = now < newest.lap.0 + BUSY_PERIOD;
         newest.lap = (now, newest.end);
         let segment = newest.base.file.segment + 1;
-        if fill
-            && self.in_flight.is_empty()
-            && self.buffer.capacity() != HUGE_PAGE_BYTES
-            && self.options.segment_bytes >= 8 << 20
-        {
-            self.buffer = Blocks::of_huge_page(HUGE_PAGE_BYTES).swap_remove(0);
+        if fill && self.in_flight.is_empty() {
+            self.reserve_buffer();
         }
         let plan = if fill { SparePlan::Filled } else { SparePlan::Named };
         // While a trim is due, the trimmed file will be the spare.
         if plan > self.spare && !self.is_over_limit() {
             self.spare = plan;
             self.keeper.assign(Chore::Prepare { segment, fill });
+        }
+    }
+
+    /// Takes the memory that a busy log writes from. Its first touch can take milliseconds on a virtual
+    /// machine, so a caller that expects load should not leave it to the first commits.
+    pub fn reserve_buffer(&mut self) {
+        if self.buffer.capacity() != HUGE_PAGE_BYTES && self.options.segment_bytes >= 8 << 20 {
+            self.buffer = Blocks::of_huge_page(HUGE_PAGE_BYTES).swap_remove(0);
+            self.buffer.fill(0);
         }
     }
 

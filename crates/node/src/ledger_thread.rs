@@ -65,6 +65,9 @@ impl LedgerThread {
         self.ledger.allow_commits_in_flight(keelway_pool::most_running() as u32);
         let (mut jobs, mut last_idle, mut last_count) =
             (Vec::new(), Instant::now(), Instant::now());
+        if !footprint::is_small(&core.settings) {
+            self.ledger.reserve_buffer();
+        }
         let spins = core.settings.ledger_core().is_some();
         while !core.workers_have_ended.load(SeqCst) {
             jobs.extend(std::iter::from_fn(|| core.jobs.try_recv()));

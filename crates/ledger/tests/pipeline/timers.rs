@@ -60,11 +60,11 @@ fn the_timers_of_a_member_stop_while_it_is_cut_off_or_paused() {
 fn a_slot_whose_first_fragment_came_early_does_not_expire_while_the_member_is_cut_off() {
     let mut outage = Outage::new(true);
     outage.rig.send(&child(&outage.rig, 1_016, 1_005).data()[..1]);
-    // The cut comes 156 slots after the fragment, but only 145 after the slot's own time.
-    outage.run(0..156, true);
-    outage.run(156..1_000, false);
+    // The cut comes 151 slots after the fragment, but only 140 after the slot's own time.
+    outage.run(0..151, true);
+    outage.run(151..1_000, false);
     assert_eq!(outage.rig.story(1_016), "");
-    outage.run(1_000..1_010, true);
+    outage.run(1_000..1_015, true);
     assert_eq!(outage.rig.story(1_016), "dA");
 }
 

@@ -159,6 +159,27 @@ async fn a_spare_follows_its_primary_to_a_new_address() {
 }
 
 #[tokio::test]
+async fn a_key_that_is_not_listed_learns_nothing_unless_its_primary_names_it() {
+    let mut rig = Rig::new(3);
+    (0..2).for_each(|node| rig.start(node));
+    rig.start_as(6, 2, Settings { spares: vec![key(3).public()], ..rig.settings.clone() });
+    rig.until_moved(&[0, 1], 1).await;
+    let ask = async |caller: usize, primary: usize| {
+        sleep(Duration::from_millis(150)).await;
+        let caller = endpoint(caller);
+        let stream = caller.dial(rig.address(0)).await.unwrap();
+        let connection = caller.open(stream, key(0).public(), Protocol::Greeting).await.unwrap();
+        let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
+        let call = Greeting { role: Role::Spare, ..greeting(primary, rig.address(8), 0) };
+        sender.send(&call).await.unwrap();
+        receiver.receive().await.ok().map(|(answer, _)| (answer.knows_you_at, answer.moves))
+    };
+    assert_eq!(ask(9, 2).await, None);
+    assert_eq!(ask(9, 1).await, None);
+    assert_eq!(ask(3, 2).await, Some((Some(rig.address(6)), Vec::new())));
+}
+
+#[tokio::test]
 async fn a_live_primary_becomes_the_spare_and_can_take_over_again() {
     let rig = Rig::with_spare().await;
     for (slot, new, old, moved) in [(TIP, 3, 2, 1), (TIP + 1, 2, 3, 0), (TIP + 2, 3, 2, 1)] {

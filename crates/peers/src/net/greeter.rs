@@ -28,6 +28,8 @@ const CONNECT_TIME: Duration = Duration::from_millis(600);
 const SECOND_TRY_AFTER: Duration = Duration::from_millis(200);
 const GREETING_TIME: Duration = Duration::from_secs(3);
 const CHECKS_AT_ONCE: usize = 128;
+/// Anyone can pose as a spare, so this bounds the calls that strangers make this node place.
+const INQUIRY_GAP: Duration = Duration::from_millis(100);
 
 /// Which end of a greeting this node is, and why.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +38,10 @@ pub(super) enum Speech {
     Call,
     /// It calls an address that a third party has reported, and which may pass the connection on.
     Probe,
-    Answer,
+    /// It asks a member whether this key is its spare.
+    Inquiry(PublicKey),
+    /// It answers a call, which may have been an inquiry about a key.
+    Answer(Option<PublicKey>),
 }
 
 /// One node's greetings.
@@ -46,6 +51,7 @@ pub struct Greeter {
     pub(super) announced: Mutex<Option<Announcement>>,
     claims: Mutex<Claims>,
     checks: Mutex<Permits<PublicKey>>,
+    next_inquiry: Mutex<Instant>,
 }
 
 impl Greeter {
@@ -53,7 +59,8 @@ impl Greeter {
     pub fn new(directory: Arc<Directory>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         let (claims, announced) = Default::default();
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
-        Self { directory, tip: Box::new(tip), announced, claims, checks }
+        let next_inquiry = Mutex::new(Instant::now());
+        Self { directory, tip: Box::new(tip), announced, claims, checks, next_inquiry }
     }
 
     /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
@@ -153,22 +160,45 @@ impl Greeter {
         Ok(reply)
     }
 
-    /// Answers a greeting. An unlisted key learns only where members are, and only as a spare.
+    /// Answers a greeting. An unlisted key gets no answer, unless it is a spare whose primary has moved.
     pub async fn welcome(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
         let (peer, ends) = (connection.key, connection.ends);
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
         let (call, _) = receiver.receive().await?;
-        let is_admitted = self.directory.admits(&peer);
-        if call.role != Role::Spare && !is_admitted {
-            return Err(io::ErrorKind::PermissionDenied.into());
+        let member = PublicKey(call.member);
+        if !self.directory.admits(&peer) {
+            if call.role != Role::Spare || !self.is_spare_of_moved(peer, member).await {
+                return Err(io::ErrorKind::PermissionDenied.into());
+            }
+            let answer = self.greeting(peer, ends, Speech::Answer(None), member, call.slot);
+            return sender.send(&Greeting { moves: Vec::new(), ..answer }).await.map(drop);
         }
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
-        if is_admitted && call.instance != self.directory.instance {
+        if call.instance != self.directory.instance {
             self.take_claim(peer, address, &call, ends);
         }
-        let answer = self.greeting(peer, ends, Speech::Answer, PublicKey(call.member), call.slot);
+        let asked = call.postscript.and_then(|it| it.spares.first().copied()).map(PublicKey);
+        let answer = self.greeting(peer, ends, Speech::Answer(asked), member, call.slot);
         sender.send(&answer).await.map(drop)
+    }
+
+    /// Only a primary knows its spares, so it is asked. A spare that is turned away asks again.
+    async fn is_spare_of_moved(&self, key: PublicKey, primary: PublicKey) -> bool {
+        let moved_to = {
+            let state = self.directory.state();
+            state.moves.get(&primary).filter(|_| primary != state.member).map(|at| at.address)
+        };
+        let (Some(address), now) = (moved_to, Instant::now()) else { return false };
+        {
+            let mut next = self.next_inquiry.lock();
+            if now < *next {
+                return false;
+            }
+            *next = now + INQUIRY_GAP;
+        }
+        let reply = self.answers(primary, address, Speech::Inquiry(key)).await;
+        reply.and_then(|it| it.postscript).is_some_and(|it| it.spares.is_empty())
     }
 
     fn take_claim(
@@ -244,7 +274,7 @@ impl Greeter {
     ) -> Greeting {
         let (state, rng) = (self.directory.state(), &mut rand::rng());
         let mut moves = Vec::new();
-        if speech == Speech::Answer {
+        if matches!(speech, Speech::Answer(_)) {
             moves = state
                 .moves
                 .iter()
@@ -253,13 +283,18 @@ impl Greeter {
             moves.shuffle(rng);
             moves.extend(state.moves.get_key_value(&member));
         }
+        let is_call = matches!(speech, Speech::Call | Speech::Inquiry(_));
         let postscript = Some(Postscript {
             // A source can be trusted only if this node knows who took its call.
-            ip: state.membership.advertised_ip.or((speech != Speech::Call).then_some(ends.local)),
+            ip: state.membership.advertised_ip.or((!is_call).then_some(ends.local)),
             is_probe: speech == Speech::Probe,
-            spares: match state.has_spare(&peer) {
-                true => state.spares().take(MOST_SPARES_TOLD).map(|key| key.0).collect(),
-                false => Vec::new(),
+            spares: match speech {
+                Speech::Inquiry(key) => vec![key.0],
+                _ if state.has_spare(&peer) => {
+                    state.spares().take(MOST_SPARES_TOLD).map(|key| key.0).collect()
+                }
+                Speech::Answer(Some(key)) if !state.has_spare(&key) => vec![key.0],
+                _ => Vec::new(),
             },
         });
         Greeting {

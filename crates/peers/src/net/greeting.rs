@@ -46,7 +46,8 @@ pub struct Postscript {
     pub ip: Option<IpAddr>,
     /// The caller has only heard of the address that it called, and wants to be greeted back.
     pub is_probe: bool,
-    /// From a member to its spares: all the keys that may follow it.
+    /// From a member to its spares: all the keys that may follow it. In a call to another member: a
+    /// key that claims to be that member's spare. In the answer: the same key, if it is not.
     pub spares: Vec<[u8; 32]>,
 }
 

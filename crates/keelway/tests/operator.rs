@@ -158,3 +158,17 @@ fn status_shows_a_wrong_clock() {
 fn status_shows_a_schedule_that_ran_out() {
     assert_eq!(findings_after(100, Some((0, 0))), ["schedule"]);
 }
+
+#[test]
+fn doctor_checks_the_limits_whatever_else_is_wrong() {
+    let folder = set_up(1);
+    fs::write(folder.path().join("my node/keelway.toml"), "memory-limit = '1MiB'").unwrap();
+    assert_eq!(doctor(&folder, &[], "config").1["level"], "fail");
+    let detail = doctor(&folder, &[], "limits").1["detail"].to_string();
+    assert!(detail.contains("memory-limit"), "{detail}");
+
+    let script = "ulimit -n 100; exec \"$0\" doctor --json";
+    let mut shell = std::process::Command::new("sh");
+    let output = shell.args(["-c", script, env!("CARGO_BIN_EXE_keelway")]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("open files"), "{output:?}");
+}

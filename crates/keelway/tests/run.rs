@@ -80,3 +80,18 @@ fn a_bad_schedule_or_data_folder_is_named_and_exits_with_2() {
     std::fs::write(folder.path().join("data"), "a file, not a folder").unwrap();
     assert_blames("data");
 }
+
+#[test]
+fn it_waits_for_a_port_that_another_program_holds() {
+    let folder = tempfile::tempdir().unwrap();
+    write_schedule(folder.path(), 5);
+    let address = support::member::own_address(1);
+    let holder = std::net::UdpSocket::bind(address).unwrap();
+    let mut command = run_in(folder.path());
+    command.arg(format!("--listen={address}")).stderr(Stdio::piped());
+    let mut node = Running(command.spawn().unwrap());
+    let mut lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("waiting up to")));
+    drop(holder);
+    assert!(lines.any(|line| line.contains("listening")));
+}

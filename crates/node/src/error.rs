@@ -65,6 +65,11 @@ pub enum NodeError {
 }
 
 impl NodeError {
+    /// Whether another program has one of the node's ports, so that a later start may work.
+    pub fn is_port_taken(&self) -> bool {
+        matches!(self, Self::Bind { cause, .. } if cause.kind() == io::ErrorKind::AddrInUse)
+    }
+
     /// Whether the disk had no room, so that a later start may work.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Ledger(LedgerError::Log(LogError::Full { .. })))

@@ -1,8 +1,10 @@
 //! The flags that name a running node, for the commands that use its API.
 
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
 use keelway_client::Client;
+use keelway_client::proto::with_short_path;
 use keelway_node::Settings;
 
 /// Which node to talk to.
@@ -28,4 +30,9 @@ impl NodeArgs {
             _ => Client::for_data_dir(self.data_dir.unwrap_or_default()),
         })
     }
+}
+
+/// Whether a node answers on the API socket that these settings name.
+pub fn is_node_running(settings: &Settings) -> bool {
+    with_short_path(&settings.api_socket_path(), |path| UnixStream::connect(path)).is_ok()
 }

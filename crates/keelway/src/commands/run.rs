@@ -1,7 +1,7 @@
 //! `keelway run`: a node, plus what belongs to a process: signals, logs and the service manager.
 
 mod addresses;
-mod limits;
+pub(super) mod limits;
 mod stderr;
 
 use std::io::IsTerminal;
@@ -18,11 +18,12 @@ use signal_hook::iterator::backend::SignalDelivery;
 use signal_hook::iterator::exfiltrator::SignalOnly;
 
 use self::stderr::Stderr;
+use super::node::is_node_running;
 
 /// How soon a node's failure is noticed, and how long the last lines wait for a reader.
 const PATIENCE: Duration = Duration::from_millis(250);
 
-/// How long a start waits for an address. Then it exits with code 1, and a service manager tries again.
+/// How long a start waits for an address or a port. Then it exits with code 1, and a service manager tries again.
 const ADDRESS_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -83,6 +84,18 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
             Err(error) if error.is_disk_full() => {
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::error!("the start waits for room: {error}");
+                }
+                if pause_is_ended_by_stop() {
+                    return Ok(ExitCode::SUCCESS);
+                }
+            }
+            Err(error) if error.is_port_taken() && !is_node_running(&settings) => {
+                if since.elapsed() > ADDRESS_WAIT {
+                    tracing::error!("{error}; `ss -lnptu` shows which program has it");
+                    return Ok(ExitCode::FAILURE);
+                }
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("{error}; waiting up to {ADDRESS_WAIT:?} for it");
                 }
                 if pause_is_ended_by_stop() {
                     return Ok(ExitCode::SUCCESS);

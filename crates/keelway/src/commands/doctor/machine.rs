@@ -15,6 +15,9 @@ use crate::commands::units;
 /// A quarter of the default window's reach into the future.
 const MAX_CLOCK_ERROR: Duration = Duration::from_millis(1_600);
 const FULL_LOAD_CORES: usize = 4;
+/// At boot the last file by name wins, so this one gives way to Agave's `21-agave-validator.conf`.
+/// It has a name of its own, or it would hide the package's `10-keelway.conf`.
+const SYSCTL_FILE: &str = "/etc/sysctl.d/10-keelway-buffers.conf";
 
 pub fn kernel() -> Option<Finding> {
     check_kernel().err().map(|error| Finding::fail("kernel", error, "upgrade the kernel"))
@@ -68,7 +71,7 @@ fn judge_socket_buffers(receive_bytes: usize, send_bytes: usize) -> Finding {
         ("wmem_max", send_bytes, SEND_BUFFER_BYTES, "the relay will keep changing its source port"),
     ];
     let short = buffers.into_iter().filter(|(_, granted, wanted, _)| granted < wanted);
-    let problems: Vec<_> = short
+    let problems: Vec<_> = (short.clone())
         .map(|(limit, granted, wanted, harm)| {
             format!("{limit} grants {} of the {} asked for, so {harm}", size(granted), size(wanted))
         })
@@ -77,10 +80,12 @@ fn judge_socket_buffers(receive_bytes: usize, send_bytes: usize) -> Finding {
         let detail = format!("{} to receive, {} to send", size(receive_bytes), size(send_bytes));
         return Finding::ok("socket_buffers", detail);
     }
-    let fix = format!(
-        "printf '%s\\n' net.core.rmem_max={SOCKET_BUFFER_BYTES} net.core.wmem_max={SOCKET_BUFFER_BYTES} \
-         | sudo tee /etc/sysctl.d/60-keelway.conf && sudo sysctl -p /etc/sysctl.d/60-keelway.conf"
-    );
+    // A limit that is high enough is left alone, since the validator may need more than the node.
+    let lines: Vec<_> =
+        short.map(|(limit, _, wanted, _)| format!("net.core.{limit}={wanted}")).collect();
+    let lines = lines.join(" ");
+    let fix =
+        format!("sudo sysctl -w {lines} && printf '%s\\n' {lines} | sudo tee -a {SYSCTL_FILE}");
     Finding::warn("socket_buffers", problems.join("; "), fix)
 }
 
@@ -106,14 +111,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_small_buffer_gets_the_sysctl_that_cures_it() {
+    fn a_small_buffer_gets_a_sysctl_that_cures_it_and_lowers_nothing() {
         const USUAL: usize = 212_992;
-        for (receive, send, limit) in
-            [(USUAL, SEND_BUFFER_BYTES, "rmem_max"), (SOCKET_BUFFER_BYTES, USUAL, "wmem_max")]
-        {
+        for (receive, send, limit, wanted, other) in [
+            (USUAL, SEND_BUFFER_BYTES, "rmem_max", SOCKET_BUFFER_BYTES, "wmem_max"),
+            (SOCKET_BUFFER_BYTES, USUAL, "wmem_max", SEND_BUFFER_BYTES, "rmem_max"),
+        ] {
             let Finding { detail, fix, .. } = judge_socket_buffers(receive, send);
             assert!(detail.starts_with(limit), "{detail}");
-            assert!(fix.unwrap().contains(&format!("net.core.{limit}={SOCKET_BUFFER_BYTES}")));
+            let fix = fix.unwrap();
+            assert!(fix.contains(&format!("net.core.{limit}={wanted}")) && !fix.contains(other));
+            assert!(fix.rsplit('/').next().unwrap() < "21-agave-validator.conf", "{fix}");
         }
         assert_eq!(judge_socket_buffers(SOCKET_BUFFER_BYTES, SEND_BUFFER_BYTES).fix, None);
     }

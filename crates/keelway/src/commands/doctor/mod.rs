@@ -40,6 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
 
     report(setup::config(&args.settings, &missing))?;
+    report(setup::limits(&settings))?;
     if given("schedule") && given("genesis-unix-ms") {
         report(setup::schedule(&settings))?;
     }

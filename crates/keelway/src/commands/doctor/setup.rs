@@ -4,17 +4,17 @@ use std::fs;
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use keelway_client::proto::{ScheduleStatus, with_short_path};
+use keelway_client::proto::ScheduleStatus;
 use keelway_node::{Settings, SettingsArgs, load_schedule, settings::TipSource};
 use keelway_peers::PeerList;
 use keelway_signature::{Keypair, PublicKey};
 
 use crate::commands::findings::{self, Finding};
-use crate::commands::{quoted, units};
+use crate::commands::node::is_node_running;
+use crate::commands::{quoted, run, units};
 
 pub fn config(args: &SettingsArgs, missing: &[&str]) -> Finding {
     let file = args.config().map(|path| path.display().to_string());
@@ -30,6 +30,18 @@ pub fn config(args: &SettingsArgs, missing: &[&str]) -> Finding {
             format!("not set: {}; checks that need them are left out", missing.join(", ")),
             "pass --config FILE; `keelway init` writes one",
         ),
+    }
+}
+
+/// The settings' own ranges, and what this process is allowed. Neither needs a required setting.
+pub fn limits(settings: &Settings) -> Finding {
+    let settings = Settings { data_dir: "any".into(), ..settings.clone() };
+    if let Err(error) = settings.validate() {
+        return Finding::fail("limits", error, "change it");
+    }
+    match run::limits::check(&settings) {
+        Ok(()) => Finding::ok("limits", "this process may use enough files and memory"),
+        Err(error) => Finding::fail("limits", error, "raise it wherever the node is started"),
     }
 }
 
@@ -119,8 +131,7 @@ fn peers(path: &Path, identity: Option<PublicKey>, settings: &Settings) -> Findi
 }
 
 pub fn ports(settings: &Settings) -> Finding {
-    let socket = settings.api_socket_path();
-    if with_short_path(&socket, |path| UnixStream::connect(path)).is_ok() {
+    if is_node_running(settings) {
         return Finding::ok("ports", "the node is running; see `keelway status`");
     }
     let peer_listen =

@@ -2,7 +2,8 @@
 
 Both are killed in the middle of a block, twice, and the second time the node's disk is wiped. Then
 a wiped node gives up a third block, and a later one has it, so that it comes as `late`. The example
-must then hold the blocks that `keelway replay` makes of the same packets.
+must then hold the blocks that `keelway replay` makes of the same packets. Last, it is given a `gap`
+for all three, on the folder of that replay, and must get them from History.
 """
 
 import json
@@ -18,7 +19,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
-from read_blocks import SCHEMA, connect, messages, services
+from read_blocks import SCHEMA, apply, connect, messages, services
 
 PATIENCE_SECONDS = 120
 FRAGMENTS_PER_CALL = 1000
@@ -85,9 +86,10 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
     fragments = udp_payloads(pcap)
     first, second, third = slots = sorted(set(map(slot_of, fragments)))
 
+    settings = ["--listen=127.0.0.1:0", "--genesis-unix-ms=0", "--tip=host", "--log-level=warn"]
+
     def run_until(slot: int, index: int, query: str, *more: str) -> None:
         """Sends all fragments up to that set, and kills both programs once `query` has a row."""
-        settings = ["--listen=127.0.0.1:0", "--genesis-unix-ms=0", "--tip=host", "--log-level=warn"]
         example = Path(__file__).with_name("read_blocks.py")
         with (
             running(sys.executable, example, data_dir, folder / "blocks.db"),
@@ -113,6 +115,15 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
     assert blocks == {slot: (expected / f"{slot}.block").read_bytes() for slot in slots}
     assert db.execute("SELECT 1 FROM ranges").fetchone() is None
 
+    with db:
+        db.execute("DELETE FROM blocks WHERE slot != ?", (second,))
+    with running(keelway, "run", *chain, *settings, "--data-dir", folder / "replay"):
+        submit(folder / "replay", third, [])
+        with connect(folder / "replay") as channel, db:
+            gap = messages.Event(gap=messages.Gap(first_slot=first, last_slot=third))
+            apply(db, services.KeelwayStub(channel), gap)
+    assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
+
 
 def main() -> None:
     with (
@@ -121,7 +132,7 @@ def main() -> None:
     ):
         db.executescript(SCHEMA)
         check(Path(sys.argv[1]).resolve(), Path(folder), db)
-    print("the Python example read every block exactly, across kills, wipes and a late block")
+    print("the Python example read every block exactly, across kills, wipes, a late block and a gap")
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 
 Kill this program or the node at any moment and start it again: no block is lost, doubled or mixed.
 That takes one thing: the cursor is saved in the same transaction as the events that it follows.
+For the slots of a `gap` it asks History, which also has what the node's peers keep.
 """
 
 import argparse
@@ -48,7 +49,7 @@ def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
             take_ranges(db, event.abandoned.slot)
             return f"abandoned {event.abandoned.slot}: {event.abandoned.reason}"
         case "gap":
-            return f"gap {event.gap.first_slot} to {event.gap.last_slot}"
+            return fetch_history(db, node, event.gap.first_slot, event.gap.last_slot)
         case "late":
             return fetch_late(db, node, event.late)
     return None
@@ -60,12 +61,30 @@ def store(db: sqlite3.Connection, block: Block, data: bytes) -> str:
     return f"block {block.slot}: {len(data)} bytes, sha256 {hashlib.sha256(data).hexdigest()}"
 
 
+def has_block(db: sqlite3.Connection, slot: int) -> bool:
+    return db.execute("SELECT 1 FROM blocks WHERE slot = ?", (slot,)).fetchone() is not None
+
+
+def fetch_history(db: sqlite3.Connection, node: Node, first_slot: int, last_slot: int) -> str:
+    """Stores the blocks of these slots that can be had. Of two versions it keeps the first."""
+    lines = [f"history {first_slot} to {last_slot}"]
+    block, data = None, bytearray()
+    for item in node.History(messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot)):
+        match item.WhichOneof("kind"):
+            case "gap":
+                lines.append(f"gap {item.gap.first_slot} to {item.gap.last_slot}")
+            case "part":
+                if item.part.HasField("block"):
+                    block, data = item.part.block, bytearray()
+                data += item.part.data
+                if block and len(data) == block.bytes and not has_block(db, block.slot):
+                    lines.append(store(db, block, bytes(data)))
+    return "\n".join(lines)
+
+
 def fetch_late(db: sqlite3.Connection, node: Node, late: Late) -> str | None:
     """Stores a block that came after its slot's `gap` or `abandoned`."""
-    if (
-        late.maybe_had
-        and db.execute("SELECT 1 FROM blocks WHERE slot = ?", (late.slot,)).fetchone()
-    ):
+    if has_block(db, late.slot):
         return None
     try:
         parts = list(node.FetchBlock(messages.FetchBlockRequest(slot=late.slot, id=late.id)))
@@ -98,7 +117,8 @@ def connect(data_dir: Path) -> grpc.Channel:
 def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     """Reads from the saved cursor until the connection ends."""
     saved = db.execute("SELECT cursor FROM resume").fetchone()
-    request = messages.SubscribeRequest(cursor=saved[0]) if saved else messages.SubscribeRequest()
+    start = {"cursor": saved[0]} if saved else {}
+    request = messages.SubscribeRequest(gap_if_too_old=True, **start)
     with connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
         for batch in node.Subscribe(request):

@@ -53,6 +53,7 @@ tests:
       - {series: 'keelway_blocks_total{instance="NoBlocks"}', values: 5x80}
       - {series: 'keelway_lag_slots{instance="NoBlocks"}', values: 0+37x80}
       - {series: 'keelway_disk_stalled{instance="DiskFull"}', values: 0x78 1 0}
+      - {series: 'keelway_ancestor_missing{instance="AncestorMissing"}', values: 0x70 1x10}
       - {series: 'keelway_schedule_slots_left{instance="ScheduleEnding"}', values: 19000-37x80}
       - {series: 'keelway_blocks_total{instance="Lagging"}', values: 0+37x80}
       - {series: 'keelway_lag_slots{instance="Lagging"}', values: -12x80}
@@ -89,6 +90,7 @@ tests:
           - {labels: '{alertname="KeelwayNotServing", instance="NotServing"}', value: 1}
           - {labels: '{alertname="KeelwayNoBlocks", instance="NoBlocks"}', value: 1}
           - {labels: '{alertname="KeelwayDiskFull", instance="DiskFull"}', value: 1}
+          - {labels: '{alertname="KeelwayAncestorMissing", instance="AncestorMissing"}', value: 1}
           - {labels: '{alertname="KeelwayScheduleEnding", instance="ScheduleEnding"}', value: 1}
           - {labels: '{alertname="KeelwayLagging", instance="Lagging"}', value: 1}
           - {labels: '{alertname="KeelwaySlowLog", instance="SlowLog"}', value: 1}
@@ -162,3 +164,29 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelwayTwoMembers", identity="two"}', value: 1}
           - {labels: '{alertname="KeelwayNoMember", identity="none"}', value: 1}
+
+  # It is evaluated between two scrapes, where a range of one minute holds only one sample.
+  - name: the rules with a rate also fire at Prometheus's default scrape interval
+    interval: 1m
+    input_series:
+      - {series: 'keelway_repaired_sets_total{instance="UdpClosed"}', values: 0+100x20}
+      - {series: 'keelway_blocks_total{instance="NoBlocks"}', values: 5x20}
+      - {series: 'keelway_blocks_total{instance="Lagging"}', values: 0+150x20}
+      - {series: 'keelway_lag_slots{instance="Lagging"}', values: 12x20}
+      - {series: 'keelway_packets_total{instance="Overloaded", outcome="turned_away"}', values: 0+9x20}
+      - {series: 'keelway_dropped_sets_total{instance="MemoryPressure", reason="pressure"}', values: 0+9x20}
+      - {series: 'keelway_relay_dropped_total{instance="DutyUndone"}', values: 0+9x20}
+      - {series: 'keelway_recoveries_total{instance="MuchRepair"}', values: 0+100x20}
+      - {series: 'keelway_repaired_sets_total{instance="MuchRepair"}', values: 0+6x20}
+      - {series: 'keelway_last_packet_age_seconds{instance="MuchRepair"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 19m30s
+        exp_samples:
+          - {labels: '{alertname="KeelwayUdpClosed", instance="UdpClosed"}', value: 1}
+          - {labels: '{alertname="KeelwayNoBlocks", instance="NoBlocks"}', value: 1}
+          - {labels: '{alertname="KeelwayLagging", instance="Lagging"}', value: 1}
+          - {labels: '{alertname="KeelwayOverloaded", instance="Overloaded"}', value: 1}
+          - {labels: '{alertname="KeelwayMemoryPressure", instance="MemoryPressure"}', value: 1}
+          - {labels: '{alertname="KeelwayDutyUndone", instance="DutyUndone"}', value: 1}
+          - {labels: '{alertname="KeelwayMuchRepair", instance="MuchRepair"}', value: 1}

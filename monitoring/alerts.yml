@@ -1,5 +1,7 @@
 # Prometheus alert rules for Keelway nodes. They expect the scrape job to be named `keelway`.
 # `page` means that the validator gets no blocks in time, or soon won't. `warn` can wait for the morning.
+# A rate needs two scrapes, so each range is at least 3 minutes: three times Prometheus's default interval.
+# `irate` takes the last two scrapes in it, and so is as quick as your interval allows.
 groups:
   - name: keelway
     rules:
@@ -26,21 +28,28 @@ groups:
           summary: No program is reading the node's blocks. Check that the validator runs.
 
       - alert: KeelwayUdpClosed
-        expr: rate(keelway_repaired_sets_total[1m]) > 0 unless keelway_last_packet_age_seconds < 10
+        expr: irate(keelway_repaired_sets_total[3m]) > 0 unless keelway_last_packet_age_seconds < 10
         for: 1m
         labels: {severity: page}
         annotations:
           summary: No packet reaches the UDP port, so blocks come late, by repair alone. Check the firewall and the listed address.
 
       - alert: KeelwayNoBlocks
-        expr: increase(keelway_blocks_total[1m]) == 0
+        expr: irate(keelway_blocks_total[3m]) == 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: No block completes. `keelway status` says why.
 
+      - alert: KeelwayAncestorMissing
+        expr: keelway_ancestor_missing == 1 unless keelway_slots_to_fill > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The newest blocks descend from one that the node lacks, so the validator can't replay them. `keelway status` names it.
+
       - alert: KeelwayDiskFull
-        expr: max_over_time(keelway_disk_stalled[1m]) == 1
+        expr: max_over_time(keelway_disk_stalled[2m]) == 1
         labels: {severity: page}
         annotations:
           summary: A full or hanging disk stops the log. `keelway status` says which.
@@ -88,7 +97,7 @@ groups:
           summary: A program that read blocks within the last hour has no subscription now.
 
       - alert: KeelwayLagging
-        expr: abs(keelway_lag_slots) > 10 and increase(keelway_blocks_total[1m]) > 0
+        expr: abs(keelway_lag_slots) > 10 and irate(keelway_blocks_total[3m]) > 0
         for: 5m
         labels: {severity: warn}
         annotations:
@@ -118,14 +127,14 @@ groups:
       - alert: KeelwayOverloaded
         expr: |
           sum without (outcome)
-            (rate(keelway_packets_total{outcome=~"socket_drop|turned_away"}[1m])) > 0
+            (rate(keelway_packets_total{outcome=~"socket_drop|turned_away"}[3m])) > 0
         for: 5m
         labels: {severity: warn}
         annotations:
           summary: Packets are lost at the socket or turned away. Run `keelway doctor`.
 
       - alert: KeelwayMemoryPressure
-        expr: rate(keelway_dropped_sets_total{reason="pressure"}[1m]) > 0
+        expr: rate(keelway_dropped_sets_total{reason="pressure"}[3m]) > 0
         for: 5m
         labels: {severity: warn}
         annotations:
@@ -159,8 +168,8 @@ groups:
 
       - alert: KeelwayMuchRepair
         expr: >-
-          rate(keelway_repaired_sets_total[2m]) / rate(keelway_recoveries_total[2m]) > 0.05
-          unless min_over_time(keelway_slots_to_fill[2m]) > 0
+          rate(keelway_repaired_sets_total[3m]) / rate(keelway_recoveries_total[3m]) > 0.05
+          unless min_over_time(keelway_slots_to_fill[3m]) > 0
         for: 10m
         labels: {severity: warn}
         annotations:
@@ -182,8 +191,8 @@ groups:
 
       - alert: KeelwayDutyUndone
         expr: >-
-          rate(keelway_relay_errors_total[1m]) > 0.02 * rate(keelway_relay_packets_total[1m])
-          or rate(keelway_relay_dropped_total[1m]) > 0
+          rate(keelway_relay_errors_total[3m]) > 0.02 * rate(keelway_relay_packets_total[3m])
+          or rate(keelway_relay_dropped_total[3m]) > 0
           or keelway_relay_duty_bytes_per_second > keelway_relay_upload_bytes_per_second
         for: 5m
         labels: {severity: warn}

@@ -24,6 +24,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         "RelayStatus",
         "ConsumerStatus",
         "Latency",
+        "ChainStatus",
+        "LeaderReport",
+        "PeerReport",
     ] {
         builder = builder
             .message_attribute(format!(".keelway.v1.{message}"), "#[derive(serde::Serialize)]");

@@ -70,6 +70,8 @@ fn slot_explains_each_outcome_beside_a_node() {
     let verdicts = [1, 2, 3, 4, u64::MAX].map(|slot| folder.slot(slot)["verdict"].clone());
     assert_eq!(verdicts, ["block", "open", "abandoned", "unseen", "unseen"]);
     assert_eq!(folder.slot(1)["bytes"], 10_000);
+    assert_eq!([0, 4].map(|slot| folder.slot(slot)["child_slot"].as_u64()), [Some(1), None]);
+    assert!(folder.run("slot 0 --data-dir data", 0).contains("Slot 0 is missing"));
     assert_eq!(folder.slot(2)["missing"], json!([{"start": 4, "end": 8}]));
 
     let text = folder.run("slot 2 --data-dir data --schedule schedule.json", 0);

@@ -116,9 +116,9 @@ impl NodeHandle {
 
     /// Switches the node's key. With a listed key it takes that member's place, from any node that
     /// has it. With another it follows its `primary` as a spare. It fails if the node has no tip, or
-    /// has not caught up since it started.
+    /// has not caught up since it started. A signer can't be stored, so give it again at a restart.
     pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<proto::MemberStatus, NodeError> {
-        self.cluster.set_identity(signer, false)
+        self.cluster.set_identity(signer, None, false)
     }
 
     /// Like [`Self::set_identity`], even if the node has no tip or has not caught up.
@@ -126,13 +126,14 @@ impl NodeHandle {
         &self,
         signer: Arc<dyn Signer>,
     ) -> Result<proto::MemberStatus, NodeError> {
-        self.cluster.set_identity(signer, true)
+        self.cluster.set_identity(signer, None, true)
     }
 
     /// Counts, latencies and state. It never waits for the disk.
     pub fn status(&self) -> NodeStatus {
         let reload_refusal = self.reloads.refusal.lock().clone();
-        self.cluster.status(NodeStatus { reload_refusal, ..status::of(&self.core) })
+        let status = self.cluster.status(NodeStatus { reload_refusal, ..status::of(&self.core) });
+        status::with_turn(&self.core, status)
     }
 
     /// Whether the node can log, or else why not.
@@ -229,7 +230,8 @@ impl Backend for ApiBackend {
     }
 
     fn set_identity(&self, seed: [u8; 32], force: bool) -> Result<proto::MemberStatus, Refusal> {
-        let switched = self.0.cluster.set_identity(Arc::new(Keypair::from_seed(seed)), force);
+        let signer = Arc::new(Keypair::from_seed(seed));
+        let switched = self.0.cluster.set_identity(signer, Some(seed), force);
         switched.map_err(|error| Refusal::Invalid(error.to_string()))
     }
 

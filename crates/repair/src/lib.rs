@@ -31,6 +31,7 @@ pub mod local;
 pub mod net;
 mod partner;
 mod poll;
+mod records;
 pub mod rivals;
 mod roster;
 pub mod serve;
@@ -64,6 +65,7 @@ pub use self::late::{LateBlock, LateEnd};
 pub use self::partner::PATIENCE;
 use self::partner::{Kind, OpenRequest, Partner, Want};
 use self::poll::{PARTNERS, PICK_PAUSE, Pace};
+pub use self::records::{PeerRecord, PeerRecords};
 use self::roster::{Fault, Roster};
 pub use self::slot_plan::POLLS_PER_SLOT;
 use self::slot_plan::SlotPlan;
@@ -161,6 +163,7 @@ pub struct Repairer {
     /// The kinds of proof that each slot had at the last step. `None` before the first.
     known_proofs: Option<BTreeMap<u64, u8>>,
     counters: RepairCounters,
+    records: PeerRecords,
 }
 
 impl Repairer {
@@ -183,6 +186,7 @@ impl Repairer {
             budget: FillBudget::default(),
             known_proofs: None,
             counters: RepairCounters::default(),
+            records: PeerRecords::default(),
         }
     }
 
@@ -218,6 +222,11 @@ impl Repairer {
     /// Counts since the start.
     pub fn counters(&self) -> RepairCounters {
         self.counters
+    }
+
+    /// How each peer has answered.
+    pub fn records(&self) -> &PeerRecords {
+        &self.records
     }
 
     /// The partners that have answered.
@@ -306,6 +315,7 @@ impl Repairer {
                 _ => return self.replace(at, Fault::Fruitless, "it sent a wrong answer", now, out),
             };
             partner.note_answer(reply.id, now);
+            self.records.note_answer(peer, partner.has_answered().then(|| now - poll.sent_at), now);
             partner.note_round_trip(now - poll.sent_at);
             partner.set_offers(&poll, offers, leaders);
             self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_answer(peer, &poll));
@@ -369,7 +379,8 @@ impl Repairer {
         let Some(open) = partner.requests.iter().position(|open| open.id == id) else { return };
         let slot = partner.requests[open].slot;
         self.plans.entry(slot).and_modify(|plan| plan.note_failure(partner.identity));
-        // Or it would count among the peers whose holdings the node has.
+        // A peer that withholds a slot during catching up is replaced. If it stayed, the node could
+        // become ready without that slot.
         let is_owed =
             self.catch_up.is_some() && partner.debt.iter().any(|it| it.contains_key(&slot));
         if is_owed || slot >= partner.survey.tail() || !partner.excuse_failed_offer() {
@@ -438,6 +449,7 @@ impl Repairer {
             }
             for (slot, indices) in partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
+                self.records.note_delivery(partner.identity, indices, now);
                 if let Some(catch_up) = &mut self.catch_up {
                     let leader =
                         leaders.leader(slot).filter(|_| catch_up.awaits(&partner.identity));
@@ -516,6 +528,7 @@ impl Repairer {
         }
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.note_failure(identity));
         self.roster.note_error(&identity, why);
+        self.records.note_failure(identity, why, now);
         self.roster.bench(identity, fault, now);
         if self.pace.next_pick <= now {
             self.pace.next_pick = now + PICK_PAUSE;

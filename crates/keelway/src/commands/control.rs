@@ -50,10 +50,7 @@ pub fn set_identity(args: SetIdentityArgs) -> anyhow::Result<ExitCode> {
             true => client.force_identity(keypair.seed()).await?.role,
             false => client.set_identity(keypair.seed()).await?.role,
         };
-        Ok(format!(
-            "the node is now {}, as a {role}\nto keep that after a restart, set `identity` to this file",
-            keypair.public()
-        ))
+        Ok(format!("the node is now {}, as a {role}", keypair.public()))
     })
 }
 

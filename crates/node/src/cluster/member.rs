@@ -5,13 +5,13 @@ use std::net::{SocketAddr, TcpListener};
 use std::pin::Pin;
 use std::sync::Arc;
 
-use keelway_api::proto::{MemberStatus, PeerStatus};
+use keelway_api::proto::{MemberStatus, PeerReport, PeerStatus};
 use keelway_fragment::Signer;
-use keelway_peers::net::{Directory, Endpoint, Membership};
+use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role, Takeover};
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
-use keelway_repair::Readiness;
 use keelway_repair::local::LocalLog;
 use keelway_repair::net::{Parts, Service};
+use keelway_repair::{PeerRecord, Readiness};
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
@@ -32,6 +32,8 @@ pub struct Member {
     pub room_ahead: Arc<tokio::sync::Semaphore>,
     stop: Arc<Notify>,
     takeover: TakeoverFile,
+    /// The key that the node was started with.
+    configured: Arc<dyn Signer>,
 }
 
 /// The member's runtime, and what must run on it.
@@ -41,15 +43,24 @@ impl Member {
     /// Reads the list and binds the port. From here on the node is catching up.
     pub fn new(
         core: &Arc<Core>,
-        signer: Arc<dyn Signer>,
+        configured: Arc<dyn Signer>,
         counters: Arc<Counters>,
     ) -> Result<(Self, Run), NodeError> {
         let settings = &core.settings;
         let address = settings.peer_listen.unwrap_or(core.port.address);
+        let (list, stored) = (read_list(settings)?, takeover::read(&*core.folder.disk));
+        let taken = stored.and_then(|it| it.keypair(&*configured));
+        let signer = match taken.filter(|it| list.find(&it.public()).is_some()) {
+            Some(taken) => {
+                tracing::info!(identity = %taken.public(), "keeping the key that it took over");
+                Arc::new(taken)
+            }
+            None => configured.clone(),
+        };
         let membership = Membership {
-            takeover: takeover::read(&*core.folder.disk, signer.public()),
+            takeover: stored.filter(|it| it.identity == signer.public()).map_or(0, |it| it.number),
             endpoint: endpoint(core, signer),
-            list: read_list(settings)?,
+            list,
             primary: settings.primary,
             spares: settings.spares.clone(),
             advertised_ip: settings.advertise.map(|at| at.ip()).filter(|ip| !ip.is_unspecified()),
@@ -82,10 +93,18 @@ impl Member {
         let service = Service::new(parts, move || tip_core.window().tip);
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, handle) = (Arc::new(Notify::new()), runtime.handle().clone());
-        let takeover = TakeoverFile::new(core, directory.clone());
+        let takeover = TakeoverFile::new(core, stored);
         let room_ahead = Arc::new(tokio::sync::Semaphore::new(super::ahead::MOST_AHEAD));
-        let member =
-            Self { directory, service, counters, runtime: handle, room_ahead, stop, takeover };
+        let member = Self {
+            directory,
+            service,
+            counters,
+            runtime: handle,
+            room_ahead,
+            stop,
+            takeover,
+            configured,
+        };
 
         let (core, service, stop) = (core.clone(), member.service.clone(), member.stop.clone());
         let run = async move {
@@ -120,6 +139,7 @@ impl Member {
         &self,
         core: &Core,
         signer: Arc<dyn Signer>,
+        seed: Option<[u8; 32]>,
         force: bool,
     ) -> Result<(), NodeError> {
         if !force {
@@ -129,8 +149,20 @@ impl Member {
                 .map_err(NodeError::NotCaughtUp)?;
         }
         self.directory.take_over(endpoint(core, signer)).map_err(in_list(&core.settings))?;
-        self.takeover.store();
+        let Placement { signer, role, .. } = self.directory.placement().borrow().clone();
+        self.takeover.store(Takeover::new(
+            signer.public(),
+            role.takeover(),
+            seed,
+            &*self.configured,
+        ));
+        self.note_role();
         Ok(())
+    }
+
+    /// Call it whenever the placement has changed.
+    pub fn note_role(&self) {
+        self.takeover.forget_key_if(|| self.directory.placement().borrow().role == Role::Spare);
     }
 
     pub fn place(&self, tip: u64) -> MemberStatus {
@@ -168,6 +200,24 @@ impl Member {
 
     pub fn peers_to_ask(&self) -> Vec<keelway_fragment::PublicKey> {
         self.service.peers_to_ask(None)
+    }
+
+    pub fn peer_reports(&self) -> Vec<PeerReport> {
+        let list = self.directory.placement().borrow().list.clone();
+        let report = |(identity, record): (keelway_fragment::PublicKey, PeerRecord)| {
+            let (age, why) = record.last_failure.unwrap_or_default();
+            PeerReport {
+                identity: identity.to_string(),
+                address: list.find(&identity).map(|it| it.address.to_string()).unwrap_or_default(),
+                answers: record.answers,
+                answer_us: record.answer_time.as_micros() as u64,
+                delivered: record.delivered,
+                failures: record.failures,
+                last_failure: why,
+                last_failure_age_ms: age.as_millis() as u64,
+            }
+        };
+        self.service.peer_records().into_iter().map(report).collect()
     }
 
     pub fn status(&self) -> PeerStatus {

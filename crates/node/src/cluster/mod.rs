@@ -61,6 +61,7 @@ impl Cluster {
             member.runtime.spawn(async move {
                 while placement.changed().await.is_ok() {
                     cluster.set_routes();
+                    cluster.member.iter().for_each(Member::note_role);
                 }
             });
         }
@@ -83,13 +84,15 @@ impl Cluster {
         Ok(self.member.as_ref().map_or(0, |member| member.status().listed))
     }
 
+    /// With the key's `seed`, a takeover outlasts a restart.
     pub fn set_identity(
         &self,
         signer: Arc<dyn Signer>,
+        seed: Option<[u8; 32]>,
         force: bool,
     ) -> Result<MemberStatus, NodeError> {
         let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
-        member.set_identity(&self.core, signer, force)?;
+        member.set_identity(&self.core, signer, seed, force)?;
         Ok(member.place(self.core.window().tip))
     }
 
@@ -102,6 +105,7 @@ impl Cluster {
             identity: member.directory.identity().to_string(),
             member: Some(member.place(tip)),
             peers: Some(member.status()),
+            peer_reports: member.peer_reports(),
             ..status
         }
     }

@@ -9,6 +9,10 @@ use keelway_ledger::{Ledger, Logged};
 use keelway_reassembly::{
     AbandonReason, ConflictKind, DropReason, Event, Now, Record, VariantArray,
 };
+use parking_lot::Mutex;
+
+use super::chain::Chain;
+use super::turn::NextTurn;
 
 /// Counts by reason or kind. Every name is there from the start, so that a first count shows as a rise.
 pub type Tally = BTreeMap<&'static str, u64>;
@@ -26,6 +30,8 @@ pub struct History {
     pub log_latency: Arc<Latencies>,
     pub range_latency: Arc<Latencies>,
     pub sync_latency: Arc<Latencies>,
+    pub chain: Arc<Mutex<Chain>>,
+    pub next_turn: Arc<Mutex<NextTurn>>,
 }
 
 impl History {
@@ -49,7 +55,10 @@ impl History {
         self.sync_latency.record(sync_time);
         self.log.bytes = ledger.log().reserved_bytes();
         self.log.next_seq = ledger.sequencer().next_seq();
+        let chain = self.chain.clone();
+        let mut chain = chain.lock();
         for Logged { record, .. } in logged {
+            chain.note(record, ledger.sequencer(), now);
             match record {
                 Record::Set(set) => {
                     self.repaired_sets += u64::from(set.repaired > 0);

@@ -21,11 +21,13 @@ pub fn render(node: &NodeHandle) -> String {
     let history = node.core.history.lock().clone();
     let queued_bytes = node.core.shared.owner().report_bytes() as u64;
     let is_serving = node.core.readiness.lock().may_serve().is_ok();
+    let block_waits = history.chain.lock().waits.clone();
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Snapshot {
         status: node.status(),
         is_serving,
         queued_bytes,
+        block_waits,
         log_latency: history.log_latency,
         range_latency: history.range_latency,
         delivery_latency: node.core.feed.delivery_latency(),
@@ -41,6 +43,7 @@ struct Snapshot {
     status: NodeStatus,
     is_serving: bool,
     queued_bytes: u64,
+    block_waits: [Arc<Latencies>; 2],
     log_latency: Arc<Latencies>,
     range_latency: Arc<Latencies>,
     delivery_latency: Arc<Latencies>,
@@ -52,6 +55,7 @@ impl Collector for Snapshot {
         let mut page = Page(encoder);
         self.traffic(&mut page)?;
         self.chain(&mut page)?;
+        self.validator(&mut page)?;
         self.resources(&mut page)?;
         self.relay(&mut page)?;
         self.peers(&mut page)
@@ -86,6 +90,21 @@ impl Snapshot {
         page.gauge("reload_refused", "1 if the last reload was refused.", u64::from(!status.reload_refusal.is_empty()))?;
         page.gauge("schedule_slots_left", "Slots from the tip on whose leader is known.", status.schedule.unwrap_or_default().slots_left)?;
         page.gauge("last_packet_age_seconds", "Time since a datagram last came.", self.seconds_since(status.last_packet_unix_ms))
+    }
+
+    fn validator(&self, page: &mut Page) -> fmt::Result {
+        let (status, window) = (&self.status, self.status.window.unwrap_or_default());
+        let Some(chain) = &status.chain else { return Ok(()) };
+        page.gauge("ancestor_missing", "1 while most of the newest blocks descend from one that the log lacks.", u64::from(chain.missing_ancestor.is_some()))?;
+        page.gauge("owed_slots", "Slots that a block descends from, and that have not ended.", chain.owed_slots)?;
+        page.counter("gaps", "Gap events.", chain.gaps)?;
+        page.counter("late_blocks", "Blocks logged after their slot had ended.", chain.late_blocks)?;
+        page.histogram("block_wait_seconds", "From a block's first fragment until it is whole and durable, without repair.", &self.block_waits[0])?;
+        page.histogram("repaired_block_wait_seconds", "The same for blocks that needed repair.", &self.block_waits[1])?;
+        page.gauge("host_silent_seconds", "For how long the host has been silent, or 0.", window.host_silent_ms.unwrap_or(0) / 1000)?;
+        page.gauge("slots_until_own_slot", "Slots from the tip to the next that this node leads.", status.next_own_slot.map(|slot| slot.saturating_sub(window.tip)))?;
+        page.gauge("safe_to_restart", "1 while a restart would cost no block.", u64::from(status.restart_risk.is_empty()))?;
+        page.labelled_gauge("build_info", "Always 1.", ("version", &status.version), 1)
     }
 
     fn resources(&self, page: &mut Page) -> fmt::Result {
@@ -137,6 +156,7 @@ impl Snapshot {
         page.counter("partners_silent", "Partners replaced for silence.", peers.silent_partners)?;
         page.counter("partners_fruitless", "Partners replaced for not giving what they offered.", peers.fruitless_partners)?;
         page.counter("peer_connections_refused", "Connections that proved no listed key.", peers.refused_connections)?;
+        page.seconds("slowest_peer_answer_seconds", "What the slowest peer that was asked lately takes to answer.", self.status.peer_reports.iter().map(|it| it.answer_us).max().unwrap_or(0))?;
         page.counter("repair_requests_sent", "Repair requests made.", peers.repair_requests_sent)?;
         page.counter("repair_requests_served", "Repair requests answered.", peers.repair_requests_served)?;
         page.counter("repair_requests_refused", "Requests held back by a peer's rate limit.", peers.repair_requests_refused)?;
@@ -161,6 +181,11 @@ impl Page<'_> {
     fn signed_gauge(&mut self, name: &str, help: &str, value: Option<i64>) -> fmt::Result {
         let (name, Some(value)) = (full_name(name), value) else { return Ok(()) };
         self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn seconds(&mut self, name: &str, help: &str, us: u64) -> fmt::Result {
+        let (name, seconds) = (full_name(name), us as f64 / 1e6);
+        self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&seconds)
     }
 
     fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {

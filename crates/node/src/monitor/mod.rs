@@ -1,10 +1,13 @@
 //! What a node says about itself: its status, its metrics and its periodic log line.
 
+mod chain;
+mod descent;
 mod history;
 pub mod http;
 mod metrics;
 pub mod status;
 pub mod summary;
+mod turn;
 
 pub use history::History;
 

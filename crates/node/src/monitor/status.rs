@@ -17,6 +17,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let stall = core.reader.stall();
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
     let lacks_room = core.reader.room().is_lacking();
+    let window = window(core);
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         ready: readiness.is_ok(),
@@ -28,7 +29,8 @@ pub fn of(core: &Core) -> NodeStatus {
         uptime_ms: now.monotonic.as_millis() as u64,
         unix_ms: now.unix.as_millis() as u64,
         genesis_unix_ms: core.settings.genesis_unix_ms,
-        window: Some(window(core)),
+        window: Some(window),
+        chain: Some(super::chain::status(core, window.root)),
         schedule: Some(schedule(core)),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
         recoveries: counters.recoveries,
@@ -57,6 +59,17 @@ pub fn of(core: &Core) -> NodeStatus {
     }
 }
 
+/// Adds when the node leads next, and whether it may restart. `status` must have the cluster's part.
+pub fn with_turn(core: &Core, mut status: NodeStatus) -> NodeStatus {
+    let is_spare = status.member.as_ref().is_some_and(|member| member.role == "spare");
+    let key = status.identity.parse().ok().filter(|_| !is_spare);
+    let (tip, schedule) = (status.window.unwrap_or_default().tip, core.schedule());
+    let next_turn = core.history.lock().next_turn.clone();
+    status.next_own_slot = key.and_then(|key| next_turn.lock().of(key, tip, &schedule));
+    status.restart_risk = super::turn::restart_risk(&status, key, &schedule).unwrap_or_default();
+    status
+}
+
 /// Whether the node can log, or else why not.
 pub fn health(core: &Core) -> Result<(), String> {
     match core.is_stopping() {
@@ -72,12 +85,15 @@ pub fn readiness(core: &Core) -> Result<(), String> {
 
 pub fn window(core: &Core) -> proto::Window {
     let (window, tip) = (core.window(), core.tip.lock());
+    let ahead = core.settings.window_ahead.into();
     proto::Window {
         first: window.first,
         tip: window.tip,
         last: window.last,
         tip_from_host: tip.host().tip.is_some() || !tip.is_tip_known(),
         root: tip.host().root,
+        host_silent_ms: (window.last > window.least_tip.saturating_add(ahead))
+            .then_some(window.host_tip_age.as_millis() as u64),
     }
 }
 

@@ -16,6 +16,8 @@ const ROUND: Duration = Duration::from_secs(10);
 const FIRST_RECORDS: usize = 16;
 
 pub async fn run(core: Arc<Core>) {
+    let recalling = core.clone();
+    tokio::spawn(async move { super::chain::recall(&recalling).await });
     let (mut told, mut was_stalled, mut dated_segment) = (Troubles::default(), false, None);
     loop {
         let oldest = Some(core.reader.segments().start);

@@ -217,3 +217,19 @@ async fn a_spare_is_not_ready_while_its_primary_is_behind() {
     net.rig.nodes.values().for_each(|node| _ = node.set_tip(Some(later)));
     net.rig.until_ready().await;
 }
+
+#[tokio::test]
+async fn the_status_names_a_peer_that_fails_and_times_one_that_answers() {
+    let mut rig = Rig::running(3).await;
+    rig.stop(2);
+    let report = |peer: usize| {
+        let reports = rig.nodes[&0].status().peer_reports;
+        reports
+            .into_iter()
+            .find(|it| it.identity == key(peer).public().to_string())
+            .unwrap_or_default()
+    };
+    until("it is named", || report(2).failures > 1 && report(1).answer_us > 0).await;
+    assert_eq!(report(2).address, rig.address(2).to_string());
+    assert!(!report(2).last_failure.is_empty());
+}

@@ -7,6 +7,7 @@ mod greeter;
 mod greeting;
 mod permits;
 mod standing;
+mod takeover;
 mod tls;
 
 pub use self::admission::Admission;
@@ -14,4 +15,5 @@ pub use self::directory::{Directory, Membership, Placement, Role, Summary};
 pub use self::greeter::Greeter;
 pub use self::greeting::{Greeting, Postscript};
 pub use self::permits::Permits;
+pub use self::takeover::Takeover;
 pub use self::tls::{Connection, Endpoint, Protocol, Receiver, Sender};

@@ -23,7 +23,8 @@ impl Sequencer {
     pub(super) fn check_against_others(&mut self, keys: &[SetKey], turn: &mut Turn<'_>) {
         let (mut found, mut children) = (Vec::new(), Vec::new());
         for &key in keys {
-            let Some(slot) = self.slots.get(&key.slot) else { continue };
+            let Some(slot) = self.slots.get_mut(&key.slot) else { continue };
+            slot.first_heard.get_or_insert(turn.now.monotonic);
             let Some(claim) = slot.claim(key.index) else { continue };
             self.commands.extend(parity_hints(slot, claim));
             match slot.worst_conflict(&claim) {

@@ -148,6 +148,36 @@ impl Sequencer {
         }
     }
 
+    /// Whether the log accounts for this slot, and has no block of it.
+    pub fn lacks_block(&self, slot: u64) -> bool {
+        let is_accounted = self.missed.floor.is_some_and(|it| slot >= it.max(self.begins_at));
+        is_accounted
+            && match self.status(slot) {
+                SlotStatus::Complete => false,
+                SlotStatus::Closed => {
+                    self.late.wanted.contains(slot) || self.ancestry.parents().contains_key(&slot)
+                }
+                _ => true,
+            }
+    }
+
+    /// The slots that a block descends from and that have not ended, lowest first.
+    pub fn owed_slots(&self) -> impl Iterator<Item = u64> {
+        let owed = self.ancestry.owed().map(|(slot, _)| slot);
+        owed.filter(|&slot| slot >= self.ancestry.floor() && !self.ancestry.ended().contains(slot))
+    }
+
+    /// The lowest slot from `first` on that is owed, or has ended and still lacks its block.
+    pub fn first_missed_from(&self, first: u64) -> Option<u64> {
+        let ended = self.late.wanted.within(first..u64::MAX).next().map(|run| run.start);
+        self.owed_slots().find(|&slot| slot >= first).into_iter().chain(ended).min()
+    }
+
+    /// The monotonic time at which this run first heard of a slot that is still tracked.
+    pub fn first_heard(&self, slot: u64) -> Option<std::time::Duration> {
+        self.slots.get(&slot)?.first_heard
+    }
+
     /// What each open slot in the window lacks. It costs a step for each incomplete set.
     pub fn needs(&self, window: Window) -> Vec<SlotNeeds> {
         (self.slots.range(window.first..).take_while(|(slot, _)| **slot <= window.last))

@@ -54,6 +54,8 @@ pub(super) struct Slot {
     pub collecting: BTreeMap<u32, Partial>,
     pub undelivered: SetTable<Undelivered>,
     pub ending: Ending,
+    /// The monotonic time at which this run first heard of one of its sets.
+    pub first_heard: Option<std::time::Duration>,
     /// The first index not yet delivered. Once expired, the first set that is not logged, or the last.
     pub next_index: u32,
     /// The oldest segment that holds one of its records.

@@ -286,6 +286,7 @@ impl<H: Host> Driver<H> {
         }
         self.service.is_lagging.store(self.repairer.lag().is_some(), Relaxed);
         *self.service.partners.lock() = self.repairer.partners().collect();
+        self.service.records.lock().clone_from(self.repairer.records());
         let counts = self.repairer.counters();
         for (counter, value) in [
             (Counter::Polls, counts.polls),

@@ -83,6 +83,7 @@ pub struct Service<H> {
     started: Instant,
     /// Peers known to answer, which a fetch tries first.
     partners: Mutex<Vec<PublicKey>>,
+    records: Mutex<crate::PeerRecords>,
     /// The node is cut off or behind.
     is_lagging: AtomicBool,
     transfers: Transfers,
@@ -100,6 +101,7 @@ impl<H: Host> Service<H> {
             greeter,
             started: Instant::now(),
             partners: Mutex::default(),
+            records: Mutex::default(),
             is_lagging: AtomicBool::new(false),
             transfers: Transfers::default(),
             searches: Semaphore::new(CONCURRENT_SEARCHES),
@@ -114,6 +116,11 @@ impl<H: Host> Service<H> {
             () = self.greeter.run() => {}
             () = driver::repair(self.clone()) => {}
         }
+    }
+
+    /// How the peers that were asked lately have answered.
+    pub fn peer_records(&self) -> Vec<(PublicKey, crate::PeerRecord)> {
+        self.records.lock().at(self.now())
     }
 
     /// How many partners have answered and are still connected.

@@ -14,6 +14,7 @@ pub fn report(report: &Report) -> Value {
         Finding::Unseen => json!({"verdict": "unseen"}),
     };
     object["slot"] = report.slot.into();
+    object["child_slot"] = json!(report.child);
     object["leader"] = json!(report.leader);
     object
 }

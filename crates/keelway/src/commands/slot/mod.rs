@@ -11,7 +11,7 @@ use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LOG_FOLDER, LedgerError};
 use keelway_log::{LogError, LogReader};
 use keelway_reassembly::ConflictKind;
-use keelway_stream::archive::{Remembered, SlotSummary, recall};
+use keelway_stream::archive::{Archive, Ending, Remembered, SlotSummary, recall};
 
 use super::log::FolderArgs;
 use super::units::SLOT_MS;
@@ -37,6 +37,8 @@ struct Report {
     /// When the slot began, if the genesis time is known.
     start_unix_us: Option<u64>,
     finding: Finding,
+    /// A logged block that names this slot as its parent, if the slot has no block.
+    child: Option<u64>,
 }
 
 enum Finding {
@@ -67,14 +69,20 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
         Some(Remembered::Summary(summary)) => summary.leader.map(PublicKey),
         _ => None,
     };
-    let report = Report {
+    let mut report = Report {
         slot,
         leader: stored_leader.or(scheduled),
         start_unix_us: folder
             .genesis_unix_ms
             .and_then(|genesis| slot.checked_mul(SLOT_MS)?.checked_add(genesis)?.checked_mul(1000)),
         finding: find(&log, slot, stored)?,
+        child: None,
     };
+    let ending = report.summary().and_then(|summary| summary.ending);
+    let has_block = matches!(ending, Some((Ending::Complete { .. }, _)));
+    if !has_block && !matches!(report.finding, Finding::Forgotten) {
+        report.child = child_of(log, slot);
+    }
 
     let output = if let Some(kind) = proof {
         let mut conflicts = report.summary().into_iter().flat_map(|summary| &summary.conflicts);
@@ -110,4 +118,10 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
         }
         _ => Finding::Unseen,
     })
+}
+
+/// It looks among the next slots that the log has. Damage there is for `log verify` to report.
+fn child_of(log: LogReader, slot: u64) -> Option<u64> {
+    let later = Archive::new(log).held_in(slot.checked_add(1)?..u64::MAX).ok()?.slots;
+    later.into_iter().find(|(_, held)| held.parent_slot == Some(slot)).map(|(child, _)| child)
 }

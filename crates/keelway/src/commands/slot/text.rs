@@ -22,12 +22,18 @@ pub fn report(report: &Report) -> String {
         rows.extend(contents(summary));
         rows.extend(troubles(summary));
     }
+    rows.extend(
+        report.child.map(|child| ("child", format!("slot {child} names it as its parent"))),
+    );
     let rows: String = rows.iter().map(|(name, value)| format!("\n  {name:<11} {value}")).collect();
-    format!("Slot {} {}{rows}", report.slot, verdict(&report.finding))
+    format!("Slot {} {}{rows}", report.slot, verdict(report))
 }
 
-fn verdict(finding: &Finding) -> String {
-    match finding {
+fn verdict(report: &Report) -> String {
+    match &report.finding {
+        Finding::Unseen if report.child.is_some() => {
+            "is missing: a later slot builds on it, but none of its sets is logged here.".into()
+        }
         Finding::Unseen => {
             "has no record here. Its leader skipped it, it lies outside the time that this \
             node ran, or none of its sets has been completed or dropped yet."

@@ -49,7 +49,8 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         reload_refused(status),
         other_stakes(status),
     ];
-    [Some(schedule), traffic(interval)].into_iter().chain(troubles).flatten().collect()
+    let general = [Some(schedule), traffic(interval)].into_iter().chain(troubles).flatten();
+    general.chain(super::validator::findings(status)).collect()
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {

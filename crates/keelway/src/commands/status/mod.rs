@@ -7,6 +7,7 @@ mod diagnose;
 mod duty;
 mod interval;
 mod machine;
+mod validator;
 mod view;
 
 use std::io::{self, IsTerminal, Write};

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
-use keelway_client::proto::{Latency, MemberStatus};
+use keelway_client::proto::{ChainStatus, Latency, LeaderReport, MemberStatus, PeerReport};
 
 use super::interval::{Interval, age, outcome, packets, repaired};
 use crate::commands::findings::Finding;
-use crate::commands::units::{bytes, span};
+use crate::commands::units::{bytes, span, span_of_slots};
+
+/// `--json` has them all.
+const MOST_PEER_ROWS: usize = 8;
 
 pub fn render(interval: Option<&Interval>, findings: &[Finding]) -> String {
     let mut lines = interval.map(figures).unwrap_or_default();
@@ -56,6 +59,7 @@ fn figures(interval: &Interval) -> Vec<String> {
     let newest = newest.map(|(slot, age)| format!(", up to slot {slot}, last {} ago", span(age)));
     let (blocks, newest) = (status.blocks, newest.unwrap_or_default());
     row("blocks", format!("{blocks}{newest}; {subscribers} consumers"));
+    validator_rows(status).into_iter().for_each(|(label, text)| row(label, text));
     for consumer in &status.consumers {
         let pid = consumer.pid.map(|pid| format!(" (process {pid})")).unwrap_or_default();
         let lag = match (consumer.lag_events, Duration::from_millis(consumer.lag_ms)) {
@@ -103,6 +107,8 @@ fn figures(interval: &Interval) -> Vec<String> {
         );
     }
 
+    status.peer_reports.iter().take(MOST_PEER_ROWS).for_each(|peer| row("peer", peer_text(peer)));
+
     let rate = |name: &str, per_second: f64, total: u64| {
         format!("{name:<22}{per_second:>9.0}/s {total:>15}")
     };
@@ -114,6 +120,52 @@ fn figures(interval: &Interval) -> Vec<String> {
     lines
 }
 
+fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
+    // A node of an older version has none of this.
+    let Some(chain) = &status.chain else { return Vec::new() };
+    let ChainStatus { owed_slots, gaps, late_blocks, .. } = chain;
+    let waits = [chain.block_wait, chain.repaired_block_wait];
+    let [plain, repaired] =
+        waits.map(|it| format!("{} blocks, {}", it.unwrap_or_default().recent_count, latency(it)));
+    let mut rows = vec![
+        ("missed", format!("{owed_slots} slots owed, {gaps} gaps, {late_blocks} late blocks")),
+        ("wait", format!("first fragment to block, without repair: {plain}; with: {repaired}")),
+    ];
+    for leader in &chain.leaders {
+        let LeaderReport { identity, blocks, repaired, abandoned, conflicts, .. } = leader;
+        let longest = span(Duration::from_millis(leader.longest_wait_ms));
+        let text = format!(
+            "{identity}: {blocks} blocks, {repaired} by repair, slowest {longest}; \
+             {abandoned} abandoned, {conflicts} with conflicts"
+        );
+        rows.push(("leader", text));
+    }
+    let tip = status.window.unwrap_or_default().tip;
+    let turn = status.next_own_slot.map_or("leads no scheduled slot".into(), |slot| {
+        format!("leads slot {slot}, in {}", span_of_slots(slot.saturating_sub(tip)))
+    });
+    let restart = match &*status.restart_risk {
+        "" => "safe to restart".into(),
+        risk => format!("not safe to restart: {risk}"),
+    };
+    rows.push(("turn", format!("{turn}; {restart}")));
+    rows
+}
+
+fn peer_text(peer: &PeerReport) -> String {
+    let mut text = super::validator::name(peer);
+    text += &match peer.answer_us {
+        0 => format!(": {} answers", peer.answers),
+        us => format!(": answers in {}", span(Duration::from_micros(us))),
+    };
+    text += &format!(", gave {} fragments", peer.delivered);
+    if peer.failures > 0 {
+        let ago = span(Duration::from_millis(peer.last_failure_age_ms));
+        text += &format!("; failed {} times, last {ago} ago: {}", peer.failures, peer.last_failure);
+    }
+    text
+}
+
 /// In order of name, so that rows stay put in the live view.
 fn not_zero<'a>(
     counts: impl IntoIterator<Item = (&'a String, &'a u64)>,
@@ -121,10 +173,12 @@ fn not_zero<'a>(
     counts.into_iter().filter(|(_, count)| **count > 0).collect::<BTreeMap<_, _>>().into_iter()
 }
 
+/// Of the last seconds only, so that it shows how things are now.
 fn latency(latency: Option<Latency>) -> String {
-    let Some(latency) = latency.filter(|latency| latency.count > 0) else {
-        return "none yet".into();
+    let Some(latency) = latency.filter(|latency| latency.recent_count > 0) else {
+        return "none lately".into();
     };
-    let [p50, p99] = [latency.p50_us, latency.p99_us].map(|us| span(Duration::from_micros(us)));
+    let quantiles = [latency.recent_p50_us, latency.recent_p99_us];
+    let [p50, p99] = quantiles.map(|us| span(Duration::from_micros(us)));
     format!("p50 {p50}, p99 {p99}")
 }

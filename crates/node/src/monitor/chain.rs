@@ -1,0 +1,164 @@
+//! The chain as a validator gets it: whether it can follow, how long it waits, and for which leaders.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_api::Latencies;
+use keelway_api::proto::{ChainStatus, LeaderReport};
+use keelway_fragment::{PublicKey, Schedule};
+use keelway_pool::Queue;
+use keelway_reassembly::{Event, Now, Record, SLOT_DURATION, Sequencer};
+use keelway_stream::archive::{Archive, Ending};
+
+use super::descent::{Descent, MOST_BLOCKS};
+use crate::core::Core;
+
+/// About seven minutes.
+const SLOTS_REMEMBERED: usize = 1024;
+const MOST_LEADERS_NAMED: usize = 8;
+/// A leader sends for a whole slot, so only a longer wait is trouble.
+const LONG_WAIT: Duration = SLOT_DURATION.saturating_mul(2);
+
+/// How one slot went.
+#[derive(Clone, Copy, Default)]
+struct Outcome {
+    has_block: bool,
+    is_repaired: bool,
+    is_abandoned: bool,
+    has_conflict: bool,
+    wait: Duration,
+}
+
+/// What the ledger's thread notes of each durable record.
+#[derive(Default)]
+pub struct Chain {
+    descent: Descent,
+    outcomes: BTreeMap<u64, Outcome>,
+    missing_ancestor: Option<u64>,
+    owed_slots: u64,
+    gaps: u64,
+    late_blocks: u64,
+    /// For blocks that needed no repair, and for those that did.
+    pub waits: [Arc<Latencies>; 2],
+}
+
+impl Chain {
+    pub fn note(&mut self, record: &Record, sequencer: &Sequencer, now: Now) {
+        let event = match *record {
+            Record::Set(set) if set.repaired > 0 => {
+                return self.note_outcome(set.claim.key.slot, |it| it.is_repaired = true);
+            }
+            Record::Event { event, .. } => event,
+            _ => return,
+        };
+        match event {
+            Event::Block { slot, parent_slot, .. } => {
+                self.descent.note_block(slot, parent_slot);
+                let wait = sequencer.first_heard(slot).map(|at| now.monotonic.saturating_sub(at));
+                let is_repaired = self.outcomes.get(&slot).is_some_and(|it| it.is_repaired);
+                wait.into_iter().for_each(|wait| self.waits[usize::from(is_repaired)].record(wait));
+                let wait = wait.unwrap_or_default();
+                self.note_outcome(slot, |it| (it.has_block, it.wait) = (true, wait));
+            }
+            Event::Late { slot, parent_slot, .. } => {
+                self.descent.note_block(slot, parent_slot);
+                self.late_blocks += 1;
+                self.note_outcome(slot, |it| (it.has_block, it.is_repaired) = (true, true));
+            }
+            Event::Abandoned { slot, .. } => self.note_outcome(slot, |it| it.is_abandoned = true),
+            Event::Conflict { slot, .. } => {
+                return self.note_outcome(slot, |it| it.has_conflict = true);
+            }
+            Event::Gap { .. } => self.gaps += 1,
+            _ => return,
+        }
+        self.review(sequencer);
+    }
+
+    fn note_outcome(&mut self, slot: u64, change: impl FnOnce(&mut Outcome)) {
+        change(self.outcomes.entry(slot).or_default());
+        if self.outcomes.len() > SLOTS_REMEMBERED {
+            self.outcomes.pop_first();
+        }
+    }
+
+    fn review(&mut self, sequencer: &Sequencer) {
+        self.missing_ancestor = self.descent.common_end().filter(|&it| sequencer.lacks_block(it));
+        self.owed_slots = sequencer.owed_slots().count() as u64;
+    }
+}
+
+/// The lock is held only for copies, since the ledger's thread needs it after each commit.
+pub fn status(core: &Core, root: Option<u64>) -> ChainStatus {
+    let schedule = core.schedule();
+    let chain = core.history.lock().chain.clone();
+    let chain = chain.lock();
+    let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
+    let missing_ancestor = chain.missing_ancestor.filter(|&slot| Some(slot) > root);
+    let outcomes = Vec::from_iter(chain.outcomes.iter().map(|(&slot, &it)| (slot, it)));
+    let waits = chain.waits.clone();
+    drop(chain);
+    let missing_leader = missing_ancestor.and_then(|slot| schedule.leader(slot));
+    ChainStatus {
+        missing_ancestor,
+        missing_leader: missing_leader.map(ToString::to_string).unwrap_or_default(),
+        owed_slots,
+        gaps,
+        late_blocks,
+        block_wait: Some(waits[0].quantiles()),
+        repaired_block_wait: Some(waits[1].quantiles()),
+        leaders: troubled_leaders(outcomes, &schedule),
+    }
+}
+
+fn troubled_leaders(outcomes: Vec<(u64, Outcome)>, schedule: &Schedule) -> Vec<LeaderReport> {
+    let mut reports = BTreeMap::<PublicKey, LeaderReport>::new();
+    for (slot, outcome) in outcomes {
+        let Some(&leader) = schedule.leader(slot) else { continue };
+        let report = reports.entry(leader).or_default();
+        report.blocks += u32::from(outcome.has_block);
+        report.repaired += u32::from(outcome.has_block && outcome.is_repaired);
+        report.abandoned += u32::from(outcome.is_abandoned);
+        report.conflicts += u32::from(outcome.has_conflict);
+        report.longest_wait_ms = report.longest_wait_ms.max(outcome.wait.as_millis() as u64);
+    }
+    let trouble = |it: &LeaderReport| {
+        let long_wait_ms = it.longest_wait_ms.saturating_sub(LONG_WAIT.as_millis() as u64);
+        (it.abandoned + it.conflicts, long_wait_ms, it.repaired)
+    };
+    let mut troubled = Vec::from_iter(reports.into_iter().filter(|it| trouble(&it.1) > (0, 0, 0)));
+    troubled.sort_by_key(|(_, report)| Reverse(trouble(report)));
+    let named =
+        |(key, report): (PublicKey, _)| LeaderReport { identity: key.to_string(), ..report };
+    troubled.into_iter().take(MOST_LEADERS_NAMED).map(named).collect()
+}
+
+/// Reads the links of earlier runs' blocks, so that a restart does not hide a missing ancestor.
+/// It reads nothing unless the log has missed a slot.
+pub async fn recall(core: &Core) -> Option<()> {
+    let slots = core.with_ledger(|ledger| {
+        let newest = ledger.sequencer().tracked_slots().last()?;
+        let first = newest.saturating_sub(MOST_BLOCKS as u64);
+        Some(ledger.sequencer().first_missed_from(first)?..newest.saturating_add(1))
+    });
+    let (mut slots, chain) = (slots.await??, core.history.lock().chain.clone());
+    while !slots.is_empty() {
+        let (archive, asked) = (core.archive.clone(), slots.clone());
+        let page = keelway_pool::run(Queue::Upkeep, move || links_in(&archive, asked));
+        let (links, next) = page.await?;
+        links.into_iter().for_each(|(slot, parent)| chain.lock().descent.note_block(slot, parent));
+        slots.start = next;
+    }
+    core.with_ledger(move |ledger| chain.lock().review(ledger.sequencer())).await
+}
+
+/// The first blocks of these slots with their parents, and where to ask on from.
+fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<(u64, u64)>, u64)> {
+    let held = archive.held_in(slots).ok()?;
+    let blocks =
+        held.slots.iter().filter(|it| matches!(it.1.ending, Some(Ending::Complete { .. })));
+    Some((blocks.filter_map(|(&slot, it)| Some((slot, it.parent_slot?))).collect(), held.next))
+}

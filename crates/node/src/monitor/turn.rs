@@ -1,0 +1,85 @@
+//! When the node leads next, and whether it can be restarted before that.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use keelway_api::NodeStatus;
+use keelway_fragment::{PublicKey, Schedule};
+use keelway_reassembly::SLOT_DURATION;
+
+/// A restart and its catching up take seconds. The rest is a margin for one that goes wrong.
+const RESTART_TIME: Duration = Duration::from_secs(120);
+/// After its own slot, the node may still be the only one with that block.
+const SPREAD_SLOTS: u64 = 12;
+
+/// The last search of the schedule, which can take milliseconds.
+#[derive(Default)]
+pub struct NextTurn {
+    schedule: Weak<Schedule>,
+    asked: Option<(PublicKey, u64)>,
+    found: Option<u64>,
+}
+
+impl NextTurn {
+    /// The first slot from `tip` on that `key` leads.
+    pub fn of(&mut self, key: PublicKey, tip: u64, schedule: &Arc<Schedule>) -> Option<u64> {
+        let holds = self.schedule.as_ptr() == Arc::as_ptr(schedule)
+            && self.asked.is_some_and(|(asked, from)| asked == key && from <= tip)
+            && self.found.is_none_or(|slot| tip <= slot);
+        if !holds {
+            let found = schedule.since(tip).iter().find(|it| *it.1 == key).map(|(slot, _)| slot);
+            *self = Self { schedule: Arc::downgrade(schedule), asked: Some((key, tip)), found };
+        }
+        self.found
+    }
+}
+
+/// Why a restart now could cost a block, if it could. `key` is the one that the node leads with.
+pub fn restart_risk(
+    status: &NodeStatus,
+    key: Option<PublicKey>,
+    schedule: &Schedule,
+) -> Option<String> {
+    let tip = status.window.unwrap_or_default().tip;
+    let leads = |slot: &u64| key.is_some() && schedule.leader(*slot) == key.as_ref();
+    let margin = (RESTART_TIME.as_millis() / SLOT_DURATION.as_millis()) as u64;
+    if let Some(slot) = status.next_own_slot.filter(|slot| slot.saturating_sub(tip) < margin) {
+        Some(format!("it leads slot {slot} within two minutes"))
+    } else if let Some(slot) = (tip.saturating_sub(SPREAD_SLOTS)..tip).rfind(leads) {
+        Some(format!("it has just led slot {slot}, and peers may still need its block"))
+    } else if status.peers.as_ref().is_none_or(|peers| peers.connected == 0) {
+        Some("no peer could give it the blocks that it would miss".into())
+    } else {
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_api::proto::{PeerStatus, Window};
+
+    use super::*;
+
+    #[test]
+    fn a_restart_is_safe_only_with_peers_and_away_from_the_nodes_own_slots() {
+        let [me, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let leader = |slot| (slot, if [1000, 3000].contains(&slot) { me } else { other });
+        let (schedule, mut turn) =
+            (Arc::new(Schedule::from_leaders((0..4000).map(leader))), NextTurn::default());
+        let mut at = |tip, connected| {
+            let status = NodeStatus {
+                window: Some(Window { tip, ..Window::default() }),
+                peers: Some(PeerStatus { connected, ..PeerStatus::default() }),
+                next_own_slot: turn.of(me, tip, &schedule),
+                ..NodeStatus::default()
+            };
+            (status.next_own_slot, restart_risk(&status, Some(me), &schedule).is_none())
+        };
+        assert_eq!(at(10, 3), (Some(1000), true));
+        assert_eq!(at(10, 0), (Some(1000), false));
+        assert_eq!(at(900, 3), (Some(1000), false));
+        assert_eq!(at(1005, 3), (Some(3000), false));
+        assert_eq!(at(3500, 3), (None, true));
+        assert_eq!(at(20, 3), (Some(1000), true));
+    }
+}

@@ -1,0 +1,70 @@
+//! What the status says of the chain.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
+use keelway_node::proto::ChainStatus;
+use keelway_node::{Node, NodeStatus};
+
+use crate::rig::{CHAIN, Rig, TIP, wait_for};
+
+/// A block on top of the slot before it.
+async fn lead(rig: &Rig, node: &Node, slot: u64) {
+    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [9; 32] };
+    let sets = BlockEncoder::new(plan).finish(&rig.leader, Shape::STANDARD, &[1; 100]);
+    let fragments = sets.flat_map(|set| set.fragments).map(Bytes::from).collect();
+    node.submit_fragments(fragments).await.unwrap();
+    node.flush().await.unwrap();
+}
+
+fn chain(status: &NodeStatus) -> &ChainStatus {
+    status.chain.as_ref().unwrap()
+}
+
+#[tokio::test]
+async fn a_missing_ancestor_is_named_across_a_restart_until_it_comes_or_is_rooted() {
+    let (rig, missing) = (Rig::new(1), TIP - 20);
+    let node = rig.start();
+    for slot in TIP - 25..missing {
+        lead(&rig, &node, slot).await;
+    }
+    assert_eq!(chain(&wait_for(&node, |it| it.blocks == 5)).missing_ancestor, None);
+    for slot in missing + 1..TIP {
+        lead(&rig, &node, slot).await;
+    }
+    let status = wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+    assert_eq!(chain(&status).missing_leader, rig.leader.public().to_string());
+    assert_eq!(chain(&status).owed_slots, 1);
+
+    node.stop().unwrap();
+    let node = rig.start();
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+    node.set_root(Some(missing));
+    assert_eq!(chain(&node.status()).missing_ancestor, None);
+    node.set_root(None);
+    lead(&rig, &node, missing).await;
+    wait_for(&node, |it| chain(it).missing_ancestor.is_none() && chain(it).owed_slots == 0);
+}
+
+#[tokio::test]
+async fn a_blocks_wait_runs_from_its_first_fragment_and_names_its_leader() {
+    let rig = Rig::new(1);
+    let (node, fragments) = (rig.start(), rig.block(TIP, 1).fragments());
+    node.submit_fragments(fragments[..1].into()).await.unwrap();
+    node.flush().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    node.submit_fragments(fragments).await.unwrap();
+    let status = wait_for(&node, |it| !chain(it).leaders.is_empty());
+    assert!(chain(&status).block_wait.unwrap().p50_us >= 990_000);
+    assert_eq!(chain(&status).leaders[0].identity, rig.leader.public().to_string());
+}
+
+#[test]
+fn a_host_that_stops_setting_the_tip_shows_as_silent_until_it_sets_it_again() {
+    let mut rig = Rig::new(1);
+    rig.settings.window_ahead = 4;
+    let node = rig.start();
+    wait_for(&node, |it| it.window.unwrap().host_silent_ms.is_some());
+    assert_eq!(node.set_tip(Some(TIP + 1)).host_silent_ms, None);
+}

@@ -20,7 +20,9 @@ fn a_stall_that_the_sockets_ride_out_costs_no_packet() {
     let status = statuses.next().unwrap();
     let number = |value: &Value| value.as_u64().unwrap();
     let (tip, listen) = (number(&status["window"]["tip"]), status["listen"].as_str().unwrap());
-    let backlog = 12 * 4 * number(&status["socket_buffer_bytes"]) / BUFFER_BYTES_PER_PACKET / 2;
+    let settings = keelway_node::Settings { owners: Some(12), ..Default::default() };
+    let buffers = keelway_node::Footprint::of(&settings).unwrap().socket_buffer_bytes;
+    let backlog = buffers / BUFFER_BYTES_PER_PACKET / 2;
 
     node.signal(Signal::STOP);
     let (socket, mut packet) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Vec::new());

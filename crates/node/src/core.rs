@@ -16,6 +16,7 @@ use tokio::sync::{SetOnce, mpsc, oneshot, watch};
 
 use crate::crew::Crew;
 use crate::data_folder::DataFolder;
+use crate::intake::Intake;
 use crate::ledger_thread::Job;
 use crate::monitor::History;
 use crate::room::Room;
@@ -27,6 +28,8 @@ use crate::{NodeError, Settings};
 
 /// Fragments from the host or from repair that a worker takes between two reads of the sockets.
 const SUBMISSION_FRAGMENTS: usize = 256;
+/// Checks that wait for more to fill a vector are made once no packet has come for this long.
+const LAST_CHECKS_AFTER: Duration = Duration::from_micros(600);
 const ROOM_RETRY: Duration = Duration::from_millis(10);
 
 pub struct Core {
@@ -42,6 +45,7 @@ pub struct Core {
     pub has_read_schedules: SetOnce<()>,
 
     pub port: Port,
+    pub intake: Mutex<Intake>,
     pub last_datagram_unix_ms: AtomicU64,
     pub shared: Arc<Shared>,
     pub room: Room,
@@ -68,6 +72,10 @@ pub struct Clock(Instant);
 impl Clock {
     pub fn start() -> Self {
         Self(Instant::now())
+    }
+
+    pub fn monotonic(self) -> Duration {
+        self.0.elapsed()
     }
 
     pub fn now(self) -> Now {
@@ -233,8 +241,14 @@ impl Core {
 
     /// Wakes the reader if another thread has given the owner work before it would wake.
     pub fn wake_for_deadline(&self) {
-        let deadline = self.shared.owner().next_deadline();
-        self.crew.wake_reader_by(deadline);
+        self.crew.wake_reader_by(self.reader_due());
+    }
+
+    /// The monotonic time at which the reader has work even if no packet comes.
+    pub fn reader_due(&self) -> Option<Duration> {
+        let (now, owner) = (self.clock.monotonic(), self.shared.owner());
+        let checks = (owner.unverified() > 0).then_some(now + LAST_CHECKS_AFTER);
+        owner.next_deadline().into_iter().chain(checks).min()
     }
 
     pub fn change_readiness(&self, change: impl FnOnce(&mut Readiness)) {

@@ -11,10 +11,12 @@
 
 use std::io;
 use std::net::UdpSocket;
+use std::num::NonZero;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use keelway_reassembly::MOST_UNVERIFIED;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::core::Clock;
@@ -28,6 +30,9 @@ const WATCH_US: u64 = 20_000;
 const CHECK_INTERVAL_US: u64 = 3000;
 /// One more helper is called for each so many unverified packets.
 const UNVERIFIED_PER_HELPER: usize = 512;
+/// So many wait only in a flood that no checking keeps up with. It then gets an eighth of the cores.
+const HOPELESS: usize = MOST_UNVERIFIED / 4 * 3;
+const CORES_PER_CHECKER: usize = 4;
 
 #[derive(Default)]
 struct Helper {
@@ -44,7 +49,11 @@ pub struct Crew {
     caught_up_us: AtomicU64,
     /// When helpers next make the checks that can wait.
     next_checks_us: AtomicU64,
+    /// What one of them has lately taken.
+    check_ns: AtomicU64,
     helpers: Vec<Helper>,
+    /// How many of them make those checks. A forger can always bring more, so this bounds what he takes.
+    checkers: usize,
 }
 
 fn micros(time: Duration) -> u64 {
@@ -53,9 +62,19 @@ fn micros(time: Duration) -> u64 {
 
 impl Crew {
     pub fn new(workers: usize) -> io::Result<Self> {
-        let (sleeps_until_us, caught_up_us, next_checks_us) = Default::default();
+        let (sleeps_until_us, caught_up_us, next_checks_us, check_ns) = Default::default();
         let helpers = (1..workers).map(|_| Helper::default()).collect();
-        Ok(Self { reader: EventFd::new()?, sleeps_until_us, caught_up_us, next_checks_us, helpers })
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let (reader, checkers) = (EventFd::new()?, cores.div_ceil(CORES_PER_CHECKER));
+        Ok(Self {
+            reader,
+            sleeps_until_us,
+            caught_up_us,
+            next_checks_us,
+            check_ns,
+            helpers,
+            checkers,
+        })
     }
 
     /// The reader and the helpers.
@@ -121,7 +140,8 @@ impl Crew {
     pub fn rest(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
-                let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US;
+                let late_at_us = self.caught_up_us.load(Relaxed)
+                    + LATE_US * (helper * tune!("STAGGER", 1) + 1) as u64;
                 std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
             }
             false => std::thread::park(),
@@ -133,8 +153,9 @@ impl Crew {
         self.caught_up_us.fetch_max(micros(began), Relaxed);
     }
 
-    pub fn is_late(&self, now: Duration) -> bool {
-        self.helpers_needed(now) > 0
+    /// Whether the work is so late that this helper is needed.
+    pub fn is_late(&self, helper: usize, now: Duration) -> bool {
+        self.helpers_needed(now) > helper * tune!("STAGGER", 1)
     }
 
     /// Calls as many helpers as the lateness of the work asks for.
@@ -144,14 +165,42 @@ impl Crew {
 
     /// Has a helper on watch while packets wait for a check, and calls more at once if there are many.
     pub fn call_for_checks(&self, unverified: usize, now: Duration) {
-        if unverified > UNVERIFIED_PER_HELPER {
+        if (UNVERIFIED_PER_HELPER + 1..=HOPELESS).contains(&unverified) {
             self.next_checks_us.store(0, Relaxed);
         }
-        self.call(unverified.div_ceil(UNVERIFIED_PER_HELPER), now);
+        let helpers = unverified.saturating_sub(tune!("WATCH", 7)).div_ceil(UNVERIFIED_PER_HELPER);
+        self.call(helpers.min(self.checkers), now);
     }
 
-    pub fn are_checks_due(&self, now: Duration) -> bool {
-        micros(now) >= self.next_checks_us.load(Relaxed)
+    /// Whether so many packets wait for a check that helpers are called to them.
+    pub fn is_flood(&self, unverified: usize) -> bool {
+        self.has_helpers() && unverified > UNVERIFIED_PER_HELPER
+    }
+
+    pub fn are_checks_due(&self, helper: usize, now: Duration) -> bool {
+        helper < self.checkers && micros(now) >= self.next_checks_us.load(Relaxed)
+    }
+
+    /// Notes how long so many checks took. A worker that lost its core meanwhile counts for little.
+    pub fn note_checks(&self, checks: usize, time: Duration) {
+        let (old, new) = (self.check_ns.load(Relaxed), time.as_nanos() as u64 / checks as u64);
+        self.check_ns.store((7 * old + new.min(2 * old + 1000)) / 8, Relaxed);
+    }
+
+    /// Notes that a helper's checks have taken this long, and left so many `unverified` packets.
+    pub fn pace_checks(&self, unverified: usize, began: Duration, now: Duration) {
+        if unverified > HOPELESS && tune!("PACE", 1) == 1 {
+            let share_us = micros(now - began) * 2 / self.checkers as u64;
+            self.next_checks_us.fetch_max(micros(began), Relaxed);
+            self.next_checks_us.fetch_add(share_us, Relaxed);
+        } else if unverified > HOPELESS {
+            self.next_checks_us.store(0, Relaxed);
+        }
+    }
+
+    /// About how long so many checks take.
+    pub fn time_for_checks(&self, checks: usize) -> Duration {
+        Duration::from_nanos(self.check_ns.load(Relaxed) * checks as u64)
     }
 
     /// Notes that no packet waits for a check.

@@ -52,6 +52,15 @@
 //! sockets ──► worker threads ──► ledger thread ──► log ──► subscribers, gRPC
 //! ```
 
+macro_rules! tune {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("KEELWAY_TRY_", $name)).map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 mod cluster;
 mod core;
 mod crew;
@@ -59,8 +68,10 @@ mod data_folder;
 mod error;
 mod fetch;
 mod footprint;
+mod forecast;
 mod handle;
 mod history;
+mod intake;
 mod ledger_thread;
 mod monitor;
 mod node;

@@ -23,12 +23,13 @@ use crate::core::{Clock, Core, Readiness};
 use crate::crew::Crew;
 use crate::data_folder::{self, DataFolder};
 use crate::handle::ApiBackend;
+use crate::intake::Intake;
 use crate::ledger_thread::LedgerThread;
 use crate::monitor::{self, History};
 use crate::reload::{Reloads, SettingsSource};
 use crate::room::Room;
 use crate::settings::MemoryPlan;
-use crate::udp::Port;
+use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
 use crate::{NodeError, NodeHandle, Settings, footprint, schedules};
@@ -325,6 +326,7 @@ fn open(
         schedule_files: Mutex::new(schedule_files),
         has_read_schedules: Default::default(),
         port,
+        intake: Mutex::new(Intake::new(Batch::new(workers > 1), settings.chain_version)),
         last_datagram_unix_ms: 0.into(),
         shared: Shared::new(owner),
         submissions: Channel::new(MOST_SUBMISSIONS),

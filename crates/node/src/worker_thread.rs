@@ -1,27 +1,37 @@
 //! The threads that read packets: one reader, and helpers that sleep until it needs them.
 //!
-//! Idle, the reader sleeps in `poll`. Under load it reads at a steady interval, because waking for each
-//! packet costs more than the packet does, and a batch fills the vector lanes. It leaves the checks
-//! that can wait to a helper. Whenever the work is late, helpers take the same steps as the reader.
-//! None waits for the disk, the network or a consumer.
+//! Idle, the reader sleeps in `poll`. Under load, waking for each packet would cost more than the packet
+//! does. So it naps until a set is [forecast](crate::forecast) to be complete, and only then works on what
+//! it has read. It makes the checks that can wait just after that, while the set is being logged.
+//! Whenever the work is late, helpers take the same steps. None waits for the disk, the network or a consumer.
 
 use std::io;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keelway_reassembly::{Filling, Load, Origin, Packet, Worker};
+use keelway_reassembly::{Filling, Load, Origin, Packet, RelayFilter, Worker};
 use keelway_relay::Relay;
 use tokio::sync::mpsc;
 
 use crate::core::Core;
 use crate::udp::Batch;
 
-/// The time from one read to the next under load.
-const INTERVAL: Duration = Duration::from_micros(300);
-/// The same without helpers. Such a node is short of CPU or meant to be small, so it wakes less.
-const INTERVAL_ALONE: Duration = Duration::from_micros(500);
+/// Packets that come closer together than this are dense, and no nap is longer.
+const LONGEST_NAP: Duration = Duration::from_micros(300);
+/// The same without helpers. Such a node is short of CPU or meant to be small, so it always naps this long.
+const NAP_ALONE: Duration = Duration::from_micros(500);
+/// Reads are at least this far apart for each socket after the first, which costs a system call.
+const NAP_PER_SOCKET: Duration = Duration::from_micros(5);
+/// On a dedicated core, the reader spins until no packet has come for this long.
+const LONGEST_SPIN: Duration = Duration::from_secs(1);
+/// Checks that are made together while few wait: two vectors, and about 30 µs in which no packet is read.
+const CHECKS_PER_SLICE: usize = 16;
+const CHECKS_IN_FLOOD: usize = 64;
+/// Fewer checks don't fill a vector, so under load they wait for more.
+const CHECKS_PER_VECTOR: usize = 8;
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u64 = 1152;
 /// The kernel gives buffer space back a quarter at a time, so a socket that is fuller may overflow.
@@ -45,12 +55,17 @@ pub struct WorkerThread {
     index: usize,
     worker: Worker,
     relay: Relay,
+    relay_filter: RelayFilter,
+    /// Empty between steps.
     batch: Batch,
     saturation: Saturation,
     /// How full its last batch left the sockets and how long it waited, until the owner is told.
     sockets: Option<(f32, Duration)>,
     /// Whether its last step left submissions or the owner's work undone.
     has_backlog: bool,
+    /// When the owner next has work, and the packets that waited for a check, when it last looked.
+    owner_due: Option<Duration>,
+    unverified: usize,
 }
 
 /// What a step found, which decides how long the next can wait.
@@ -63,16 +78,18 @@ enum Found {
 
 impl WorkerThread {
     pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
-        let batch = Batch::new(core.crew.has_helpers());
         Self {
+            batch: Batch::new(core.crew.has_helpers()),
             core,
             index,
             worker,
+            relay_filter: relay.filter(),
             relay,
-            batch,
             saturation: Saturation::default(),
             sockets: None,
             has_backlog: false,
+            owner_due: None,
+            unverified: 0,
         }
     }
 
@@ -89,36 +106,89 @@ impl WorkerThread {
 
     fn read(&mut self) -> io::Result<()> {
         let core = self.core.clone();
-        // A burst that starts between two reads may fill a quarter of the sockets' buffers.
-        let buffer_bytes = u64::from(core.port.buffer_bytes) * core.port.sockets.len() as u64;
-        let interval = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US)
-            .min(if core.crew.has_helpers() { INTERVAL } else { INTERVAL_ALONE });
-        let mut is_dense = false;
+        let (shortest_nap, longest_nap) = nap_limits(&core);
+        let may_spin = core.settings.reader_core().is_some();
+        if core.crew.has_helpers() {
+            // Linux would add up to 50 µs to each nap.
+            let _ = rustix::thread::set_current_timer_slack(NonZero::new(1000));
+        }
+        let (mut is_dense, mut last_work) = (false, Duration::ZERO);
         while !core.is_stopping() {
-            let next_read = self.now() + interval;
-            match self.step()? {
-                Found::MoreToDo => {}
-                Found::CaughtUp if is_dense => {
-                    if core.crew.has_helpers() || !self.check_unverified() {
-                        core.crew.nap(next_read.saturating_sub(self.now()));
-                    }
-                }
-                _ if self.check_unverified() => {}
-                _ => {
-                    let since = self.now();
-                    core.crew.sleep(&core.port.sockets, core.clock, || {
-                        core.shared.owner().next_deadline()
-                    });
-                    // A nap after a lone packet would only add a wake-up.
-                    is_dense = self.now() - since < interval;
-                }
+            let began = self.now();
+            let found =
+                self.step(is_dense && shortest_nap < longest_nap && tune!("HOLD", 1) == 1)?;
+            if found == Found::MoreToDo {
+                continue;
+            } else if found == Found::CaughtUp {
+                last_work = began;
+            }
+            let (wait, held_until) = match core.intake.try_lock() {
+                Some(intake) => (intake.wait(longest_nap), intake.due()),
+                None => (longest_nap, None),
+            };
+            let wait = match tune!("NAP", 1000) {
+                1000 => wait * tune!("PART", 100) as u32 / 100,
+                fixed => Duration::from_micros(fixed as u64),
+            };
+            let next_read = (began + wait).min(held_until.unwrap_or(Duration::MAX));
+            let is_quiet =
+                !is_dense || (found == Found::Nothing && began > last_work + longest_nap);
+            if is_quiet && self.unverified > 0 && self.check_unverified() {
+                continue;
+            }
+            self.check_until(next_read.max(began + shortest_nap));
+            let nap = next_read.max(began + shortest_nap).saturating_sub(self.now());
+            if may_spin && began < last_work + LONGEST_SPIN {
+                is_dense = began < last_work + longest_nap;
+                // The kernel may have queued a thread behind this one, such as the one that ends a disk write.
+                std::thread::yield_now();
+            } else if is_dense
+                && found == Found::CaughtUp
+                && (!shortest_nap.is_zero() || wait.as_micros() as usize >= tune!("BLOCK", 25))
+            {
+                core.crew.nap(nap);
+            } else {
+                let since = self.now();
+                core.crew.sleep(&core.port.sockets, core.clock, || {
+                    self.owner_due = core.reader_due();
+                    // Packets that are held may be what the owner's timer is waiting for.
+                    held_until.or(self.owner_due)
+                });
+                // A nap after a lone packet would only add a wake-up.
+                is_dense = self.now() - since < longest_nap;
             }
         }
         let since = Instant::now();
-        while (self.step()? != Found::Nothing || self.check_unverified())
+        while (self.step(false)? != Found::Nothing || self.check_unverified())
             && since.elapsed() < LAST_READS
         {}
         Ok(())
+    }
+
+    /// Spends the reader's spare time on checks. What does not fit is left to helpers, as is a flood.
+    fn check_until(&mut self, deadline: Duration) {
+        let mut has_checked = false;
+        while self.has_time_for_checks(deadline, has_checked) && self.check_unverified() {
+            has_checked = true;
+        }
+        if self.unverified == 0 || (has_checked && self.unverified < CHECKS_PER_VECTOR) {
+            self.core.crew.note_checked(self.now());
+        }
+    }
+
+    fn has_time_for_checks(&self, deadline: Duration, has_checked: bool) -> bool {
+        let (crew, now) = (&self.core.crew, self.now());
+        match self.unverified {
+            0 => false,
+            1..CHECKS_PER_VECTOR => crew.are_checks_due(0, now),
+            _ if !crew.has_helpers() => !has_checked || now < deadline,
+            waiting if crew.is_flood(waiting) => false,
+            // Twice, since the packets that come meanwhile must be read by the deadline too.
+            _ => {
+                now + crew.time_for_checks(self.slice()) * tune!("MARGIN", 20) as u32 / 10
+                    < deadline
+            }
+        }
     }
 
     fn help(&mut self, helper: usize) -> io::Result<()> {
@@ -126,15 +196,21 @@ impl WorkerThread {
         let pinning = core.crew.join(helper);
         while !core.is_stopping() {
             let now = self.now();
-            let is_late = core.crew.is_late(now);
-            if !is_late && !core.crew.are_checks_due(now) {
+            let is_late = core.crew.is_late(helper, now);
+            if !is_late && !core.crew.are_checks_due(helper, now) {
                 core.crew.rest(helper, now);
                 continue;
             }
             pinning.lifted(|| -> io::Result<()> {
                 if is_late {
-                    self.step()?;
-                } else if !self.check_unverified() {
+                    self.step(false)?;
+                } else if self.check_unverified() {
+                    core.crew.pace_checks(self.unverified, now, self.now());
+                    // Or a thread that is woken on this core would wait for all the checks.
+                    if tune!("YIELD", 1) == 1 {
+                        std::thread::yield_now();
+                    }
+                } else {
                     core.crew.note_checked(now);
                 }
                 core.wake_for_deadline();
@@ -145,46 +221,48 @@ impl WorkerThread {
     }
 
     fn now(&self) -> Duration {
-        self.core.now().monotonic
+        self.core.clock.monotonic()
     }
 
-    /// Takes one batch from the sockets and a few submissions, and does the owner's work that is due.
-    fn step(&mut self) -> io::Result<Found> {
+    /// Reads the sockets. Unless it `may_hold` the packets and nothing else is due, it then works on
+    /// them, on a few submissions, and on what the owner has to do.
+    fn step(&mut self, may_hold: bool) -> io::Result<Found> {
         let (core, began) = (self.core.clone(), self.now());
-        let sockets_hold_more = self.batch.receive(&core.port)?;
-        if !self.batch.is_empty() {
+        let mut submission = core.submissions.try_recv();
+        let is_due = self.owner_due.is_some_and(|due| due <= began);
+        let may_hold = may_hold && !self.has_backlog && submission.is_none();
+        let sockets_hold_more = match core.intake.try_lock() {
+            Some(mut intake) => {
+                let relays = (!self.relay.routes().is_empty()).then_some(&self.relay_filter);
+                let read = intake.read(&core.port, relays, began)?;
+                if may_hold && !read.is_ripe && (!is_due || intake.due().is_some()) {
+                    core.crew.note_caught_up(began);
+                    return Ok(if read.has_packets { Found::CaughtUp } else { Found::Nothing });
+                }
+                intake.take(&mut self.batch, began);
+                read.sockets_hold_more
+            }
+            // Another worker is reading too, or lost its core while it was.
+            None => self.batch.receive(&core.port)?,
+        };
+        let mut has_worked = self.batch.len() > 0;
+        if has_worked {
             core.crew.call_if_late(began);
         }
         if !sockets_hold_more && !self.has_backlog {
             core.crew.note_caught_up(began);
         }
-        (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
-        let now = core.now();
-        let mut packets = self.batch.packets(now.unix);
-        let (mut load, mut has_worked) = (Load::Busy, !packets.is_empty());
-        if let Some((first, last)) = packets.first().zip(packets.last()) {
-            core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
-            let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
-            let delay = now.unix.saturating_sub(first.received_unix);
-            load = self.saturation.load(fullness, delay);
-            self.sockets = Some((fullness, delay));
-        }
-        self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
-        self.worker.step(&packets, now, load);
+        let load = self.work_on_batch(sockets_hold_more)?;
         let mut is_due = self.publish();
 
         let mut submissions = 0;
-        while submissions < SUBMISSIONS_PER_STEP
-            && let Some(submission) = core.submissions.try_recv()
-        {
-            let Submission { ref fragments, origin, received_unix, .. } = submission;
+        while let Some(taken) = submission.take() {
             (submissions, has_worked) = (submissions + 1, true);
-            // Its sender may have moved the window or added leaders since this step began.
-            (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
-            let packet = |bytes| Packet { bytes, origin, received_unix };
-            let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
-            self.worker.step(&packets, core.now(), load);
+            self.work_on_submission(&taken, load);
             is_due = self.publish();
+            if submissions < SUBMISSIONS_PER_STEP {
+                submission = core.submissions.try_recv();
+            }
         }
         self.has_backlog = is_due || submissions == SUBMISSIONS_PER_STEP;
         if sockets_hold_more || self.has_backlog {
@@ -195,13 +273,56 @@ impl WorkerThread {
         Ok(if has_worked { Found::CaughtUp } else { Found::Nothing })
     }
 
+    fn work_on_batch(&mut self, sockets_hold_more: bool) -> io::Result<Load> {
+        let core = &self.core;
+        (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
+        let (now, mut load) = (core.now(), Load::Busy);
+        let mut packets = self.batch.packets(now.unix);
+        if let Some((first, last)) = packets.first().zip(packets.last()) {
+            core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
+            let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
+            let delay = now.unix.saturating_sub(first.received_unix);
+            load = self.saturation.load(fullness, delay);
+            if !self.has_backlog && tune!("AGE", 1) == 1 {
+                let last_waited = now.unix.saturating_sub(last.received_unix);
+                core.crew.note_caught_up(now.monotonic.saturating_sub(last_waited));
+            }
+            self.sockets = Some((fullness, delay));
+        }
+        self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
+        self.worker.step(&packets, now, load);
+        self.batch.clear();
+        Ok(load)
+    }
+
+    fn work_on_submission(&mut self, submission: &Submission, load: Load) {
+        let (core, &Submission { ref fragments, origin, received_unix, .. }) =
+            (&self.core, submission);
+        // Its sender may have moved the window or added leaders since this step began.
+        (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
+        let packet = |bytes| Packet { bytes, origin, received_unix };
+        let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
+        self.worker.step(&packets, core.now(), load);
+    }
+
+    /// How many checks to make together.
+    fn slice(&self) -> usize {
+        match self.unverified {
+            waiting if self.core.crew.is_flood(waiting) => CHECKS_IN_FLOOD,
+            CHECKS_PER_VECTOR..CHECKS_PER_SLICE => CHECKS_PER_VECTOR,
+            _ => CHECKS_PER_SLICE,
+        }
+    }
+
     /// Makes some of the checks that were put off. Returns false if there were none.
     fn check_unverified(&mut self) -> bool {
-        let has_checked = self.worker.check_unverified(self.core.now());
-        if has_checked {
-            self.publish();
+        let began = self.core.now();
+        let checks = self.worker.check_some_unverified(self.slice(), began);
+        if checks >= CHECKS_PER_VECTOR {
+            self.core.crew.note_checks(checks, self.now() - began.monotonic);
         }
-        has_checked
+        self.publish();
+        checks > 0
     }
 
     /// Wakes the threads that have work now. Returns whether the owner has work that is due.
@@ -224,8 +345,22 @@ impl WorkerThread {
         }
         self.relay.pass_on(&mut self.worker.relayed);
         core.crew.call_for_checks(unverified, now);
+        (self.owner_due, self.unverified) = (deadline, unverified);
         deadline.is_some_and(|due| due <= now)
     }
+}
+
+/// The shortest and the longest time from one read to the next, while packets are dense.
+fn nap_limits(core: &Core) -> (Duration, Duration) {
+    // A burst that starts between two reads may fill a quarter of the sockets' buffers.
+    let sockets = core.port.sockets.len() as u32;
+    let buffer_bytes = u64::from(core.port.buffer_bytes) * u64::from(sockets);
+    let safe = Duration::from_micros(buffer_bytes / 4 / BURST_BYTES_PER_US);
+    let (shortest, longest) = match core.crew.has_helpers() {
+        true => (NAP_PER_SOCKET * (sockets - 1), LONGEST_NAP),
+        false => (NAP_ALONE, NAP_ALONE),
+    };
+    (shortest.min(longest).min(safe), longest.min(safe))
 }
 
 /// No sender may wait for a reader that has ended.

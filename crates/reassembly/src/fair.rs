@@ -99,10 +99,10 @@ impl<T> FairQueue<T> {
         self.recent_packets += packets;
     }
 
-    /// Notes a packet that the slot did not need. It pays for room only.
-    pub fn note_duplicate(&self, slot: u64) {
+    /// Notes packets that the slot did not need. They pay for room only.
+    pub fn note_duplicates(&self, slot: u64, count: usize) {
         if let Some(lane) = self.lanes.get(&slot) {
-            lane.recent_duplicates.update(|packets| packets + 1);
+            lane.recent_duplicates.update(|packets| packets + count);
         }
     }
 
@@ -231,7 +231,8 @@ impl<T> FairQueue<T> {
     }
 
     fn waiting(&self) -> impl Iterator<Item = (u64, &Lane<T>)> {
-        let lanes = self.lanes.iter().filter(|(_, lane)| !lane.items.is_empty());
+        let lanes = (self.items > 0).then(|| self.lanes.iter()).into_iter().flatten();
+        let lanes = lanes.filter(|(_, lane)| !lane.items.is_empty());
         lanes.map(|(&slot, lane)| (slot, lane))
     }
 

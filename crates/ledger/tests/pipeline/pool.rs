@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use keelway_reassembly::{DropReason, Load, MemoryLimits, Outcome, SetMemory};
+use keelway_fragment::Shape;
+use keelway_reassembly::{DropReason, Load, MemoryLimits, Outcome, Report, SetMemory};
 
 use crate::rig::*;
 
@@ -88,12 +89,49 @@ fn in_a_longer_one_sets_wait_in_borrowed_memory_and_reports_keep_within_the_rese
 #[test]
 fn a_set_whose_data_comes_slowly_costs_two_claims() {
     let (mut rig, sets) = (Rig::new(), block(9, &[EVEN; 2]));
-    for fragment in sets[0].data()[..31].chunks(1) {
-        work(&mut rig, fragment, Duration::from_micros(300));
-    }
     let claims = |rig: &Rig| rig.pipeline.shared.owner().take_reports(usize::MAX, None).len();
-    assert_eq!(claims(&rig), 1);
+    let each = sets[0].data()[..31].chunks(1).map(|fragment| {
+        work(&mut rig, fragment, Duration::from_micros(300));
+        claims(&rig)
+    });
+    assert_eq!(each.sum::<usize>(), 1);
     rig.now.monotonic += Duration::from_millis(2);
     work(&mut rig, &[], Duration::ZERO);
     assert_eq!(claims(&rig), 1);
+}
+
+#[test]
+fn a_claim_wakes_the_ledger_within_2_ms_and_a_set_that_is_recovered_first_needs_none() {
+    let (mut rig, sets) = (Rig::new(), block(9, &[EVEN; 2]));
+    let wakes = |rig: &Rig| std::mem::take(&mut rig.pipeline.shared.owner().has_urgent_report);
+    let reports = |rig: &Rig| rig.pipeline.shared.owner().take_reports(usize::MAX, None).concat();
+    work(&mut rig, &sets[0].parity()[..16], Duration::from_micros(300));
+    assert!(!wakes(&rig));
+    work(&mut rig, &sets[0].parity()[16..], Duration::ZERO);
+    assert!(wakes(&rig) && matches!(reports(&rig)[..], [Report::Recovered { .. }]));
+
+    // Its fragments keep coming, so it never goes quiet.
+    for fragment in sets[1].parity()[..3].chunks(1) {
+        work(&mut rig, fragment, Duration::from_millis(1));
+    }
+    assert!(wakes(&rig) && matches!(reports(&rig)[..], [Report::Claim { .. }]));
+}
+
+#[test]
+fn small_sets_lose_no_packet_while_other_slots_fill_the_queue_and_memory_is_free() {
+    let (mut rig, small) = (rig_with(16 * MIB), block(20, &[Shape { k: 2, m: 2 }; 4_000]));
+    let blocks = [10, 12].map(|slot| block(slot, &[EVEN; 140]));
+    let large = blocks.iter().flatten().map(|set| &set.fragments[..]);
+    for packets in large.chain(small.iter().map(Set::data)).chain(small.iter().map(Set::parity)) {
+        measure(&rig, 100 * MIB);
+        work(&mut rig, packets, Duration::from_micros(20));
+    }
+    assert!(rig.pipeline.shared.owner().report_bytes() > 8 * MIB);
+    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0);
+    for _ in 0..1_000 {
+        rig.now.monotonic += Duration::from_millis(1);
+        measure(&rig, 100 * MIB);
+        rig.feed(&[b"noise".to_vec()], Load::Normal);
+    }
+    rig.assert_delivered(&small);
 }

@@ -1,7 +1,8 @@
 //! The fragment port: several sockets on one address, which act as one queue.
 //!
 //! The limit on buffers is for each socket, so more sockets ride out a longer stall without root.
-//! The kernel picks one at random for each datagram, so no sender can aim at one.
+//! The kernel picks one at random for each datagram, so no sender can aim at one. Each costs a
+//! system call at every read, so where the kernel allows larger buffers, fewer hold the same bytes.
 
 mod sys;
 
@@ -40,12 +41,13 @@ impl Port {
         }
         // Bound with SO_REUSEPORT, the first socket would join another node's group and take half
         // of its packets. Set afterwards, the option lets only the later ones join.
-        let first = bind_socket(address, false)?;
+        let Sizes { sockets: count, asked_bytes, .. } = Sizes::of(groups)?;
+        let first = bind_socket(address, false, asked_bytes)?;
         let (address, buffer_bytes) = (first.local_addr()?, sys::queue_state(&first)?.limit_bytes);
         socket2::SockRef::from(&first).set_reuse_port(true)?;
         let mut sockets = vec![first];
-        for _ in 1..groups * SOCKETS_PER_GROUP {
-            sockets.push(bind_socket(address, true)?);
+        for _ in 1..count {
+            sockets.push(bind_socket(address, true, asked_bytes)?);
         }
         if let Err(error) = sys::spread_at_random(&sockets) {
             tracing::warn!(%error, "the kernel spreads packets over the sockets by sender");
@@ -56,9 +58,7 @@ impl Port {
 
     /// What the kernel would let a port of so many groups hold unread.
     pub fn most_buffered_bytes(groups: usize) -> io::Result<u64> {
-        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        Ok((socket.recv_buffer_size()? * groups * SOCKETS_PER_GROUP) as u64)
+        Ok(Sizes::of(groups)?.total_bytes as u64)
     }
 
     /// How much of the buffers is in use, from 0 to 1. One socket stands for all.
@@ -80,14 +80,46 @@ impl Port {
     }
 }
 
-fn bind_socket(address: SocketAddr, join_group: bool) -> io::Result<UdpSocket> {
+/// How a port's buffer is divided among sockets.
+struct Sizes {
+    sockets: usize,
+    /// What to ask for on each. The kernel doubles it.
+    asked_bytes: usize,
+    total_bytes: usize,
+}
+
+impl Sizes {
+    /// The kernel's counts of bytes are signed 32-bit numbers.
+    const MOST_BYTES: usize = 1 << 30;
+
+    /// The fewest sockets that hold as much as so many groups of ordinary ones would.
+    fn of(groups: usize) -> io::Result<Self> {
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let ordinary = groups * SOCKETS_PER_GROUP;
+        let total_bytes = socket.recv_buffer_size()? * ordinary;
+        let socket = UdpSocket::from(socket);
+        sys::ask_for_buffer(&socket, total_bytes.min(Self::MOST_BYTES) / 2)?;
+        let largest = sys::queue_state(&socket)?.limit_bytes as usize;
+        let fits =
+            |&count: &usize| ordinary.is_multiple_of(count) && total_bytes / count <= largest;
+        let sockets = (tune!("SOCKETS", 1)..ordinary).find(fits).unwrap_or(ordinary);
+        Ok(Self { sockets, asked_bytes: total_bytes / sockets / 2, total_bytes })
+    }
+}
+
+fn bind_socket(
+    address: SocketAddr,
+    join_group: bool,
+    buffer_bytes: usize,
+) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
     }
     socket.set_reuse_port(join_group)?;
-    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     let socket = UdpSocket::from(socket);
+    sys::ask_for_buffer(&socket, buffer_bytes)?;
     sys::enable_control_messages(&socket)?;
     socket2::SockRef::from(&socket).bind(&address.into())?;
     Ok(socket)
@@ -140,10 +172,11 @@ mod tests {
     #[test]
     fn datagrams_that_find_the_buffer_full_are_counted() {
         let (port, sender) = (loopback(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        let sent = u64::from(port.buffer_bytes) / 250;
+        let sent = u64::from(port.buffer_bytes) * port.sockets.len() as u64 / 1000;
         (0..sent).for_each(|_| _ = sender.send_to(&[0; 1228], port.address).unwrap());
         let (mut batch, mut received, mut more) = (Batch::new(false), 0, true);
         while more {
+            batch.clear();
             more = batch.receive(&port).unwrap();
             received += batch.packets(Duration::ZERO).len() as u64;
         }

@@ -12,7 +12,7 @@ use keelway_reassembly::{Origin, Packet};
 
 use super::Port;
 
-/// A batch ends once it has this many packets.
+/// A batch is full once it has this many packets.
 const BATCH: usize = 256;
 const MESSAGES_PER_CALL: usize = 16;
 /// A message may be a whole GRO batch. The extra line keeps the buffers out of each other's cache sets.
@@ -20,97 +20,132 @@ const MESSAGE_BYTES: usize = (64 << 10) + 1280;
 /// Bytes kept of a datagram: more than a fragment and a relay's permit. The rest never affects a verdict.
 pub const DATAGRAM_BYTES: usize = 1344;
 
-/// What the kernel writes about a message, besides its bytes.
+/// What the kernel is told of a message, and what it writes besides its bytes.
 struct Envelope {
-    buffer: libc::iovec,
+    /// The message's place in the batch, and then room for the rest of a GRO batch.
+    buffers: [libc::iovec; 2],
     /// Large enough for either family.
     source: libc::sockaddr_in6,
     /// Room for a receive time and a segment size.
     control: [u64; 8],
 }
 
-/// The packets of the last [`Batch::receive`]. Only the pages that they touch take memory.
+/// Where a packet is in the batch, and what the kernel said of it.
+struct Place {
+    start: u32,
+    len: u32,
+    source: SocketAddr,
+    received_unix: Option<Duration>,
+}
+
+/// The packets that were received since [`Batch::clear`]. Only the pages that they touch take memory.
 pub struct Batch {
-    /// The packets end to end, and for each its length, source and receive time.
+    /// The kernel writes each lone datagram straight to its place here. Only GRO batches are copied.
     bytes: Vec<u8>,
-    packets: Vec<(usize, SocketAddr, Option<Duration>)>,
-    /// What `recvmmsg` writes to.
-    messages: Vec<u8>,
-    envelopes: [Envelope; MESSAGES_PER_CALL],
-    headers: [libc::mmsghdr; MESSAGES_PER_CALL],
+    used: usize,
+    places: Vec<Place>,
+    /// For each message of a call, what does not fit in its place.
+    overflow: Vec<u8>,
+    /// The sockets that this read has not yet emptied.
+    unemptied: Vec<usize>,
 }
 
 impl Batch {
     /// With `touch`, the pages that single datagrams need are taken now.
     pub fn new(touch: bool) -> Self {
-        // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
-        let (envelopes, headers) = unsafe { zeroed() };
-        let messages = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
-        let mut bytes = Vec::with_capacity(BATCH * DATAGRAM_BYTES + messages.len());
-        bytes.resize(usize::from(touch) * BATCH * DATAGRAM_BYTES, 1);
-        Self { bytes, packets: Vec::new(), messages, envelopes, headers }
+        let overflow = vec![0; MESSAGES_PER_CALL * MESSAGE_BYTES];
+        // The last call may start just short of a full batch, and bring only whole GRO batches.
+        let mut bytes = vec![0; (BATCH + MESSAGES_PER_CALL) * DATAGRAM_BYTES + overflow.len()];
+        bytes[..usize::from(touch) * BATCH * DATAGRAM_BYTES].fill(1);
+        Self { bytes, used: 0, places: Vec::new(), overflow, unemptied: Vec::new() }
     }
 
-    /// Replaces the batch by what the sockets hold, without waiting, and returns whether they may
-    /// hold more. The one that lags most is read first, or a backlog would scatter each set over many batches.
+    pub fn clear(&mut self) {
+        self.used = 0;
+        self.places.clear();
+    }
+
+    /// Adds what the sockets hold, without waiting, and returns whether they may hold more. The one
+    /// that lags most is read first, or a backlog would scatter each set over many batches.
     pub fn receive(&mut self, port: &Port) -> io::Result<bool> {
         let Port { sockets, read_up_to, .. } = port;
-        self.bytes.clear();
-        self.packets.clear();
-        let mut unemptied: Vec<_> = (0..sockets.len()).collect();
-        while self.packets.len() < BATCH
-            && let Some(place) =
-                (0..unemptied.len()).min_by_key(|&at| read_up_to[unemptied[at]].load(Relaxed))
+        self.unemptied.clear();
+        self.unemptied.extend(0..sockets.len());
+        // SAFETY: both are C structs of integers and pointers, for which zero is a valid value.
+        let (mut envelopes, mut headers) = unsafe { zeroed() };
+        while self.places.len() < BATCH
+            && let Some(at) = (0..self.unemptied.len())
+                .min_by_key(|&at| read_up_to[self.unemptied[at]].load(Relaxed))
         {
-            let count = self.read(&sockets[unemptied[place]])?;
-            (0..count).for_each(|message| self.unpack(message));
-            if let Some(&(.., Some(time))) = self.packets.last() {
-                read_up_to[unemptied[place]].store(time.as_nanos() as u64, Relaxed);
+            let (socket, first) = (self.unemptied[at], self.used);
+            let count = self.read(&sockets[socket], &mut envelopes, &mut headers)?;
+            self.used += count * DATAGRAM_BYTES;
+            for (message, (header, envelope)) in
+                headers.iter().zip(&envelopes).take(count).enumerate()
+            {
+                self.unpack(message, first + message * DATAGRAM_BYTES, header, envelope);
+            }
+            if let Some(time) = self.places.last().and_then(|last| last.received_unix) {
+                read_up_to[socket].store(time.as_nanos() as u64, Relaxed);
             }
             if count < MESSAGES_PER_CALL {
-                unemptied.swap_remove(place);
+                self.unemptied.swap_remove(at);
             }
         }
-        Ok(!unemptied.is_empty())
+        Ok(!self.unemptied.is_empty())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.packets.is_empty()
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// The bytes of each packet but the `first` few that were read.
+    pub fn bytes_from(&self, first: usize) -> impl Iterator<Item = &[u8]> {
+        self.places[first..].iter().map(|place| self.bytes_at(place))
     }
 
     /// The packets in the order of arrival. One that the kernel did not stamp came `now`.
     pub fn packets(&self, now: Duration) -> Vec<Packet<'_>> {
-        let mut rest = &self.bytes[..];
-        let mut packets: Vec<_> = (self.packets.iter())
-            .map(|&(len, source, time)| Packet {
-                bytes: rest.split_off(..len).expect("a packet's bytes were kept"),
-                origin: Origin::Network(source),
-                received_unix: time.unwrap_or(now),
+        let mut packets: Vec<_> = (self.places.iter())
+            .map(|place| Packet {
+                bytes: self.bytes_at(place),
+                origin: Origin::Network(place.source),
+                received_unix: place.received_unix.unwrap_or(now),
             })
             .collect();
         packets.sort_by_key(|packet| packet.received_unix);
         packets
     }
 
-    fn read(&mut self, socket: &UdpSocket) -> io::Result<usize> {
-        let buffers = self.messages.chunks_exact_mut(MESSAGE_BYTES);
-        for ((header, envelope), buffer) in
-            self.headers.iter_mut().zip(&mut self.envelopes).zip(buffers)
+    fn bytes_at(&self, place: &Place) -> &[u8] {
+        &self.bytes[place.start as usize..][..place.len as usize]
+    }
+
+    fn read(
+        &mut self,
+        socket: &UdpSocket,
+        envelopes: &mut [Envelope; MESSAGES_PER_CALL],
+        headers: &mut [libc::mmsghdr; MESSAGES_PER_CALL],
+    ) -> io::Result<usize> {
+        let places = self.bytes[self.used..][..MESSAGES_PER_CALL * DATAGRAM_BYTES]
+            .chunks_exact_mut(DATAGRAM_BYTES);
+        let buffers = places.zip(self.overflow.chunks_exact_mut(MESSAGE_BYTES));
+        for ((header, envelope), (place, overflow)) in
+            headers.iter_mut().zip(envelopes).zip(buffers)
         {
-            envelope.buffer.iov_base = buffer.as_mut_ptr().cast();
-            envelope.buffer.iov_len = buffer.len();
+            envelope.buffers = [place, &mut overflow[DATAGRAM_BYTES..]]
+                .map(|it| libc::iovec { iov_base: it.as_mut_ptr().cast(), iov_len: it.len() });
             let header = &mut header.msg_hdr;
-            header.msg_iov = &raw mut envelope.buffer;
-            header.msg_iovlen = 1;
+            header.msg_iov = envelope.buffers.as_mut_ptr();
+            header.msg_iovlen = envelope.buffers.len() as _;
             header.msg_name = (&raw mut envelope.source).cast();
             header.msg_namelen = size_of_val(&envelope.source) as _;
             header.msg_control = (&raw mut envelope.control).cast();
             header.msg_controllen = size_of_val(&envelope.control) as _;
         }
-        let (fd, headers, most) =
-            (socket.as_raw_fd(), self.headers.as_mut_ptr(), MESSAGES_PER_CALL);
+        let (fd, headers, most) = (socket.as_raw_fd(), headers.as_mut_ptr(), MESSAGES_PER_CALL);
         // SAFETY: there are `most` headers, and each points at buffers of the stated sizes that
-        // `self` owns and that nothing else uses during the call.
+        // nothing else uses during the call.
         let count = unsafe {
             libc::recvmmsg(fd, headers, most as _, libc::MSG_DONTWAIT as _, std::ptr::null_mut())
         };
@@ -120,11 +155,16 @@ impl Batch {
         }
     }
 
-    /// Cuts a message that was just read into its datagrams, and keeps them.
-    fn unpack(&mut self, message: usize) {
-        let header = &self.headers[message];
-        let mut rest = &self.messages[message * MESSAGE_BYTES..][..header.msg_len as usize];
-        let (mut time, mut segment_bytes) = (None, rest.len());
+    /// Cuts a message that was just read, and whose head is at `start`, into its datagrams.
+    fn unpack(
+        &mut self,
+        message: usize,
+        start: usize,
+        header: &libc::mmsghdr,
+        envelope: &Envelope,
+    ) {
+        let message_bytes = header.msg_len as usize;
+        let (mut received_unix, mut segment_bytes) = (None, message_bytes);
         // SAFETY: the header still points at its envelope, in which the kernel has just written
         // `msg_controllen` bytes of control messages. Each holds the type that its name stands for.
         unsafe {
@@ -133,21 +173,30 @@ impl Batch {
                 let data = libc::CMSG_DATA(control);
                 if (cmsg_level, cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) {
                     let stamp = data.cast::<libc::timespec>().read_unaligned();
-                    time = Some(Duration::new(stamp.tv_sec.max(0) as u64, stamp.tv_nsec as u32));
+                    received_unix =
+                        Some(Duration::new(stamp.tv_sec.max(0) as u64, stamp.tv_nsec as u32));
                 } else if (cmsg_level, cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO) {
                     segment_bytes = data.cast::<libc::c_int>().read_unaligned().max(1) as usize;
                 }
                 control = libc::CMSG_NXTHDR(&header.msg_hdr, control);
             }
         }
-        let source = source_address(&self.envelopes[message].source);
+        let source = source_address(&envelope.source);
+        let place = |start: usize, len: usize| {
+            let (start, len) = (start as u32, len.min(DATAGRAM_BYTES) as u32);
+            Place { start, len, source, received_unix }
+        };
         // An empty datagram is a packet too.
-        for _ in 0..rest.len().div_ceil(segment_bytes.max(1)).max(1) {
-            let datagram;
-            (datagram, rest) = rest.split_at(segment_bytes.min(rest.len()));
-            let kept = &datagram[..datagram.len().min(DATAGRAM_BYTES)];
-            self.bytes.extend_from_slice(kept);
-            self.packets.push((kept.len(), source, time));
+        self.places.push(place(start, segment_bytes.min(message_bytes)));
+        if message_bytes > segment_bytes {
+            let whole = &mut self.overflow[message * MESSAGE_BYTES..][..MESSAGE_BYTES];
+            whole[..DATAGRAM_BYTES].copy_from_slice(&self.bytes[start..][..DATAGRAM_BYTES]);
+            for datagram in whole[segment_bytes..message_bytes].chunks(segment_bytes) {
+                let kept = &datagram[..datagram.len().min(DATAGRAM_BYTES)];
+                self.bytes[self.used..][..kept.len()].copy_from_slice(kept);
+                self.places.push(place(self.used, kept.len()));
+                self.used += kept.len();
+            }
         }
     }
 }
@@ -182,6 +231,14 @@ pub fn queue_state(socket: &UdpSocket) -> io::Result<QueueState> {
         limit_bytes: info[libc::SK_MEMINFO_RCVBUF as usize],
         drops: info[libc::SK_MEMINFO_DROPS as usize],
     })
+}
+
+/// Asks for a receive buffer, which the kernel doubles. It grants at most `net.core.rmem_max`, unless
+/// the process has `CAP_NET_ADMIN`.
+pub fn ask_for_buffer(socket: &UdpSocket, bytes: usize) -> io::Result<()> {
+    let bytes = bytes as libc::c_int;
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &bytes)
+        .or_else(|_| set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, &bytes))
 }
 
 /// Asks for receive times, and for GRO batches whole. A kernel without GRO cuts them itself.

@@ -118,7 +118,8 @@ async fn a_clean_stop_lists_incomplete_sets_and_a_restart_repeats_nothing() {
 async fn forgeries_aimed_at_one_set_cost_no_honest_packet() {
     let rig = Rig::new(4);
     let (node, block) = (rig.start(), rig.block(TIP, 1));
-    let burst = node.status().socket_buffer_bytes / 2304 / 5;
+    let burst =
+        keelway_node::Footprint::of(&rig.settings).unwrap().socket_buffer_bytes / 16 / 2304 / 5;
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let (mut forgery, mut sent) = (block.sets[0].fragments[0].clone(), 0u64);
     for honest in block.sets[0].fragments[16..48].chunks(4) {

@@ -62,10 +62,10 @@ impl Owner {
 
     /// Half of an honest slot's packets come after their sets are recovered. If only the others paid
     /// for relaying and for room, a liar who sends just k of each set would be cheaper.
-    pub(crate) fn note_duplicate(&self, slot: u64) {
-        self.reports.queue.note_duplicate(slot);
+    pub(crate) fn note_duplicates(&self, slot: u64, count: usize) {
+        self.reports.queue.note_duplicates(slot, count);
         if let Some(slot) = self.relay_filter.as_ref().and_then(|_| self.sets.slots.get(&slot)) {
-            slot.packets_since_relay.update(|packets| packets + 1);
+            slot.packets_since_relay.update(|packets| packets + count);
         }
     }
 
@@ -239,6 +239,10 @@ impl Owner {
         let Some(coding) = partial.and_then(|partial| partial.coding()) else { return 0 };
         let leaves = coding.shape.total();
         self.recoverable.push(key.slot, leaves, key.index);
+        // Or a slot would look cheap, and get more room, just because its sets have to wait.
+        if !self.reports.has_room(key.slot, self.coming_bytes) {
+            self.reports.charge_for_waiting(key.slot, coding.shape.capacity(false));
+        }
         leaves
     }
 

@@ -170,7 +170,7 @@ impl Owner {
     pub fn take_reports(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
         // A slot's packets must fade at the same moment as its sets, or it would look twice as dear.
         paced_at.inspect(|&now| self.advance(now));
-        self.reports.take(bytes, paced_at)
+        self.reports.take(bytes, paced_at, |key, ticket| self.sets.incomplete(key)?.news(ticket))
     }
 
     /// The monotonic time from which there is another report to take. It may be past.
@@ -235,7 +235,7 @@ impl Owner {
             let Some(set) = self.sets.incomplete(key) else { continue };
             (set.touched, set.last_added) = (false, now);
             if set.has_urgent_news() {
-                self.claims.extend(set.new_claim());
+                self.claims.extend(set.announce());
             }
             if !std::mem::replace(&mut set.timer_armed, true) || set.partial.data_prefix().is_some()
             {
@@ -276,20 +276,20 @@ impl Owner {
     fn check_quiet(&mut self, key: SetKey, now: Duration) {
         let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
         let due = quiet_at(set);
-        if due > now {
-            return arm(&mut self.quiet_timers, due, key);
+        set.timer_armed = due > now;
+        self.claims.extend((due <= now).then(|| set.announce()).flatten());
+        // A claim wakes the ledger only now, since most sets are recovered first and wake it anyway.
+        self.has_urgent_report |= set.has_waiting_claim();
+        match set.timer_armed {
+            true => arm(&mut self.quiet_timers, due, key),
+            false => self.begin_search(key),
         }
-        set.timer_armed = false;
-        self.claims
-            .push(set.new_claim().unwrap_or(Report::Stalled { key, held: set.partial.held() }));
-        self.begin_search(key);
     }
 
     fn queue_reports(&mut self) {
         self.coming_bytes = 0;
+        self.has_urgent_report |= !self.verdicts.is_empty();
         self.claims.append(&mut self.verdicts);
-        self.has_urgent_report |=
-            self.claims.iter().any(|it| !matches!(it, Report::Stalled { .. }));
         self.claims.sort_by_key(Report::slot);
         let mut reports = self.claims.drain(..).peekable();
         while let Some(slot) = reports.peek().map(Report::slot) {

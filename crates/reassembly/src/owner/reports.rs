@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use keelway_fragment::SetKey;
+
 use crate::fair::Pace;
 use crate::{FairQueue, Report};
 
@@ -10,6 +12,8 @@ use crate::{FairQueue, Report};
 const PRICE: f32 = 2560.0;
 /// No set whose packets have all just come costs this much for each.
 const SAVED_UP_PRICE: f32 = 4.0 * PRICE;
+/// Until drops and lies take this part of the limit, no packet is turned away for their sake.
+const FORCED_ONE_IN: usize = 64;
 /// Filing a set's news takes the ledger as long as logging this many bytes.
 const FILING_BYTES: usize = 2048;
 /// Reports that waited for a slow commit make up for this much of it, or the disk would set the pace.
@@ -24,12 +28,22 @@ fn filing_cost(batch: &[Report]) -> usize {
             .count()
 }
 
+/// The bytes of those reports that can't be put off: drops, and what shows that a leader lies.
+fn forced_bytes(batch: &[Report]) -> usize {
+    let is_forced = |it: &&Report| {
+        matches!(it, Report::Claim { .. } | Report::Failed { .. } | Report::Dropped { .. })
+    };
+    batch.iter().filter(is_forced).map(Report::bytes).sum()
+}
+
 #[derive(Default)]
 pub(super) struct Reports {
     /// One slot's part of one batch at a time.
     pub queue: FairQueue<Vec<Report>>,
     /// The part of the pool that is reserved.
     pub limit: usize,
+    /// See [`forced_bytes`].
+    forced: usize,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
     /// When reports were last taken at that pace.
@@ -45,6 +59,7 @@ impl Reports {
         if has_set && self.queue.cost_per_arrival(slot) > SAVED_UP_PRICE {
             batch.insert(0, Report::SavedUp { slot });
         }
+        self.forced += forced_bytes(&batch);
         self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 
@@ -53,15 +68,21 @@ impl Reports {
         self.queue.has_room(slot, coming_bytes, self.limit / 16 * 15, PRICE)
     }
 
-    /// So a slot whose sets wait to be recovered still collects others, in borrowed memory.
+    /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next
+    /// to nothing to the queue until sets are dropped or leaders lie, so only then does it need room.
     pub fn has_room_for_claims(&self, slot: u64) -> bool {
-        self.queue.has_room(slot, 0, self.limit, PRICE)
+        self.forced < self.limit / FORCED_ONE_IN || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
     /// Charges a slot for what its reports turned out to cost.
     pub fn charge(&mut self, slot: u64, bytes: usize) {
         self.queue.charge(slot, bytes);
         self.spend(bytes);
+    }
+
+    /// Charges a slot for a set of so many bytes that has to wait for room.
+    pub fn charge_for_waiting(&mut self, slot: u64, bytes: usize) {
+        self.queue.charge(slot, bytes + FILING_BYTES);
     }
 
     /// When the next batch may be taken, and its slot.
@@ -78,20 +99,35 @@ impl Reports {
             && self.queue.cost_per_packet(slot) > PRICE
     }
 
-    pub fn take(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
+    /// `news` gives what takes the place of a [`Report::Stalled`] with this key and ticket.
+    pub fn take(
+        &mut self,
+        bytes: usize,
+        paced_at: Option<Duration>,
+        mut news: impl FnMut(SetKey, u64) -> Option<Report>,
+    ) -> Vec<Vec<Report>> {
         let (now, rest) = (paced_at.unwrap_or_default(), self.queue.cost().saturating_sub(bytes));
         self.paced_at = paced_at;
         let next = || {
             let (_, slot) =
                 self.next().filter(|&(due, _)| due <= now && self.queue.cost() > rest)?;
             let is_paced = self.is_paced(slot);
-            let (cost, batch) = self.queue.pop_of(slot)?;
-            let cost = cost + filing_cost(&batch);
+            let (queued_bytes, mut batch) = self.queue.pop_of(slot)?;
+            let charged = queued_bytes + filing_cost(&batch);
+            self.forced -= forced_bytes(&batch);
+            batch.retain_mut(|report| match *report {
+                Report::Stalled { key, ticket, .. } => {
+                    news(key, ticket).map(|it| *report = it).is_some()
+                }
+                _ => true,
+            });
+            let cost = batch.iter().map(Report::bytes).sum::<usize>() + filing_cost(&batch);
+            self.queue.charge(slot, cost.saturating_sub(charged));
             self.queue.note_turn(slot, cost);
             self.spend(if is_paced { cost } else { 0 });
             Some(batch)
         };
-        let batches = std::iter::from_fn(next).collect();
+        let batches = std::iter::from_fn(next).filter(|batch| !batch.is_empty()).collect();
         self.waiting_since = self.waiting_since.or(paced_at).filter(|_| self.queue.items() > 0);
         batches
     }

@@ -93,6 +93,10 @@ pub(crate) struct Incomplete {
     /// Codings still to try against the root, likeliest last.
     pub untried: Vec<Coding>,
     reported: Option<Claim>,
+    /// Whether it has a place in the queue of reports.
+    is_announced: bool,
+    /// Names that place. It differs for each opening, and after each claim.
+    ticket: u64,
     age: Age,
     from_host: bool,
     charged_bytes: usize,
@@ -122,11 +126,36 @@ impl Incomplete {
         self.reported.is_none_or(|old| old != Claim { least_k: old.least_k, ..self.claim() })
     }
 
+    /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
+    /// so it takes no room while a sync is slow, and a set that is recovered by then needs none.
+    pub fn announce(&mut self) -> Option<Report> {
+        (!std::mem::replace(&mut self.is_announced, true)).then(|| self.progress())
+    }
+
+    pub fn has_waiting_claim(&self) -> bool {
+        self.is_announced && self.reported != Some(self.claim())
+    }
+
+    /// What takes the place that the set announced, unless a claim has been made since, as for a
+    /// rival or a drop. That one is further back in the queue, and a newer one must not pass it.
+    pub fn news(&mut self, ticket: u64) -> Option<Report> {
+        (ticket == self.ticket).then(|| {
+            self.is_announced = false;
+            self.new_claim().unwrap_or_else(|| self.progress())
+        })
+    }
+
+    fn progress(&self) -> Report {
+        Report::Stalled { key: self.partial.key(), held: self.partial.held(), ticket: self.ticket }
+    }
+
     /// What the sequencer has not yet been told.
     pub fn new_claim(&mut self) -> Option<Report> {
         let claim = Some(self.claim());
-        (std::mem::replace(&mut self.reported, claim) != claim)
-            .then(|| Report::Claim { facts: self.facts(), held: self.partial.held() })
+        (std::mem::replace(&mut self.reported, claim) != claim).then(|| {
+            (self.is_announced, self.ticket) = (false, self.ticket + 1);
+            Report::Claim { facts: self.facts(), held: self.partial.held() }
+        })
     }
 }
 
@@ -238,6 +267,8 @@ impl Sets {
             parity_hint: None,
             untried: Vec::new(),
             reported: None,
+            is_announced: false,
+            ticket: age.1 << u16::BITS,
             age,
             from_host: false,
             charged_bytes: 0,

@@ -141,7 +141,7 @@ impl Owner {
             let set = self.take_to_recover(key);
             self.finish_recovery(&set, Ok(whole), workspace);
         } else if !search.untried.is_empty()
-            && Arc::ptr_eq(&set.partial, &search.set)
+            && set.partial.held() == search.set.held()
             && set.parity_hint == search.hint
         {
             // Otherwise the set or its hint has changed meanwhile, and its search begins again.
@@ -201,4 +201,41 @@ fn candidates(
     };
     let (likeliest, others) = shapes.split_at(shapes.len().min(1));
     (with(likeliest).into_iter().chain(with(others))).rev().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::{
+        Authentic, BlockEncoder, BlockPlan, Fragment, Hashed, Keypair, encode_set,
+    };
+
+    use super::*;
+    use crate::worker::Receipt;
+    use crate::{MemoryLimits, Origin, Outcome};
+
+    #[test]
+    fn a_search_goes_on_after_packets_that_add_nothing_to_its_set() {
+        let (leader, shape) = (Keypair::from_seed([1; 32]), Shape { k: 41, m: 66 });
+        let block = BlockPlan { chain_version: 7, slot: 9, parent_offset: 1, parent_id: [0; 32] };
+        let packets = encode_set(&leader, &BlockEncoder::new(block).plan(shape, 0), &[]).fragments;
+        let fragment = |at: usize| Fragment::parse(&packets[at], 7).unwrap();
+        let receipt =
+            Receipt { origin: Origin::Repair, permit: None, received_unix: Duration::ZERO };
+        let (mut owner, now) = (Owner::new(MemoryLimits::default()), Duration::from_secs(1));
+        for at in 0..41 {
+            let authentic = Authentic::check(fragment(at), &leader.public()).unwrap();
+            owner.take_authentic(authentic, receipt, Duration::ZERO);
+        }
+        [Duration::ZERO, now].into_iter().for_each(|now| owner.run_timers(now));
+
+        let (workspace, mut turns) = (&mut Workspace::default(), 1);
+        while let Some(mut search) = owner.next_search(now * turns) {
+            search.run(workspace);
+            assert_eq!(owner.take_hashed(Hashed::new(fragment(3)), receipt), Outcome::Duplicate);
+            owner.finish_search(search, workspace, now * turns);
+            turns += 1;
+        }
+        assert!(turns > 2, "the shape must take more than one turn");
+        assert_eq!(owner.counters.recoveries, 1);
+    }
 }

@@ -144,7 +144,7 @@ impl Sequencer {
             match report {
                 _ if self.closing.contains_key(&report.slot()) => {}
                 Report::Claim { facts, held } => self.take_claim(facts, held, turn),
-                Report::Stalled { key, held } => self.note_progress(key, held),
+                Report::Stalled { key, held, .. } => self.note_progress(key, held),
                 Report::Recovered { set, repaired, received_unix } => {
                     let packets = if is_saved_up { 1 } else { set.coding().shape.k };
                     self.backlog.credit(set.key().slot, packets.into());

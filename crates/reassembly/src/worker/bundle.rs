@@ -3,8 +3,8 @@
 use foldhash::{HashMap, HashMapExt};
 use keelway_fragment::{Fragment, Malformed, PublicKey, Root, offset};
 
-use super::unverified::{Id, Shown};
-use super::{Packet, Receipt, Worker};
+use super::unverified::{Id, IdHasher, Shown};
+use super::{BATCH, Packet, Receipt, Worker, reuse};
 use crate::Outcome;
 
 /// A well-formed fragment in the window.
@@ -12,7 +12,9 @@ use crate::Outcome;
 pub(super) struct Arrival<'a> {
     pub fragment: Fragment<'a>,
     pub packet: &'a Packet<'a>,
-    pub bundle: usize,
+    pub bundle: u16,
+    /// The next arrival of its bundle, unless it is the last.
+    next: u16,
 }
 
 impl Arrival<'_> {
@@ -21,17 +23,25 @@ impl Arrival<'_> {
         let permit = bytes[self.fragment.bytes().len()..].try_into().ok();
         Receipt { origin, permit, received_unix }
     }
+
+    fn is_bundled_with(&self, fragment: Fragment<'_>, packet: &Packet<'_>) -> bool {
+        self.fragment.signature() == fragment.signature()
+            && self.fragment.key() == fragment.key()
+            && self.packet.origin.is_network() == packet.origin.is_network()
+    }
 }
 
-#[derive(Default)]
 pub(super) struct Bundle {
     /// `None` if the schedule does not cover its slot.
     pub leader: Option<PublicKey>,
     pub shown: Shown,
-    /// Set once the bundle is found to be unverified.
     pub id: Id,
     /// A root that has failed its check with this signature.
     pub refused: Option<Root>,
+    /// How many of its arrivals are neither settled nor queued yet. They form a list, in order of arrival.
+    pub pending: usize,
+    first: u16,
+    last: u16,
 }
 
 impl Bundle {
@@ -41,36 +51,97 @@ impl Bundle {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Batch<'a> {
-    /// The packets that are neither settled nor queued yet, in order of arrival.
-    pub arrivals: Vec<Arrival<'a>>,
+    arrivals: Vec<Arrival<'a>>,
     pub bundles: Vec<Bundle>,
+    numbers: HashMap<Id, u16>,
 }
 
 impl<'a> Batch<'a> {
-    /// `leader_of` is asked once for each bundle, with the number of its first packet and its slot.
-    pub fn new(
-        admitted: impl Iterator<Item = (Fragment<'a>, &'a Packet<'a>)>,
-        leader_of: impl Fn(usize, u64) -> Option<PublicKey>,
-    ) -> Self {
-        let most = admitted.size_hint().1.unwrap_or_default();
-        let (mut arrivals, mut bundles) = (Vec::with_capacity(most), Vec::new());
-        let (mut numbers, mut last) = (HashMap::with_capacity(most), None);
-        for (fragment, packet) in admitted {
-            let name = (fragment.key(), packet.origin.is_network(), fragment.signature());
-            let bundle = match last {
-                Some((last_name, bundle)) if last_name == name => bundle,
-                _ => *numbers.entry(name).or_insert_with(|| {
-                    let leader = leader_of(arrivals.len(), fragment.slot());
-                    bundles.push(Bundle { leader, ..Bundle::default() });
-                    bundles.len() - 1
-                }),
-            };
-            last = Some((name, bundle));
-            bundles[bundle].shown.add(fragment);
-            arrivals.push(Arrival { fragment, packet, bundle });
+    /// With room for a whole batch.
+    pub fn new() -> Self {
+        let (arrivals, bundles) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+        Self { arrivals, bundles, numbers: HashMap::with_capacity(BATCH) }
+    }
+
+    /// `leader` is asked only if the fragment starts a bundle.
+    pub fn add(
+        &mut self,
+        (fragment, packet): (Fragment<'a>, &'a Packet<'a>),
+        hasher: &IdHasher,
+        leader: impl FnOnce() -> Option<PublicKey>,
+    ) {
+        let place = u16::try_from(self.arrivals.len()).expect("batches are small");
+        let bundle = match self.arrivals.last() {
+            Some(last) if last.is_bundled_with(fragment, packet) => last.bundle,
+            _ => {
+                let (id, new) = (hasher.id_of(fragment), self.bundles.len() as u16);
+                let number = *self.numbers.entry(id).or_insert(new);
+                let is_member = |bundle: &Bundle| {
+                    self.arrivals[usize::from(bundle.first)].is_bundled_with(fragment, packet)
+                };
+                if self.bundles.get(usize::from(number)).is_some_and(is_member) {
+                    number
+                } else {
+                    let (shown, refused, pending) = Default::default();
+                    let (leader, first, last) = (leader(), place, place);
+                    self.bundles.push(Bundle { leader, shown, id, refused, pending, first, last });
+                    new
+                }
+            }
+        };
+        self.arrivals.push(Arrival { fragment, packet, bundle, next: place });
+        let bundle = &mut self.bundles[usize::from(bundle)];
+        self.arrivals[usize::from(std::mem::replace(&mut bundle.last, place))].next = place;
+        bundle.shown.add(fragment);
+        bundle.pending += 1;
+    }
+
+    pub fn bundle_of(&mut self, arrival: &Arrival<'_>) -> &mut Bundle {
+        &mut self.bundles[usize::from(arrival.bundle)]
+    }
+
+    /// A bundle's first pending arrival.
+    pub fn first(&self, bundle: usize) -> Option<Arrival<'a>> {
+        let Bundle { pending, first, .. } = self.bundles[bundle];
+        (pending > 0).then(|| self.arrivals[usize::from(first)])
+    }
+
+    pub fn take_first(&mut self, bundle: usize) -> Option<Arrival<'a>> {
+        let first = self.first(bundle)?;
+        let bundle = &mut self.bundles[bundle];
+        (bundle.first, bundle.pending) = (first.next, bundle.pending - 1);
+        Some(first)
+    }
+
+    pub fn take_all(&mut self, bundle: usize, taken: &mut Vec<Arrival<'a>>) {
+        taken.extend(std::iter::from_fn(|| self.take_first(bundle)));
+    }
+
+    /// Shows each of a bundle's pending arrivals to `takes`. Only those that it declines stay pending.
+    pub fn take(&mut self, bundle: usize, mut takes: impl FnMut(&Arrival<'a>) -> bool) {
+        let bundle = &mut self.bundles[bundle];
+        let mut place = bundle.first;
+        for _ in 0..std::mem::take(&mut bundle.pending) {
+            let arrival = self.arrivals[usize::from(place)];
+            if !takes(&arrival) {
+                match bundle.pending {
+                    0 => bundle.first = place,
+                    _ => self.arrivals[usize::from(bundle.last)].next = place,
+                }
+                (bundle.last, bundle.pending) = (place, bundle.pending + 1);
+            }
+            place = arrival.next;
         }
-        Self { arrivals, bundles }
+    }
+
+    /// Empties it, and keeps its memory for the next packets.
+    pub fn reuse(self) -> Batch<'static> {
+        let Self { arrivals, mut bundles, mut numbers } = self;
+        bundles.clear();
+        numbers.clear();
+        Batch { arrivals: reuse(arrivals), bundles, numbers }
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod batch;
 mod bundle;
+mod plan;
 mod unverified;
 
 use std::net::SocketAddr;
@@ -14,9 +15,12 @@ use std::time::Duration;
 
 use keelway_fragment::{CELL_BYTES, Schedule, Signature, Verifier, Workspace, reserve_pages};
 
-use self::unverified::Buffers;
-pub use self::unverified::UNVERIFIED_BYTES;
+use self::batch::Lists;
+use self::bundle::Batch;
+use self::plan::Plan;
 pub(crate) use self::unverified::Unverified;
+use self::unverified::{Buffers, IdHasher};
+pub use self::unverified::{MOST_UNVERIFIED, UNVERIFIED_BYTES};
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
@@ -120,7 +124,7 @@ impl Shared {
     /// drops every incomplete set.
     pub fn shut_down(&self) {
         let mut owner = self.owner();
-        let unverified = std::mem::take(&mut owner.unverified).len();
+        let unverified = owner.unverified.clear();
         owner.counters[Outcome::TurnedAway] += unverified as u64;
         owner.shut_down();
     }
@@ -147,6 +151,18 @@ pub struct Worker {
     buffers: Buffers,
     /// Packets that have left the queue, and that this worker must settle.
     taken: Buffers,
+    hasher: IdHasher,
+    /// Empty between steps, and kept for their memory.
+    batch: Batch<'static>,
+    plan: Plan<'static>,
+    lists: Lists<'static>,
+}
+
+/// Empties a list, and keeps its memory for items that differ only in what they borrow.
+fn reuse<T, U>(mut list: Vec<T>) -> Vec<U> {
+    list.clear();
+    // The standard library collects in place when the two types have one layout.
+    list.into_iter().map(|_| unreachable!("it is empty")).collect()
 }
 
 /// Another worker for the same owner and signature tables.
@@ -167,6 +183,8 @@ impl Worker {
         window: Window,
     ) -> Self {
         let (relayed, workspace, counters, buffers, taken) = Default::default();
+        let (batch, plan, lists) = (Batch::new(), Plan::default(), Lists::new());
+        let hasher = shared.owner().unverified.hasher.clone();
         Self {
             window,
             schedule,
@@ -178,6 +196,10 @@ impl Worker {
             counters,
             buffers,
             taken,
+            hasher,
+            batch,
+            plan,
+            lists,
         }
     }
 
@@ -211,14 +233,19 @@ impl Worker {
 
     /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
     pub fn check_unverified(&mut self, now: Now) -> bool {
+        self.check_some_unverified(usize::MAX, now) > 0
+    }
+
+    /// The same for a batch of at `most` so many packets. Returns how many it had.
+    pub fn check_some_unverified(&mut self, most: usize, now: Now) -> usize {
         keelway_stamps::read();
-        self.shared.owner().unverified.take_oldest(&mut self.taken);
-        if self.taken.is_empty() {
-            return false;
+        self.shared.owner().unverified.take_oldest(most, &mut self.taken);
+        let taken = self.taken.len();
+        if taken > 0 {
+            self.settle_taken(now.monotonic, |_, _| {});
+            self.finish_batch(now.monotonic);
         }
-        self.settle_taken(now.monotonic, |_, _| {});
-        self.finish_batch(now.monotonic);
-        true
+        taken
     }
 
     /// Settles the packets that were taken from the queue, the siblings of those that open a set, and

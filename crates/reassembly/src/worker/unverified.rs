@@ -26,13 +26,13 @@ use keelway_fragment::{Fragment, PARITY_BYTES, PublicKey, Root, Signature};
 use super::{Origin, Packet};
 use crate::LeakyBucket;
 
-/// At 700,000 forgeries a second a packet stays for 11 ms.
-const MOST_PACKETS: usize = 8192;
+/// The packets that the queue holds. At 700,000 forgeries a second, each stays for 11 ms.
+pub const MOST_UNVERIFIED: usize = 8192;
 /// What a table of 16,384 places holds without growing. Two such tables remember a signature's
 /// positions for at least 20 ms after its last packet, since a set's relays can be far apart.
 const MOST_SHOWN: usize = 14_336;
 /// The most memory that the queue and the tables take.
-pub const UNVERIFIED_BYTES: usize = MOST_PACKETS * (size_of::<Waiting>() + 32) + 2 * 16_384 * 17;
+pub const UNVERIFIED_BYTES: usize = MOST_UNVERIFIED * (size_of::<Waiting>() + 32) + 2 * 16_384 * 17;
 /// The packets, or the microseconds, that earn one check.
 const CHECK_PRICE: usize = 16;
 /// The price for fewer than 16 positions while the queue overflows. Nearly all such checks then fail.
@@ -61,25 +61,22 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    fn blank() -> Box<Self> {
+    pub fn blank() -> Box<Self> {
         let (origin, received_unix, leader) = (Origin::Host, Duration::ZERO, PublicKey([0; 32]));
         Box::new(Self { bytes: [0; _], len: 0, origin, received_unix, leader })
     }
 
-    /// Copies `packet`, which holds `fragment`, into a spare buffer or else a new one.
-    pub fn copy(
-        spare: Option<Box<Self>>,
-        packet: &Packet<'_>,
-        fragment: Fragment<'_>,
-        leader: PublicKey,
-    ) -> Box<Self> {
+    /// Becomes a copy of `packet`, which holds `fragment`.
+    pub fn fill(&mut self, packet: &Packet<'_>, fragment: Fragment<'_>, leader: PublicKey) {
         let has_permit = packet.bytes.len() == fragment.bytes().len() + size_of::<Signature>();
         let kept = if has_permit { packet.bytes } else { fragment.bytes() };
-        let mut copy = spare.unwrap_or_else(Self::blank);
-        copy.bytes[..kept.len()].copy_from_slice(kept);
-        (copy.len, copy.leader) = (kept.len(), leader);
-        (copy.origin, copy.received_unix) = (packet.origin, packet.received_unix);
-        copy
+        self.bytes[..kept.len()].copy_from_slice(kept);
+        (self.len, self.leader) = (kept.len(), leader);
+        (self.origin, self.received_unix) = (packet.origin, packet.received_unix);
+    }
+
+    pub fn prefetch(&self) {
+        keelway_kernels::prefetch(&self.bytes);
     }
 
     pub fn packet(&self) -> Packet<'_> {
@@ -95,6 +92,16 @@ pub(super) type Buffers = Vec<Box<Waiting>>;
 /// order of checks, since every packet gets its own verdict.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Id(u64);
+
+/// Makes [`Id`]s. Each worker has a copy of the queue's, so it hashes without the lock.
+#[derive(Clone, Default)]
+pub(super) struct IdHasher(RandomState);
+
+impl IdHasher {
+    pub fn id_of(&self, fragment: Fragment<'_>) -> Id {
+        Id(self.0.hash_one((fragment.key(), fragment.signature())))
+    }
+}
 
 /// Some packets of one batch that have one [`Id`].
 #[derive(Clone, Copy, Default)]
@@ -123,7 +130,7 @@ pub(super) enum Decision {
 
 #[derive(Default)]
 pub(crate) struct Unverified {
-    hasher: RandomState,
+    pub(super) hasher: IdHasher,
     /// Oldest first. A packet that has left early leaves a gap.
     packets: VecDeque<Option<Box<Waiting>>>,
     /// Part of each one's [`Id`], apart from the rest so that a search is quick.
@@ -146,8 +153,9 @@ impl Unverified {
         self.len
     }
 
-    pub(super) fn id_of(&self, fragment: Fragment<'_>) -> Id {
-        Id(self.hasher.hash_one((fragment.key(), fragment.signature())))
+    /// Lets go of every packet, and returns how many there were.
+    pub(super) fn clear(&mut self) -> usize {
+        std::mem::replace(self, Self { hasher: self.hasher.clone(), ..Self::default() }).len
     }
 
     /// Moves time on to a batch that `arrived` at that monotonic time.
@@ -179,7 +187,7 @@ impl Unverified {
 
     /// Applies the rule to those of them that have this root. Returns whether to check it now.
     pub(super) fn decide_by_root(&mut self, id: Id, root: &Root, shown: Shown) -> bool {
-        let id = Id(self.hasher.hash_one((id, root)));
+        let id = Id(self.hasher.0.hash_one((id, root)));
         let positions = self.note_positions(id, shown);
         let checks = !positions.is_power_of_two() && self.spend(positions);
         if checks {
@@ -191,7 +199,7 @@ impl Unverified {
 
     /// Adds a packet, and returns whether the oldest was turned away for it.
     pub(super) fn push(&mut self, id: Id, packet: Box<Waiting>) -> bool {
-        let is_full = self.packets.len() == MOST_PACKETS;
+        let is_full = self.packets.len() == MOST_UNVERIFIED;
         if is_full {
             let oldest = self.pop_oldest();
             self.spare_buffers.extend(oldest);
@@ -206,7 +214,7 @@ impl Unverified {
     /// Takes the next few packets that must make room, as far as the savings allow.
     pub(super) fn take_overdue(&mut self, taken: &mut Buffers) {
         while taken.len() < PACKETS_AT_ONCE
-            && self.packets.len() > MOST_PACKETS / 2
+            && self.packets.len() > MOST_UNVERIFIED / 2
             && self.spend(1)
         {
             taken.extend(self.pop_oldest());
@@ -214,8 +222,8 @@ impl Unverified {
     }
 
     /// Takes the next few packets, for a worker that has time to spare.
-    pub(super) fn take_oldest(&mut self, taken: &mut Buffers) {
-        for _ in 0..self.len.min(PACKETS_AT_ONCE) {
+    pub(super) fn take_oldest(&mut self, most: usize, taken: &mut Buffers) {
+        for _ in 0..self.len.min(most).min(PACKETS_AT_ONCE) {
             taken.extend(self.pop_oldest());
         }
     }

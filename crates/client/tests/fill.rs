@@ -301,6 +301,21 @@ fn a_slot_that_has_ended_does_not_end_again_while_the_rest_of_its_block_is_await
 }
 
 #[test]
+fn a_late_block_is_fetched_afresh_if_a_search_from_before_its_late_fails() {
+    let events = Node::with_chain([1], vec![(1, gap(1, 1))]).fill_from("");
+    let (mut fill, _) = Fill::new(Start::Cursor(events[1].1.cursor.clone())).unwrap();
+    assert_eq!((fill.poll(TICK), fill.fetch()), (None, Some((1, root(1, 2)))));
+    let late = Event { seq: 2, cursor: "2".into(), kind: Some(late(1, false)), ..Event::default() };
+    fill.on_batch(EventBatch { events: vec![late], cursor: "2".into(), log_changed: false });
+    let now = Duration::from_secs(10);
+    assert_eq!(fill.poll(now).unwrap().events, []);
+    fill.on_fetch(Err(Refusal::NotFound(String::new()).into()), now);
+    assert_eq!((fill.poll(now), fill.fetch()), (None, Some((1, root(1, 2)))));
+    fill.on_fetch(Ok(block(1, 0)), now);
+    assert_eq!(next_story(&mut fill), ["range 1.1", "block 1"]);
+}
+
+#[test]
 fn a_bare_cursor_may_be_from_a_fill_that_kept_no_record_so_only_later_endings_are_filled() {
     let stream = [gap(1, 1), late(1, false), abandoned(2, "expired", 0), late(2, false)];
     let node = Node::with_chain(1..=2, (1..).zip(stream).collect());

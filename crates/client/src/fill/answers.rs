@@ -73,6 +73,7 @@ impl Fill {
         let Some(Fetch { slot, id, late, .. }) = self.progress.fetches.front().cloned() else {
             return;
         };
+        let is_unannounced = |it: &Fetch| it.slot == slot && it.id == id && it.late.is_none();
         match fetched {
             Ok(fetched) => {
                 let is_a_parent = late.is_none() && !self.progress.open.contains_key(&slot);
@@ -85,6 +86,11 @@ impl Fill {
                 }
             }
             Err(error) if error.is_temporary() => self.fetch_retry_at = Some(now + RETRY),
+            // The call may have begun for that other fetch, before the node had the block. So the
+            // `late` gets a call of its own.
+            Err(_) if late.is_some() && self.progress.fetches.iter().any(is_unannounced) => {
+                self.progress.fetches.retain(|it| !is_unannounced(it));
+            }
             Err(_) => {
                 if late.is_some() {
                     self.tell(slot..=slot);

@@ -12,8 +12,9 @@ use keelway_peers::duty::WIRE_BYTES;
 
 /// By then the receivers have asked for repair.
 pub const MAX_WAIT: Duration = Duration::from_secs(2);
-/// A round takes about this long at most, so that the fair queue decides what goes next.
-pub const LONGEST_ROUND: Duration = Duration::from_millis(25);
+/// A round takes about this long at most, so that the fair queue decides what goes next. At
+/// 10 Gbit/s, a run for 2,500 members still fits.
+pub const LONGEST_ROUND: Duration = Duration::from_millis(15);
 const FRAGMENTS_PER_ROUND: usize = 512;
 /// 20 MB, or 80 ms of a full load's fragments.
 const QUEUED_FRAGMENTS: usize = 16_384;

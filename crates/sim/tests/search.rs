@@ -95,6 +95,11 @@ fn honest_sets_as_relays_send_them_beside_slightly_cheaper_ones() {
 }
 
 #[test]
+fn twelve_lying_slots_that_fill_the_upload_beside_a_block_whose_parity_comes_last() {
+    assert_within_bounds("396", Cost::Relayed, 10_000);
+}
+
+#[test]
 fn the_smallest_honest_sets_alone() {
     let costs = Finding::new("318.9".parse().unwrap()).costs.unwrap();
     assert_eq!(costs.excesses().count(), 0);

@@ -52,6 +52,7 @@ impl Chain {
                 return self.note_outcome(set.claim.key.slot, |it| it.is_repaired = true);
             }
             Record::Event { event, .. } => event,
+            Record::Floor { .. } => return self.review(sequencer),
             _ => return,
         };
         match event {

@@ -8,7 +8,7 @@ use std::array;
 
 use super::backend::prefetch;
 use super::field::{Lanes, MAX_LANES, Mask};
-use super::point::{Point, Ratios, has_small_order};
+use super::point::{Addend, Point, Ratios, has_small_order};
 use super::quad::Quad;
 use super::scalar;
 use super::table::{BASE_COMBS, COLUMNS, Entry, IDENTITY, KEY_COMBS, Step, Teeth};
@@ -59,17 +59,16 @@ pub fn solve_with_tables<V: Lanes>(equations: &[Equation], base: &[Entry], verdi
     let mut next = 0;
     for group in equations.chunks(V::LANES) {
         let (width, columns) = split::<V>(group);
-        let mut sum = Ratios::<V>::of_addend(&steps[next].load(), steps[next].negative);
+        let (addend, negative) = take_step::<V>(&steps, next);
+        let mut sum = Ratios::of_addend(&addend, negative);
         for term in 1..=columns * TERMS {
             if term % TERMS == 0 && term < columns * TERMS {
                 sum = sum.doubled();
             }
-            prefetch_after::<V>(&steps, next + term - 1);
-            let step = &steps[next + term];
-            sum = sum.point().add_affine(&step.load(), step.negative);
+            let (addend, negative) = take_step::<V>(&steps, next + term);
+            sum = sum.point().add_affine(&addend, negative);
         }
         next += columns * TERMS + 1;
-        prefetch_after::<V>(&steps, next - 1);
         let mut sum = sum.point();
         if width < V::LANES {
             sum = join_lanes(&sum, group);
@@ -168,16 +167,20 @@ fn ladder_digits(scalar: Words) -> [i8; LADDER_DIGITS] {
     })
 }
 
+/// Loads a step, and prefetches for a later one.
 #[inline(always)]
-fn prefetch_after<V: Lanes>(steps: &[Step], done: usize) {
-    if done + REPEAT_STEPS < PREFETCH_STEPS
-        && let Some(soon) = steps.get(done + REPEAT_STEPS)
+fn take_step<V: Lanes>(steps: &[Step], number: usize) -> (Addend<V>, Mask) {
+    if number + REPEAT_STEPS < PREFETCH_STEPS
+        && let Some(soon) = steps.get(number + REPEAT_STEPS)
     {
         prefetch_step::<V>(soon);
     }
-    if let Some(later) = steps.get(done + PREFETCH_STEPS) {
-        prefetch_step::<V>(later);
-    }
+    let step = &steps[number];
+    let later = steps.get(number + PREFETCH_STEPS).unwrap_or(step);
+    // The loads go first, so that they don't wait behind the prefetches.
+    let addend = step.load();
+    prefetch_step::<V>(later);
+    (addend, step.negative)
 }
 
 #[inline(always)]

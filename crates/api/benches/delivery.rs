@@ -14,7 +14,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelway_api::{Backend, Feed, NodeStatus, Refusal, Server, Start, WaitingBlock, proto};
+use keelway_api::{
+    Backend, Feed, NodeStatus, Refusal, Server, Start, Threads, WaitingBlock, proto,
+};
 use keelway_client::{Client, EventBatch, Kind};
 use keelway_fragment::WholeSet;
 use keelway_ledger::{Checkpoint, Mark};
@@ -40,12 +42,15 @@ struct Case {
 }
 
 const USUAL: Case = Case { consumers: 1, k: 32, idle_slots: 0, burst: 1 };
-const LIVE_CASES: [(&str, Case); 5] = [
+const LIVE_CASES: [(&str, Case); 7] = [
     ("live", USUAL),
     ("20-consumers", Case { consumers: 20, ..USUAL }),
     ("small-sets", Case { k: 4, ..USUAL }),
     ("open-slots", Case { k: 4, idle_slots: 295, ..USUAL }),
     ("bursts", Case { burst: 200, ..USUAL }),
+    // The p99 of these is about the time for 1,000 events.
+    ("events", Case { k: 1, burst: 1000, ..USUAL }),
+    ("long-events", Case { k: 4, burst: 1000, idle_slots: 295, ..USUAL }),
 ];
 
 struct NoHost;
@@ -280,8 +285,12 @@ fn run(name: &str, k: u8, case: impl FnOnce(&mut Writer, &Feed, &Path) -> String
     writer.commit(0);
     let feed = Feed::new(writer.log.reader());
     feed.set_readiness(Ok(()));
-    let server =
-        spawn("server", Server::bind(socket).unwrap().serve(Arc::new(NoHost), feed.clone()));
+    let mut threads = Threads::default();
+    for _ in 0..2 {
+        thread::Builder::new().name("server".into()).spawn(threads.add().unwrap()).unwrap();
+    }
+    let server = Server::bind(socket).unwrap().with_threads(threads);
+    let server = spawn("server", server.serve(Arc::new(NoHost), feed.clone()));
     println!("{name}: {}", case(&mut writer, &feed, socket));
     feed.close();
     server.join().unwrap().unwrap();

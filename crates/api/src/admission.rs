@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
-use http_body_util::{BodyExt, Full, Limited, StreamBody, combinators::UnsyncBoxBody};
+use http_body_util::{BodyExt, Full, Limited, StreamBody};
 use hyper::body::Incoming;
 use hyper::{Request, Response};
 use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
@@ -15,10 +15,10 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::client::{Caller, Client};
+use crate::client::Caller;
+use crate::connection::holding;
 use crate::memory::{BULK_BYTE, CALL, method_bytes};
 use crate::quota::{Permit, Quota};
-use crate::rope::Rope;
 use crate::subscriber::Opened;
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
@@ -30,8 +30,6 @@ const MOST_REQUEST_BYTES: usize = 16 << 20;
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// A request that never ends would hold its bytes for ever.
 const REQUEST_TIME: Duration = Duration::from_secs(10);
-
-pub(crate) type Answer = UnsyncBoxBody<Rope, Status>;
 
 pub(crate) struct Admission {
     routes: Routes,
@@ -57,22 +55,23 @@ impl Admission {
     /// Refuses at once, so that a call without a permit holds next to nothing.
     pub fn admit(
         self: &Arc<Self>,
-        client: Client,
+        caller: Caller,
         request: Request<Incoming>,
-    ) -> Result<BoxFuture<'static, Result<Response<Answer>, Refusal>>, Refusal> {
-        let (call, admission) = (self.calls.take(&client, 1)?, self.clone());
-        Ok(Box::pin(async move { admission.call(client, call, request).await }))
+    ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
+        let (call, admission) = (self.calls.take(&caller.client, 1)?, self.clone());
+        Ok(Box::pin(async move { admission.call(caller, call, request).await }))
     }
 
     async fn call(
         &self,
-        client: Client,
+        caller: Caller,
         call: Permit,
         request: Request<Incoming>,
-    ) -> Result<Response<Answer>, Refusal> {
+    ) -> Result<Response<Body>, Refusal> {
+        let client = caller.client.clone();
         let mut bytes = self.request_bytes.take(&client, 0)?;
         let (mut head, body) = request.into_parts();
-        head.extensions.insert(Caller::new(client.clone(), &head.headers));
+        head.extensions.insert(caller);
         let (service, method) = head.uri.path().rsplit_once('/').unwrap_or_default();
         let (body, more_bytes) = if service.get(1..) == Some(keelway_server::SERVICE_NAME) {
             let read = tokio::time::timeout(REQUEST_TIME, read_whole(body, &mut bytes)).await;
@@ -93,13 +92,11 @@ impl Admission {
         }
         let subscriber = response.extensions_mut().remove::<Opened>().and_then(Opened::take);
         Ok(response.map(|body| {
-            let body = match subscriber {
-                Some(subscriber) => StreamBody::new(subscriber.into_frames()).boxed_unsync(),
-                None => body.map_frame(|frame| frame.map_data(Rope::from)).boxed_unsync(),
-            };
+            let body = subscriber.map_or(body, |it| Body::new(StreamBody::new(it.into_frames())));
             // An answer takes memory until it is written, though its call may have ended.
-            body.map_frame(move |frame| frame.map_data(|rope| rope.holding(permits.clone())))
-                .boxed_unsync()
+            Body::new(
+                body.map_frame(move |frame| frame.map_data(|it| holding(it, permits.clone()))),
+            )
         }))
     }
 }

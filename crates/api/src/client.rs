@@ -14,6 +14,8 @@ use nix::sys::socket::{getsockopt, sockopt::PeerPidfd};
 use nix::sys::statfs::{FsType, fstatfs};
 use tokio::net::UnixStream;
 
+use crate::connection::Unread;
+
 const LONGEST_NAME: usize = 32;
 /// The file system in which each process has an inode of its own. Before it, all pidfds shared one.
 const PIDFS: FsType = FsType(0x5049_4446);
@@ -56,15 +58,16 @@ pub(crate) struct Caller {
     pub client: Client,
     /// What the status and the metrics call it.
     pub name: String,
+    pub unread: Unread,
 }
 
 impl Caller {
     pub fn host() -> Self {
-        Self { client: Client::Host, name: "host".into() }
+        Self { client: Client::Host, name: "host".into(), unread: Unread::default() }
     }
 
-    pub fn new(client: Client, headers: &HeaderMap) -> Self {
-        Self { client, name: name_in(headers) }
+    pub fn new(client: Client, headers: &HeaderMap, unread: Unread) -> Self {
+        Self { client, name: name_in(headers), unread }
     }
 
     pub fn pid(&self) -> Option<u32> {

@@ -6,13 +6,16 @@
 use std::{
     io::{self, IoSlice, Read, Write},
     net::Shutdown,
-    os::unix::net::UnixStream,
+    os::{fd::AsRawFd, unix::net::UnixStream},
     pin::Pin,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
 };
 
+use bytes::Bytes;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
+use tokio::runtime::Handle;
 
 use crate::tasks::take_turn_to_read;
 
@@ -20,21 +23,55 @@ use crate::tasks::take_turn_to_read;
 pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Linux doubles the size that it is asked for.
+pub(crate) const MOST_UNREAD_BYTES: usize = 2 * SEND_BUFFER_BYTES;
+
+/// Keeps `held` until the connection has written the last of `bytes`.
+pub(crate) fn holding(bytes: Bytes, held: impl Send + 'static) -> Bytes {
+    struct Unwritten<T>(Bytes, T);
+    impl<T> AsRef<[u8]> for Unwritten<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Unwritten(bytes, held))
+}
+
+/// Tells how much a connection has written that the other end has not read.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Unread(Weak<UnixStream>);
+
+impl Unread {
+    /// It includes the kernel's own overhead for each write.
+    #[expect(unsafe_code, reason = "no library has this ioctl")]
+    pub fn bytes(&self) -> usize {
+        let Some(socket) = self.0.upgrade() else { return 0 };
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the socket is open, and the call writes one `int`, or nothing if it fails.
+        unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        bytes as usize
+    }
+}
 
 pub(crate) struct Connection {
     /// `None` only if it could not be registered again.
-    socket: Option<AsyncFd<UnixStream>>,
+    socket: Option<AsyncFd<Arc<UnixStream>>>,
     wants_room: bool,
 }
 
 impl Connection {
-    pub fn new(socket: tokio::net::UnixStream) -> io::Result<Self> {
+    pub fn new(socket: tokio::net::UnixStream, runtime: &Handle) -> io::Result<Self> {
         SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        let socket = register(socket.into_std()?, Interest::READABLE)?;
+        let _runtime = runtime.enter();
+        let socket = register(socket.into_std()?.into(), Interest::READABLE)?;
         Ok(Self { socket: Some(socket), wants_room: false })
     }
 
-    fn socket(&self) -> io::Result<&AsyncFd<UnixStream>> {
+    pub fn unread(&self) -> Unread {
+        Unread(self.socket().map(|it| Arc::downgrade(it.get_ref())).unwrap_or_default())
+    }
+
+    fn socket(&self) -> io::Result<&AsyncFd<Arc<UnixStream>>> {
         self.socket.as_ref().ok_or_else(|| io::ErrorKind::NotConnected.into())
     }
 
@@ -55,7 +92,7 @@ impl Connection {
 }
 
 #[expect(unsafe_code, reason = "tokio's own sockets can't choose their interest")]
-fn register(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+fn register(socket: Arc<UnixStream>, interest: Interest) -> io::Result<AsyncFd<Arc<UnixStream>>> {
     // SAFETY: the stream owns its descriptor, and is not changed or replaced while it is registered.
     Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
@@ -71,7 +108,7 @@ impl AsyncRead for Connection {
             return Poll::Pending;
         }
         let room = buf.initialize_unfilled_to(buf.remaining().min(LARGEST_READ_BYTES));
-        match readable.try_io(|socket| socket.get_ref().read(room)) {
+        match readable.try_io(|socket| socket.get_ref().as_ref().read(room)) {
             Ok(read) => Poll::Ready(read.map(|bytes| buf.advance(bytes))),
             Err(_nothing_yet) => self.poll_read(cx, buf),
         }
@@ -86,7 +123,9 @@ impl AsyncWrite for Connection {
     ) -> Poll<io::Result<usize>> {
         loop {
             let socket = self.socket()?;
-            let write = |socket: &AsyncFd<UnixStream>| socket.get_ref().write_vectored(slices);
+            let write = |socket: &AsyncFd<Arc<UnixStream>>| {
+                socket.get_ref().as_ref().write_vectored(slices)
+            };
             let written = match self.wants_room {
                 true => match ready!(socket.poll_write_ready(cx))?.try_io(write) {
                     Ok(written) => written,

@@ -22,6 +22,8 @@ pub(crate) struct EndedBelow {
     pub expired: u64,
     pub parent_timer: keelway_stream::ParentTimer,
     pub abandoned: u64,
+    /// Counts the calls of [`Feed::heartbeat`].
+    pub heartbeat: u64,
 }
 
 /// A node's log, as consumers see it. Clones share all state, and may be used from any thread.
@@ -56,10 +58,15 @@ impl Feed {
 
     /// Wakes subscribers. Call it after each commit that holds an event.
     ///
-    /// The caller itself writes the events to the first few sockets, which takes up to about 0.1 ms.
+    /// The caller itself writes the events to one caught-up consumer's socket, which takes up to about 0.1 ms.
     /// It never waits for a consumer or for the disk.
     pub fn committed(&self) {
         wake_here(|| self.ended_below.send_modify(|_| {}));
+    }
+
+    /// Gives a batch to each subscriber that wants heartbeats. Call it once a slot, while the log can be written.
+    pub fn heartbeat(&self) {
+        self.ended_below.send_modify(|it| it.heartbeat += 1);
     }
 
     /// Says that the log will take no more sets of slots below `slot`. Call it as the window moves: it ends
@@ -155,7 +162,7 @@ impl Feed {
             return Err(Refusal::Invalid(format!("`filled` has over {MOST_FILLED} blocks")));
         }
         let if_too_old = if request.gap_if_too_old { IfTooOld::Gap } else { IfTooOld::Refuse };
-        let start = Start::from(request);
+        let (heartbeats, start) = (request.heartbeats, Start::from(request));
         self.check_serving()?;
         let consumer = self.consumers.admit(caller)?;
         self.wait_out_delays().await?;
@@ -171,6 +178,7 @@ impl Feed {
             self.ended_below.subscribe(),
             self.serving.subscribe(),
             consumer,
+            heartbeats,
         ))
     }
 

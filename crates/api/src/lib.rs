@@ -11,12 +11,12 @@ mod latency;
 mod memory;
 mod progress;
 mod quota;
-mod rope;
 mod seats;
 mod server;
 mod service;
 mod subscriber;
 mod tasks;
+mod threads;
 
 pub use admission::MOST_CALLS;
 use bytes::Bytes;
@@ -28,6 +28,7 @@ pub use memory::{MOST_MEMORY_BYTES, USUAL_MEMORY_BYTES};
 pub use progress::MOST_SUBSCRIBERS;
 pub use server::{MOST_CONNECTIONS, Server};
 pub use subscriber::Subscriber;
+pub use threads::Threads;
 
 /// The most file descriptors that the server takes.
 pub const MOST_FILES: usize = MOST_CONNECTIONS + seats::MOST_REFUSED_CONNECTIONS + 4;

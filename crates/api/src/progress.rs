@@ -1,16 +1,20 @@
-//! How far each consumer has got. Only bytes that have left the node count.
+//! How far each consumer has got. Only what it has read from its socket counts.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use keelway_proto::{ConsumerStatus, Refusal};
 use parking_lot::Mutex;
 
 use crate::client::Caller;
+use crate::connection::MOST_UNREAD_BYTES;
 use crate::latency::{Latencies, age};
 use crate::quota::{Permit, Quota};
 
 /// How many subscriptions one client may have open at once.
 pub const MOST_SUBSCRIBERS: usize = 32;
+/// About what the kernel counts for a write, besides its bytes.
+const WRITE_OVERHEAD_BYTES: usize = 1024;
 
 pub(crate) struct Consumers {
     quota: Arc<Quota>,
@@ -29,15 +33,25 @@ impl Default for Consumers {
 pub(crate) struct Consumer {
     caller: Caller,
     _permit: Permit,
-    /// The next event that it lacks, and when the one before was logged. `None` before its first batch.
-    written: Mutex<Option<(u64, u64)>>,
+    /// The last batches, oldest first: all that the socket may still hold, and one more.
+    written: Mutex<VecDeque<Written>>,
     latency: Arc<Latencies>,
+}
+
+#[derive(Clone, Copy)]
+struct Written {
+    /// The next event after the batch, and when the one before was logged.
+    progress: (u64, u64),
+    /// Of this batch and all earlier ones, as the socket counts them.
+    total_bytes: usize,
 }
 
 /// Goes with a batch, and is dropped once that is written.
 pub(crate) struct Receipt {
     pub consumer: Arc<Consumer>,
     pub progress: (u64, u64),
+    /// Its size on a socket.
+    pub bytes: usize,
     /// When each live range in the batch became recoverable.
     pub ready_unix_us: Vec<u64>,
 }
@@ -55,7 +69,7 @@ impl Consumers {
 
     pub fn status(&self, next_seq: u64) -> Vec<ConsumerStatus> {
         let status = |consumer: Arc<Consumer>| {
-            let (seq, unix_us) = consumer.written.lock().unwrap_or((next_seq, 0));
+            let (seq, unix_us) = consumer.progress().unwrap_or((next_seq, 0));
             let lag_events = next_seq.saturating_sub(seq);
             let is_behind = lag_events > 0 && unix_us > 0;
             let lag_ms = if is_behind { age(unix_us).as_millis() as u64 } else { 0 };
@@ -66,10 +80,30 @@ impl Consumers {
     }
 }
 
+impl Consumer {
+    /// The next event that it lacks, and since about when. `None` before its first batch.
+    fn progress(&self) -> Option<(u64, u64)> {
+        // Asked first, so that a batch which is written meanwhile counts as read.
+        let unread_bytes = self.caller.unread.bytes();
+        let written = self.written.lock();
+        let read_bytes = written.back()?.total_bytes.saturating_sub(unread_bytes);
+        let read =
+            written.partition_point(|it| it.total_bytes <= read_bytes + WRITE_OVERHEAD_BYTES / 2);
+        let (last_read, first_unread) = (written[read.saturating_sub(1)], written.get(read));
+        Some((last_read.progress.0, first_unread.unwrap_or(&last_read).progress.1))
+    }
+}
+
 impl Drop for Receipt {
     fn drop(&mut self) {
         let mut written = self.consumer.written.lock();
-        *written = written.max(Some(self.progress));
+        let before = written.back().map_or(0, |last| last.total_bytes);
+        let total_bytes = before + self.bytes + WRITE_OVERHEAD_BYTES;
+        written.push_back(Written { progress: self.progress, total_bytes });
+        while written.get(1).is_some_and(|it| it.total_bytes + MOST_UNREAD_BYTES < total_bytes) {
+            written.pop_front();
+        }
+        drop(written);
         self.ready_unix_us.iter().for_each(|&ready| self.consumer.latency.record(age(ready)));
     }
 }

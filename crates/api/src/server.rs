@@ -21,12 +21,12 @@ use tokio::time::timeout;
 use tonic::{Status, service::Routes};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
-use crate::client::Client;
+use crate::client::{Caller, Client};
 use crate::connection::{Connection, LARGEST_READ_BYTES};
 use crate::memory::{self, MOST_MEMORY_BYTES, RECEIVE_WINDOW_BYTES, STREAM_BUFFER_BYTES};
 use crate::seats::Seats;
 use crate::tasks::Tasks;
-use crate::{Backend, Feed, admission::Admission, quota::Quota, service::Service};
+use crate::{Backend, Feed, Threads, admission::Admission, quota::Quota, service::Service};
 
 /// How many connections are served at once.
 pub const MOST_CONNECTIONS: usize = 128;
@@ -47,6 +47,7 @@ pub struct Server {
     path: PathBuf,
     _folder: File,
     memory_bytes: usize,
+    threads: Threads,
 }
 
 impl Server {
@@ -67,7 +68,13 @@ impl Server {
             let name = path.file_name().filter(|_| handle.exists());
             let path = name.map_or(path.into(), |name| handle.join(name));
             let listener = listen_privately(&path)?;
-            Ok(Self { listener, path, _folder: folder, memory_bytes: MOST_MEMORY_BYTES })
+            Ok(Self {
+                listener,
+                path,
+                _folder: folder,
+                memory_bytes: MOST_MEMORY_BYTES,
+                threads: Threads::default(),
+            })
         };
         bind().map_err(|error| naming(path, &error))
     }
@@ -78,8 +85,15 @@ impl Server {
         self
     }
 
+    /// Shares its connections with these threads, and ends them when it ends.
+    pub fn with_threads(mut self, threads: Threads) -> Self {
+        self.threads = threads;
+        self
+    }
+
     /// Serves until shortly after [`Feed::close`].
-    pub async fn serve<B: Backend>(self, backend: Arc<B>, feed: Feed) -> io::Result<()> {
+    pub async fn serve<B: Backend>(mut self, backend: Arc<B>, feed: Feed) -> io::Result<()> {
+        let threads = std::mem::take(&mut self.threads).with_current();
         let listener = tokio::net::UnixListener::from_std(self.listener.try_clone()?)?;
         let (health, health_service) = tonic_health::server::health_reporter();
         let reflection = || {
@@ -98,7 +112,7 @@ impl Server {
             // Health is set before the first call is taken.
             biased;
             () = report_health_until_stop(&feed, health) => {}
-            () = serve_connections(listener, routes, self.memory_bytes, &open) => {}
+            () = serve_connections(listener, routes, self.memory_bytes, &threads, &open) => {}
         }
         _ = timeout(GRACE, open.shutdown()).await;
         Ok(())
@@ -109,6 +123,7 @@ async fn serve_connections(
     listener: tokio::net::UnixListener,
     routes: Routes,
     memory_bytes: usize,
+    threads: &Threads,
     open: &GracefulShutdown,
 ) {
     let memory = Quota::new("bytes of memory, as `memory-limit` allows", memory_bytes);
@@ -122,12 +137,16 @@ async fn serve_connections(
     for number in 0.. {
         let stream = accept(&listener).await;
         let client = Client::of(&stream);
-        let Ok(stream) = Connection::new(stream) else { continue };
+        let runtime = threads.least_busy();
+        let Ok(stream) = Connection::new(stream, &runtime) else { continue };
+        let socket = stream.unread();
         let seat = seats.ask(client);
         let (admission, seats, own_seat) = (admission.clone(), seats.clone(), seat.clone());
         let answer = service_fn(move |request: Request<Incoming>| {
             let client = seats.client_of_call(&own_seat, request.headers());
-            let admitted = client.and_then(|client| admission.admit(client, request));
+            let admitted = client.and_then(|client| {
+                admission.admit(Caller::new(client, request.headers(), socket.clone()), request)
+            });
             async {
                 let answer = async { admitted?.await }.await;
                 io::Result::Ok(answer.unwrap_or_else(|why| Status::from(why).into_http()))
@@ -138,7 +157,7 @@ async fn serve_connections(
         } else {
             memory::calls_per_connection(most_calls)
         };
-        let tasks = Tasks::new(number);
+        let tasks = Tasks::new(number, runtime);
         let connection = http2::Builder::new(tasks.clone())
             .max_pending_accept_reset_streams(MOST_CANCELLED_CALLS)
             .max_concurrent_streams(calls as u32)

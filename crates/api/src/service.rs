@@ -9,10 +9,10 @@ use futures_util::{
 };
 use keelway_pool::Queue;
 use keelway_proto::{
-    BlockPart, EventBatch, FetchBlockRequest, HistoryItem, HistoryPart, HistoryRequest,
-    MemberStatus, NodeStatus, Refusal, ReloadReply, ReloadRequest, SetIdentityRequest,
-    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
-    SubscribeRequest, Window, history_part, keelway_server::Keelway,
+    BlockPart, EventBatch, FetchBlockRequest, HEARTBEAT_HEADER, HistoryItem, HistoryPart,
+    HistoryRequest, MemberStatus, NodeStatus, Refusal, ReloadReply, ReloadRequest,
+    SetIdentityRequest, SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply,
+    SubmitFragmentsRequest, SubscribeRequest, Window, history_part, keelway_server::Keelway,
 };
 use tonic::{Request, Response, Status};
 
@@ -24,6 +24,8 @@ use crate::{Backend, Feed, WaitingBlock};
 /// For one client. Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
 const MOST_FETCHES: usize = 4;
 const LARGEST_PART_BYTES: usize = 1 << 20;
+/// One slot: how often a node calls [`Feed::heartbeat`].
+const HEARTBEAT_MS: u32 = 400;
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -61,9 +63,13 @@ impl<B: Backend> Keelway for Service<B> {
     type HistoryStream = BoxStream<'static, Result<HistoryPart, Status>>;
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        let heartbeats = request.get_ref().heartbeats;
         let subscriber = self.feed.subscribe_as(caller(&request), request.into_inner()).await?;
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(Opened::new(subscriber));
+        if heartbeats {
+            response.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_MS.into());
+        }
         Ok(response)
     }
 

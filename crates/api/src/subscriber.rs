@@ -6,19 +6,19 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures_util::{FutureExt, Stream, future::BoxFuture, stream};
 use hyper::{HeaderMap, body::Frame};
 use keelway_pool::Queue;
-use keelway_proto::{Event, EventBatch, Kind, Refusal};
+use keelway_proto::{Event, EventBatch, Kind, Refusal, encode_message};
 use keelway_stream::{Polled, Subscription};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tonic::Status;
 
+use crate::connection::holding;
 use crate::feed::EndedBelow;
 use crate::progress::{Consumer, Receipt};
-use crate::rope::Rope;
 
 type Read = Result<Option<EventBatch>, Refusal>;
 
@@ -30,6 +30,8 @@ pub struct Subscriber {
     consumer: Arc<Consumer>,
     /// Until then its ranges are a backlog, and their age is no latency.
     has_caught_up: bool,
+    /// The last heartbeat that it was given. `None` if it wants none.
+    heartbeat: Option<u64>,
 }
 
 /// Who has the subscription.
@@ -42,7 +44,7 @@ enum Reader {
     Gone,
 }
 
-/// Takes a subscriber past the gRPC library, whose encoder would copy each set.
+/// Takes a subscriber past the gRPC library, whose encoder reads ahead and does not say when a batch is written.
 #[derive(Clone)]
 pub(crate) struct Opened(Arc<Mutex<Option<Subscriber>>>);
 
@@ -62,9 +64,11 @@ impl Subscriber {
         ended_below: watch::Receiver<EndedBelow>,
         serving: watch::Receiver<Result<(), Refusal>>,
         consumer: Arc<Consumer>,
+        wants_heartbeats: bool,
     ) -> Self {
+        let heartbeat = wants_heartbeats.then(|| ended_below.borrow().heartbeat);
         let reader = Reader::Here(Box::new(subscription));
-        Self { reader, ended_below, serving, consumer, has_caught_up: false }
+        Self { reader, ended_below, serving, consumer, has_caught_up: false, heartbeat }
     }
 
     /// Waits for the next events. The first batch comes at once. Dropping a pending call loses no event.
@@ -72,16 +76,21 @@ impl Subscriber {
         Ok(self.next_with_receipt().await?.0)
     }
 
-    /// The body of a gRPC answer. Each batch is read only once the one before has been written.
-    pub(crate) fn into_frames(self) -> impl Stream<Item = Result<Frame<Rope>, Status>> {
+    /// The body of a gRPC answer. Each batch is read only once the one before has been written,
+    /// so one buffer serves for all, and a stalled consumer holds nothing else.
+    pub(crate) fn into_frames(self) -> impl Stream<Item = Result<Frame<Bytes>, Status>> {
         let state = (self, BytesMut::new(), Arc::new(Semaphore::new(1)));
         stream::try_unfold(Some(state), |state| async {
             let Some((mut subscriber, mut buffer, turns)) = state else { return Ok(None) };
             let turn = turns.clone().acquire_owned().await;
             Ok(Some(match subscriber.next_with_receipt().await {
-                Ok((batch, receipt)) => {
-                    let message = Rope::encode(&batch, &mut buffer).holding((receipt, turn));
-                    (Frame::data(message), Some((subscriber, buffer, turns)))
+                Ok((batch, mut receipt)) => {
+                    let message = encode_message(&batch, &mut buffer);
+                    receipt.bytes = message.len();
+                    (
+                        Frame::data(holding(message, (receipt, turn))),
+                        Some((subscriber, buffer, turns)),
+                    )
                 }
                 Err(refusal) => {
                     let mut trailers = HeaderMap::new();
@@ -104,7 +113,7 @@ impl Subscriber {
             _ => None,
         };
         let ready_unix_us = batch.events.iter().filter_map(ready).collect();
-        Ok((batch, Receipt { consumer: self.consumer.clone(), progress, ready_unix_us }))
+        Ok((batch, Receipt { consumer: self.consumer.clone(), progress, bytes: 0, ready_unix_us }))
     }
 
     async fn read(&mut self) -> Result<(EventBatch, (u64, u64)), Refusal> {
@@ -125,6 +134,10 @@ impl Subscriber {
             subscription.expire_below(below.expired);
             subscription.abandon_below(below.abandoned);
             subscription.run_parent_timer(below.parent_timer);
+            if self.heartbeat.is_some_and(|last| last != below.heartbeat) {
+                self.heartbeat = Some(below.heartbeat);
+                subscription.ask_for_batch();
+            }
             let stopping = *self.serving.borrow() == Err(Refusal::Stopping);
             match subscription.poll_memory() {
                 Polled::Batch(batch) => return Ok((batch, subscription.progress())),

@@ -1,6 +1,6 @@
 //! A connection's tasks, which the thread that has made a commit durable can run too.
 //!
-//! They live on the API's runtime, their *home*. But waking that thread takes longer than writing a
+//! They live on one of the API's threads, their *home*. But waking that thread takes longer than writing a
 //! set to a socket. So in [`wake_here`] the caller itself runs a caught-up subscription, and then its
 //! connection. It waits for no task, reads no request, and runs no other call. So no consumer holds
 //! up the log, and no sync holds up the API.
@@ -13,8 +13,6 @@ use futures_util::{FutureExt, future::BoxFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-/// The next commit waits for these. Those on later connections are served at home, meanwhile.
-const MOST_SUBSCRIPTIONS_HERE: usize = 2;
 /// Enough for two batches, since a subscription runs before and after each write. The rest of a backlog goes home.
 const MOST_POLLS_HERE: usize = 5;
 
@@ -42,7 +40,7 @@ struct Shared {
     number: u64,
     /// Held while any of the tasks runs. So whoever has it waits for no lock inside HTTP/2.
     turn: Mutex<()>,
-    runtime: Handle,
+    runtime: Arc<Handle>,
 }
 
 struct Task {
@@ -55,8 +53,8 @@ struct Task {
 }
 
 impl Tasks {
-    pub fn new(number: u64) -> Self {
-        Self(Arc::new(Shared { number, turn: Mutex::default(), runtime: Handle::current() }))
+    pub fn new(number: u64, runtime: Arc<Handle>) -> Self {
+        Self(Arc::new(Shared { number, turn: Mutex::default(), runtime }))
     }
 
     pub fn spawn_connection(&self, connection: impl Future<Output = ()> + Send + 'static) {
@@ -88,8 +86,8 @@ impl Task {
                 self.0.future.lock().take();
             }
         }
-        let owner = Owner(self);
-        tokio::spawn(std::future::poll_fn(move |cx| {
+        let (runtime, owner) = (self.shared.runtime.clone(), Owner(self));
+        runtime.spawn(std::future::poll_fn(move |cx| {
             let Owner(task) = &owner;
             task.home.register(cx.waker());
             let _turn = task.shared.turn.lock();
@@ -134,24 +132,24 @@ pub(crate) fn take_turn_to_read() -> bool {
     may_read
 }
 
-/// Calls `wake`, and has the first subscriptions that it wakes write their events from this thread.
+/// Calls `wake`. Of the subscriptions that it wakes, the oldest connection's writes its events from this
+/// thread. The next commit waits for that, so all others are served at home meanwhile.
 pub(crate) fn wake_here(wake: impl FnOnce()) {
-    let mut subscriptions = catch_woken(wake);
-    subscriptions.sort_by_key(|task| task.shared.number);
-    subscriptions.iter().skip(MOST_SUBSCRIPTIONS_HERE).for_each(|task| task.home.wake());
-    for subscription in subscriptions.iter().take(MOST_SUBSCRIPTIONS_HERE) {
-        let (mut due, mut polls) = (vec![subscription.clone()], 0);
-        while let Some(task) = due.pop() {
-            let is_on_the_way = Arc::ptr_eq(&task, subscription)
-                || (task.is_connection && Arc::ptr_eq(&task.shared, &subscription.shared));
-            let mut is_done = false;
-            if is_on_the_way && polls < MOST_POLLS_HERE {
-                due.extend(catch_woken(|| is_done = task.try_poll()));
-                polls += 1;
-            }
-            if !is_done {
-                task.home.wake();
-            }
+    let mut due = catch_woken(wake);
+    due.sort_by_key(|task| task.shared.number);
+    let Some(subscription) = due.first().cloned() else { return };
+    due.drain(1..).for_each(|task| task.home.wake());
+    let mut polls = 0;
+    while let Some(task) = due.pop() {
+        let is_on_the_way = Arc::ptr_eq(&task, &subscription)
+            || (task.is_connection && Arc::ptr_eq(&task.shared, &subscription.shared));
+        let mut is_done = false;
+        if is_on_the_way && polls < MOST_POLLS_HERE {
+            due.extend(catch_woken(|| is_done = task.try_poll()));
+            polls += 1;
+        }
+        if !is_done {
+            task.home.wake();
         }
     }
 }

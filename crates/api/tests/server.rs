@@ -28,6 +28,7 @@ use tonic_reflection::pb::v1 as reflection;
 const BIG_SLOT: u64 = 77;
 const UNREADABLE_SLOT: u64 = 78;
 const FREEZING_SLOT: u64 = 79;
+const PATIENCE: Duration = Duration::from_secs(20);
 
 struct Freeze(Barrier);
 
@@ -136,7 +137,7 @@ impl Running {
         let (client, host) = (client.clone(), self.host.clone());
         let call = tokio::spawn(async move { client.set_tip(Some(FREEZING_SLOT)).await });
         tokio::task::spawn_blocking(move || host.freeze.0.wait()).await.unwrap();
-        let outcome = tokio::time::timeout(Duration::from_secs(20), work).await;
+        let outcome = tokio::time::timeout(PATIENCE, work).await;
         self.host.freeze.0.wait();
         call.await.unwrap().unwrap();
         outcome.expect("it needs no help from the server's thread")
@@ -284,6 +285,49 @@ async fn calls_that_time_out_during_a_pause_do_not_end_the_subscription_beside_t
     node.send_blocks([1]);
     running.feed.committed();
     batches.data().await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn heartbeats_go_only_to_those_who_ask() {
+    let (_folder, socket, client) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let subscribe = async |heartbeats| {
+        let request = proto::SubscribeRequest { heartbeats, ..Default::default() };
+        let answer = Stub::new(client.channel().await.unwrap()).subscribe(request).await.unwrap();
+        assert_eq!(answer.metadata().contains_key(proto::HEARTBEAT_HEADER), heartbeats);
+        let mut batches = answer.into_inner();
+        (batches.message().await.unwrap(), batches)
+    };
+    let ((greeting, mut asking), (_, mut plain)) = (subscribe(true).await, subscribe(false).await);
+    for _ in 0..3 {
+        running.feed.heartbeat();
+        let beat = tokio::time::timeout(PATIENCE, asking.message()).await.expect("a heartbeat");
+        assert_eq!(beat.unwrap(), greeting);
+    }
+    node.send_blocks([1]);
+    running.feed.committed();
+    assert!(!plain.message().await.unwrap().unwrap().events.is_empty());
+}
+
+#[tokio::test]
+async fn a_stuck_consumer_lags_even_while_its_socket_has_room() {
+    let (_folder, socket, client) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let mut events = client.subscribe(Start::Oldest);
+    events.next_batch().await.unwrap();
+    for slot in 1..=10 {
+        node.send_blocks([slot]);
+        running.feed.committed();
+        // Meanwhile a client that reads ahead would do so.
+        client.status().await.unwrap();
+    }
+    let lag = || running.feed.consumers(51)[0].lag_events;
+    assert!((45..=50).contains(&lag()), "{}", lag());
+    read_until_end_of(10, &mut events, &mut Consumer::default()).await;
+    client.status().await.unwrap();
+    assert_eq!(lag(), 0);
 }
 
 #[tokio::test]

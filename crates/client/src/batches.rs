@@ -11,9 +11,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
-use keelway_proto::{EventBatch, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, SubscribeRequest};
+use keelway_proto::{
+    EventBatch, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, SubscribeRequest, encode_message,
+};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::UnixStream;
@@ -45,11 +47,9 @@ impl Batches {
             .body(())
             .map_err(disconnected)?;
         head.headers_mut().extend(user_agent().map(|name| (header::USER_AGENT, name)));
-        let mut message = vec![0];
-        message.put_u32(request.encoded_len() as u32);
-        request.encode_raw(&mut message);
+        let message = encode_message(&request, &mut BytesMut::new());
         let (mut response, mut sending) = calls.send_request(head, false).map_err(disconnected)?;
-        sending.send_data(message.into(), true).map_err(disconnected)?;
+        sending.send_data(message, true).map_err(disconnected)?;
 
         let mut connection = Connection { http2: Some(http2), has_read };
         let response = connection.read_until(|cx| response.poll_unpin(cx)).await;

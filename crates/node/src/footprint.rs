@@ -9,6 +9,8 @@ use crate::udp::Port;
 
 /// One fragment for 2,500 members takes a thread about 8 ms, and should leave within 5.
 const MOST_RELAY_THREADS: usize = 8;
+/// Each takes about ten consumers at full load.
+const MOST_API_THREADS: usize = 3;
 
 /// What a node with some settings would take on this machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,13 +25,14 @@ impl Footprint {
     /// Fails only if the process can't open a socket.
     pub fn of(settings: &Settings) -> io::Result<Self> {
         let peer_threads = usize::from(settings.peers.is_some() && !is_small(settings));
-        let ledger_and_api_threads = 2;
+        let ledger_threads = 1;
         Ok(Self {
             threads: settings.owner_count()
                 + pool_threads(settings)
                 + relay_threads(settings)
                 + peer_threads
-                + ledger_and_api_threads,
+                + api_threads(settings)
+                + ledger_threads,
             socket_buffer_bytes: Port::most_buffered_bytes(socket_groups(settings))?,
         })
     }
@@ -42,6 +45,11 @@ pub(crate) fn is_small(settings: &Settings) -> bool {
 
 pub(crate) fn pool_threads(settings: &Settings) -> usize {
     if is_small(settings) { 1 } else { keelway_pool::USUAL_THREADS }
+}
+
+pub(crate) fn api_threads(settings: &Settings) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    if is_small(settings) { 1 } else { (cores / 2).clamp(1, MOST_API_THREADS) }
 }
 
 /// A reload can make the peer list large, so the threads follow the machine and not the list.

@@ -149,6 +149,7 @@ impl LedgerThread {
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
             let feed = core.feed.clone();
             self.once_durable(Box::new(move || {
+                feed.heartbeat();
                 feed.expire_below(window.lost_below);
                 feed.abandon_below(window.abandon_below);
                 let keelway_reassembly::Window { owed_below, waited, patience, .. } = window;

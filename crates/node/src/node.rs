@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::JoinHandle;
 
-use keelway_api::{Feed, Server};
+use keelway_api::{Feed, Server, Threads};
 use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
 use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
@@ -100,7 +100,8 @@ impl Node {
         node.start_ledger(ledger)?;
         node.start_workers(plan, workers)?;
         node.start_schedule_reader()?;
-        let services = serve(node.handle(), server, metrics, plan);
+        let api_threads = node.start_api_threads()?;
+        let services = serve(node.handle(), server, api_threads, metrics, plan);
         match serve_peers {
             Some((runtime, peers)) if is_small => node.spawn("kw-api".into(), move || {
                 runtime.block_on(async { tokio::try_join!(peers, services).map(drop) })
@@ -192,6 +193,19 @@ impl Node {
         }
         self.prepare_tables(verifier);
         Ok(())
+    }
+
+    /// Those besides `kw-api`.
+    fn start_api_threads(&mut self) -> Result<Threads, NodeError> {
+        let mut threads = Threads::default();
+        for index in 1..footprint::api_threads(&self.core.settings) {
+            let serve = threads.add()?;
+            self.spawn(format!("kw-api-{index}"), move || {
+                serve();
+                Ok(())
+            })?;
+        }
+        Ok(threads)
     }
 
     fn start_schedule_reader(&mut self) -> Result<(), NodeError> {
@@ -350,6 +364,7 @@ fn open(
 async fn serve(
     node: NodeHandle,
     server: Option<Server>,
+    threads: Threads,
     metrics: Option<TcpListener>,
     plan: MemoryPlan,
 ) -> Result<(), NodeError> {
@@ -364,5 +379,6 @@ async fn serve(
     tokio::spawn(data_folder::watch(node.core.clone()));
     let Some(server) = data_folder::wait_for_api(&node.core, server).await? else { return Ok(()) };
     let feed = node.core.feed.clone();
-    Ok(server.with_memory(plan.api_bytes).serve(Arc::new(ApiBackend(node)), feed).await?)
+    let server = server.with_memory(plan.api_bytes).with_threads(threads);
+    Ok(server.serve(Arc::new(ApiBackend(node)), feed).await?)
 }

@@ -14,7 +14,7 @@ mod generated {
     tonic::include_proto!("keelway.v1");
 }
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 pub use event::Kind;
 pub use generated::*;
 pub use print::{Printer, Style};
@@ -24,10 +24,22 @@ pub use socket::{SOCKET_NAME, with_short_path};
 /// The encoded `FileDescriptorSet`, for the reflection service.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// In the answer to a subscription that will get heartbeats: the milliseconds between them.
+pub const HEARTBEAT_HEADER: &str = "keelway-heartbeat-ms";
 /// gRPC puts a flag for compression and a 32-bit length before each message.
 pub const PREFIX_BYTES: usize = 5;
 /// The default limit of stock clients, which the node keeps to as well.
 pub const LARGEST_MESSAGE_BYTES: usize = 4 << 20;
+
+/// A message with its prefix. Its memory goes back to `buffer` if it is dropped before the next call.
+pub fn encode_message(message: &impl prost::Message, buffer: &mut BytesMut) -> Bytes {
+    let bytes = message.encoded_len();
+    buffer.reserve(PREFIX_BYTES + bytes);
+    buffer.put_u8(0);
+    buffer.put_u32(bytes as u32);
+    message.encode_raw(buffer);
+    buffer.split().freeze()
+}
 
 /// Where a subscription starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

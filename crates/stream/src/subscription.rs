@@ -51,7 +51,7 @@ pub struct Subscription {
     log: LogReader,
     cursor: Cursor,
     lookahead: Lookahead,
-    /// The first batch, until it is given out. It may stay empty, since it carries the first cursor.
+    /// A batch that is given out even if it stays empty. The first is one, since it carries the first cursor.
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
     abandoned_below_slot: u64,
@@ -157,6 +157,11 @@ impl Subscription {
             self.parent_timer = Some(now);
         }
         self.overdue_below_slot = self.overdue_below_slot.min(now.owed_below);
+    }
+
+    /// Makes the next poll give a batch, even if it has no events.
+    pub fn ask_for_batch(&mut self) {
+        self.greeting.get_or_insert_default();
     }
 
     /// The next events, or `None` until the next commit. It may read the disk.

@@ -27,6 +27,9 @@ use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
 /// The next file is written out in advance if an eighth of a segment fills this quickly.
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
 
+/// A filling can't keep ahead of a log that takes over 250 MB/s, and would only delay its commits.
+const FILL_TIME_PER_BYTE: Duration = Duration::from_nanos(4);
+
 const MEASURE_AMPLE_ROOM_EVERY: Duration = Duration::from_secs(3);
 
 /// A larger buffer is given back after its commit.
@@ -422,12 +425,16 @@ impl Log {
             return;
         }
         let now = self.folder.disk.now();
-        let fill = now < newest.lap.0 + BUSY_PERIOD;
+        let lap_time = now.saturating_sub(newest.lap.0);
+        let is_busy = lap_time < BUSY_PERIOD;
+        let is_outrun = self.folder.disk.allows_threads()
+            && lap_time < FILL_TIME_PER_BYTE * (newest.end - newest.lap.1);
         newest.lap = (now, newest.end);
         let segment = newest.base.file.segment + 1;
-        if fill && self.in_flight.is_empty() {
+        if is_busy && self.in_flight.is_empty() {
             self.reserve_buffer();
         }
+        let fill = is_busy && !is_outrun;
         let plan = if fill { SparePlan::Filled } else { SparePlan::Named };
         // While a trim is due, the trimmed file will be the spare.
         if plan > self.spare && !self.is_over_limit() {

@@ -85,6 +85,18 @@ fn drops_that_wait_for_their_pace_leave_room_for_a_block() {
 }
 
 #[test]
+fn a_backlog_catches_up_with_five_times_full_load() {
+    let mut rig = Rig::with(Setup { window: at(TIP), log_bytes: 1 << 30, ..Setup::default() });
+    let sets = (0..3).flat_map(|slot| block(TIP + 2 * slot, &[EVEN; 2_000]));
+    let mut packets: Vec<_> = sets.flat_map(|set| set.fragments[1..33].to_vec()).collect();
+    // The last block's first set comes 80 ms late.
+    packets[4_000 * 32..5_280 * 32].rotate_left(32);
+    // The last packet comes at 375 ms. At a fixed pace, the backlog would hardly shrink before that.
+    let commits = run(&mut rig, 390, &[(&packets, 16 * 32)]);
+    assert_eq!(commits.iter().flatten().filter(|it| matches!(it, Event::Block { .. })).count(), 3);
+}
+
+#[test]
 fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
     let released = |(shuffle, is_on_disk): (bool, bool)| {
         let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });

@@ -70,6 +70,8 @@ pub(super) struct Slot {
     logged_fragments: u32,
     /// The lowest set with an end marker.
     end_set: Option<u32>,
+    /// The lowest logged one and its root, so that `late` needs no disk read.
+    logged_end: Option<(u32, Root)>,
     /// The first set seen to name a parent.
     parent_set: Option<u32>,
     /// The parity indices that its sets claim.
@@ -209,7 +211,7 @@ impl Slot {
         let slot = self.number;
         match self.ending {
             Ending::Open => {}
-            Ending::Expired => return self.late_event(store),
+            Ending::Expired => return self.late_event(),
             Ending::Complete | Ending::Abandoned => return None,
         }
         if let Some((last, id)) = self.last_delivered
@@ -242,9 +244,8 @@ impl Slot {
         })
     }
 
-    fn late_event(&self, store: &dyn Store) -> Option<Event> {
-        let last = self.rows.get(self.next_index).filter(|row| row.logged == Logged::Whole)?;
-        let id = *WholeSet::from_image(store.blob(last.position)?).ok()?.root();
+    fn late_event(&self) -> Option<Event> {
+        let (_, id) = self.logged_end.filter(|&(index, _)| index == self.next_index)?;
         let parent_slot = self.claim(0)?.parent_slot()?;
         Some(Event::Late { slot: self.number, id, parent_slot, parent_id: self.parent_id })
     }
@@ -269,6 +270,9 @@ impl Slot {
                 self.logged_fragments += u32::from(claim.least_k) + SET_OVERHEAD_FRAGMENTS;
                 if claim.key.index == 0 {
                     self.parent_id = claim.chained_root;
+                }
+                if claim.ends_block && self.logged_end.is_none_or(|end| claim.key.index <= end.0) {
+                    self.logged_end = Some((claim.key.index, claim.root));
                 }
                 if self.ending == Ending::Open {
                     let set = Undelivered { root: claim.root, bytes, received_unix_us };

@@ -64,7 +64,7 @@ fn a_block_that_is_seconds_late_loses_nothing_to_a_liar_whose_sets_are_all_dropp
     let commits = run(&mut rig, 400, &[(&lies, 50), (&everything(&honest), 32)]);
     rig.assert_delivered(&honest);
     assert!(rig.drops(DropReason::Pressure).len() > 2_000);
-    assert!(most_in_50_ms(&commits) < 2_500, "{} events", most_in_50_ms(&commits));
+    assert!(most_in_50_ms(&commits) < 5_200, "{} events", most_in_50_ms(&commits));
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
         [(false, true), (true, true), (true, false)].map(released);
     assert_eq!(in_memory, in_order);
     assert!(
-        (4_500..6_000).contains(&in_order) && scattered < 1_500,
+        (6_100..7_900).contains(&in_order) && scattered < 1_500,
         "{in_order} and {scattered} ranges"
     );
 }
@@ -132,7 +132,7 @@ fn sets_of_one_packet_each_give_events_no_faster_than_a_consumer_reads_them() {
         let commits = run(&mut rig, 100, &[(&first_parity(sets), 150), (&everything(&honest), 32)]);
         rig.assert_delivered(&honest);
         let most = most_in_50_ms(&commits);
-        assert!((1_000..4_000).contains(&most), "{most} events");
+        assert!((2_000..8_300).contains(&most), "{most} events");
     }
 }
 
@@ -164,7 +164,7 @@ fn the_drops_of_a_slot_that_closes_take_turns_and_none_is_lost() {
         let mut rig = rig_with(128);
         rig.send(&lies[1..]);
         let commits = run(&mut rig, 60, &[(&lies[..1], 1)]);
-        assert!(most_in_50_ms(&commits) < 2_500, "{} events", most_in_50_ms(&commits));
+        assert!(most_in_50_ms(&commits) < 3_600, "{} events", most_in_50_ms(&commits));
         assert_eq!(rig.pipeline.books.sequencer().status(TIP + 1), SlotStatus::Closed);
         match is_stopped {
             true => rig.pipeline.books.stop(),

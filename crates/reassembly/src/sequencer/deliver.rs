@@ -19,10 +19,10 @@ pub(super) const EVENTS_PER_TURN: usize = 16;
 const TURNS_PER_COMMIT: usize = 96;
 /// Costs are in bytes that a consumer could read meanwhile. This is what a packet pays for.
 const PRICE: f32 = 2048.0;
-/// An event takes `keelway tail` about 7 µs, whatever it holds.
-const EVENT_BYTES: usize = 5120;
+/// An event takes `keelway tail` about 5 µs, whatever it holds.
+const EVENT_BYTES: usize = 3584;
 /// Every event has a cursor, which names each open slot.
-const OPEN_SLOT_BYTES: usize = 128;
+const OPEN_SLOT_BYTES: usize = 40;
 /// A set that has left memory, and is not next to the one before it in the log, takes a disk read.
 const READ_BYTES: usize = 30_000;
 /// How far a slot whose packets pay may run ahead of the pace: 24 MB.

@@ -19,9 +19,9 @@ use keelway_testnet::traffic::{BlockPlan, Chain, Seed};
 
 use super::rivals::Duty;
 
-const EVENT_NS: f64 = 6_600.0;
+const EVENT_NS: f64 = 5_000.0;
 const DATA_BYTE_NS: f64 = 1.5;
-const CURSOR_BYTE_NS: f64 = 5.1;
+const CURSOR_BYTE_NS: f64 = 1.5;
 /// Several are in flight at once.
 const READ_NS: f64 = 25_000.0;
 

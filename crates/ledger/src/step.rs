@@ -150,8 +150,9 @@ impl Ledger {
         }
         let most = self.pace.last_sync_time.as_micros() as usize * STEP_BYTES_PER_SYNC_US;
         self.sequencer.pace_backlog();
+        let has_room = !self.log().is_far_over_limit();
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
-            bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
+            has_room && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
         let ticked = (now.monotonic >= self.pace.next_tick).then(|| window(self));
         if let Some(window) = ticked {

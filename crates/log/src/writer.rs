@@ -219,6 +219,7 @@ impl Log {
             false => u64::from(*end) < base.size,
         };
         has_room
+            && !self.is_far_over_limit()
             && base.file.allows_overlap()
             && in_flight().map(|commit| commit.records.bytes).sum::<usize>() < MOST_BYTES_IN_FLIGHT
     }
@@ -494,6 +495,16 @@ impl Log {
     fn is_over_limit(&self) -> bool {
         !self.sealed_sizes.is_empty()
             && self.reserved_bytes() > self.folder.room.shares().allowed_bytes
+    }
+
+    /// Whether trimming has fallen over a segment behind, so that new records should wait for it.
+    pub fn is_far_over_limit(&self) -> bool {
+        let ending = self.in_flight.iter().flat_map(|commit| &commit.sealed);
+        let ending_bytes: u64 = ending.map(|it| it.base.size.max(it.used_bytes())).sum();
+        let allowed_bytes = self.folder.room.shares().allowed_bytes;
+        !self.sealed_sizes.is_empty()
+            && self.reserved_bytes() + ending_bytes
+                > allowed_bytes.saturating_add(self.options.segment_bytes)
     }
 
     /// The oldest segment, if the byte limit or the disk's room needs it gone. Never the newest.

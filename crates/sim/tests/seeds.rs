@@ -64,3 +64,8 @@ fn a_seed_repeats_its_run() {
         assert_eq!(keelway_sim::run(seed).unwrap(), keelway_sim::run(seed).unwrap());
     }
 }
+
+#[test]
+fn commits_in_flight_do_not_outrun_the_trimming_of_the_smallest_log() {
+    keelway_sim::run(28_793).unwrap();
+}

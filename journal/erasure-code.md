@@ -27,4 +27,4 @@ became 20.3 and 19.9 in paired runs at load 38, which is barely above the noise.
 47.8 and 47.4 against 52.1 and 50.8, so it is a property of the vector type.
 
 Coding is now 6 to 7% of the core's samples. An FFT or Karatsuba split could save only a part of that, and
-was not built.
+was not built. One was built later: see [kernels-near-their-limits.md](kernels-near-their-limits.md).

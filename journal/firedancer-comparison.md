@@ -67,3 +67,33 @@ on a set is spread over 32 packets, and the honest capture has 77, of which 45 a
 - Firedancer's timed loop prefetches packet headers four ahead. Keelway prefetches a batch's headers as it starts on it.
 - Keelway writes a rebuilt fragment's signature and proof only for relay, which is off here.
 - All forgeries name slots with no real sets, and no set is re-signed.
+
+## Version 0.5.0, with a batch size
+
+The method and the captures are those above. Firedancer 178b48fe was built by gcc 12 alone, from only the files that its resolver needs, with its own flags.
+That compiler tunes for Zen 3 and uses AVX-512 and GFNI. For the AVX2 rows Firedancer was built without those two, and both sides keep SHA-NI.
+Its forgeries are the capture's first 30,000, since each costs it the same. Each of Keelway's runs is a new process.
+
+Keelway has the changes of [kernels-near-their-limits.md](kernels-near-their-limits.md) and the worker of 772614c. The Zen 5 VM was at a load of 45 to 98.
+Times are nanoseconds a packet, as the median of five pairs.
+
+| Path | Traffic | Batch | Firedancer | Keelway | Ratio of each pair | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| AVX-512 | Honest | 128 | 2,139 | 827 | 2.63 (2.51 to 2.93) | 3, missed |
+| | | 128, in a calmer spell | 1,658 | 617 | 2.86 (2.48 to 3.21) | |
+| | | 16 | 2,139 | 1,092 | 1.97 (1.94 to 2.27) | |
+| | | 1 | 2,139 | 1,849 | 1.16 (0.96 to 1.33) | |
+| | Forged | 128 | 40,184 | 2,954 | 13.5 (13.4 to 14.3) | 18, missed |
+| | | 128, calmer | 30,615 | 1,854 | 16.7 (15.1 to 17.8) | |
+| | Full load | 128 | 8,683 | 1,350 | 6.45 (6.18 to 9.92) | 10, missed |
+| | | 128, calmer | 6,693 | 943 | 7.03 (5.19 to 8.23) | |
+| AVX2 | Honest | 128 | 2,593 | 1,087 | 2.38 (2.28 to 2.43) | 2 |
+| | | 16 | 2,593 | 1,274 | 2.03 (2.00 to 2.12) | |
+| | | 1 | 2,593 | 2,064 | 1.24 (1.06 to 1.26) | |
+| | Forged | 128 | 54,723 | 5,784 | 11.0 (9.0 to 12.5) | |
+| | Full load | 128 | 12,068 | 2,045 | 5.60 (4.34 to 6.85) | |
+
+Straight after the calmer series, the code before these changes (72d2104) gave 2.49 (2.14 to 2.56), 16.3 (14.9 to 17.7) and 6.21 (5.48 to 6.93).
+So the gain on forgeries is within the noise. One earlier pair of that code gave 1.83 on honest packets with AVX2, and 0.78 and 0.90 for batches of one.
+
+A busy host slows Keelway more than Firedancer, whose honest packet takes 1,090 ns on an idle one. The ratios were not measured there.

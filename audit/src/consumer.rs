@@ -14,6 +14,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Status, Streaming};
 
 use crate::leader::Chain;
+use crate::node::PATIENCE_US;
 use crate::proto::subscribe_request::{Live, Oldest, Start};
 use crate::proto::{self, EventBatch, event::Kind, keelway_client::KeelwayClient};
 use crate::record::{Entry, Life, Place, Role, SECOND, Seen, now_us};
@@ -78,6 +79,26 @@ impl Link {
         let reply =
             timeout(Duration::from_secs(2), self.client().status(proto::StatusRequest {})).await;
         Some(reply.ok()?.ok()?.into_inner())
+    }
+
+    /// The first status for which `is_due` holds.
+    pub async fn wait_for(
+        &self,
+        is_due: impl Fn(&proto::NodeStatus) -> bool,
+    ) -> anyhow::Result<proto::NodeStatus> {
+        let deadline_us = now_us() + PATIENCE_US;
+        loop {
+            match self.status().await {
+                Some(status) if is_due(&status) => return Ok(status),
+                status if now_us() > deadline_us => {
+                    anyhow::bail!(
+                        "after 30 s: {:?}",
+                        status.map(|it| (it.not_ready_reason, it.log))
+                    )
+                }
+                _ => sleep(5 * RETRY).await,
+            }
+        }
     }
 
     pub async fn subscribe(

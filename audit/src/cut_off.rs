@@ -8,7 +8,7 @@ use crate::consumer::{Link, trailer};
 use crate::findings::{Findings, hold};
 use crate::proto::{HistoryRequest, history_part::Kind};
 
-const NOTICED_WITHIN: Duration = Duration::from_secs(5);
+pub const NOTICED_WITHIN: Duration = Duration::from_secs(5);
 const HISTORY_WAIT: Duration = Duration::from_secs(2);
 /// The partition must last at least this long.
 pub const PROBE_TIME: Duration = Duration::from_secs(8);

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
-use rand::{Rng, seq::SliceRandom};
+use rand::{Rng, seq::IteratorRandom, seq::SliceRandom};
 use tokio::process::Command;
 use tokio::time::sleep;
 
 use crate::consumer::trailer;
 use crate::cut_off;
+use crate::fill::Roamer;
 use crate::findings::hold;
 use crate::node::PRIMARY;
 use crate::proto::subscribe_request::{Oldest, Start};
@@ -30,6 +31,12 @@ impl Audit {
         let count = self.nodes.len();
         let one = match fault {
             Fault::Takeover => PRIMARY,
+            Fault::Upgrade => {
+                let old = self.nodes.iter().filter(|it| it.setup.keelway != self.setup.keelway);
+                old.map(|it| it.number)
+                    .choose(&mut self.rng)
+                    .context("no node is left to upgrade")?
+            }
             Fault::Move | Fault::Twin => {
                 self.rng.random_range(1..self.setup.scenario.spare().unwrap_or(count))
             }
@@ -42,7 +49,10 @@ impl Audit {
         if fault == Fault::Twin {
             return self.run_twin(one).await;
         }
-        let everyone = matches!(fault, Fault::KillAll | Fault::Partition | Fault::LongPartition);
+        let everyone = matches!(
+            fault,
+            Fault::KillAll | Fault::Partition | Fault::LongPartition | Fault::Split | Fault::CutOff
+        );
         let hit = if everyone { 0..count } else { one..one + 1 };
         let wipes = [
             Fault::Wipe,
@@ -76,6 +86,16 @@ impl Audit {
                 self.nodes[one].stop(SIGTERM, &mut self.findings).await?;
                 self.start(one, Disk::Own)?;
             }
+            Fault::Upgrade => {
+                // A log must open whether or not the last release closed it.
+                let signal = if self.rng.random_bool(0.5) { SIGTERM } else { SIGKILL };
+                self.nodes[one].stop(signal, &mut self.findings).await?;
+                self.nodes[one].setup = self.setup.clone();
+                self.start(one, Disk::Own)?;
+                self.roamer.iter().for_each(Roamer::roam);
+            }
+            Fault::FullDisk => self.fill_disk(one).await?,
+            Fault::MountOver | Fault::MoveOver => self.cover_folder(one, fault).await?,
             Fault::Outage | Fault::OutageTwice => {
                 self.nodes[one].stop(SIGKILL, &mut self.findings).await?;
                 sleep(outage).await;
@@ -120,11 +140,17 @@ impl Audit {
             Fault::Wipe => self.wipe(one).await?,
             Fault::WipeAlone => self.wipe_alone(one).await?,
             Fault::RollBack => self.roll_back(one).await?,
-            Fault::Partition | Fault::LongPartition => {
+            Fault::Partition | Fault::LongPartition | Fault::Split | Fault::CutOff => {
                 let mut side: Vec<_> = (0..count).collect();
                 side.shuffle(&mut self.rng);
                 side.truncate(self.rng.random_range(1..=count / 2));
+                match fault {
+                    Fault::Split => side = (1..count).step_by(2).collect(),
+                    Fault::CutOff => side = vec![one],
+                    _ => {}
+                }
                 self.cut_off(&side).await?;
+                let cut_us = now_us();
                 match fault {
                     Fault::Partition => self.idle(3000..12_000).await,
                     _ if side.len() == 1 && outage >= cut_off::PROBE_TIME => {
@@ -134,8 +160,8 @@ impl Audit {
                     }
                     _ => sleep(outage).await,
                 }
-                heal().await?;
-                self.partitions.push(Partition { time: from_us..now_us(), side });
+                self.heal().await?;
+                self.partitions.push(Partition { time: from_us..now_us(), cut_us, side });
             }
         }
         for node in hit.clone() {
@@ -242,7 +268,7 @@ impl Audit {
         let name = refusal.and_then(|status| trailer(&status, "keelway-error"));
         let kept = name.as_deref() == Some("invalid");
         hold!(self.findings, "early-takeover", kept, "lone node {node} gave {name:?}");
-        heal().await
+        self.heal().await
     }
 
     async fn roll_back(&mut self, node: usize) -> Result<()> {
@@ -263,25 +289,30 @@ impl Audit {
             let nodes = self.nodes.iter().filter(|node| side.contains(&node.number) == inside);
             nodes.map(|node| node.address.ip().to_string()).collect::<Vec<_>>().join(", ")
         };
-        let (us, them) = (addresses(true), addresses(false));
+        let (us, them, table) = (addresses(true), addresses(false), self.table());
         let rules = format!(
-            "table ip audit {{ chain cut {{ type filter hook input priority 0; \
+            "table ip {table} {{ chain cut {{ type filter hook input priority 0; \
              ip saddr {{ {us} }} ip daddr {{ {them} }} drop; \
              ip saddr {{ {them} }} ip daddr {{ {us} }} drop; }}; }}"
         );
         succeed(Command::new("nft").arg(rules)).await
     }
+
+    async fn heal(&self) -> Result<()> {
+        succeed(Command::new("nft").arg(format!("delete table ip {}", self.table()))).await
+    }
+
+    /// Scenarios that run at once must not heal each other's partitions.
+    fn table(&self) -> String {
+        format!("audit{}", self.nodes[0].first_address.ip()).replace('.', "_")
+    }
 }
 
-async fn heal() -> Result<()> {
-    succeed(Command::new("nft").arg("delete table ip audit")).await
-}
-
-async fn copy(from: &Path, to: &Path) -> Result<()> {
+pub async fn copy(from: &Path, to: &Path) -> Result<()> {
     succeed(Command::new("cp").arg("-a").args([from, to])).await
 }
 
-async fn succeed(command: &mut Command) -> Result<()> {
+pub async fn succeed(command: &mut Command) -> Result<()> {
     let exit = command.status().await.with_context(|| format!("can't run {command:?}"))?;
     ensure!(exit.success(), "{command:?} failed: {exit}");
     Ok(())

@@ -44,6 +44,15 @@ impl Findings {
         tally.examples.extend(breach.filter(|_| tally.broken <= EXAMPLES as u64));
     }
 
+    pub fn absorb(&mut self, other: Self) {
+        for (promise, more) in other.promises {
+            let tally = self.promises.entry(promise).or_default();
+            tally.checked += more.checked;
+            tally.broken += more.broken;
+            tally.examples.extend(more.examples);
+        }
+    }
+
     pub fn broken(&self) -> Vec<&'static str> {
         self.promises.iter().filter(|(_, it)| it.broken > 0).map(|(&name, _)| name).collect()
     }

@@ -14,7 +14,7 @@ use crate::wire::{Draft, Root};
 
 const SCHEDULED_SLOTS: u64 = 10_000;
 const FORK_EVERY: u64 = 31;
-const HOARDED_SETS: usize = 1000;
+const HOARDED_SETS: usize = 1200;
 
 pub const LIES: [&str; 8] = [
     "equivocation",
@@ -63,8 +63,12 @@ impl Chain {
     }
 
     pub fn write_schedule(&self, path: &Path) -> std::io::Result<()> {
+        self.write_schedule_from(0, path)
+    }
+
+    pub fn write_schedule_from(&self, first: u64, path: &Path) -> std::io::Result<()> {
         let entry = |slot| json!({"slot": slot, "leader": base58(&self.leader(slot))});
-        let entries: Vec<_> = (0..SCHEDULED_SLOTS).into_par_iter().map(entry).collect();
+        let entries: Vec<_> = (first..SCHEDULED_SLOTS).into_par_iter().map(entry).collect();
         std::fs::write(path, json!({"epoch": 0, "leaderScheduleEntries": entries}).to_string())
     }
 }

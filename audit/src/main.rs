@@ -4,7 +4,9 @@
 mod check;
 mod consumer;
 mod cut_off;
+mod damage;
 mod disk;
+mod disk_faults;
 mod edges;
 mod faults;
 mod fetcher;
@@ -19,10 +21,12 @@ mod node;
 mod probes;
 mod record;
 mod remote;
+mod resubmit;
 mod run;
 mod scenario;
 mod sprawl;
 mod traffic;
+mod unscheduled;
 mod wire;
 
 mod proto {
@@ -35,13 +39,22 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use leader::Chain;
 use scenario::{Fault, Name, Scenario};
 
-const PARTITIONS: [Fault; 3] = [Fault::Partition, Fault::LongPartition, Fault::WipeAlone];
+/// The faults that need a network or mounts of their own.
+const IN_NAMESPACES: [Fault; 7] = [
+    Fault::Partition,
+    Fault::LongPartition,
+    Fault::Split,
+    Fault::CutOff,
+    Fault::WipeAlone,
+    Fault::FullDisk,
+    Fault::MountOver,
+];
 
 // Fragments are made on one thread and freed on another, 200 MB a second.
 #[global_allocator]
@@ -56,6 +69,9 @@ enum Arguments {
         keelway: PathBuf,
         #[arg(default_values = ["quick-node", "quick-cluster", "edges", "gaps", "silent-hosts", "outages", "moves"])]
         scenarios: Vec<Name>,
+        /// The last release, from which the scenario `upgrade` starts
+        #[arg(long)]
+        older: Option<PathBuf>,
         /// Decides the keys, the blocks and the faults
         #[arg(long, default_value_t = 1)]
         seed: u64,
@@ -121,17 +137,24 @@ async fn main() -> ExitCode {
 
 async fn perform(arguments: Arguments) -> Result<bool> {
     match arguments {
-        Arguments::Run { keelway, scenarios, seed, shorten, window_behind, under } => {
-            if scenarios.iter().any(|name| PARTITIONS.iter().any(|&it| name.scenario().has(it))) {
-                enter_own_network()?;
+        Arguments::Run { keelway, scenarios, older, seed, shorten, window_behind, under } => {
+            ensure!(
+                older.is_some() || !scenarios.contains(&Name::Upgrade),
+                "upgrade needs --older"
+            );
+            if scenarios.iter().any(|name| IN_NAMESPACES.iter().any(|&it| name.scenario().has(it)))
+            {
+                enter_namespaces()?;
             }
             let mut audits = tokio::task::JoinSet::new();
             for name in scenarios {
                 let (keelway, under) = (keelway.clone(), std::path::absolute(&under)?);
+                let older = older.clone().filter(|_| name == Name::Upgrade);
                 let mut scenario = Scenario { shorten: shorten.get(), ..name.scenario() };
                 scenario.window_behind = window_behind.unwrap_or(scenario.window_behind);
-                audits
-                    .spawn(async move { run::audit(name, scenario, keelway, seed, &under).await });
+                audits.spawn(async move {
+                    run::audit(name, scenario, keelway, older, seed, &under).await
+                });
             }
             audits.join_all().await.into_iter().try_fold(true, |all, one| Ok(one? && all))
         }
@@ -150,17 +173,25 @@ async fn perform(arguments: Arguments) -> Result<bool> {
     }
 }
 
-/// Starts this program again in a network namespace, so that partitions touch nothing else.
-fn enter_own_network() -> Result<()> {
-    const MARK: &str = "KEELWAY_AUDIT_HAS_OWN_NETWORK";
+/// Starts this program again in namespaces of its own, so that partitions and mounts touch nothing else.
+fn enter_namespaces() -> Result<()> {
+    const MARK: &str = "KEELWAY_AUDIT_HAS_NAMESPACES";
     if std::env::var_os(MARK).is_some() {
         return Ok(());
     }
     let error = Command::new("unshare")
-        .args(["--map-root-user", "--net", "sh", "-c", r#"ip link set lo up && exec "$@""#, "sh"])
+        .args([
+            "--map-root-user",
+            "--net",
+            "--mount",
+            "sh",
+            "-c",
+            r#"ip link set lo up && exec "$@""#,
+            "sh",
+        ])
         .arg(std::env::current_exe()?)
         .args(std::env::args_os().skip(1))
         .env(MARK, "1")
         .exec();
-    Err(error).context("partitions need unshare, ip and nft")
+    Err(error).context("partitions and mounts need unshare, ip and nft")
 }

@@ -22,16 +22,17 @@ use crate::consumer::Link;
 use crate::findings::{Findings, hold};
 use crate::leader::{Chain, base58};
 use crate::record::{Disk, NodeRecord, Run, SECOND, now_us};
-use crate::scenario::Scenario;
+use crate::scenario::{Fault, Scenario};
 use crate::wire::CHAIN_VERSION;
 
-const PATIENCE_US: u64 = 30 * SECOND;
+pub const PATIENCE_US: u64 = 30 * SECOND;
 /// How far a chain whose hosts set the tip has fallen behind the clock.
 const CHAIN_LAG_MS: i64 = 280_000;
 /// The node that the spare follows.
 pub const PRIMARY: usize = 1;
 
 /// What all nodes of one audit have in common.
+#[derive(Clone)]
 pub struct Setup {
     pub keelway: PathBuf,
     pub folder: PathBuf,
@@ -82,7 +83,8 @@ pub struct Node {
     pub data: PathBuf,
     pub link: Arc<Link>,
     pub record: NodeRecord,
-    setup: Arc<Setup>,
+    /// Names the last release until the node is upgraded.
+    pub setup: Arc<Setup>,
     child: Option<Child>,
     forwarded: Arc<Mutex<Vec<u64>>>,
     listener: Option<JoinHandle<()>>,
@@ -90,7 +92,10 @@ pub struct Node {
 
 impl Node {
     pub fn new(setup: &Arc<Setup>, number: usize, address: SocketAddr) -> Self {
-        let data = setup.folder.join(format!("data{number}"));
+        let data = match setup.scenario.has(Fault::FullDisk) {
+            true => setup.folder.join(format!("disk{number}/data")),
+            false => setup.folder.join(format!("data{number}")),
+        };
         Self {
             number,
             address,

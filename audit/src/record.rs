@@ -6,7 +6,9 @@ use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crate::leader::Chain;
-use crate::proto::{Block, Event, HistoryGap, Late, event::Kind, subscribe_request::Start};
+use crate::proto::{
+    Block, Event, HistoryGap, Late, LogStatus, NodeStatus, event::Kind, subscribe_request::Start,
+};
 use crate::wire::Root;
 
 pub const MS: u64 = 1000;
@@ -32,6 +34,8 @@ pub struct Record {
 #[derive(Debug)]
 pub struct Partition {
     pub time: Range<u64>,
+    /// When the first packet was surely dropped.
+    pub cut_us: u64,
     /// The nodes of one side.
     pub side: Vec<usize>,
 }
@@ -43,6 +47,8 @@ pub struct Sent {
     pub fragments: HashSet<u64>,
     /// Packets sent in each whole second since 1970.
     pub packets: BTreeMap<u64, u64>,
+    /// A slot whose whole block node 0 took from its host, after the slot had ended there.
+    pub resubmitted: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -115,6 +121,15 @@ pub struct NodeRecord {
     pub fetches: Vec<Fetch>,
     pub histories: Vec<History>,
     pub answers: Vec<Answer>,
+    pub full_disks: Vec<FullDisk>,
+}
+
+/// A time in which another program took all of the disk, and the node was restarted.
+pub struct FullDisk {
+    /// The first status that said that the log had stalled.
+    pub stalled: Option<NodeStatus>,
+    pub before: LogStatus,
+    pub after: LogStatus,
 }
 
 /// One call of `History`.
@@ -338,6 +353,15 @@ impl Place {
             }
             Seen::Refused { .. } | Seen::Fetched(_) | Seen::Moved { .. } | Seen::Drained => {}
         }
+    }
+
+    pub fn has_ended(&self, slot: u64) -> bool {
+        self.ended.contains(slot)
+    }
+
+    /// Whether it has had the slot's `block`, `late` or `conflict`.
+    pub fn has_closed(&self, slot: u64) -> bool {
+        self.closed.contains(&slot)
     }
 
     /// The slots that it has a part of, and their parents, that have not ended.

@@ -1,6 +1,6 @@
 //! One audit on this machine: calm, faults, calm, probes, and then the check of the record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::net::SocketAddr;
@@ -17,7 +17,7 @@ use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
 use crate::consumer::{self, Link};
-use crate::fill::{self, Filler};
+use crate::fill::{self, Filler, Roamer};
 use crate::findings::{Findings, hold};
 use crate::leader::{Chain, base58};
 use crate::node::{Node, Setup};
@@ -48,6 +48,7 @@ pub struct Audit {
     consumers: Vec<(Option<usize>, JoinHandle<Vec<Life>>)>,
     /// One for each node, where the logs hold the whole run.
     fillers: Vec<Filler>,
+    pub roamer: Option<Roamer>,
 }
 
 /// Prints the findings, and says whether every promise was kept. If not, the folder stays.
@@ -55,23 +56,34 @@ pub async fn audit(
     name: Name,
     scenario: Scenario,
     keelway: PathBuf,
+    older: Option<PathBuf>,
     seed: u64,
     under: &Path,
 ) -> Result<bool> {
     let mut folder = tempfile::Builder::new().prefix("keelway-audit-").tempdir_in(under)?;
     let chain = Chain { one_early_leader: scenario.forks, ..Chain::in_progress(seed) };
     let setup = Arc::new(Setup { keelway, folder: folder.path().into(), chain, scenario });
-    let mut audit = Audit::new(&setup)?;
+    let mut audit = Audit::new(&setup, older)?;
     let mut sent = Sent::default();
     let outcome = audit.drive(&mut sent).await;
     audit.findings.note("keeps-running", outcome.as_ref().err().map(|it| format!("{it:#}")));
-    let fillers = std::mem::take(&mut audit.fillers);
+    let (fillers, roamer) = (std::mem::take(&mut audit.fillers), audit.roamer.take());
+    audit.unmount_disks().await?;
     let (record, mut findings) = audit.finish(sent);
     if outcome.is_ok() {
         for ((number, node), filler) in record.nodes.iter().enumerate().zip(fillers) {
             let (who, owed) = (format!("node {number}'s fill"), node.prompt().whole_blocks());
             let events = filler.finish(&mut findings).await?;
             fill::check(&who, &events, &record.sent, owed.into_keys(), &mut findings);
+        }
+        if let Some(roamer) = roamer {
+            // It may have been away while an earlier log had other blocks.
+            let owed = check::in_last_log(&record.nodes[0])
+                .map(|it| it.0)
+                .collect::<BTreeSet<_>>()
+                .into_iter();
+            let events = roamer.finish(&mut findings).await?;
+            fill::check("the roaming fill", &events, &record.sent, owed, &mut findings);
         }
         check::all(&record, &setup.scenario, &mut findings);
         probes::verify_proofs(&setup, &record, &mut findings).await?;
@@ -86,7 +98,9 @@ pub async fn audit(
 }
 
 impl Audit {
-    fn new(setup: &Arc<Setup>) -> Result<Self> {
+    fn new(setup: &Arc<Setup>, older: Option<PathBuf>) -> Result<Self> {
+        let keelway = older.unwrap_or_else(|| setup.keelway.clone());
+        let first_setup = Arc::new(Setup { keelway, ..Setup::clone(setup) });
         setup.chain.write_schedule(&setup.schedule())?;
         // Loopback addresses of its own keep audits that run at once apart.
         let [a, b] = [rand::random_range(1..255), rand::random()];
@@ -101,7 +115,7 @@ impl Audit {
             if setup.scenario.spare() != Some(number) {
                 peers += &format!("{} {address} {}\n", base58(&key), 100 * (number + 1));
             }
-            nodes.push(Node::new(setup, number, address));
+            nodes.push(Node::new(&first_setup, number, address));
         }
         fs::write(setup.folder.join("peers.txt"), peers)?;
         Ok(Self {
@@ -114,6 +128,7 @@ impl Audit {
             first_slot: setup.chain.slot_at(now_us()),
             consumers: Vec::new(),
             fillers: Vec::new(),
+            roamer: None,
         })
     }
 
@@ -133,6 +148,7 @@ impl Audit {
 
     async fn drive(&mut self, sent: &mut Sent) -> Result<()> {
         let scenario = self.setup.scenario.clone();
+        self.mount_disks().await?;
         self.nodes.iter_mut().try_for_each(|node| node.start(Disk::Empty))?;
         for node in &mut self.nodes {
             if scenario.host_sets_tip {
@@ -148,9 +164,11 @@ impl Audit {
                 self.add_consumer(node, role);
             }
             if scenario.long_log {
-                let (keelway, data) = (&self.setup.keelway, &self.nodes[node].data);
-                self.fillers.push(Filler::start(keelway, data, self.first_slot)?);
+                self.fillers.push(Filler::start(&self.setup, &self.nodes[node], self.first_slot)?);
             }
+        }
+        if scenario.long_log {
+            self.roamer = Some(Roamer::start(&self.setup, &self.nodes, self.first_slot));
         }
         if !scenario.one_consumer && scenario.sets_per_block <= SMALL_BLOCK_SETS {
             self.add_consumer(0, Role::Nomad);
@@ -168,6 +186,7 @@ impl Audit {
         }
         *sent = traffic.finish().await;
         outcome?;
+        self.roamer.iter().for_each(Roamer::settle);
         if scenario.edges {
             self.try_edges(sent).await?;
         } else if scenario.sprawl {
@@ -176,6 +195,9 @@ impl Audit {
             self.count_packets().await?;
         } else {
             self.fetch_by_id(sent).await;
+        }
+        if scenario.resubmits {
+            self.resubmit(sent).await?;
         }
         let signed = Mutex::new(std::mem::take(sent));
         for node in 0..scenario.nodes {
@@ -193,12 +215,19 @@ impl Audit {
         self.inflict(Fault::Terminate).await?;
         self.settle(0).await;
         self.drain().await;
-        for node in &mut self.nodes {
-            node.stop(SIGTERM, &mut self.findings).await?;
+        for node in (0..scenario.nodes).rev() {
+            self.nodes[node].stop(SIGTERM, &mut self.findings).await?;
+            let has_whole_peers = scenario.long_log && scenario.spare().is_none() && node > 0;
+            if node + 1 == scenario.nodes && has_whole_peers && !scenario.host_sets_tip {
+                self.try_unscheduled(node, sent).await?;
+            }
         }
         self.expect_refusal(CHAIN_VERSION + 1).await?;
         for node in &self.nodes {
             probes::verify_log(&self.setup, &node.data, &mut self.findings).await?;
+        }
+        if scenario.nodes == 1 {
+            self.try_damage().await?;
         }
         Ok(())
     }

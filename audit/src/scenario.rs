@@ -25,6 +25,12 @@ pub enum Name {
     Outages,
     /// Four members that move, and a spare that takes over
     Moves,
+    /// Four nodes through long partitions, in which a leader gives each side its own block
+    Splits,
+    /// Three nodes whose disks fill up, or are mounted over
+    Disks,
+    /// Four nodes that start on the last release, and are upgraded one at a time
+    Upgrade,
     /// One node, and leaders who sign more for one slot than it may log or relay
     Sprawl,
     /// Five nodes with all of those faults but silent hosts, and partitions of several windows
@@ -82,6 +88,18 @@ pub enum Fault {
     Partition,
     /// A partition for longer than the window.
     LongPartition,
+    /// The same, between the halves to which a lying leader gives different versions.
+    Split,
+    /// The same, around one node.
+    CutOff,
+    /// Another program fills the disk, and the node is killed and started on it.
+    FullDisk,
+    /// A disk with another copy of the log is mounted over the running node's folder.
+    MountOver,
+    /// Such a copy is moved to that folder's path.
+    MoveOver,
+    /// A node of the last release starts again as this one.
+    Upgrade,
 }
 
 #[derive(Clone)]
@@ -106,6 +124,8 @@ pub struct Scenario {
     pub fetches: bool,
     pub edges: bool,
     pub sprawl: bool,
+    /// At the end a leader submits a block again after its slot has expired.
+    pub resubmits: bool,
     /// Each node has just its prompt consumer.
     pub one_consumer: bool,
     /// Every block goes through node 0's API and the tree, so no set waits for repair by design.
@@ -177,6 +197,7 @@ impl Name {
             fetches: false,
             edges: false,
             sprawl: false,
+            resubmits: false,
             one_consumer: false,
             all_hosted: false,
             bogus_per_slot: 100,
@@ -185,7 +206,14 @@ impl Name {
             memory_limit_mib: 256,
             log_limit_mib: 4,
             calm_s: 7,
-            faults: &[(Kill, 8), (KillTwice, 1), (Pause, 1), (Wipe, 1), (RollBack, 1)],
+            faults: &[
+                (Kill, 8),
+                (KillTwice, 1),
+                (Pause, 1),
+                (Wipe, 1),
+                (RollBack, 1),
+                (MoveOver, 1),
+            ],
             shorten: 1,
             mean_fault_gap_ms: 400,
             sleeper_s: 12,
@@ -227,8 +255,9 @@ impl Name {
             Self::SilentHosts => Scenario {
                 nodes: 3,
                 host_sets_tip: true,
+                resubmits: true,
                 faults: &[(SilentHosts, 2), (Kill, 2), (Outage, 1), (Replace, 1)],
-                must_exercise: &["no-silent-hole", "complete", "outage-filled"],
+                must_exercise: &["no-silent-hole", "complete", "outage-filled", "resubmitted"],
                 ..Self::Gaps.scenario()
             },
             Self::Outages => Scenario {
@@ -240,7 +269,43 @@ impl Name {
                     (RollBack, 1),
                     (WrongClock, 2),
                 ],
-                must_exercise: &["no-false-gap", "outage-filled", "root-filled", "history"],
+                must_exercise: &[
+                    "no-false-gap",
+                    "outage-filled",
+                    "root-filled",
+                    "history",
+                    "unscheduled",
+                ],
+                ..Self::Gaps.scenario()
+            },
+            Self::Splits => Scenario {
+                nodes: 4,
+                // Long enough for an equivocation, of which one comes in 30 slots, to leave the window.
+                outage_slots: 38,
+                faults: &[(Split, 1), (CutOff, 1)],
+                must_exercise: &["two-versions", "cut-off", "cut-off-endings", "late-bytes"],
+                ..Self::Gaps.scenario()
+            },
+            Self::Disks => Scenario {
+                nodes: 3,
+                sets_per_block: 6,
+                window_behind: 25,
+                log_limit_mib: 128,
+                faults: &[(FullDisk, 2), (MountOver, 1), (Kill, 2)],
+                must_exercise: &["full-disk", "log-kept", "own-folder", "complete"],
+                ..Self::Gaps.scenario()
+            },
+            Self::Upgrade => Scenario {
+                nodes: 4,
+                faults: &[
+                    (Upgrade, 4),
+                    (Kill, 2),
+                    (Outage, 2),
+                    (Replace, 1),
+                    (RollBack, 1),
+                    (LongPartition, 1),
+                ],
+                must_exercise: &["complete", "outage-filled", "history", "fill-complete"],
                 ..Self::Gaps.scenario()
             },
             Self::Moves => Scenario {
@@ -253,6 +318,7 @@ impl Name {
             Self::LongOutages => Scenario {
                 nodes: 5,
                 timed: true,
+                resubmits: true,
                 sets_per_block: 12,
                 log_limit_mib: 1024,
                 faults: &[

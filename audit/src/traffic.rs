@@ -187,7 +187,7 @@ fn lead(chain: Chain, scenario: &Scenario, shared: &Shared, out: &mpsc::SyncSend
             _ if !slot.is_multiple_of(scenario.block_every) => continue,
             _ if !scenario.varied || shared.only_honest.load(Relaxed) => Conduct::Honest,
             1 | 5 | 7 => misconduct.next().expect("it cycles"),
-            3 if scenario.hoarders => Conduct::Hoard,
+            3 | 9 if scenario.hoarders => Conduct::Hoard,
             9 => continue,
             _ => Conduct::Honest,
         };
@@ -287,6 +287,9 @@ impl Planner {
                 arrivals.push((start_us + set as u64 * set_us + within_us + delay_us, position));
             }
             arrivals.sort_unstable();
+            if honest && self.scenario.varied && arrivals.iter().all(|it| it.1 < k) {
+                self.pester(arrivals[k - 1].0, &fragments[k], set);
+            }
             for (count, &(due_us, position)) in (1..).zip(&arrivals) {
                 let (first, enough) = (count == 1, count == k.min(arrivals.len()));
                 for node in 0..self.scenario.nodes {
@@ -309,6 +312,16 @@ impl Planner {
         }
         if signed.sets.iter().all(|set| set.starved_at.is_none()) {
             self.resend(slot, signed, sets);
+        }
+    }
+
+    /// Forges the missing parity of a set that has all its data, while node 0 searches for its shape.
+    fn pester(&mut self, from_us: u64, parity: &Bytes, lane: usize) {
+        let mut altered = parity.to_vec();
+        altered[500] ^= 1;
+        let altered = altered.into();
+        for step in 0..100 {
+            self.shoot(from_us + step * 200, &altered, 0, lane);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::cut_off::NOTICED_WITHIN;
 use crate::findings::{Findings, hold};
 use crate::proto::{event::Kind, subscribe_request::Start};
 use crate::record::{Conduct, Life, Record, SECOND, Seen, Slots};
@@ -61,6 +62,22 @@ pub(super) fn no_early_expiry(
             let tip = record.chain.slot_at(if got.seq > 0 { got.unix_us } else { at_us });
             let kept = abandoned.slot + scenario.window_behind <= tip;
             hold!(findings, "no-early-expiry", kept, "{who} at slot {tip} got {got}");
+        }
+    }
+}
+
+/// Once a member must have noticed that it is alone, it logs no `gap` and lets no slot expire.
+pub(super) fn none_while_cut_off(record: &Record, findings: &mut Findings) {
+    for partition in &record.partitions {
+        let &[number] = &partition.side[..] else { continue };
+        // The heal is noted only once it is over.
+        let time =
+            partition.cut_us + NOTICED_WITHIN.as_micros() as u64..partition.time.end - SECOND;
+        let logged = record.nodes[number].prompt().kinds().filter(|(got, _)| got.seq > 0);
+        for (got, kind) in logged.filter(|(got, _)| time.contains(&got.unix_us)) {
+            let ends = matches!(kind, Kind::Gap(_))
+                || matches!(kind, Kind::Abandoned(it) if it.reason == "expired");
+            hold!(findings, "cut-off-endings", !ends, "node {number} logged {got}");
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::history::is_sound;
 use crate::findings::{Findings, hold};
 use crate::proto::{Late, event::Kind};
-use crate::record::{Conduct, Disk, Life, NodeRecord, Record, Seen, Slots};
+use crate::record::{Conduct, Disk, Got, Life, NodeRecord, Record, Seen, Slots};
 use crate::scenario::Scenario;
 
 /// A `late` comes once, after its slot's `gap` or `abandoned`, and never after a conflict.
@@ -82,6 +82,7 @@ pub(super) fn only_with_cause(record: &Record, scenario: &Scenario, findings: &m
             let runs = &node.runs[node.run_at(since_us) + 1
                 ..node.run_at(got.unix_us).max(node.run_at(since_us)) + 1];
             let kept = runs.iter().any(|run| run.disk != Disk::Own)
+                || record.sent.resubmitted == Some(late.slot)
                 || record
                     .partitions
                     .iter()
@@ -89,6 +90,15 @@ pub(super) fn only_with_cause(record: &Record, scenario: &Scenario, findings: &m
                     .any(|it| since_us < it.end && it.start < got.unix_us);
             hold!(findings, "as-ranges", kept, "node {number} gave {got}");
         }
+    }
+}
+
+/// A block that its leader submits again after its slot has ended reaches every node's consumer.
+pub(super) fn resubmitted(record: &Record, findings: &mut Findings) {
+    let Some(slot) = record.sent.resubmitted else { return };
+    for (number, node) in record.nodes.iter().enumerate() {
+        let kept = node.prompt().whole_blocks().contains_key(&slot);
+        hold!(findings, "resubmitted", kept, "node {number} never gave slot {slot}");
     }
 }
 
@@ -103,7 +113,8 @@ pub(super) fn none_lost(record: &Record, scenario: &Scenario, findings: &mut Fin
         matches!(conduct, Some(Conduct::Honest | Conduct::Lie("parent_root")))
     };
     let members = &record.nodes[..scenario.spare().unwrap_or(record.nodes.len())];
-    let kept: BTreeSet<_> = members.iter().flat_map(in_last_log).filter(is_sound).collect();
+    let kept: BTreeSet<_> =
+        members.iter().flat_map(in_last_log).map(|it| it.0).filter(is_sound).collect();
     for (who, home, life) in super::consumers(record).filter(|it| it.2.is_drained()) {
         // A nomad is owed what the node that it ends on is.
         let moves = life.entries.iter().rev().find_map(|entry| match entry.seen {
@@ -120,10 +131,12 @@ pub(super) fn none_lost(record: &Record, scenario: &Scenario, findings: &mut Fin
 }
 
 /// The blocks that any of its consumers got from the log that the node ended with.
-fn in_last_log(node: &NodeRecord) -> impl Iterator<Item = u64> {
+pub fn in_last_log(node: &NodeRecord) -> impl Iterator<Item = (u64, &Got)> {
     let blocks = node.lives.iter().flat_map(Life::whole_blocks);
     let is_inherited = |at_us| node.inherits(node.runs.len() - 1, node.run_at(at_us));
-    blocks.filter(move |(_, (_, got))| is_inherited(got.unix_us)).map(|(slot, _)| slot)
+    blocks
+        .filter(move |(_, (_, got))| is_inherited(got.unix_us))
+        .map(|(slot, (_, got))| (slot, got))
 }
 
 /// The lowest block of the node's last log, or the slot after its first start with a right clock.
@@ -131,5 +144,5 @@ fn log_begins(record: &Record, node: &NodeRecord) -> u64 {
     let wiped = node.runs.iter().rposition(|run| run.disk == Disk::Empty).unwrap_or(0);
     let mut runs = node.runs[wiped..].iter().filter(|run| run.clock_error_ms == 0);
     let started = runs.find_map(|run| run.up_us).map(|at_us| record.chain.slot_at(at_us) + 1);
-    in_last_log(node).chain(started).min().unwrap_or(u64::MAX)
+    in_last_log(node).map(|it| it.0).chain(started).min().unwrap_or(u64::MAX)
 }

@@ -13,6 +13,7 @@ mod tests;
 
 use std::ops::Range;
 
+pub use self::late::in_last_log;
 use crate::findings::{Findings, hold};
 use crate::proto::event::Kind;
 use crate::record::{Disk, Life, MS, NodeRecord, Partition, Record, Run, SECOND, SignedSlot};
@@ -34,6 +35,12 @@ pub fn all(record: &Record, scenario: &Scenario, findings: &mut Findings) {
         catching_up::speed(record, findings);
     }
     reports::conflicts_owed(record, scenario, &heard, findings);
+    late::resubmitted(record, findings);
+    // The last release made neither promise.
+    if scenario.long_log && !scenario.has(Fault::Upgrade) {
+        reports::two_versions(record, scenario, findings);
+        gaps::none_while_cut_off(record, findings);
+    }
     if scenario.nodes == 1 {
         delivery::latency(record, scenario, findings);
         reports::drops_owed(record, &heard, findings);
@@ -64,6 +71,7 @@ fn anywhere(record: &Record, scenario: &Scenario, findings: &mut Findings) {
     for (number, node) in record.nodes.iter().enumerate() {
         reports::restarts(number, node, findings);
         reports::overloads(number, node, findings);
+        reports::full_disks(number, node, findings);
         reports::relay(record, number, findings);
         requests::fetches(record, number, scenario, findings);
         history::check(record, number, scenario, findings);

@@ -1,11 +1,11 @@
 //! What a node must report, and what it may pass on.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::{Debt, Heard, SETTLING_US, debt, partition_over};
 use crate::findings::{Findings, hold};
-use crate::proto::event::Kind;
-use crate::record::{Conduct, Disk, MS, NodeRecord, Record, SECOND};
+use crate::proto::{Block, Late, event::Kind};
+use crate::record::{Conduct, Disk, FullDisk, Life, MS, NodeRecord, Record, SECOND};
 use crate::scenario::Scenario;
 
 /// How far apart two sends must be before a node surely took them in that order.
@@ -15,6 +15,7 @@ const QUEUEING_US: u64 = 200 * MS;
 /// asks only for slots that it lacks. So after a partition that outlasted the window, it is not owed
 /// the proof of a block that it has, nor a `parent_root`, which leaves its block sound. The same holds
 /// for a block that it delivered just before an outage that outlasted the window.
+/// A `parent_root` is a conflict only at a node that has the parent's block.
 pub(super) fn conflicts_owed(
     record: &Record,
     scenario: &Scenario,
@@ -27,6 +28,7 @@ pub(super) fn conflicts_owed(
     };
     let reported: Vec<_> = record.nodes.iter().map(conflicted).collect();
     let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
+    let whole: Vec<_> = record.nodes.iter().map(|node| node.prompt().whole_blocks()).collect();
     for (slot, signed) in &record.sent.slots {
         let Conduct::Lie(kind) = signed.conduct else { continue };
         let parent = record.sent.slots.get(&signed.sets[0].parent_slot);
@@ -49,12 +51,34 @@ pub(super) fn conflicts_owed(
                 };
                 let kept = reported.contains(slot)
                     || owed == Debt::OnlyNamed
+                    || kind == "parent_root"
+                        && !whole[number].contains_key(&signed.sets[0].parent_slot)
                     || owed == Debt::AfterOutage && had_block_at_once()
                     || is_apart(*slot) && blocks[number].contains_key(slot)
                     || kind == "parent_root"
                         && [*slot, signed.sets[0].parent_slot].into_iter().any(is_apart);
                 hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
             }
+        }
+    }
+}
+
+/// Where members end up with different blocks of one slot, each of them has reported the conflict.
+pub(super) fn two_versions(record: &Record, scenario: &Scenario, findings: &mut Findings) {
+    let members = &record.nodes[..scenario.spare().unwrap_or(record.nodes.len())];
+    let mut holders = BTreeMap::<u64, BTreeSet<(usize, &[u8])>>::new();
+    for (number, node) in members.iter().enumerate() {
+        for (slot, got) in super::late::in_last_log(node) {
+            if let Some(Kind::Block(Block { id, .. }) | Kind::Late(Late { id, .. })) = &got.kind {
+                holders.entry(slot).or_default().insert((number, id));
+            }
+        }
+    }
+    for (slot, holders) in holders {
+        for (number, _) in holders.iter().filter(|one| holders.iter().any(|it| it.1 != one.1)) {
+            let mut kinds = members[*number].lives.iter().flat_map(Life::kinds);
+            let kept = kinds.any(|it| matches!(it.1, Kind::Conflict(it) if it.slot == slot));
+            hold!(findings, "two-versions", kept, "node {number} kept quiet on slot {slot}");
         }
     }
 }
@@ -113,6 +137,17 @@ pub(super) fn restarts(number: usize, node: &NodeRecord, findings: &mut Findings
         };
         let got = restarts[count].len();
         hold!(findings, "restart", allowed.contains(&got), "node {number}, run {count}: {got}");
+    }
+}
+
+/// A full disk shows in the status, and costs nothing of a log that is below its floor.
+pub(super) fn full_disks(number: usize, node: &NodeRecord, findings: &mut Findings) {
+    for FullDisk { stalled, before, after } in &node.full_disks {
+        let said = stalled.as_ref().map(|it| (it.ready, &it.stall_reason));
+        let kept = said.is_some_and(|(ready, why)| !ready && !why.is_empty());
+        hold!(findings, "full-disk", kept, "node {number} said {said:?}");
+        let kept = after.oldest_seq == before.oldest_seq && after.next_seq >= before.next_seq;
+        hold!(findings, "log-kept", kept, "node {number} had {before:?}, and then {after:?}");
     }
 }
 

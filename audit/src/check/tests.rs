@@ -556,3 +556,22 @@ fn slow_catching_up_and_slowed_peers_are_caught() {
     assert_eq!(broken(200, slowed), ["peer-latency"]);
     assert_eq!(broken(200, |r| _ = r.sent.slots.remove(&150)), ["load-offered"]);
 }
+
+#[test]
+fn a_full_disk_that_is_hidden_or_costs_events_is_caught() {
+    let log =
+        |oldest_seq, next_seq| proto::LogStatus { oldest_seq, next_seq, ..Default::default() };
+    let said =
+        |ready| proto::NodeStatus { ready, stall_reason: "full".into(), ..Default::default() };
+    for (stalled, after, promise) in [
+        (Some(said(false)), log(1, 9), None),
+        (None, log(1, 9), Some("full-disk")),
+        (Some(said(true)), log(1, 9), Some("full-disk")),
+        (Some(said(false)), log(2, 9), Some("log-kept")),
+        (Some(said(false)), log(1, 7), Some("log-kept")),
+    ] {
+        let mut record = faultless();
+        record.nodes[0].full_disks.push(FullDisk { stalled, before: log(1, 8), after });
+        assert_eq!(broken(&record), Vec::from_iter(promise));
+    }
+}

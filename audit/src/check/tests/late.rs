@@ -29,7 +29,11 @@ fn partitioned() -> Record {
     let lives = vec![Life { role: Role::Prompt, start: Start::FromSlot(90), entries }];
     let runs = vec![Run { up_us: Some(MS), stopped_us: u64::MAX, ..Run::default() }];
     record.nodes.push(NodeRecord { runs, lives, ..NodeRecord::default() });
-    record.partitions.push(Partition { time: 90 * SLOT_US..LATE_US - 1, side: vec![1] });
+    record.partitions.push(Partition {
+        time: 90 * SLOT_US..LATE_US - 1,
+        cut_us: 90 * SLOT_US,
+        side: vec![1],
+    });
     record
 }
 
@@ -68,7 +72,9 @@ fn a_late_block_that_is_fetched_passes() {
 
 #[test]
 fn lost_blocks_and_bad_lates_are_caught() {
-    let cases: [(&str, Doctor); 12] = [
+    let cases: [(&str, Doctor); 14] = [
+        ("resubmitted", |r| r.sent.resubmitted = Some(WITHHELD)),
+        ("cut-off-endings", |r| r.partitions[0].time.end += 2 * SECOND),
         ("no-lost-block", |r| _ = second(r).drain(LATE..=FETCHED)),
         ("complete", |r| _ = second(r).remove(FETCHED)),
         ("late-bytes", |r| _ = second(r).remove(FETCHED)),
@@ -90,4 +96,10 @@ fn lost_blocks_and_bad_lates_are_caught() {
         let broken = broken_after(doctor);
         assert!(broken.contains(&promise), "case {count}: {promise} is not in {broken:?}");
     }
+}
+
+#[test]
+fn two_versions_that_a_node_keeps_quiet_on_are_caught() {
+    let other_version: Doctor = |r| late(r).id[0] ^= 1;
+    assert!(broken_after(other_version).contains(&"two-versions"));
 }

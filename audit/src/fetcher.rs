@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
-use tonic::Status;
+use tonic::{Code, Status};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::consumer::{Link, trailer};
@@ -82,7 +82,13 @@ pub async fn fetch(link: &Link, slot: u64, id: Root, sizes: &[usize], stall: Dur
         }
         Ok(reading.got)
     };
-    let answer = read.await.map_err(|status: Status| trailer(&status, "keelway-error"));
+    let answer = read.await.map_err(|status: Status| {
+        // Only the message tells which of several limits was met.
+        if status.code() == Code::ResourceExhausted {
+            eprintln!("a fetch of slot {slot} was refused: {}", status.message());
+        }
+        trailer(&status, "keelway-error")
+    });
     Fetch { slot, id, time: asked_us..now_us(), answer }
 }
 

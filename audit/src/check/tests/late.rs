@@ -100,6 +100,10 @@ fn lost_blocks_and_bad_lates_are_caught() {
 
 #[test]
 fn two_versions_that_a_node_keeps_quiet_on_are_caught() {
-    let other_version: Doctor = |r| late(r).id[0] ^= 1;
+    let other_version: Doctor = |r| {
+        late(r).id[0] ^= 1;
+        let Seen::Fetched(fetch) = &mut second(r)[FETCHED].seen else { panic!("not a fetch") };
+        fetch.id[0] ^= 1;
+    };
     assert!(broken_after(other_version).contains(&"two-versions"));
 }

@@ -16,7 +16,9 @@ use crate::consumer::{Link, trailer};
 use crate::findings::hold;
 use crate::leader::Leaders;
 use crate::proto::subscribe_request::{Live, Start};
-use crate::proto::{FetchBlockRequest, ReloadRequest, SetTipRequest, SubmitFragmentsRequest};
+use crate::proto::{
+    FetchBlockRequest, ReloadRequest, SetRootRequest, SetTipRequest, SubmitFragmentsRequest,
+};
 use crate::record::{Answer, Conduct, MOST_SETS, Question, SECOND, Sent, now_us};
 use crate::run::Audit;
 use crate::wire::{CHAIN_VERSION, Draft};
@@ -128,6 +130,9 @@ impl Audit {
 
     async fn crumble(&mut self, count: usize, sent: &mut Sent) -> Result<()> {
         let slot = self.free_slot().max(sent.slots.keys().last().map_or(0, |last| last + 2));
+        // On a busy machine, signing and sending it can take longer than the window.
+        let root = Some(self.setup.chain.slot_at(now_us()));
+        self.link().client().set_root(SetRootRequest { slot: root }).await?;
         let mut leaders = Leaders::new(self.setup.chain, 0, false);
         let honest = sent.slots.iter().rfind(|it| it.1.conduct == Conduct::Honest);
         leaders.parent = honest.and_then(|(&slot, it)| Some((slot, it.sets.last()?.root)));
@@ -141,6 +146,7 @@ impl Audit {
         sent.slots.insert(slot, signed);
         // The slot is owed only if the node is now left alone.
         self.idle(1600..1601).await;
+        self.link().client().set_root(SetRootRequest { slot: None }).await?;
         Ok(())
     }
 

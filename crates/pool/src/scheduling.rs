@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
 /// The shortest slice that Linux grants.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
 
@@ -18,6 +20,24 @@ pub fn ask_for_short_slices() {
         attributes.sched_runtime = SHORT_SLICE.as_nanos() as u64;
         set_own_attributes(&attributes);
     }
+}
+
+/// Keeps the calling thread, one of so many `threads`, to its part of the cores that it may use.
+/// The kernel may otherwise wake them all on one core.
+pub fn keep_to_own_cores(thread: usize, threads: usize) {
+    // A refusal only leaves the choice of core to the kernel.
+    if let Ok(allowed) = sched_getaffinity(None) {
+        let _ = sched_setaffinity(None, &share_of(&allowed, thread, threads));
+    }
+}
+
+/// Deals the allowed cores out to so many threads. With more threads than cores, some share one.
+pub fn share_of(allowed: &CpuSet, thread: usize, threads: usize) -> CpuSet {
+    let shares = threads.min(allowed.count() as usize);
+    let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    let mut share = CpuSet::new();
+    cores.skip(thread % shares).step_by(shares).for_each(|core| share.set(core));
+    share
 }
 
 #[expect(unsafe_code, reason = "neither libc nor rustix wraps this call")]

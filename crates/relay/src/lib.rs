@@ -162,8 +162,11 @@ impl Relay {
         for number in 1..threads {
             let (helper, rounds) = mpsc::sync_channel::<Arc<Round>>(1);
             let (shared, mut outlet) = (shared.clone(), new_outlet()?);
-            thread(number)
-                .spawn(move || rounds.iter().for_each(|it| shared.send(&it, &mut outlet)))?;
+            // The first thread may run anywhere, so a core that is taken can't stop the relay.
+            thread(number).spawn(move || {
+                keelway_pool::keep_to_own_cores(number, threads);
+                rounds.iter().for_each(|it| shared.send(&it, &mut outlet));
+            })?;
             helpers.push(helper);
         }
         let (outlet, permits) = (new_outlet()?, Default::default());

@@ -238,7 +238,7 @@ impl Leaders for Chain {
     fn check_sets(&self, slot: u64, sets: Vec<WholeSet>) -> Vec<SignedSet> {
         let Some(leader) = self.schedule.leader(slot) else { return Vec::new() };
         let own = sets.into_iter().take_while(|set| set.chain_version() == self.version);
-        own.map_while(|set| SignedSet::check(set, leader)).collect()
+        SignedSet::check_all(own.collect(), leader)
     }
 
     fn check_proof(&self, slot: u64, proof: &Proof) -> Option<CheckedProof> {

@@ -91,9 +91,10 @@ pub fn proven_sets(
     mut root: Root,
     leader: PublicKey,
 ) -> impl Iterator<Item = SignedSet> {
-    images.into_iter().map_while(move |image| {
+    let chained = images.into_iter().map_while(move |image| {
         let set = WholeSet::from_image(image).ok().filter(|set| *set.root() == root)?;
         root = *set.chained_root();
-        SignedSet::check(set, &leader)
-    })
+        Some(set)
+    });
+    SignedSet::check_all(chained.collect(), &leader).into_iter()
 }

@@ -1,6 +1,7 @@
 //! Memory for long reads, used again and again: fresh memory must be faulted in and zeroed.
 //!
-//! Spare buffers are kept only while some buffer is in use, so a log that no one reads holds none.
+//! Spare buffers are kept only while some buffer is in use, unless they are just one huge page. A peer's
+//! requests come one by one, and zeroing a page for each took a third of the time to read for them.
 
 use std::sync::{Arc, Weak};
 
@@ -21,7 +22,11 @@ pub fn memory_for_read(len: usize) -> usize {
 type Spares = Mutex<Vec<Blocks>>;
 
 #[derive(Default)]
-pub struct BulkBuffers(Mutex<Weak<Spares>>);
+pub struct BulkBuffers {
+    shared: Mutex<Weak<Spares>>,
+    /// The same, while they are one huge page.
+    kept: Mutex<Option<Arc<Spares>>>,
+}
 
 pub struct BulkBuffer {
     /// [`BULK_READ_BYTES`] long, with any contents.
@@ -31,16 +36,17 @@ pub struct BulkBuffer {
 
 impl BulkBuffers {
     pub fn take(&self) -> BulkBuffer {
-        let mut shared = self.0.lock();
-        let spares = shared.upgrade().unwrap_or_default();
+        let mut shared = self.shared.lock();
+        let earlier = shared.upgrade();
+        let (is_first, spares) = (earlier.is_none(), earlier.unwrap_or_default());
         *shared = Arc::downgrade(&spares);
-        drop(shared);
         let mut free = spares.lock();
         if free.is_empty() {
             *free = Blocks::of_huge_page(BULK_READ_BYTES);
+            *self.kept.lock() = is_first.then(|| spares.clone());
         }
         let blocks = free.pop().expect("just refilled");
-        drop(free);
+        drop((free, shared));
         BulkBuffer { blocks, spares }
     }
 }
@@ -65,12 +71,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn spares_last_only_while_a_buffer_is_in_use() {
+    fn spares_beyond_one_huge_page_last_only_while_a_buffer_is_in_use() {
         let buffers = BulkBuffers::default();
         let held = buffers.take();
         buffers.take().blocks[0] = 7;
         assert_eq!((buffers.take().blocks[0], held.blocks[0]), (7, 0));
         drop(held);
+        let mut many: Vec<_> = (0..MOST_SPARES).map(|_| buffers.take()).collect();
+        assert!(many.iter().any(|it| it.blocks[0] == 7));
+        many.iter_mut().for_each(|it| it.blocks[0] = 7);
+        drop(many);
         assert_eq!(buffers.take().blocks[0], 0);
     }
 }

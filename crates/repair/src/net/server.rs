@@ -21,7 +21,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{Host, Service};
 use crate::Readiness;
-use crate::serve::{RateLimit, answer, join_sets, rebuild_sets};
+use crate::serve::{RateLimit, UploadShare, answer, join_sets, rebuild_sets};
 use keelway_peers::Counter;
 use keelway_peers::net::{Admission, Connection, Permits, Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Reply, Request};
@@ -65,6 +65,7 @@ struct Server<H> {
     waiting: Mutex<Permits<Party>>,
     accounts: Mutex<HashMap<PublicKey, Account>>,
     workers: [Arc<Semaphore>; 2],
+    upload: Mutex<UploadShare>,
     polls: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
 }
@@ -92,6 +93,7 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
         waiting: Mutex::new(Permits::new(WAITING_BYTES)),
         accounts: Mutex::default(),
         workers: [WORKERS; 2].map(|count| Arc::new(Semaphore::new(count))),
+        upload: Mutex::default(),
         polls: Arc::new(Semaphore::new(POLLS_TAKEN)),
         proofs: Arc::new(Semaphore::new(PROOFS_TAKEN)),
     });
@@ -208,7 +210,7 @@ impl<H: Host> Server<H> {
                 next = self.next_call(&mut receiver, is_transfer) => next?,
             };
             // A task of its own, so that turning this connection out can't make the work free.
-            let reply = self.clone().reply_and_charge(peer, call, (turn, room));
+            let reply = self.clone().reply_and_charge(party, call, (turn, room));
             let frame = tokio::spawn(reply).await?;
             let bytes = frame.len();
             let permit = self.waiting.lock().take(party, bytes + TLS_BUFFER_BYTES);
@@ -234,13 +236,18 @@ impl<H: Host> Server<H> {
             Request::TakeProof(_) => &self.proofs,
             _ => &self.workers[usize::from(is_transfer)],
         };
-        Ok((call, acquire(room).await?))
+        let room = acquire(room).await?;
+        let opens_at = self.upload.lock().opens_at();
+        if is_transfer && opens_at > self.service.now() {
+            sleep_until(self.service.started + opens_at).await;
+        }
+        Ok((call, room))
     }
 
     /// A reply is charged before it is sent, or hanging up would make requests free.
     async fn reply_and_charge(
         self: Arc<Self>,
-        peer: PublicKey,
+        Party { peer, is_transfer }: Party,
         Call { id, request }: Call,
         _permits: (OwnedSemaphorePermit, OwnedSemaphorePermit),
     ) -> Bytes {
@@ -251,6 +258,13 @@ impl<H: Host> Server<H> {
         let frame = keelway_peers::Message::encode(&Reply { id, answer });
         let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
         self.with_limit(&peer, |limit| limit.charge(&request, frame.len(), work, rate, now));
+        if is_transfer {
+            let (parts, list) = (&self.service.parts, self.service.list());
+            let upload = list.find(&parts.directory.identity()).map(|me| me.upload);
+            let mut share = self.upload.lock();
+            let relayed = parts.counters.get(Counter::RelayBytes);
+            share.charge(frame.len() as u64, relayed, upload.unwrap_or_default(), now);
+        }
         frame
     }
 

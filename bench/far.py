@@ -5,7 +5,8 @@
 
 Each case is ROUND_TRIP_MS:LOSS_PERCENT. A link with loss also holds back 5% of its packets for
 10 ms. The peers and the node run in two network namespaces of their own, joined by TUN devices with
-an MTU of 1,500. With `--loopback` they share one, and the cases only count the runs. Needs root and iproute2.
+an MTU of 1,500. Times can be up to 1 s too long, since that is what a status takes.
+With `--loopback` they share one, and the cases only count the runs. Needs root and iproute2.
 """
 
 import argparse

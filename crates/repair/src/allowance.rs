@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use super::partner::OpenRequest;
+
 /// The most requests for fragments and proofs that one partner has open.
 pub const MAX_OPEN_REQUESTS: usize = 32;
 /// The same for images, which many connections share.
@@ -16,6 +18,9 @@ pub const REQUEST_INDICES: u32 = 256;
 pub(super) const LEAST: u32 = 32;
 pub(super) const FIRST: u32 = 128;
 const MOST: u32 = MAX_OPEN_TRANSFERS as u32 * REQUEST_INDICES;
+
+/// Images go by many connections, so their allowance grows fourfold in a round trip, and not twofold.
+const IMAGES_GAIN: u32 = 3;
 
 /// A request is quick if it is durable within this time and the slack, and slow after twice that.
 const QUICK: Duration = Duration::from_millis(400);
@@ -45,11 +50,12 @@ impl Allowance {
         (self.0 / 4).next_multiple_of(LEAST).min(REQUEST_INDICES)
     }
 
-    /// A request for so many indices has become durable.
-    pub fn note_met(&mut self, indices: u32, took: Duration, round_trip: Duration) {
+    /// A request has become durable.
+    pub fn note_met(&mut self, met: &OpenRequest, took: Duration, round_trip: Duration) {
+        let (indices, gain) = (met.indices(), if met.is_whole { IMAGES_GAIN } else { 1 });
         let quick = QUICK + slack(round_trip);
         if took < quick {
-            self.0 = (self.0 + indices).min(MOST);
+            self.0 = (self.0 + gain * indices).min(MOST);
         } else if took > 2 * quick {
             self.0 = self.0.saturating_sub(indices).max(LEAST);
         }

@@ -286,7 +286,7 @@ impl Partner {
         for met in self.requests.extract_if(.., is_done).filter(|met| !met.is_junk) {
             delivered.push((met.slot, met.indices()));
             let took = now.saturating_sub(met.sent_at);
-            self.allowance.note_met(met.indices(), took, self.round_trip);
+            self.allowance.note_met(&met, took, self.round_trip);
         }
         delivered.iter().for_each(|&(slot, _)| self.note_delivery(slot, now));
         let has_ended = |slot: &u64| view.lacking.has_ended(*slot);

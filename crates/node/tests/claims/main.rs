@@ -4,6 +4,7 @@
 
 mod edges;
 mod history;
+mod images;
 mod late;
 mod mock;
 mod proofs;

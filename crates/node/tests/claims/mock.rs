@@ -146,8 +146,17 @@ pub async fn mock(
     number: usize,
     script: impl Fn(&Request) -> (Duration, Answer) + Send + Sync + 'static,
 ) {
+    mock_at(rig, number, endpoint(number), script).await;
+}
+
+pub async fn mock_at(
+    rig: &Rig,
+    number: usize,
+    endpoint: keelway_peers::net::Endpoint,
+    script: impl Fn(&Request) -> (Duration, Answer) + Send + Sync + 'static,
+) {
     let listener = TcpListener::bind(rig.peers[number].address).await.unwrap();
-    let (script, endpoint) = (Arc::new(script), endpoint(number));
+    let script = Arc::new(script);
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             let (script, endpoint) = (script.clone(), endpoint.clone());

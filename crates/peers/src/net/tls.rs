@@ -22,7 +22,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
     SignatureAlgorithm, SignatureScheme,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -35,6 +35,10 @@ const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
 const GREETING_SUFFIX: &str = "/postscript/greeting";
 const TRANSFER_SUFFIX: &str = "/transfer";
+/// TLS by itself reads a few kB with each system call.
+const TRANSFER_READ_BYTES: usize = 32 << 10;
+/// The least that tokio takes. Longer reads pass the buffer by.
+const UNBUFFERED: usize = 1;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// What a connection is for. The handshake names it, with the chain and the protocol's version.
@@ -70,6 +74,7 @@ pub struct Connection {
 impl Connection {
     fn new(stream: Stream) -> io::Result<Self> {
         let (socket, state) = stream.get_ref();
+        let socket = socket.get_ref();
         let name = state.alpn_protocol();
         let name = name.ok_or_else(|| io::Error::other("it names no protocol version"))?;
         let name = str::from_utf8(name).map_err(io::Error::other)?;
@@ -208,6 +213,8 @@ impl Endpoint {
     ) -> io::Result<Connection> {
         stream.set_nodelay(true)?;
         let name = ServerName::from(stream.peer_addr()?.ip());
+        let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
+        let stream = BufReader::with_capacity(buffer, stream);
         let handshake = self.connectors[protocol as usize].connect(name, stream);
         match Connection::new(handshake.await.map_err(in_plain_words)?.into())? {
             connection if connection.key == identity => Ok(connection),
@@ -221,7 +228,9 @@ impl Endpoint {
     /// that it returns. Has no timeout.
     pub async fn answer(&self, stream: TcpStream) -> io::Result<Connection> {
         stream.set_nodelay(true)?;
-        Connection::new(self.acceptor.accept(stream).await?.into())
+        Connection::new(
+            self.acceptor.accept(BufReader::with_capacity(UNBUFFERED, stream)).await?.into(),
+        )
     }
 
     /// Like [`Self::answer`], for a server that takes no greetings.
@@ -237,7 +246,7 @@ impl Endpoint {
     }
 }
 
-type Stream = TlsStream<TcpStream>;
+type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// Operators see this error in `keelway status`, where TLS's name for it would tell them nothing.
 fn in_plain_words(error: io::Error) -> io::Error {

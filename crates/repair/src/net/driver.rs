@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -115,8 +116,17 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
     let mut coming = SlotSet::default();
     loop {
         commits.mark_unchanged();
-        let Some(mut view) = host.view(coming).await else { return };
-        // The view can take as long as a sync. Replies that came meanwhile were in time.
+        // The view can take as long as a sync, and answers must not wait for it.
+        let mut viewing = pin!(host.view(coming));
+        let mut view = loop {
+            tokio::select! {
+                view = &mut viewing => match view {
+                    Some(view) => break view,
+                    None => return,
+                },
+                Some(event) = inbox.recv() => { driver.take(event); }
+            }
+        };
         while let Ok(event) = inbox.try_recv() {
             driver.take(event);
         }

@@ -217,6 +217,15 @@ impl Core {
         }
     }
 
+    /// Whether the sets leave enough of their pool for further connections and blocks side by side.
+    pub fn can_lend_to_transfers(&self) -> bool {
+        let used_bytes = {
+            let owner = self.shared.owner();
+            owner.incomplete_bytes() + owner.report_bytes()
+        };
+        self.room.can_lend_to_transfers(used_bytes)
+    }
+
     async fn wait_for_room(&self, slot: u64) {
         let mut commits = self.commits.subscribe();
         while !self.is_stopping() && !self.shared.owner().has_room(slot) {

@@ -13,6 +13,9 @@ use crate::settings::MemoryPlan;
 const MARGIN_ONE_IN: u64 = 16;
 /// Rows that full load can add from one tick to the next. A set that waits for an earlier one takes two.
 const NEW_ROWS_PER_TICK: usize = 256 << 10;
+/// Beyond their part of the plan: 56 connections with an answer each (20 MB), 32 small late blocks
+/// (9 MB), and 24 blocks that History has begun (3 MB).
+const TRANSFER_LOAN_BYTES: usize = 32 << 20;
 
 pub struct Room {
     plan: MemoryPlan,
@@ -36,13 +39,22 @@ impl Room {
 
     /// A host that embeds the node is usually past the limit by itself. Its sets keep to what is reserved.
     pub fn measure(&self) -> SetMemory {
-        let rows = self.most_rows_used.load(Relaxed) + NEW_ROWS_PER_TICK;
-        let unused_rows = self.plan.sets.rows.saturating_sub(rows);
         let usable = self.limit_bytes - self.limit_bytes / MARGIN_ONE_IN;
         SetMemory {
-            reserved_bytes: self.plan.sets.set_bytes + unused_rows * ROW_BYTES,
+            reserved_bytes: self.reserved_bytes(),
             free_bytes: self.resident_bytes().map(|resident| usable as isize - resident),
         }
+    }
+
+    /// Whether the loan is free, in the process or in the part of which sets take `used_bytes`.
+    pub fn can_lend_to_transfers(&self, used_bytes: usize) -> bool {
+        self.reserved_bytes() >= used_bytes + TRANSFER_LOAN_BYTES
+            || self.measure().free_bytes >= Some(TRANSFER_LOAN_BYTES as isize)
+    }
+
+    fn reserved_bytes(&self) -> usize {
+        let rows = self.most_rows_used.load(Relaxed) + NEW_ROWS_PER_TICK;
+        self.plan.sets.set_bytes + self.plan.sets.rows.saturating_sub(rows) * ROW_BYTES
     }
 
     fn resident_bytes(&self) -> Option<isize> {
@@ -63,6 +75,9 @@ mod tests {
         let plan = MemoryPlan::new(&Settings::default()).unwrap();
         let free = |limit| Room::new(plan, limit).measure().free_bytes.unwrap();
         assert!(free(1 << 20) < 0 && (14 << 30..15 << 30).contains(&free(16 << 30)));
+
+        let lends = |limit, used| Room::new(plan, limit).can_lend_to_transfers(used);
+        assert!(lends(1 << 20, 0) && lends(16 << 30, 1 << 30) && !lends(1 << 20, 1 << 30));
 
         let room = Room::new(plan, 512 << 20);
         assert!(room.measure().reserved_bytes > plan.sets.set_bytes + (120 << 20));

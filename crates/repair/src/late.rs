@@ -195,7 +195,8 @@ impl Repairer {
             return;
         }
         self.fill_place(view, leaders, now, out);
-        while let Some((block, indices)) = self.late.choose_extra(&self.partners, leaders)
+        while !view.is_memory_short
+            && let Some((block, indices)) = self.late.choose_extra(&self.partners, leaders)
             && let open = self.late.running.len() * SMALL_INDICES
             && self.budget.admits((block.slot, indices), open, self.window_from(view), view, now)
         {

@@ -8,8 +8,8 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use keelway_peers::net::{Directory, Protocol, Receiver, Sender};
@@ -70,6 +70,7 @@ pub struct Stalled;
 pub struct Links {
     peers: Mutex<HashMap<PublicKey, PeerLinks>>,
     extra: Arc<Semaphore>,
+    is_memory_short: AtomicBool,
     shared: Arc<Shared>,
 }
 
@@ -107,8 +108,14 @@ impl Links {
         Self {
             peers: Mutex::default(),
             extra: Arc::new(Semaphore::new(MOST_EXTRA)),
+            is_memory_short: AtomicBool::new(false),
             shared: Arc::new(Shared { directory, counters, first, crowded }),
         }
+    }
+
+    /// While memory is short, each peer gets the fewest connections, and its others run out.
+    pub fn set_memory_short(&self, is_short: bool) {
+        self.is_memory_short.store(is_short, Relaxed);
     }
 
     /// Makes one request that has a short answer. It does not wait long behind others.
@@ -143,10 +150,12 @@ impl Links {
             !it.links.is_empty()
         });
         let PeerLinks { links, most } = peers.entry(peer).or_default();
-        let loads = links.iter().map(|link| link.load.load(Relaxed)).enumerate();
+        let usable =
+            if self.is_memory_short.load(Relaxed) { LEAST_PER_PEER } else { MOST_PER_PEER };
+        let loads = links.iter().take(usable).map(|link| link.load.load(Relaxed)).enumerate();
         let (mut at, load) = loads.min_by_key(|&(_, load)| load).unwrap_or_default();
         let wants_more = (load > 0 && links.len() < LEAST_PER_PEER)
-            || (load >= BUSY_BYTES && links.len() < most.load(Relaxed));
+            || (load >= BUSY_BYTES && links.len() < most.load(Relaxed).min(usable));
         let extra = wants_more.then(|| self.extra.clone().try_acquire_owned().ok()).flatten();
         if links.is_empty() || extra.is_some() {
             let ((jobs, queued), load) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());

@@ -103,6 +103,7 @@ impl Host for PeerHost {
             })
             .await?;
         view.congested = asked_at.elapsed() > CONGESTED_WAIT;
+        view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
             let owner = self.core.shared.owner();
             view.slots.keys().copied().filter(|&slot| !owner.has_room(slot)).collect()

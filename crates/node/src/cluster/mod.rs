@@ -131,6 +131,7 @@ impl Cluster {
     /// Begins a draft for a caller, if there is room for one more.
     pub fn fetch_ahead(&self, block: BlockName, leader: PublicKey, plan: Plan) -> Option<Ahead> {
         let (member, drafts) = (self.member.as_ref()?, crate::fetch::drafts(&self.core));
+        self.core.can_lend_to_transfers().then_some(())?;
         Ahead::begin(member, move || drafts.for_caller(block, leader), plan)
     }
 

@@ -135,6 +135,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         }
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;
+        service.links.set_memory_short(view.is_memory_short);
         view.followers = directory.followers();
         let now = service.now();
         let mut due = driver.repairer.step(&view, &host.chain(), now, &mut driver.actions);

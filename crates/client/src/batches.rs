@@ -14,7 +14,8 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
 use keelway_proto::{
-    EventBatch, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, SubscribeRequest, encode_message,
+    EventBatch, HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, SubscribeRequest,
+    encode_message,
 };
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -29,6 +30,8 @@ pub(crate) struct Batches {
     connection: Connection,
     body: h2::RecvStream,
     messages: Messages,
+    /// An older node sends none, so its silence says nothing.
+    pub has_heartbeats: bool,
 }
 
 impl Batches {
@@ -56,12 +59,15 @@ impl Batches {
         let (head, body) = response.map_err(disconnected)?.into_parts();
         match error_in(&head.headers) {
             Some(error) => Err(error),
-            None => Ok(Self { connection, body, messages: Messages::default() }),
+            None => {
+                let has_heartbeats = head.headers.contains_key(HEARTBEAT_HEADER);
+                Ok(Self { connection, body, messages: Messages::default(), has_heartbeats })
+            }
         }
     }
 
     pub async fn next(&mut self) -> Result<EventBatch, Error> {
-        let Self { connection, body, messages } = self;
+        let Self { connection, body, messages, .. } = self;
         loop {
             if let Some(message) = messages.next()? {
                 return EventBatch::decode(message).map_err(disconnected);

@@ -1,22 +1,18 @@
 //! A subscription that outlives connections. All that it keeps is the last cursor.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
-use futures_util::{FutureExt, future::BoxFuture};
-use keelway_proto::{Event, EventBatch, FilledBlock, Start, SubscribeRequest};
+use keelway_proto::{Event, EventBatch, Start};
 
-use crate::batches::Batches;
 use crate::fill::{Fill, calls::Calls};
+use crate::node_stream::NodeStream;
 use crate::{Client, Error};
-
-const FIRST_RETRY: Duration = Duration::from_millis(5);
-/// A try costs one `connect`, and a long pause would add to the node's own time to restart.
-const SLOWEST_RETRY: Duration = Duration::from_millis(100);
 
 /// A node's events, each exactly once.
 ///
-/// It waits for a node that is down, busy or catching up, and resumes where it was. An error is one that
-/// waiting can't cure, such as a cursor that is too old. Dropping a pending call loses no event.
+/// It waits for a node that is down, busy or catching up, or [fails over](Client::or), and resumes where
+/// it was. An error is one that waiting can't cure, such as a cursor that is too old for every node.
+/// Dropping a pending call loses no event.
 pub struct Events {
     stream: NodeStream,
     /// What [`Self::next`] has yet to give of a batch, and that batch's cursor.
@@ -25,38 +21,9 @@ pub struct Events {
     fill: Option<Calls>,
 }
 
-/// The node's own batches.
-struct NodeStream {
-    client: Client,
-    /// Where the next connection starts: after the last batch received.
-    resume: Start,
-    fills_gaps: bool,
-    /// What the next connection tells the node.
-    filled: Vec<FilledBlock>,
-    /// Kept here, since a fill's work may interrupt the wait for it.
-    opening: Option<BoxFuture<'static, Result<Batches, Error>>>,
-    batches: Option<Batches>,
-    pause: Duration,
-    /// The cause of the present wait.
-    reported: String,
-    on_wait: Box<dyn FnMut(&Error) + Send>,
-}
-
 impl Events {
     pub(crate) fn new(client: Client, resume: Start) -> Self {
-        let on_wait = Box::new(|error: &Error| tracing::info!(%error, "waiting for the node"));
-        let (fills_gaps, filled, opening, batches, pause, reported) = Default::default();
-        let stream = NodeStream {
-            client,
-            resume,
-            fills_gaps,
-            filled,
-            opening,
-            batches,
-            pause,
-            reported,
-            on_wait,
-        };
+        let stream = NodeStream::new(client, resume);
         Self { stream, received: Default::default(), has_begun: false, fill: None }
     }
 
@@ -78,6 +45,11 @@ impl Events {
     pub fn on_wait(mut self, report: impl FnMut(&Error) + Send + 'static) -> Self {
         self.stream.on_wait = Box::new(report);
         self
+    }
+
+    /// The node that it reads from now. Ask that one for the block of a `late`.
+    pub fn node(&self) -> &Client {
+        &self.stream.client
     }
 
     /// The next event.
@@ -106,13 +78,15 @@ impl Events {
                 return Ok(batch);
             }
             if let Some(filled) = calls.report() {
-                (self.stream.filled, self.stream.opening, self.stream.batches) =
-                    (filled, None, None);
+                self.stream.report(filled);
             }
             let wants_batch = calls.fill.wants_batch();
             tokio::select! {
                 () = calls.work() => {}
-                batch = self.stream.next(), if wants_batch => calls.fill.on_batch(batch?),
+                batch = self.stream.next(), if wants_batch => {
+                    calls.follow(&self.stream.client);
+                    calls.fill.on_batch(batch?);
+                }
             }
         }
     }
@@ -128,60 +102,4 @@ impl Events {
         self.has_begun = true;
         Ok(())
     }
-}
-
-impl NodeStream {
-    async fn next(&mut self) -> Result<EventBatch, Error> {
-        loop {
-            match self.receive().await {
-                Ok(batch) => {
-                    self.resume = Start::Cursor(batch.cursor.clone());
-                    self.pause = Duration::ZERO;
-                    self.reported.clear();
-                    self.filled.clear();
-                    return Ok(batch);
-                }
-                Err(error) => {
-                    self.batches = None;
-                    if !error.is_temporary() {
-                        return Err(error);
-                    }
-                    if self.reported != error.to_string() {
-                        self.reported = error.to_string();
-                        (self.on_wait)(&error);
-                    }
-                    self.pause = (self.pause * 2).clamp(FIRST_RETRY, SLOWEST_RETRY);
-                }
-            }
-        }
-    }
-
-    async fn receive(&mut self) -> Result<EventBatch, Error> {
-        let batches = match &mut self.batches {
-            Some(batches) => batches,
-            none => {
-                let opening = self.opening.get_or_insert_with(|| {
-                    let (start, gap_if_too_old) = (self.resume.clone(), self.fills_gaps);
-                    let filled = self.filled.clone();
-                    let request = SubscribeRequest { gap_if_too_old, filled, ..start.into() };
-                    open(self.client.clone(), request, self.pause).boxed()
-                });
-                let opened = opening.await;
-                self.opening = None;
-                none.insert(opened?)
-            }
-        };
-        batches.next().await
-    }
-}
-
-async fn open(
-    client: Client,
-    request: SubscribeRequest,
-    pause: Duration,
-) -> Result<Batches, Error> {
-    if !pause.is_zero() {
-        tokio::time::sleep(pause).await;
-    }
-    Batches::open(client.open_socket()?, request).await
 }

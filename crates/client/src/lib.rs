@@ -20,6 +20,7 @@ mod batches;
 mod events;
 pub mod fill;
 mod history;
+mod node_stream;
 
 use std::{
     io,
@@ -94,17 +95,35 @@ impl From<tonic::Status> for Error {
 #[derive(Clone, Debug)]
 pub struct Client {
     socket: PathBuf,
+    /// Where subscriptions go when that node fails.
+    fallbacks: Vec<PathBuf>,
 }
 
 impl Client {
     /// A client of the node that listens on `socket`.
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into() }
+        Self { socket: socket.into(), fallbacks: Vec::new() }
     }
 
     /// A client of the node that runs on `data_dir`, with its socket in the default place.
     pub fn for_data_dir(data_dir: impl AsRef<Path>) -> Self {
         Self::new(data_dir.as_ref().join(proto::SOCKET_NAME))
+    }
+
+    /// Lets subscriptions fail over to `other`, and back. They move when their node is down, refuses
+    /// them, or has sent no heartbeat for 2 s. All other calls still go to the first node.
+    pub fn or(mut self, other: Self) -> Self {
+        self.fallbacks.push(other.socket);
+        self.fallbacks.extend(other.fallbacks);
+        self
+    }
+
+    /// Makes the next node the first, and the first the last.
+    fn rotate(&mut self) {
+        if !self.fallbacks.is_empty() {
+            let next = self.fallbacks.remove(0);
+            self.fallbacks.push(std::mem::replace(&mut self.socket, next));
+        }
     }
 
     /// The node's events from `start` on, each once, across restarts and changes of log.

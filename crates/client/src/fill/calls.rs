@@ -30,6 +30,20 @@ impl Calls {
         Self { fill, client, began: Instant::now(), history: None, fetch: None }
     }
 
+    /// Sends later calls to this node. Those that run on another fail, and the fill makes them again.
+    pub fn follow(&mut self, client: &Client) {
+        if self.client.socket != client.socket {
+            self.client = client.clone();
+            let moved = || Error::Disconnected("the subscription has moved to another node".into());
+            if self.fetch.take().is_some() {
+                self.fill.on_fetch(Err(moved()), self.began.elapsed());
+            }
+            if self.history.take().is_some() {
+                self.fill.on_history(Err(moved()), self.began.elapsed());
+            }
+        }
+    }
+
     pub fn poll(&mut self) -> Option<EventBatch> {
         self.fill.poll(self.began.elapsed())
     }

@@ -5,12 +5,12 @@ use std::process::ExitCode;
 
 use keelway_client::{Printer, Start, Style};
 
-use super::node::NodeArgs;
+use super::node::NodesArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    node: NodeArgs,
+    nodes: NodesArgs,
     /// Print this slot and all higher ones [default: every slot that the log holds whole]
     #[arg(long, value_name = "SLOT", group = "start")]
     from_slot: Option<u64>,
@@ -40,7 +40,7 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
         _ => Start::Oldest,
     };
     let mut events =
-        args.node.client()?.subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
+        args.nodes.client()?.subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
     if args.fill {
         events = events.fill_gaps();
     }
@@ -50,7 +50,7 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
         let batch = events.next_batch().await?;
         if batch.log_changed {
             eprintln!(
-                "keelway: the node's log was wiped or rolled back; each slot goes on from where it was"
+                "keelway: the log is another node's, or was wiped or rolled back; each slot goes on from where it was"
             );
         }
         // Only whole lines are written, so that a kill leaves a last line whose cursor can be used.

@@ -45,13 +45,15 @@ const OWN_SLOTS: usize = 32;
 const ANSWERS_PER_BATCH: usize = 8;
 
 /// What the relay asks of its node.
-pub trait Slots: Send + 'static {
+pub trait Slots: Clone + Send + 'static {
     /// The current slot.
     fn tip(&self) -> u64;
     /// The slot's scheduled leader.
     fn leader(&self, slot: u64) -> Option<PublicKey>;
     /// Whether the node is still fetching what its peers held at its start.
     fn is_catching_up(&self) -> bool;
+    /// Moves the calling thread, which is new, off the cores that the node keeps for others.
+    fn place_thread(&self) {}
 }
 
 #[derive(Default)]
@@ -161,16 +163,20 @@ impl Relay {
         let mut helpers = Vec::new();
         for number in 1..threads {
             let (helper, rounds) = mpsc::sync_channel::<Arc<Round>>(1);
-            let (shared, mut outlet) = (shared.clone(), new_outlet()?);
+            let (shared, slots, mut outlet) = (shared.clone(), slots.clone(), new_outlet()?);
             // The first thread may run anywhere, so a core that is taken can't stop the relay.
             thread(number).spawn(move || {
+                slots.place_thread();
                 keelway_pool::keep_to_own_cores(number, threads);
                 rounds.iter().for_each(|it| shared.send(&it, &mut outlet));
             })?;
             helpers.push(helper);
         }
         let (outlet, permits) = (new_outlet()?, Default::default());
-        thread(0).spawn(|| Dispatcher { shared, slots, outlet, helpers, permits }.run())?;
+        thread(0).spawn(|| {
+            slots.place_thread();
+            Dispatcher { shared, slots, outlet, helpers, permits }.run();
+        })?;
         Ok(Self(Arc::new(handle)))
     }
 

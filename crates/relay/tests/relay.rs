@@ -18,6 +18,7 @@ fn key(node: u8) -> Keypair {
 }
 
 /// Node 0 leads every slot.
+#[derive(Clone)]
 struct Chain {
     is_catching_up: bool,
 }

@@ -12,6 +12,7 @@ use crate::core::Core;
 use crate::footprint;
 
 /// Weak, so that the relay's threads do not keep the node's port taken.
+#[derive(Clone)]
 struct Chain(Weak<Core>);
 
 impl Slots for Chain {
@@ -25,6 +26,10 @@ impl Slots for Chain {
 
     fn is_catching_up(&self) -> bool {
         self.0.upgrade().is_some_and(|core| core.readiness.lock().peers.is_err())
+    }
+
+    fn place_thread(&self) {
+        self.0.upgrade().inspect(|core| core.settings.place_thread(None));
     }
 }
 

@@ -38,9 +38,26 @@ class Fault:
     def planted_in(self, source: str) -> str:
         for text, replacement in self.edits:
             if (count := source.count(text)) != 1:
-                raise NoVerdict(f"{self.name}: {text!r} is in {self.file} {count} times, not once")
+                raise NoVerdict(f"{text!r} is in {self.file} {count} times, not once")
             source = source.replace(text, replacement)
         return source
+
+
+def defines(test: str) -> bool:
+    """Whether a target of that name has a function of that name."""
+    target, path = test.split()
+    files = [file for it in ROOT.glob(f"*/*/tests/{target}") for file in it.rglob("*.rs")]
+    files += ROOT.glob(f"*/*/tests/{target}.rs")
+    return any(f"fn {path.split('::')[-1]}(" in file.read_text() for file in files)
+
+
+def staleness(fault: Fault) -> str | None:
+    """Why a fault no longer fits the tree, as far as can be told without compiling."""
+    try:
+        fault.planted_in((ROOT / fault.file).read_text())
+    except (NoVerdict, OSError) as error:
+        return str(error)
+    return next((f"there is no test {test}" for test in fault.tests if not defines(test)), None)
 
 
 def run(command: list[str], tree: Path) -> subprocess.CompletedProcess[str]:
@@ -72,7 +89,20 @@ def failure(test: str, tree: Path) -> str | None:
     raise NoVerdict(f"{test} is missing, crashed or hung:\n{ran.stdout}{ran.stderr}")
 
 
-def try_fault(fault: Fault, trees: SimpleQueue[Path]) -> int:
+def passes_unplanted(test: str, tree: Path) -> bool:
+    try:
+        said = failure(test, tree)
+    except NoVerdict as error:
+        said = str(error)
+    if said is not None:
+        print(f"ERROR   {test} fails with nothing planted: {said}", flush=True)
+    return said is None
+
+
+def try_fault(fault: Fault, trees: SimpleQueue[Path], sound_tests: set[str]) -> int:
+    if not sound_tests.issuperset(fault.tests):
+        print(f"ERROR   {fault.name}: a test of it fails with nothing planted", flush=True)
+        return ERROR
     tree = trees.get()
     file = tree / fault.file
     sound = file.read_text()
@@ -102,25 +132,23 @@ def copy_sources(tree: Path) -> None:
 
 
 def try_all(faults: list[Fault], scratch: Path) -> int:
+    # One build is mostly a chain of crates, and leaves cores idle.
+    copies = max(1, min(len(faults), len(os.sched_getaffinity(0)) // CORES_PER_COPY))
     first = scratch / "0"
     copy_sources(first)
-    for fault in faults:
-        fault.planted_in((first / fault.file).read_text())
     tests = sorted({test for fault in faults for test in fault.tests})
     print(f"Checking that {len(tests)} tests pass with nothing planted", flush=True)
     build(tests, first)
-    for test in tests:
-        if (said := failure(test, first)) is not None:
-            raise NoVerdict(f"{test} fails with nothing planted: {said}")
+    with ThreadPoolExecutor(copies) as pool:
+        passes = pool.map(lambda test: passes_unplanted(test, first), tests)
+        sound = {test for test, has_passed in zip(tests, passes, strict=True) if has_passed}
 
-    # One build is mostly a chain of crates, and leaves cores idle.
-    copies = max(1, min(len(faults), len(os.sched_getaffinity(0)) // CORES_PER_COPY))
     trees: SimpleQueue[Path] = SimpleQueue()
     trees.put(first)
     for number in range(1, copies):
         trees.put(shutil.copytree(first, scratch / str(number)))
     with ThreadPoolExecutor(copies) as pool:
-        verdicts = list(pool.map(lambda fault: try_fault(fault, trees), faults))
+        verdicts = list(pool.map(lambda fault: try_fault(fault, trees, sound), faults))
     print(f"{verdicts.count(CAUGHT)} of {len(faults)} caught")
     return max(verdicts)
 
@@ -130,9 +158,15 @@ def main() -> int:
     faults = {name: Fault(name, **fields) for name, fields in data.items()}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="the faults to try; default: all")
-    names: list[str] = parser.parse_args().names or list(faults)
+    parser.add_argument("--check", action="store_true", help="only look for their texts and tests")
+    arguments = parser.parse_args()
+    names: list[str] = arguments.names or list(faults)
     if unknown := [name for name in names if name not in faults]:
         parser.error(f"no fault is called {unknown[0]}; there are: {', '.join(faults)}")
+    stale = [f"ERROR   {name}: {why}" for name in names if (why := staleness(faults[name]))]
+    if stale or arguments.check:
+        print("\n".join(stale) or f"All {len(names)} faults fit the tree.")
+        return ERROR if stale else CAUGHT
     try:
         with tempfile.TemporaryDirectory(prefix="planted-") as scratch:
             return try_all([faults[name] for name in names], Path(scratch))

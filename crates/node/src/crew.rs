@@ -12,11 +12,11 @@
 use std::io;
 use std::net::UdpSocket;
 use std::num::NonZero;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use keelway_reassembly::MOST_UNVERIFIED;
+use keelway_reassembly::{Checked, MOST_UNVERIFIED};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::core::Clock;
@@ -51,6 +51,8 @@ pub struct Crew {
     next_checks_us: AtomicU64,
     /// What one of them has lately taken.
     check_ns: AtomicU64,
+    /// Whether most of the last ones passed. They are then no forger's, and every helper makes them.
+    checks_pass: AtomicBool,
     helpers: Vec<Helper>,
     /// How many of them make those checks. A forger can always bring more, so this bounds what he takes.
     checkers: usize,
@@ -62,7 +64,8 @@ fn micros(time: Duration) -> u64 {
 
 impl Crew {
     pub fn new(workers: usize) -> io::Result<Self> {
-        let (sleeps_until_us, caught_up_us, next_checks_us, check_ns) = Default::default();
+        let (sleeps_until_us, caught_up_us, next_checks_us, check_ns, checks_pass) =
+            Default::default();
         let helpers = (1..workers).map(|_| Helper::default()).collect();
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let (reader, checkers) = (EventFd::new()?, cores.div_ceil(CORES_PER_CHECKER));
@@ -72,6 +75,7 @@ impl Crew {
             caught_up_us,
             next_checks_us,
             check_ns,
+            checks_pass,
             helpers,
             checkers,
         })
@@ -165,11 +169,11 @@ impl Crew {
 
     /// Has a helper on watch while packets wait for a check, and calls more at once if there are many.
     pub fn call_for_checks(&self, unverified: usize, now: Duration) {
-        if (UNVERIFIED_PER_HELPER + 1..=HOPELESS).contains(&unverified) {
+        if unverified > UNVERIFIED_PER_HELPER && !self.is_hopeless(unverified) {
             self.next_checks_us.store(0, Relaxed);
         }
         let helpers = unverified.saturating_sub(tune!("WATCH", 7)).div_ceil(UNVERIFIED_PER_HELPER);
-        self.call(helpers.min(self.checkers), now);
+        self.call(helpers.min(self.checkers()), now);
     }
 
     /// Whether so many packets wait for a check that helpers are called to them.
@@ -178,23 +182,22 @@ impl Crew {
     }
 
     pub fn are_checks_due(&self, helper: usize, now: Duration) -> bool {
-        helper < self.checkers && micros(now) >= self.next_checks_us.load(Relaxed)
+        helper < self.checkers() && micros(now) >= self.next_checks_us.load(Relaxed)
     }
 
     /// Notes how long so many checks took. A worker that lost its core meanwhile counts for little.
-    pub fn note_checks(&self, checks: usize, time: Duration) {
-        let (old, new) = (self.check_ns.load(Relaxed), time.as_nanos() as u64 / checks as u64);
+    pub fn note_checks(&self, Checked { packets, accepted }: Checked, time: Duration) {
+        self.checks_pass.store(2 * accepted > packets && tune!("PASS", 1) == 1, Relaxed);
+        let (old, new) = (self.check_ns.load(Relaxed), time.as_nanos() as u64 / packets as u64);
         self.check_ns.store((7 * old + new.min(2 * old + 1000)) / 8, Relaxed);
     }
 
     /// Notes that a helper's checks have taken this long, and left so many `unverified` packets.
     pub fn pace_checks(&self, unverified: usize, began: Duration, now: Duration) {
-        if unverified > HOPELESS && tune!("PACE", 1) == 1 {
+        if self.is_hopeless(unverified) {
             let share_us = micros(now - began) * 2 / self.checkers as u64;
             self.next_checks_us.fetch_max(micros(began), Relaxed);
             self.next_checks_us.fetch_add(share_us, Relaxed);
-        } else if unverified > HOPELESS {
-            self.next_checks_us.store(0, Relaxed);
         }
     }
 
@@ -206,6 +209,14 @@ impl Crew {
     /// Notes that no packet waits for a check.
     pub fn note_checked(&self, now: Duration) {
         self.next_checks_us.store(micros(now) + CHECK_INTERVAL_US, Relaxed);
+    }
+
+    fn is_hopeless(&self, unverified: usize) -> bool {
+        unverified > HOPELESS && !self.checks_pass.load(Relaxed) && tune!("PACE", 1) == 1
+    }
+
+    fn checkers(&self) -> usize {
+        if self.checks_pass.load(Relaxed) { self.helpers.len() } else { self.checkers }
     }
 
     /// Puts so many helpers on watch. Those that already are wake by themselves.

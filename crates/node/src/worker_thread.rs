@@ -290,7 +290,7 @@ impl WorkerThread {
             self.sockets = Some((fullness, delay));
         }
         self.worker.count_probes(self.relay.inspect(&mut packets, core.settings.chain_version));
-        self.worker.step(&packets, now, load);
+        self.worker.step_and_wake(&packets, now, load, || core.ledger_thread.unpark());
         self.batch.clear();
         Ok(load)
     }
@@ -317,12 +317,12 @@ impl WorkerThread {
     /// Makes some of the checks that were put off. Returns false if there were none.
     fn check_unverified(&mut self) -> bool {
         let began = self.core.now();
-        let checks = self.worker.check_some_unverified(self.slice(), began);
-        if checks >= CHECKS_PER_VECTOR {
-            self.core.crew.note_checks(checks, self.now() - began.monotonic);
+        let checked = self.worker.check_some_unverified(self.slice(), began);
+        if checked.packets >= CHECKS_PER_VECTOR {
+            self.core.crew.note_checks(checked, self.now() - began.monotonic);
         }
         self.publish();
-        checks > 0
+        checked.packets > 0
     }
 
     /// Wakes the threads that have work now. Returns whether the owner has work that is due.

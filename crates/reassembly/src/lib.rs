@@ -46,4 +46,6 @@ pub use set_table::SetTable;
 pub use strum::VariantArray;
 pub use tag::Tag;
 pub use window::{HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};
-pub use worker::{Load, MOST_UNVERIFIED, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};
+pub use worker::{
+    Checked, Load, MOST_UNVERIFIED, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker,
+};

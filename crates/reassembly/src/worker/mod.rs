@@ -80,6 +80,15 @@ pub enum Load {
     Saturated,
 }
 
+/// What came of one batch of the queue of unverified packets.
+#[derive(Clone, Copy, Debug)]
+pub struct Checked {
+    /// How many packets were taken.
+    pub packets: usize,
+    /// How many were authentic and new, with the siblings that they brought along.
+    pub accepted: usize,
+}
+
 /// What a node's workers and its ledger share.
 pub struct Shared(Mutex<Owner>);
 
@@ -206,6 +215,22 @@ impl Worker {
     /// Takes packets, in any number, and does the owner's work that is due. Those from the host and
     /// from repair are all settled on return.
     pub fn step(&mut self, packets: &[Packet<'_>], now: Now, load: Load) {
+        let mut is_urgent = false;
+        self.step_and_wake(packets, now, load, || is_urgent = true);
+        if is_urgent {
+            self.shared.owner().has_urgent_report = true;
+        }
+    }
+
+    /// The same. If it has to make room in the queue of unverified packets, which can take milliseconds,
+    /// it first finishes the batch, and has the caller `wake` the ledger if that has an urgent report.
+    pub fn step_and_wake(
+        &mut self,
+        packets: &[Packet<'_>],
+        now: Now,
+        load: Load,
+        mut wake: impl FnMut(),
+    ) {
         keelway_stamps::read();
         for batch in packets.chunks(BATCH) {
             // For each fragment, and its copy as a witness. Page faults would hold the owner's lock.
@@ -215,11 +240,19 @@ impl Worker {
             let waited = now.unix.saturating_sub(batch[0].received_unix);
             let arrived = now.monotonic.saturating_sub(waited);
             let arrived = if batch[0].origin.is_network() { arrived } else { Duration::ZERO };
-            self.settle_taken(now.monotonic, |unverified, taken| {
+            let mut has_overdue = false;
+            self.settle_taken(now.monotonic, |unverified, _| {
                 unverified.pass_time(arrived, load != Load::Saturated);
-                unverified.take_overdue(taken);
+                has_overdue = unverified.has_overdue();
             });
             self.finish_batch(now.monotonic);
+            if has_overdue {
+                if std::mem::take(&mut self.shared.owner().has_urgent_report) {
+                    wake();
+                }
+                self.settle_taken(now.monotonic, Unverified::take_overdue);
+                self.finish_batch(now.monotonic);
+            }
         }
         if packets.is_empty() {
             self.finish_batch(now.monotonic);
@@ -233,24 +266,29 @@ impl Worker {
 
     /// Checks one batch of the queue of unverified packets. Returns false if the queue was empty.
     pub fn check_unverified(&mut self, now: Now) -> bool {
-        self.check_some_unverified(usize::MAX, now) > 0
+        self.check_some_unverified(usize::MAX, now).packets > 0
     }
 
-    /// The same for a batch of at `most` so many packets. Returns how many it had.
-    pub fn check_some_unverified(&mut self, most: usize, now: Now) -> usize {
+    /// The same for a batch of at `most` so many packets.
+    pub fn check_some_unverified(&mut self, most: usize, now: Now) -> Checked {
         keelway_stamps::read();
         self.shared.owner().unverified.take_oldest(most, &mut self.taken);
-        let taken = self.taken.len();
-        if taken > 0 {
+        let mut checked = Checked { packets: self.taken.len(), accepted: 0 };
+        if checked.packets > 0 {
             self.settle_taken(now.monotonic, |_, _| {});
+            checked.accepted = self.counters[Outcome::Accepted] as usize;
             self.finish_batch(now.monotonic);
         }
-        taken
+        checked
     }
 
     /// Settles the packets that were taken from the queue, the siblings of those that open a set, and
     /// whatever `take_more` takes, until there are none.
-    fn settle_taken(&mut self, now: Duration, take_more: impl Fn(&mut Unverified, &mut Buffers)) {
+    fn settle_taken(
+        &mut self,
+        now: Duration,
+        mut take_more: impl FnMut(&mut Unverified, &mut Buffers),
+    ) {
         loop {
             if !self.taken.is_empty() {
                 let mut taken = std::mem::take(&mut self.taken);

@@ -211,12 +211,13 @@ impl Unverified {
         is_full
     }
 
+    pub(super) fn has_overdue(&self) -> bool {
+        self.packets.len() > MOST_UNVERIFIED / 2
+    }
+
     /// Takes the next few packets that must make room, as far as the savings allow.
     pub(super) fn take_overdue(&mut self, taken: &mut Buffers) {
-        while taken.len() < PACKETS_AT_ONCE
-            && self.packets.len() > MOST_UNVERIFIED / 2
-            && self.spend(1)
-        {
+        while taken.len() < PACKETS_AT_ONCE && self.has_overdue() && self.spend(1) {
             taken.extend(self.pop_oldest());
         }
     }

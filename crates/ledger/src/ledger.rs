@@ -1,6 +1,7 @@
 //! One sequencer and its log. A set and the events that it releases always share a commit.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
@@ -75,6 +76,10 @@ impl Store for Journal {
 
     fn is_in_memory(&self, position: Position) -> bool {
         position >= self.log.reader().in_memory_from()
+    }
+
+    fn read_time(&self) -> Duration {
+        self.log.reader().read_time()
     }
 }
 

@@ -231,11 +231,23 @@ impl SegmentFile {
 
     /// Reads from a block's start, and on to the end of the block in which `len` bytes end.
     pub fn read(&self, offset: u32, len: usize) -> Result<Bytes, LogError> {
-        self.named("read", self.file.read(offset.into(), len.next_multiple_of(BLOCK_BYTES)))
+        self.timed_read(len, |len| self.file.read(offset.into(), len))
     }
 
     pub fn read_gently(&self, offset: u32, len: usize) -> Result<Bytes, LogError> {
-        self.named("read", self.file.read_gently(offset.into(), len.next_multiple_of(BLOCK_BYTES)))
+        self.timed_read(len, |len| self.file.read_gently(offset.into(), len))
+    }
+
+    fn timed_read(
+        &self,
+        len: usize,
+        read: impl FnOnce(usize) -> io::Result<Bytes>,
+    ) -> Result<Bytes, LogError> {
+        let Folder { disk, priority, .. } = &self.folder;
+        let began = disk.now();
+        let outcome = read(len.next_multiple_of(BLOCK_BYTES));
+        priority.note_read(len, disk.now().saturating_sub(began));
+        self.named("read", outcome)
     }
 
     pub fn commit_head(&self, offset: u32) -> Result<Option<CommitHead>, LogError> {

@@ -11,6 +11,8 @@ use parking_lot::{Condvar, Mutex};
 const MOST_BULK_BYTES: usize = 1 << 20;
 /// The pool's threads bound such reads. If each also waited for a commit, scattered sets would crawl.
 const SHORT_READ_BYTES: usize = 128 << 10;
+/// One stall does not make a disk slow.
+const LONGEST_COUNTED_READ: Duration = Duration::from_millis(3);
 /// A slow disk must still be read.
 const LONGEST_WAIT_FOR_COMMIT: Duration = Duration::from_millis(1);
 
@@ -19,6 +21,8 @@ pub struct Priority {
     state: Mutex<State>,
     committed: Condvar,
     has_room: Condvar,
+    /// A moving average.
+    short_read: Mutex<Duration>,
 }
 
 #[derive(Default)]
@@ -29,6 +33,17 @@ struct State {
 }
 
 impl Priority {
+    pub fn note_read(&self, bytes: usize, time: Duration) {
+        if bytes <= SHORT_READ_BYTES {
+            let mut average = self.short_read.lock();
+            *average = (*average * 15 + time.min(LONGEST_COUNTED_READ)) / 16;
+        }
+    }
+
+    pub fn short_read_time(&self) -> Duration {
+        *self.short_read.lock()
+    }
+
     pub fn commit<T>(&self, write: impl FnOnce() -> T) -> T {
         self.state.lock().commits_begun += 1;
         let outcome = write();

@@ -293,6 +293,11 @@ impl LogReader {
         durable.blobs.oldest().map_or(durable.end(), |oldest| oldest.0)
     }
 
+    /// How long the disk has lately taken for a short read.
+    pub fn read_time(&self) -> std::time::Duration {
+        self.shared.folder.priority.short_read_time()
+    }
+
     /// Adds to the blobs that will be asked for, in that order, each with its length or a little
     /// more. Asking for one starts reads of those after it. A wrong hint costs only time.
     pub fn will_read(&self, blobs: impl IntoIterator<Item = (Position, usize)>) {

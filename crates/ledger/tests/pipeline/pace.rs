@@ -98,7 +98,7 @@ fn a_backlog_catches_up_with_five_times_full_load() {
 
 #[test]
 fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
-    let released = |(shuffle, is_on_disk): (bool, bool)| {
+    let released = |(shuffle, is_on_disk, is_busy): (bool, bool, bool)| {
         let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
         let sets = block(TIP + 1, &[SINGLE; 8_000]);
         let mut packets = first_parity(&sets);
@@ -110,12 +110,20 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
         // The next commit takes the sets out of the log's memory.
         rig.disk.set_time(Duration::from_secs(3_600) * is_on_disk.into());
         rig.send(&first_parity(&block(TIP, &[SINGLE])));
-        let commits = run(&mut rig, 500, &[(&packets[..1], 1)]);
+        if is_busy {
+            let mut readings = (3_600_000..).map(Duration::from_millis);
+            rig.disk.set_clock(move || readings.next().unwrap());
+            let reader = rig.pipeline.books.log().reader();
+            rig.logged[..100].iter().for_each(|it| _ = reader.blob(it.position).unwrap());
+        }
+        let commits = run(&mut rig, 3_000, &[(&packets[..1], 1)]);
         rig.assert_delivered(&sets);
         most_in_50_ms(&commits)
     };
-    let [in_order, scattered, in_memory] =
-        [(false, true), (true, true), (true, false)].map(released);
+    let [in_order, scattered, in_memory, on_busy_disk] =
+        [(false, true, false), (true, true, false), (true, false, false), (true, true, true)]
+            .map(released);
+    assert!(on_busy_disk < scattered / 3, "{on_busy_disk} ranges at 1 ms a read");
     assert_eq!(in_memory, in_order);
     assert!(
         (6_100..7_900).contains(&in_order) && scattered < 1_500,

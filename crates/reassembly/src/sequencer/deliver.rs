@@ -25,6 +25,10 @@ const EVENT_BYTES: usize = 3584;
 const OPEN_SLOT_BYTES: usize = 40;
 /// A set that has left memory, and is not next to the one before it in the log, takes a disk read.
 const READ_BYTES: usize = 30_000;
+/// Sets that lie further apart never share a read, so on a slow or busy disk they cost more.
+const JOINED_READ_BYTES: usize = 256 << 10;
+/// At this price, three of a consumer's six reads are under way.
+const BYTES_PER_READ_US: usize = 200;
 /// How far a slot whose packets pay may run ahead of the pace: 24 MB.
 const PAID_BURST: Duration = Duration::from_millis(40);
 /// The most recent packets that a [`FairQueue`](crate::FairQueue) counts at 250,000 a second.
@@ -126,13 +130,16 @@ impl Sequencer {
                     break;
                 }
                 Some(event @ Event::Range { bytes, set, .. }) => {
-                    let is_apart = last_set.replace(set).is_some_and(|last| {
-                        last.segment() != set.segment()
-                            || last.offset().abs_diff(set.offset()) as usize
-                                > bytes as usize + BLOCK_BYTES
-                    });
+                    let distance = last_set
+                        .replace(set)
+                        .map_or(0, |last| u64::from(last).abs_diff(set.into()) as usize);
+                    let is_apart = distance > bytes as usize + BLOCK_BYTES;
                     let is_read = is_apart && !turn.store.is_in_memory(set);
-                    let least = if is_read { READ_BYTES } else { 0 };
+                    let mut least = if is_read { READ_BYTES } else { 0 };
+                    if is_read && distance > JOINED_READ_BYTES {
+                        let read_us = turn.store.read_time().as_micros() as usize;
+                        least = least.max(read_us * BYTES_PER_READ_US);
+                    }
                     cost += least.max(bytes as usize) + self.event_cost();
                     self.emit(event, Bytes::new(), turn);
                 }

@@ -61,6 +61,11 @@ pub trait Store {
 
     /// Whether a consumer gets that blob without a disk read.
     fn is_in_memory(&self, position: Position) -> bool;
+
+    /// How long such a read has lately taken.
+    fn read_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Totals since the start of this run.

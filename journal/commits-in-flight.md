@@ -53,5 +53,5 @@ With an average of all syncs, and short slices for the threads that write, the p
 
 ## Next
 
-A young log on a slow disk keeps one commit in flight until it wraps, which takes under three minutes at full load. The simulator never overlaps commits, since its
-syncs take no time. Seeded tests of the log and the ledger do.
+A young log on a slow disk keeps one commit in flight until it wraps, which takes under three minutes at full load. The simulator did not overlap commits until there was
+[one path](one-commit-path.md).

@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::Arbitrary;
 use keelway_fragment::{
-    Coding, END_OF_BLOCK, EncodedSet, Keypair, Root, Schedule, SetKey, SetPlan, Shape, Stage,
-    Verifier, encode_set_with, offset,
+    Authentic, Coding, END_OF_BLOCK, EncodedSet, Fragment, Keypair, Offer, PartialSet, Root,
+    Schedule, SetKey, SetPlan, Shape, Stage, Verifier, Workspace, encode_set_with, offset,
 };
 use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{Options, SimDisk};
@@ -59,6 +59,30 @@ impl AnySet {
             }
         })
     }
+}
+
+/// Places in some bytes, each with the bits to flip there.
+#[derive(Arbitrary, Debug)]
+pub struct Flips(Vec<(u16, u8)>);
+
+impl Flips {
+    pub fn applied_to(&self, bytes: &[u8]) -> Vec<u8> {
+        let mut flipped = bytes.to_vec();
+        self.0.iter().for_each(|&(at, bits)| flipped[usize::from(at) % bytes.len()] ^= bits);
+        flipped
+    }
+}
+
+/// The set as a peer sends it in a transfer. `None` if its lie keeps it from being recovered.
+pub fn image_of(set: &EncodedSet, flips: &Flips) -> Option<Vec<u8>> {
+    let mut fragments = (set.fragments.iter())
+        .map(|bytes| Authentic::check(Fragment::parse(bytes, CHAIN).ok()?, &LEADER.public()));
+    let mut partial = PartialSet::new(fragments.next()??);
+    for fragment in fragments {
+        matches!(partial.add(fragment?), Offer::Added).then_some(())?;
+    }
+    partial.is_recoverable().then_some(())?;
+    Some(flips.applied_to(&partial.recover(&mut Workspace::default()).ok()?.image()))
 }
 
 /// A worker and a ledger, with little memory and a small log.

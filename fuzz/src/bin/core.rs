@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arbitrary::Arbitrary;
-use keelway_fragment::{EncodedSet, Root, WholeSet};
-use keelway_fuzz::{AnySet, CHAIN, SCHEDULE, SLOTS, feed, start};
+use keelway_fragment::{EncodedSet, Root, SignedSet, WholeSet};
+use keelway_fuzz::{AnySet, CHAIN, Flips, LEADER, SCHEDULE, SLOTS, feed, image_of, start};
 use keelway_ledger::{Logged, Pipeline};
 use keelway_log::SimDisk;
 use keelway_reassembly::{Event, Now, Record, Window, decode_fragments, verify_proof};
@@ -18,6 +18,11 @@ enum Step {
         set: u8,
         positions: u16,
         spoil: Option<(u16, u8)>,
+    },
+    /// One set's image, as a peer sends it to a node that is catching up.
+    Transfer {
+        set: u8,
+        flips: Flips,
     },
     Wait,
     /// Slots below this one expire, or become a gap if they were missed.
@@ -86,6 +91,17 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 let before = pipeline.counters().packets();
                 feed(&mut pipeline, &packets, now);
                 assert_eq!(pipeline.counters().packets() - before, packets.len() as u64);
+            }
+            Step::Transfer { set, flips } => {
+                let Some(set) = signed.iter().rev().nth(usize::from(set % 8)) else { continue };
+                let read =
+                    image_of(set, &flips).and_then(|it| WholeSet::from_image(it.into()).ok());
+                let checked = SignedSet::check_all(Vec::from_iter(read), &LEADER.public());
+                for whole in &checked {
+                    assert!(whole.fragments().iter().map(AsRef::as_ref).eq(&set.fragments));
+                }
+                pipeline.shared.owner().take_whole(checked, Window::EVERYTHING, now);
+                pipeline.tick(now);
             }
             Step::Wait => while pipeline.run_next_timer(&mut now) {},
             Step::PassSlots(slot) => {

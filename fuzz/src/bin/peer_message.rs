@@ -1,12 +1,21 @@
-//! The decoders of the peer protocol and of probes.
+//! The decoders of the peer protocol, of probes and of a stored takeover.
 #![no_main]
 
-use keelway_relay::Probe;
+use keelway_peers::net::{Greeting, Takeover};
 use keelway_peers::{Call, Message, Reply};
+use keelway_relay::Probe;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(call) = Call::decode(bytes) {
         assert_eq!(call.encode(), bytes);
+    }
+    if let Some(greeting) = Greeting::decode(bytes) {
+        assert_eq!(greeting.encode(), bytes);
+    }
+    // A key comes first, and random bytes seldom spell one.
+    let line = format!("{} {}", "1".repeat(32), String::from_utf8_lossy(bytes));
+    if let Some(line) = Takeover::parse(&line).map(Takeover::line) {
+        assert_eq!(Takeover::parse(&line).map(Takeover::line), Some(line));
     }
     if let Some(probe) = Probe::parse(bytes) {
         assert_eq!(probe.to_bytes(), bytes);

@@ -1,20 +1,22 @@
 //! A member's repair and its server, against peers that answer and ask anything.
 #![no_main]
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use keelway_fragment::{Keypair, PublicKey};
-use keelway_fuzz::{AnySet, CHAIN, SCHEDULE, feed, start, written_disk};
+use keelway_fuzz::{AnySet, CHAIN, Flips, SCHEDULE, feed, image_of, start, written_disk};
 use keelway_log::{SimDisk, Snapshot};
-use keelway_repair::local::{Chain, LocalLog};
-use keelway_repair::{Action, Repairer, View};
-use keelway_repair::serve::answer;
-use keelway_peers::{Answer, Call, Holding, Message, Peer, PeerList, Reply, Request};
+use keelway_peers::{
+    Answer, Call, Holding, Message, PROTOCOL_VERSION, Peer, PeerList, Reply, Request,
+};
 use keelway_reassembly::{Event, Now, Record, Window};
+use keelway_repair::local::{Chain, LocalLog};
+use keelway_repair::serve::answer;
+use keelway_repair::{Action, Repairer, View};
 use keelway_stream::archive::Archive;
 
 const LOG_BYTES: u64 = 1 << 20;
@@ -43,17 +45,22 @@ struct Offer(Slot, Vec<Range<u16>>, Option<u8>, u8);
 enum Step {
     Wait(u8),
     MoveTip(u8),
+    /// The peer of the oldest open call turns out to speak the newest protocol.
+    Upgrade,
     /// Each of these answers the oldest open call.
     Fail,
     CatchingUp,
     Holdings(Vec<Offer>),
     Blocks(Vec<Offer>, Slot, Slot),
     Fragments(Option<AnySet>),
+    Images(Vec<(AnySet, Flips)>),
     /// Each of these is a peer's call.
     Poll(Slot, Vec<u32>),
     Survey(Vec<(Slot, Slot)>),
     AskForSets(Slot, Range<u32>),
     AskForChain(Slot, u32),
+    AskForImages(Slot, Range<u32>),
+    AskForFarLinks(Slot),
 }
 
 fn holdings(offers: Vec<Offer>) -> Vec<(u64, Holding)> {
@@ -81,7 +88,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let chain = Chain { schedule: SCHEDULE.clone(), version: CHAIN };
     let (mut now, mut window) = (Now::default(), Window::around(4));
     let mut repairer = Repairer::new(LIST.peers()[0].identity, LIST.clone(), 1, now.monotonic);
-    let mut passed = 0;
+    let (mut passed, mut upgraded) = (0, BTreeSet::new());
     let (mut open, mut actions) = (VecDeque::<(PublicKey, Call)>::new(), Vec::new());
     for step in [Step::Wait(0)].into_iter().chain(steps).take(96) {
         let answer = match step {
@@ -93,6 +100,12 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 window = Window::around(tip.into());
                 passed = passed.max(window.gap_below);
                 pipeline.books.tick(window, now);
+                None
+            }
+            Step::Upgrade => {
+                let Some(&(peer, _)) = open.front() else { continue };
+                upgraded.insert(peer);
+                repairer.note_version(peer, PROTOCOL_VERSION);
                 None
             }
             Step::Fail => {
@@ -110,6 +123,21 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Step::Fragments(set) => {
                 let fragments = set.into_iter().flat_map(|set| set.sign(&[]).fragments);
                 Some(Answer::Fragments(fragments.map(Into::into).collect()))
+            }
+            Step::Images(sets) => {
+                let (mut signed, mut images) = (Vec::new(), Vec::new());
+                for (set, flips) in sets.iter().take(4) {
+                    let set = set.sign(&signed);
+                    images.extend(image_of(&set, flips).map(Into::into));
+                    signed.push(set);
+                }
+                Some(Answer::Chain(images))
+            }
+            Step::AskForImages(slot, indices) => {
+                serve(Request::Images { slot: slot.into(), indices }, &log)
+            }
+            Step::AskForFarLinks(slot) => {
+                serve(Request::FarLinks { first_slot: slot.into() }, &log)
             }
             Step::Poll(first, fingerprints) => {
                 serve(Request::Holdings { first_slot: first.into(), salt: 0, fingerprints }, &log)
@@ -129,7 +157,13 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             && let Some((peer, Call { id, request })) = open.pop_front()
             && let Some(reply) = Some(Reply { id, answer }).filter(Reply::is_valid)
         {
-            repairer.on_reply(peer, reply.check(&request, &chain), &chain, now.monotonic, &mut actions);
+            repairer.on_reply(
+                peer,
+                reply.check(&request, &chain),
+                &chain,
+                now.monotonic,
+                &mut actions,
+            );
         }
 
         for logged in pipeline.books.commit(now).unwrap() {
@@ -145,6 +179,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             match action {
                 Action::Call { peer, call } => {
                     assert!(call.is_valid());
+                    assert!(
+                        call.request.first_version() < PROTOCOL_VERSION || upgraded.contains(&peer)
+                    );
                     open.push_back((peer, call));
                 }
                 Action::HangUp(peer) => open.retain(|(other, _)| *other != peer),
@@ -159,7 +196,14 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                     assert!(view.lacking.contains(block.slot));
                     assert_eq!(SCHEDULE.leader(block.slot), Some(&block.leader));
                 }
-                Action::IngestSets(_) | Action::LateProof(..) | Action::Compare { .. } | Action::CancelLate(_) | Action::RelayProofs { .. } => {}
+                Action::IngestSets(sets) => {
+                    pipeline.shared.owner().take_whole(sets, window, now);
+                    pipeline.tick(now);
+                }
+                Action::LateProof(..)
+                | Action::Compare { .. }
+                | Action::CancelLate(_)
+                | Action::RelayProofs { .. } => {}
             }
         }
     }

@@ -322,6 +322,19 @@ fn a_bare_cursor_may_be_from_a_fill_that_kept_no_record_so_only_later_endings_ar
     assert_eq!(without_ranges(node.story("1")), ["maybe 1", "expired 2", "block 2"]);
 }
 
+/// The node noted that no fill had used it since slot 5.
+#[test]
+fn a_plain_consumer_that_switches_the_fill_on_gets_the_late_blocks_of_its_earlier_gaps() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let bytes = Vec::from_iter(keelway_proto::unfilled::part(5).chain([0; 4]));
+    let cursor = format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
+    let (mut fill, _) = Fill::new(Start::Cursor(cursor)).unwrap();
+    let event = |slot| Event { seq: 1, kind: Some(late(slot, false)), ..Event::default() };
+    fill.on_batch(EventBatch { events: [4, 5].map(event).into(), ..EventBatch::default() });
+    assert_eq!(next_story(&mut fill), ["maybe 4"]);
+    assert_eq!(fill.fetch(), Some((5, root(5, 2))));
+}
+
 #[test]
 fn a_gap_below_a_block_that_has_come_holds_up_nothing() {
     let mut node = Node::with_chain([], vec![(1, live(3)), (0, gap(1, 2)), (2, live(4))]);

@@ -36,6 +36,10 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Opens a file, which is made empty if it does not exist.
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Like [`Disk::open_or_create`], for a file that must take overwrites on a full disk.
+    fn open_for_overwriting(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_or_create(name)
+    }
     /// Renames a file in one step.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file.

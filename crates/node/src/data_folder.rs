@@ -47,8 +47,9 @@ impl DataFolder {
 pub fn bind_api(core: &Core) -> io::Result<Option<Server>> {
     let path = core.settings.api_socket_path();
     let bound = match path.parent() == Some(core.folder.disk.folder()) {
-        true => (core.reader.room())
-            .write(Duration::ZERO, || Server::bind_in(core.folder.disk.handle(), &path)),
+        true => core.reader.room().write(Duration::ZERO, || {
+            core.folder.disk.with_reserve(|| Server::bind_in(core.folder.disk.handle(), &path))
+        }),
         false => Server::bind(&path),
     };
     let is_full = bound.as_ref().is_err_and(WriteError::is_full);

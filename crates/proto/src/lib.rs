@@ -8,6 +8,8 @@ mod refusal;
 #[doc(hidden)]
 pub mod runs;
 mod socket;
+#[doc(hidden)]
+pub mod unfilled;
 
 #[allow(missing_docs, clippy::all)]
 mod generated {

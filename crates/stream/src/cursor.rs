@@ -58,6 +58,8 @@ pub struct Cursor {
     unavailable: Watched<SlotSet>,
     conflicts: Watched<BTreeMap<u64, ConflictKinds>>,
     blockless: Watched<Blockless>,
+    /// No fill has given a block of this slot or a higher one. `None` if that is not known.
+    unfilled_from: Option<u64>,
     /// The text was an older version's.
     is_of_older_version: bool,
 }
@@ -249,6 +251,12 @@ impl Cursor {
         for kinds in self.conflicts.values_mut() {
             kinds.from_earlier_logs |= std::mem::take(&mut kinds.from_this_log);
         }
+    }
+
+    /// Call it at the start of each subscription. Every fill asks for gaps in place of `too_old`.
+    pub(crate) fn note_subscriber(&mut self, may_fill: bool) {
+        let after_ended = self.ancestry.ended().last().map_or(0, |slot| slot.saturating_add(1));
+        self.unfilled_from = (!may_fill).then(|| self.unfilled_from.unwrap_or(after_ended));
     }
 
     /// The fill of version 0.3.0 left no trace in its cursors, so any of their gaps may have been filled.

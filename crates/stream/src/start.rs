@@ -63,7 +63,9 @@ pub(crate) fn locate(
                     at_cursor(log, &head, text.parse().map_err(Fault::Refused)?, if_too_old)
                 }
             };
-            Ok((place?, head.final_below))
+            let mut place = place?;
+            place.cursor.note_subscriber(if_too_old == IfTooOld::Gap);
+            Ok((place, head.final_below))
         });
         if !matches!(found, Err(Fault::Overtaken)) {
             return found;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use keelway_proto::Refusal;
 use keelway_proto::runs::{self, Runs};
+use keelway_proto::{Refusal, unfilled};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -74,12 +74,15 @@ impl Progress {
             Some((PREFIX, rest)) => checked(rest).and_then(decode),
             Some((PREFIX_OF_0_4, rest)) => checked(rest).and_then(Self::parse_0_4),
             Some((PREFIX_OF_0_3, rest)) => checked(rest).and_then(Self::parse_0_3),
-            _ => Some((Self::unknown(), cursor)),
+            _ => {
+                let doubted_below = unfilled::in_cursor(text).unwrap_or(u64::MAX);
+                Some((Self { doubted_below, ..Self::default() }, cursor))
+            }
         };
         parts.ok_or_else(|| Refusal::BadCursor("bad cursor: it was cut short or changed".into()))
     }
 
-    /// The fill of 0.3.0 kept no record of what it gave, and left the node's cursor bare when it was done.
+    /// The fill of 0.3.0 kept no record of what it gave.
     fn unknown() -> Self {
         Self { doubted_below: u64::MAX, ..Self::default() }
     }

@@ -12,12 +12,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, AtFlags, Dir, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::bulk::{BULK_READ_BYTES, BulkBuffers, memory_for_read};
 use super::{BLOCK_BYTES, Blocks, Disk, DiskFile};
-use crate::LogError;
+use crate::{LogError, WriteError};
 
 /// A process that was just killed keeps its lock until its last write returns.
 const LOCK_PATIENCE: Duration = Duration::from_millis(300);
@@ -27,6 +27,13 @@ const GENTLE_READ_BYTES: usize = 256 << 10;
 
 /// `BTRFS_SUPER_MAGIC`, from statfs(2).
 const BTRFS: u32 = 0x9123_683E;
+/// `XFS_SUPER_MAGIC`.
+const XFS: u32 = 0x5846_5342;
+
+const RESERVE_NAME: &str = "reserve";
+const RESERVE_BYTES: u64 = 4 << 20;
+/// XFS wants a few hundred kB free for a new file, though it uses almost none of that.
+const RESERVE_STEP_BYTES: u64 = 512 << 10;
 
 /// A folder on a real file system.
 pub struct RealDisk {
@@ -107,6 +114,26 @@ impl RealDisk {
         }
     }
 
+    /// Runs `create`, which makes one empty file. XFS refuses that on a nearly full disk, whatever the
+    /// log frees for another program to take. So there the folder keeps a reserve, to give up just before.
+    pub fn with_reserve<T>(&self, mut create: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let is_xfs = rustix::fs::fstatfs(&self.folder).is_ok_and(|it| it.f_type as u32 == XFS);
+        let open = || self.open_at(RESERVE_NAME, OFlags::CREATE | OFlags::RDWR).ok();
+        let Some(reserve) = is_xfs.then(open).flatten() else { return create() };
+        let (mut created, mut left) = (create(), reserve.metadata()?.len());
+        while created.as_ref().is_err_and(WriteError::is_full) && left > 0 {
+            left = left.saturating_sub(RESERVE_STEP_BYTES);
+            reserve.set_len(left)?;
+            created = create();
+        }
+        // On a full disk it gets back what it can, and the rest at a later start.
+        let mut steps = (left..RESERVE_BYTES).step_by(RESERVE_STEP_BYTES as usize);
+        _ = steps.try_for_each(|at| {
+            rustix::fs::fallocate(&reserve, FallocateFlags::empty(), at, RESERVE_STEP_BYTES)
+        });
+        created
+    }
+
     /// The open folder.
     pub fn handle(&self) -> &File {
         &self.folder
@@ -179,6 +206,15 @@ impl Disk for RealDisk {
 
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.open_file(name, OFlags::CREATE)
+    }
+
+    fn open_for_overwriting(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        // Btrfs needs new room for each write, unless the file got this flag while it was empty.
+        let file = self.open_at(name, OFlags::CREATE | OFlags::RDWR)?;
+        if let Ok(flags) = rustix::fs::ioctl_getflags(&file) {
+            _ = rustix::fs::ioctl_setflags(&file, flags | IFlags::NOCOW);
+        }
+        self.open(name)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

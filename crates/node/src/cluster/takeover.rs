@@ -89,7 +89,7 @@ impl Writer {
 
     /// An empty line only makes the file.
     fn write(&self, line: &str) -> io::Result<()> {
-        let file = self.folder.open_or_create(FILE_NAME)?;
+        let file = self.folder.open_for_overwriting(FILE_NAME)?;
         if line.is_empty() && file.size()? > 0 {
             return Ok(());
         }

@@ -7,7 +7,7 @@ use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use keelway_ancestry::{Debt, Doubt, SlotSet, Wanted};
-use keelway_proto::{Refusal, runs};
+use keelway_proto::{Refusal, runs, unfilled};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::owed::MOST_DEBTS;
@@ -88,7 +88,9 @@ impl Cursor {
                 chain.doubt().since.is_some(),
             ),
         );
-        postcard::to_extend(&parts, bytes).expect("every length is known")
+        let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
+        bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
+        bytes
     }
 
     /// Whether anything that [`Self::append_endings`] writes may have changed since the last call.
@@ -119,6 +121,7 @@ impl Cursor {
         let owed: Option<(Option<u64>, Slots, Slots, Slots)> = take(rest)?;
         let blockless: Option<(Slots, u64, bool, Slots)> = take(rest)?;
         let doubts: Option<(Slots, Slots, bool)> = take(rest)?;
+        it.unfilled_from = unfilled::at_end_of(rest);
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
             // Version 0.2.0 kept no links, so any of its holes may hold a missing parent.
             let lowest = lowest.into_iter().chain(it.open.keys().copied()).min();
@@ -254,6 +257,19 @@ mod tests {
         assert_eq!(wants(&cursor), [None, Some(true), Some(false), Some(false)]);
         cursor.doubt_old_gaps();
         assert_eq!(wants(&cursor), [None, Some(true), Some(true), Some(false)]);
+    }
+
+    #[test]
+    fn a_cursor_says_from_which_slot_on_no_fill_has_used_it() {
+        let mut cursor = Cursor::new(7);
+        let mut subscribe = |may_fill, ended| {
+            cursor = cursor.to_string().parse().unwrap();
+            cursor.note_subscriber(may_fill);
+            cursor.note_ended([ended]);
+            unfilled::in_cursor(&cursor.to_string())
+        };
+        assert_eq!([subscribe(false, 1..=4), subscribe(false, 5..=6)], [Some(0); 2]);
+        assert_eq!([subscribe(true, 7..=8), subscribe(false, 9..=9)], [None, Some(9)]);
     }
 
     #[test]

@@ -1,0 +1,26 @@
+//! The last part of a node's cursor, which is the only one that a client reads.
+//!
+//! The fills of versions 0.3.0 and 0.4.0 could leave the node's cursor bare, so a new fill can't
+//! trust a bare one by itself. A node therefore notes from which slot on no fill can have used it.
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+
+/// Every other part ends with the last byte of a varint, which is below 128.
+const TAG: u8 = 0xFF;
+const CHECKSUM_BYTES: usize = 4;
+
+/// The part that says that no fill has given a block of `slot` or a higher one.
+pub fn part(slot: u64) -> impl Iterator<Item = u8> {
+    slot.to_le_bytes().into_iter().chain([TAG])
+}
+
+/// The slot of that part, if these bytes end with one.
+pub fn at_end_of(bytes: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*bytes.strip_suffix(&[TAG])?.last_chunk()?))
+}
+
+/// The same for a cursor's text. The node checks the checksum when the cursor is used.
+pub fn in_cursor(text: &str) -> Option<u64> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix("k1.")?).ok()?;
+    at_end_of(bytes.get(..bytes.len().checked_sub(CHECKSUM_BYTES)?)?)
+}

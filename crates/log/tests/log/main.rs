@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod full_mounts;
 mod in_flight;
 mod limits;
 mod model;

@@ -67,3 +67,16 @@ and we follow the sentence that names the case ("blocks that only they offer"). 
 Leaders outside the peer list are not counted, since the third of the members says nothing of them.
 
 A tip in doubt by more than one poll's 16,384 slots needed no longer poll: each answer names the peer's newest block, so a second poll asks for the window that ends there.
+
+The first version let any partner's delivery of a member's block restart the wait. Two seeds in 12,000 then kept a node waiting for a withholder, because a peer that was already matched had brought something.
+
+## Later: conflicts of closed slots
+
+A search for a slot's records ends at its `Closed`. The checkpoint now lists each conflict that no `Closed` has followed, so the list follows from records alone and a replay changes nothing.
+It covers `parent_root` too, so finished slots no longer wait in memory for their neighbours, which a liar's offers could prolong for ever (five seeds in 12,000).
+
+A restart forgot which comparisons were due. Storing that needs a record, and dead peers would pin it to the start of the log. So a start compares its last 16,384 slots with four partners and with whoever was silent.
+A longer cut, with a restart before the comparison, still loses its older part.
+
+The simulator found three more ways to miss a version. Slots left the window between a returned peer's first partial poll and its first whole one. A peer was found silent a round of the sweep after the cut.
+And a peer that had only the proof was still catching up when the slot left the window. So a comparison starts three windows earlier for a peer that never answered, counts "catching up" as silence, and takes listed proofs.

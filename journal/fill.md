@@ -63,3 +63,9 @@ Seed 357 found a fault that the first 200 seeds had passed: a block from an unli
 The test now also bounds the time spent asking.
 
 The simulator's seed 1414 ended with a half-given block that every log had trimmed. Its check that no slot stays open now leaves out slots that had ended before. Its check that every kept block arrives still covers them.
+
+## Later: a plain consumer's cursor can be told apart
+
+Every released fill subscribes with `gap_if_too_old`. So a node now ends a cursor with the slot from which no such subscription has had it, and drops that part in one that asks for gaps.
+An older node drops it too, which is the safe side. It costs 12 characters. A field on `late` was the other way, but the new fill's own subscription would have needed a second field to say that it keeps a record.
+Bare cursors that a 0.4.0 node gave stay in doubt for the slots that had ended at the upgrade: a 0.3.0 fill leaves the very same bytes.

@@ -88,3 +88,18 @@ From `btrfs_direct_write` in fs/btrfs/direct-io.c, and the kernel's commit 968f1
 | A reused file needs no room | No. So a full disk stalls the log at its floor, and a start cuts a torn tail off if it can't overwrite it |
 
 The failure of a write was not provoked on a real mount. Full disks were, as above. Marking the files `NOCOW` would make them behave as on ext4, but gives up the checksums that a mirror heals by, which is the operator's choice.
+
+## Later: the socket, the takeover and the summaries
+
+Each was run on a loop mount, beside a program that takes all free room every 2 ms.
+
+| Fault | Before | After | How |
+| --- | --- | --- | --- |
+| XFS refuses the API's socket at a restart | no answer after 6 of 6 restarts | an answer after 6 of 6 | a reserve of 4 MiB, cut by 512 KiB just before each try, and grown back at once |
+| btrfs refuses the takeover's overwrite | not stored | stored | that one file is `NOCOW` |
+
+The reserve was turned down above because light nodes would each need one and a neighbour can take the room first. It exists only on XFS, and the gap between freeing and binding is two system calls, with eight tries.
+Refusing a takeover on a full disk was the other way, but a failover is needed most when things are broken. `NOCOW` can't be set on a file that 0.4.0 has written, and a snapshot makes the next write need room again. The retry stays for those.
+
+Sealing the summaries after each save was tried again, and failed the same test. A damaged last commit is rebuilt from the main log, and meanwhile `keelway slot` answers from there.
+So the seal now waits until the main log trims a segment that the commit came from. On a live chain a later save has come by then, and nothing is written.

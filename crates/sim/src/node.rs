@@ -396,8 +396,8 @@ impl Node {
                 check_record(&record, &run.schedule, at.truth)?;
             }
             self.history.note(position, record, at.tally)?;
-            // Before its host has spoken, a node can't tell where its log begins.
-            if run.has_tip() {
+            // A run that is stopped before its first step has never looked at the tip.
+            if run.has_stepped {
                 self.history.note_start(tip);
             }
             match record {

@@ -79,12 +79,17 @@ fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
 }
 
 /// An ordinary outage still comes as ranges, and so does every block of the calm.
-pub(crate) fn check_ranges(node: &Node, honest: &[Node], at: &mut Moment<'_>) -> Result<()> {
+/// The calm is excused if honest nodes `were_held_up` in catching up, since they serve nobody meanwhile.
+pub(crate) fn check_ranges(
+    node: &Node,
+    honest: &[Node],
+    were_held_up: bool,
+    at: &mut Moment<'_>,
+) -> Result<()> {
     let Some(outage) = &at.scenario.outage else { return Ok(()) };
     for slot in at.scenario.chain.slots.clone().filter(|&slot| at.scenario.chain.is_honest(slot)) {
-        let is_calm = at.scenario.calm_slots().contains(&slot)
-            && !at.scenario.is_cramped
-            && !at.scenario.waits_for_hostile_peers();
+        let is_calm =
+            at.scenario.calm_slots().contains(&slot) && !at.scenario.is_cramped && !were_held_up;
         if !is_calm && !outage.owes_ranges(node.index, slot, honest, at.scenario) {
             continue;
         }

@@ -50,6 +50,7 @@ pub(crate) struct Run {
     has_committed: bool,
     /// Its last commit found the disk full.
     pub was_stalled: bool,
+    pub has_stepped: bool,
     packets_fed: u64,
     pub has_slow_disk: bool,
     /// The writes that other threads have yet to carry out, in any order.
@@ -101,6 +102,7 @@ impl Run {
             submitted: VecDeque::new(),
             has_committed: false,
             was_stalled: false,
+            has_stepped: false,
             packets_fed: 0,
             has_slow_disk: write_order.random(),
             writes: Vec::new(),
@@ -110,10 +112,6 @@ impl Run {
 
     pub fn is_ready(&self) -> bool {
         self.has_committed && self.member.as_ref().is_none_or(Member::is_ready)
-    }
-
-    pub fn has_tip(&self) -> bool {
-        self.tracker.is_tip_known()
     }
 
     /// Whether its host speaks or its clock is right. A restored tip needs a clock that was never wrong.
@@ -129,6 +127,7 @@ impl Run {
 
     /// Hears the host and repair, and runs the owner's timers that fell due since the last step.
     pub fn begin_step(&mut self, node: usize, now: Now, at: &mut Moment<'_>) {
+        self.has_stepped = true;
         if at.now >= self.next_host_word {
             self.next_host_word = at.now + SLOT_DURATION / 2;
             let (word, before) = (at.scenario.host.word(node, at), self.tracker.host());

@@ -188,7 +188,8 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     })
     .context("at the end")?;
     for node in &nodes {
-        check_ranges(node, &nodes, at).with_context(|| format!("node {}", node.index))?;
+        check_ranges(node, &nodes, is_held_up, at)
+            .with_context(|| format!("node {}", node.index))?;
     }
     for node in &mut nodes {
         // A newcomer must read the same events from the disk as were served live.

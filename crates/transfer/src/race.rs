@@ -13,7 +13,7 @@ use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 
 use super::limit::Progress;
-use super::shared::{QUICK, Shared};
+use super::shared::{FIRST_PATIENCE, QUICK, Shared};
 use super::{Ask, Gain, Limit, Outcome, Plan, Report, Scope};
 
 const PEERS_AT_ONCE: usize = 8;
@@ -159,6 +159,11 @@ impl<'a> Race<'a> {
     }
 
     pub fn finish(mut self) -> Report {
+        // A peer's patience can outlast the whole transfer.
+        for (candidate, _, asked_at) in &mut self.asked {
+            candidate.is_stalled |= self.stepped_at >= *asked_at + FIRST_PATIENCE
+                && !self.report.givers.contains(&candidate.peer);
+        }
         let all = self.waiting.iter().chain(self.asked.iter().map(|(candidate, ..)| candidate));
         let stalled = all.filter(|it| it.is_stalled).map(|it| it.peer).collect();
         Report { stalled, ..std::mem::take(&mut self.report) }

@@ -151,6 +151,17 @@ async fn a_peer_that_stalls_and_then_has_nothing_is_reported() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_peer_that_never_answers_is_reported_however_patient_the_node_has_become() {
+    let (node, mute) = (Node::new(&[Peer::Sends(1.0)]), PublicKey([0; 32]));
+    for _ in 0..3 {
+        let block = Block { node: &node, sets_left: 1.into() };
+        let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+        assert_eq!(node.transfers.run(&block, plan, || vec![mute]).await.stalled, [mute]);
+        node.fetch(1, &[0], Limit::Background).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_trickle_holds_history_up_for_five_seconds() {
     for limit in [Limit::Listed, Limit::Within(secs(5.0))] {
         let (came, took) = Node::new(&[Peer::Trickles]).fetch(200, &[0], limit).await;

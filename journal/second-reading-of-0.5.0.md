@@ -1,0 +1,57 @@
+# A second reading of the tests that changed after 0.4.0
+
+Every line that was removed from a test, from the simulator, `audit/`, `fuzz/` or `planted/` was read against its replacement, by someone who had written neither.
+Renames and changed signatures are not listed. No planted fault was removed. Each one's text was checked against its file, and each named test exists.
+
+## Made strict again
+
+| Check | What was lost | Now |
+| --- | --- | --- |
+| The simulator's `check_none_open` | Any slot that had ended could stay open, for any consumer | Only for a fill, and only if no honest node keeps the block. Seed 1414's case can't be closed: a slot ends once |
+| `the_first_hole_under_a_slot_is_found_without_walking_the_history` | It was removed with the function | Back, on `Ancestry`. It can't count steps there, so an eager walk shows as a hang |
+| The `repair` fuzz target | It no longer checked which slots are fetched whole | They must be lacking. Slots that have not ended now qualify, by design |
+| The driver in `client/tests/fill.rs` | It began each story with a new fill in place of a bare cursor, which hid that such a cursor had got worse | The product is fixed for plain consumers, with a test of its own |
+| `late_blocks_past_the_budget_are_left_to_history...` | Unchanged, and failing: small blocks side by side ignored the budget | The product is fixed |
+
+## As strict as before, or stricter
+
+| Check | Why |
+| --- | --- |
+| `tests/claims` against the outside `peer_claims.rs` | Compared statement by statement. All 29 tests are there, with the same limits, delays and sizes. Two assertions are stricter. The boasters' pages now start at the slot asked for: the old ones are refused as not leading on, so the new ones stay partners, which is harder |
+| `a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now` | The path can no longer be swapped under a node, so a full disk causes the same refusal. Same assertions |
+| `wiretap.rs` | What is owed is the same window as before: only the poll reaches lower. Unscheduled slots and false ids can't be fetched, and occur only in new kinds of seed |
+| The probe's retry, `outlast_echoes` for liars, a liar's invalid reply | The retry is the contract's own, and only while no other honest node is ready. The others apply only to the new liars |
+| `outlast_catching_up` | Stricter: few liars can no longer extend the wait |
+| The four pipeline tests of gaps, and the simulator's "never ended" | The contract changed: an ended slot goes on collecting. Ranges are still forbidden, now after a gap too |
+| `peers/tests/fetch.rs` | The case without a leader can't be written any more. A wrong leader took its place |
+| `peers/tests/late.rs`, ten fetches and no cancel | The contract now lets a slow peer finish. The bound on fetches moved to `trickling_peers_make_way_for_a_slow_honest_one` |
+| `shares`, `pace`, `memory`, `room`, the full-disk test | One pool replaced two limits. Floods grew with the limits, and the assertions are the same |
+| The relay's priority test | The contract now forbids starving a slot. It pins the share from both sides |
+| The search's test for `2009.2108` | The old bound, 50 ms for fragments that the leader sent, still holds as `SentRelayDelayMs` |
+
+## Looser, and left so
+
+| Check | By how much | Why it stays |
+| --- | --- | --- |
+| `saved_up`: bytes of reports | 6 MiB of a queue of 8, to 30 MiB of a pool of 100 | A sync of 1 s must fit. The liar's sets are 40 MB, so it still tells whether they take turns |
+| One fragment's heap | 1,500 to 1,600 bytes | The bound for each further fragment is unchanged |
+| The search's memory meter | Fragments' pages are taken from the node's own accounts | The allocator never sees them. Tests of real processes' resident size are now the only outside check |
+| The search's `OwnWaitMs` | Twice a block's wait for itself is taken off its delay, for shapes other than 32:32. That includes two kinds of block that 0.4.0 drew and held to 50 ms in full | No order can shorten that wait. But the factor of two is a judgement, and the wait itself has no bound |
+| The search's `SmallSetDelayMs` | No bound for sets of four data fragments or fewer | They were not drawn before, and must still lose no block |
+| `2009.2108` | It asserts that rebuilt parity is late | It is a known miss of the new bound, and docs/worst-cases.md says so |
+
+## Checks that this reading changed
+
+They need a reader of their own.
+
+- A gap may name a slot that the consumer's first log had ended early, also after a rollback (seed 742). The same gap passed before the rollback, and the slot's block comes as `late`.
+- A log begins at the tip of its first run that took a step. A paused node that was stopped at once had never seen a tip (13262).
+- The calm's blocks may come as `late` whenever honest nodes were held up in catching up. That exemption used to guess from the cluster's size (25131).
+
+## Two places where the contract asks for too much
+
+**A gap that names a delivered slot.** A cursor of bounded size can't tell apart all the histories of its consumer. So two consumers share one, of whom only one had some old block.
+When a new log lacks that block and a child names it, one is owed an ending and the other must not get one. The node gives the gap, since a silent hole is the worse fault.
+
+**History's 5 s.** "Held the call up" can't include the transfer of a slot's first version: blocks come oldest first, so none is known to be a parent at its turn, and every large or distant block would become a gap.
+The code gives the first version 32 kbit/s, and all others 5 s together. The contract's sentence should say so.

@@ -17,7 +17,7 @@ Renames and changed signatures are not listed. No planted fault was removed. Eac
 
 | Check | Why |
 | --- | --- |
-| `tests/claims` against the outside `peer_claims.rs` | Compared statement by statement. All 29 tests are there, with the same limits, delays and sizes. Two assertions are stricter. The boasters' pages now start at the slot asked for: the old ones are refused as not leading on, so the new ones stay partners, which is harder |
+| `tests/claims` against the outside `peer_claims.rs` | Compared statement by statement. All 28 tests are there, with the same limits, delays and sizes. Two assertions are stricter. The boasters' pages now start at the slot asked for: the old ones are refused as not leading on, so the new ones stay partners, which is harder |
 | `a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now` | The path can no longer be swapped under a node, so a full disk causes the same refusal. Same assertions |
 | `wiretap.rs` | What is owed is the same window as before: only the poll reaches lower. Unscheduled slots and false ids can't be fetched, and occur only in new kinds of seed |
 | The probe's retry, `outlast_echoes` for liars, a liar's invalid reply | The retry is the contract's own, and only while no other honest node is ready. The others apply only to the new liars |

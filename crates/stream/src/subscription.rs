@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelway_ancestry::SlotSet;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
-use keelway_reassembly::Record;
+use keelway_reassembly::{Record, SLOT_DURATION};
 use prost::Message;
 
 use crate::{
@@ -57,6 +57,8 @@ pub struct Subscription {
     abandoned_below_slot: u64,
     /// As it stood when the running wait began.
     parent_timer: Option<ParentTimer>,
+    /// It goes on from an earlier subscription to this log, whose wait it knows nothing of.
+    is_resumed: bool,
     /// Missing parents below this slot have been waited for long enough.
     overdue_below_slot: u64,
     /// The log will give no slot below this. Records before `floor_as_of` are out of date.
@@ -114,6 +116,7 @@ impl Subscription {
             expired_below_slot: 0,
             abandoned_below_slot: 0,
             parent_timer: None,
+            is_resumed: matches!(start, Start::Cursor(_)) && !log_changed,
             overdue_below_slot: 0,
             floor,
             floor_as_of,
@@ -149,6 +152,12 @@ impl Subscription {
     /// Ends the parents that only the cursor knows to be missing, after a window's length. A host that
     /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
     pub fn run_parent_timer(&mut self, now: ParentTimer) {
+        // Or a consumer that subscribes often would never get to the end of a wait.
+        if self.is_resumed && now.waited >= now.patience {
+            let window_slots = now.patience.div_duration_f64(SLOT_DURATION) as u64;
+            self.overdue_below_slot =
+                self.overdue_below_slot.max(now.owed_below.saturating_sub(window_slots));
+        }
         // A wait counts only for the slots that the chain had passed when it began.
         let began = self.parent_timer.filter(|it| it.owed_below > 0).unwrap_or(now);
         self.parent_timer = Some(began);

@@ -315,3 +315,22 @@ fn a_parent_that_only_the_old_log_named_is_a_gap_after_a_window_though_a_root_ho
     }
     assert_eq!(consumer.gaps, [5..=6]);
 }
+
+#[test]
+fn such_a_parent_is_a_gap_also_for_a_consumer_that_subscribes_again_and_again() {
+    let chain = Chain::of(1..20);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 7..=7]);
+    chain.after_a_wipe(&mut node, 3..=4);
+    for step in 0..=6 {
+        assert_eq!(consumer.gaps, []);
+        let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+        let [waited, patience] = [100 + 10 * step, 60].map(std::time::Duration::from_secs);
+        let owed_below = 8 + 25 * step;
+        subscription.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+        while let Some(batch) = subscription.poll().unwrap() {
+            batch.events.iter().for_each(|event| consumer.take(event));
+            consumer.start = Start::Cursor(batch.cursor);
+        }
+    }
+    assert_eq!(consumer.gaps, [5..=6]);
+}

@@ -28,20 +28,18 @@ const REROUTED_PER_SLOT: usize = 4096;
 
 struct Watched<T> {
     data_fragments: usize,
-    /// The positions that went to other members, and the number that the leader relayed itself.
+    /// The positions that went to other members.
     handed_on: Positions,
-    own_duty: usize,
     echoed: Positions,
     kept: BTreeMap<u8, T>,
     sent_at: Duration,
 }
 
 impl<T> Watched<T> {
-    /// The leader's own duty has no echo. It took the same link, so it is taken to have fared alike.
+    /// The leader's own duty has no echo, and counts for nothing: it leaves last in a round, so a
+    /// full link drops it first.
     fn is_safe(&self) -> bool {
-        let (echoed, handed_on) = (self.echoed.len(), self.handed_on.len());
-        echoed == handed_on
-            || echoed * (handed_on + self.own_duty) >= (self.data_fragments + MARGIN) * handed_on
+        self.echoed.len() >= self.handed_on.len().min(self.data_fragments + MARGIN)
     }
 }
 
@@ -83,14 +81,14 @@ impl<T: Clone> Echoes<T> {
 
     /// Notes that the leader has sent a fragment to every member itself.
     pub fn on_own_duty(&mut self, key: SetKey, is_data: bool, now: Duration) {
-        self.count(key, is_data, now).own_duty += 1;
+        self.count(key, is_data, now);
     }
 
     fn count(&mut self, key: SetKey, is_data: bool, now: Duration) -> &mut Watched<T> {
         let set = self.sets.entry(key).or_insert_with(|| {
             self.order.push_back((now, key));
-            let (data_fragments, own_duty, handed_on, echoed, kept) = Default::default();
-            Watched { data_fragments, handed_on, own_duty, echoed, kept, sent_at: now }
+            let (data_fragments, handed_on, echoed, kept) = Default::default();
+            Watched { data_fragments, handed_on, echoed, kept, sent_at: now }
         });
         set.data_fragments += usize::from(is_data);
         set
@@ -200,12 +198,13 @@ mod tests {
     }
 
     #[test]
-    fn the_leaders_own_duty_needs_no_echo_and_is_not_repeated() {
+    fn a_set_must_be_safe_without_the_leaders_own_duty_as_far_as_it_can() {
         let mut echoes = Echoes::default();
-        (0..2).for_each(|set| send(&mut echoes, set, 32));
-        echo(&mut echoes, 0, 0..18, 10);
-        echo(&mut echoes, 1, 0..17, 10);
-        assert_eq!(echoes.to_repeat(100 * MS), Vec::from_iter((17..32).map(|at| (1, at))));
+        for (set, own, back) in [(0, 32, 32), (1, 21, 36), (2, 21, 35)] {
+            send(&mut echoes, set, own);
+            echo(&mut echoes, set, 0..back, 10);
+        }
+        assert_eq!(echoes.to_repeat(100 * MS), Vec::from_iter((35..43).map(|at| (2, at))));
     }
 
     #[test]

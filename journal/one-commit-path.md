@@ -77,7 +77,10 @@ The likely ones then ran in a node behind throwaway switches, for 5 s each on an
 | The pace rises with the packets past full load | at 500 MB/s, the live sets took 580 of the 600 MB/s, so a backlog hardly shrank. Shown in virtual time only |
 | A far read costs what the disk has lately taken | a liar's 65,536 shuffled sets beside a program that syncs flat out: an honest p99 of 172 and 712 ms before, and 24 and 16 after. The liar's backlog takes two or three times as long. Near reads keep their price, or an honest late block would crawl on a slow disk |
 
-The paces could not be deleted. An event still costs a consumer 4 µs, and consumers read in log order.
+The cheaper events let one attack through. The search's `21.57`, a shuffled slot beside full blocks, had been dear by its cursors, and now paid: 83 ms, from 43 to 59.
+Live ranges were not charged while a backlog was into its burst, so the consumer fell further behind than the burst. And a large set's read was free. Charging both gave 54 ms, and a burst of 32 ms in place of 40 gave 44.
+
+The paces could not be deleted. An event still costs a consumer 4 µs, and consumers read in log order. So tiny honest sets beside a liar still waited 1.3 s in one search of 64 attacks.
 
 ## Headroom that is left
 

@@ -80,6 +80,11 @@ fn a_large_shuffled_slot_that_is_saved_up() {
 }
 
 #[test]
+fn a_large_shuffled_slot_beside_full_blocks_while_many_slots_are_open() {
+    assert_within_bounds("21.57", Cost::OpenSlots, 295);
+}
+
+#[test]
 fn full_blocks_that_come_as_data_and_then_parity() {
     assert_within_bounds("97", Cost::LogBytes, 40_000_000);
 }

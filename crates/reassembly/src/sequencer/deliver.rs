@@ -29,10 +29,12 @@ const READ_BYTES: usize = 30_000;
 const JOINED_READ_BYTES: usize = 256 << 10;
 /// At this price, three of a consumer's six reads are under way.
 const BYTES_PER_READ_US: usize = 200;
-/// How far a slot whose packets pay may run ahead of the pace: 24 MB.
-const PAID_BURST: Duration = Duration::from_millis(40);
+/// How far a slot whose packets pay may run ahead of the pace: 19 MB.
+const PAID_BURST: Duration = Duration::from_millis(32);
 /// The most recent packets that a [`FairQueue`](crate::FairQueue) counts at 250,000 a second.
 const FULL_LOAD_PACKETS: usize = 50_000;
+/// Covers the live ranges between two releases.
+const MOST_LIVE_SHARE: usize = 1 << 20;
 /// The backlog is looked at again when this much more may be released.
 const LEAST_RELEASE: Duration = Duration::from_millis(1);
 
@@ -56,6 +58,7 @@ impl Sequencer {
                 + self.release(slot, |released, _| released < EVENTS_PER_TURN, turn);
             self.backlog.note_turn(slot, cost);
             self.charge_pace(cost, now.monotonic);
+            self.live_share = (self.live_share + cost).min(MOST_LIVE_SHARE);
         }
     }
 
@@ -88,7 +91,7 @@ impl Sequencer {
     }
 
     /// Releases a batch's own ranges. They leave less spare for the backlog, since consumers read
-    /// them too, but never use up the burst of a slot whose packets pay.
+    /// them too. But once a backlog is into its burst, they take no more than half of the pace.
     pub(super) fn deliver(
         &mut self,
         slot: u64,
@@ -99,6 +102,10 @@ impl Sequencer {
         self.backlog.note_overtaking(cost);
         if self.pace.as_ref().is_some_and(|pace| pace.due(2 * Pace::SPARE_BURST) <= now) {
             self.charge_pace(cost, now);
+        } else {
+            let shared = cost.min(self.live_share);
+            self.live_share -= shared;
+            self.charge_pace(shared, now);
         }
     }
 
@@ -140,7 +147,8 @@ impl Sequencer {
                         let read_us = turn.store.read_time().as_micros() as usize;
                         least = least.max(read_us * BYTES_PER_READ_US);
                     }
-                    cost += least.max(bytes as usize) + self.event_cost();
+                    cost +=
+                        least.max(bytes as usize + least.min(READ_BYTES) / 2) + self.event_cost();
                     self.emit(event, Bytes::new(), turn);
                 }
                 Some(block) => {

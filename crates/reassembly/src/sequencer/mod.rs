@@ -100,6 +100,8 @@ pub struct Sequencer {
     backlog: FairQueue<()>,
     /// `None` if the backlog has no limit.
     pace: Option<Pace>,
+    /// What the backlog has lately released, less the live ranges that were charged against that.
+    live_share: usize,
     closing: BTreeMap<u64, close::Drops>,
     /// As counted at the last tick, or when the last slot opened.
     open_slots: usize,

@@ -1,9 +1,9 @@
 //! When the workers sleep, and who wakes them.
 //!
 //! One worker, the *reader*, is enough while it gets a core whenever it asks. The others are *helpers*.
-//! The work is *late* if no worker has found the sockets, the submissions and the owner's timers all
-//! done for a while, be it for a flood or because other programs have the reader's core. Helpers are
-//! then called, and stay *on watch* for a while: they wake by themselves whenever it would be late again.
+//! The work is *late* if a packet, a submission or one of the owner's timers has waited for a worker
+//! for a while, be it for a flood or because other programs have the reader's core. Helpers are
+//! then called one by one, and stay *on watch* for a while: they wake by themselves whenever it would be late again.
 //!
 //! Each helper keeps to cores of its own. The kernel would otherwise wake them all on the caller's
 //! core when none is idle, where together they would get no more than that one core's share. It may
@@ -16,7 +16,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use keelway_reassembly::{Checked, MOST_UNVERIFIED};
+use keelway_pool::share_of;
+use keelway_reassembly::Checked;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::core::Clock;
@@ -30,8 +31,8 @@ const WATCH_US: u64 = 20_000;
 const CHECK_INTERVAL_US: u64 = 3000;
 /// One more helper is called for each so many unverified packets.
 const UNVERIFIED_PER_HELPER: usize = 512;
-/// So many wait only in a flood that no checking keeps up with. It then gets an eighth of the cores.
-const HOPELESS: usize = MOST_UNVERIFIED / 4 * 3;
+/// Fewer checks don't fill a vector, so under load they wait for more.
+pub const CHECKS_PER_VECTOR: usize = 8;
 const CORES_PER_CHECKER: usize = 4;
 
 #[derive(Default)]
@@ -45,7 +46,7 @@ pub struct Crew {
     reader: EventFd,
     /// Until when the reader sleeps. 0 while it is awake or only naps.
     sleeps_until_us: AtomicU64,
-    /// When the last read began that emptied the sockets, with no other work left over.
+    /// Nothing that had come by this time still waits for a worker.
     caught_up_us: AtomicU64,
     /// When helpers next make the checks that can wait.
     next_checks_us: AtomicU64,
@@ -144,8 +145,7 @@ impl Crew {
     pub fn rest(&self, helper: usize, now: Duration) {
         match micros(now) < self.helpers[helper].on_watch_until_us.load(Relaxed) {
             true => {
-                let late_at_us = self.caught_up_us.load(Relaxed)
-                    + LATE_US * (helper * tune!("STAGGER", 1) + 1) as u64;
+                let late_at_us = self.caught_up_us.load(Relaxed) + LATE_US * (helper + 1) as u64;
                 std::thread::park_timeout(Duration::from_micros(late_at_us).saturating_sub(now));
             }
             false => std::thread::park(),
@@ -159,7 +159,7 @@ impl Crew {
 
     /// Whether the work is so late that this helper is needed.
     pub fn is_late(&self, helper: usize, now: Duration) -> bool {
-        self.helpers_needed(now) > helper * tune!("STAGGER", 1)
+        self.helpers_needed(now) > helper
     }
 
     /// Calls as many helpers as the lateness of the work asks for.
@@ -169,10 +169,11 @@ impl Crew {
 
     /// Has a helper on watch while packets wait for a check, and calls more at once if there are many.
     pub fn call_for_checks(&self, unverified: usize, now: Duration) {
-        if unverified > UNVERIFIED_PER_HELPER && !self.is_hopeless(unverified) {
+        if unverified > UNVERIFIED_PER_HELPER {
             self.next_checks_us.store(0, Relaxed);
         }
-        let helpers = unverified.saturating_sub(tune!("WATCH", 7)).div_ceil(UNVERIFIED_PER_HELPER);
+        let helpers =
+            unverified.saturating_sub(CHECKS_PER_VECTOR - 1).div_ceil(UNVERIFIED_PER_HELPER);
         self.call(helpers.min(self.checkers()), now);
     }
 
@@ -187,18 +188,9 @@ impl Crew {
 
     /// Notes how long so many checks took. A worker that lost its core meanwhile counts for little.
     pub fn note_checks(&self, Checked { packets, accepted }: Checked, time: Duration) {
-        self.checks_pass.store(2 * accepted > packets && tune!("PASS", 1) == 1, Relaxed);
+        self.checks_pass.store(2 * accepted > packets, Relaxed);
         let (old, new) = (self.check_ns.load(Relaxed), time.as_nanos() as u64 / packets as u64);
         self.check_ns.store((7 * old + new.min(2 * old + 1000)) / 8, Relaxed);
-    }
-
-    /// Notes that a helper's checks have taken this long, and left so many `unverified` packets.
-    pub fn pace_checks(&self, unverified: usize, began: Duration, now: Duration) {
-        if self.is_hopeless(unverified) {
-            let share_us = micros(now - began) * 2 / self.checkers as u64;
-            self.next_checks_us.fetch_max(micros(began), Relaxed);
-            self.next_checks_us.fetch_add(share_us, Relaxed);
-        }
     }
 
     /// About how long so many checks take.
@@ -209,10 +201,6 @@ impl Crew {
     /// Notes that no packet waits for a check.
     pub fn note_checked(&self, now: Duration) {
         self.next_checks_us.store(micros(now) + CHECK_INTERVAL_US, Relaxed);
-    }
-
-    fn is_hopeless(&self, unverified: usize) -> bool {
-        unverified > HOPELESS && !self.checks_pass.load(Relaxed) && tune!("PACE", 1) == 1
     }
 
     fn checkers(&self) -> usize {
@@ -252,31 +240,9 @@ impl Pinning {
     }
 }
 
-/// Deals the allowed cores out to so many helpers. With more helpers than cores, some share one.
-fn share_of(allowed: &CpuSet, helper: usize, helpers: usize) -> CpuSet {
-    let shares = helpers.min(allowed.count() as usize);
-    let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-    let mut share = CpuSet::new();
-    cores.skip(helper % shares).step_by(shares).for_each(|core| share.set(core));
-    share
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn helpers_share_no_core_unless_there_are_too_few() {
-        let mut allowed = CpuSet::new();
-        [2, 3, 5, 8].into_iter().for_each(|core| allowed.set(core));
-        let shares = |helpers| -> Vec<Vec<_>> {
-            let shares = (0..helpers).map(|helper| share_of(&allowed, helper, helpers));
-            shares.map(|share| (0..64).filter(|&core| share.is_set(core)).collect()).collect()
-        };
-        assert_eq!(shares(1), [[2, 3, 5, 8]]);
-        assert_eq!(shares(3), [vec![2, 8], vec![3], vec![5]]);
-        assert_eq!(shares(5), [[2], [3], [5], [8], [2]]);
-    }
 
     #[test]
     fn a_helper_sleeps_on_its_own_cores_and_works_on_any() {
@@ -290,6 +256,22 @@ mod tests {
             assert_eq!([pinning.lifted(cores), cores()], [operators; 2]);
         };
         std::thread::spawn(helper).join().unwrap();
+    }
+
+    #[test]
+    fn a_helper_joins_only_when_those_before_it_are_not_enough() {
+        let (crew, now) = (Crew::new(4).unwrap(), Duration::from_micros(2 * LATE_US));
+        assert_eq!([0, 1, 2].map(|helper| crew.is_late(helper, now)), [true, true, false]);
+    }
+
+    #[test]
+    fn every_helper_checks_only_while_the_checks_pass() {
+        let crew = Crew { checkers: 1, ..Crew::new(4).unwrap() };
+        let checkers = [0, 64, 0].map(|accepted| {
+            crew.note_checks(Checked { packets: 64, accepted }, Duration::ZERO);
+            (0..3).filter(|&helper| crew.are_checks_due(helper, Duration::ZERO)).count()
+        });
+        assert_eq!(checkers, [1, 3, 1]);
     }
 
     #[test]

@@ -52,15 +52,6 @@
 //! sockets ──► worker threads ──► ledger thread ──► log ──► subscribers, gRPC
 //! ```
 
-macro_rules! tune {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("KEELWAY_TRY_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 mod cluster;
 mod core;
 mod crew;

@@ -17,6 +17,7 @@ use keelway_relay::Relay;
 use tokio::sync::mpsc;
 
 use crate::core::Core;
+use crate::crew::CHECKS_PER_VECTOR;
 use crate::udp::Batch;
 
 /// Packets that come closer together than this are dense, and no nap is longer.
@@ -25,13 +26,13 @@ const LONGEST_NAP: Duration = Duration::from_micros(300);
 const NAP_ALONE: Duration = Duration::from_micros(500);
 /// Reads are at least this far apart for each socket after the first, which costs a system call.
 const NAP_PER_SOCKET: Duration = Duration::from_micros(5);
+/// If a set should be complete sooner than this, the reader sleeps until the next packet instead.
+const SHORTEST_TIMER: Duration = Duration::from_micros(25);
 /// On a dedicated core, the reader spins until no packet has come for this long.
 const LONGEST_SPIN: Duration = Duration::from_secs(1);
 /// Checks that are made together while few wait: two vectors, and about 30 µs in which no packet is read.
 const CHECKS_PER_SLICE: usize = 16;
 const CHECKS_IN_FLOOD: usize = 64;
-/// Fewer checks don't fill a vector, so under load they wait for more.
-const CHECKS_PER_VECTOR: usize = 8;
 /// Socket buffer that a burst of 500,000 packets a second fills, at 2,304 bytes for each.
 const BURST_BYTES_PER_US: u64 = 1152;
 /// The kernel gives buffer space back a quarter at a time, so a socket that is fuller may overflow.
@@ -115,8 +116,7 @@ impl WorkerThread {
         let (mut is_dense, mut last_work) = (false, Duration::ZERO);
         while !core.is_stopping() {
             let began = self.now();
-            let found =
-                self.step(is_dense && shortest_nap < longest_nap && tune!("HOLD", 1) == 1)?;
+            let found = self.step(is_dense && shortest_nap < longest_nap)?;
             if found == Found::MoreToDo {
                 continue;
             } else if found == Found::CaughtUp {
@@ -125,10 +125,6 @@ impl WorkerThread {
             let (wait, held_until) = match core.intake.try_lock() {
                 Some(intake) => (intake.wait(longest_nap), intake.due()),
                 None => (longest_nap, None),
-            };
-            let wait = match tune!("NAP", 1000) {
-                1000 => wait * tune!("PART", 100) as u32 / 100,
-                fixed => Duration::from_micros(fixed as u64),
             };
             let next_read = (began + wait).min(held_until.unwrap_or(Duration::MAX));
             let is_quiet =
@@ -144,7 +140,7 @@ impl WorkerThread {
                 std::thread::yield_now();
             } else if is_dense
                 && found == Found::CaughtUp
-                && (!shortest_nap.is_zero() || wait.as_micros() as usize >= tune!("BLOCK", 25))
+                && (!shortest_nap.is_zero() || wait >= SHORTEST_TIMER)
             {
                 core.crew.nap(nap);
             } else {
@@ -184,10 +180,7 @@ impl WorkerThread {
             _ if !crew.has_helpers() => !has_checked || now < deadline,
             waiting if crew.is_flood(waiting) => false,
             // Twice, since the packets that come meanwhile must be read by the deadline too.
-            _ => {
-                now + crew.time_for_checks(self.slice()) * tune!("MARGIN", 20) as u32 / 10
-                    < deadline
-            }
+            _ => now + crew.time_for_checks(self.slice()) * 2 < deadline,
         }
     }
 
@@ -205,11 +198,8 @@ impl WorkerThread {
                 if is_late {
                     self.step(false)?;
                 } else if self.check_unverified() {
-                    core.crew.pace_checks(self.unverified, now, self.now());
                     // Or a thread that is woken on this core would wait for all the checks.
-                    if tune!("YIELD", 1) == 1 {
-                        std::thread::yield_now();
-                    }
+                    std::thread::yield_now();
                 } else {
                     core.crew.note_checked(now);
                 }
@@ -283,7 +273,7 @@ impl WorkerThread {
             let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
             let delay = now.unix.saturating_sub(first.received_unix);
             load = self.saturation.load(fullness, delay);
-            if !self.has_backlog && tune!("AGE", 1) == 1 {
+            if !self.has_backlog {
                 let last_waited = now.unix.saturating_sub(last.received_unix);
                 core.crew.note_caught_up(now.monotonic.saturating_sub(last_waited));
             }

@@ -46,6 +46,4 @@ pub use set_table::SetTable;
 pub use strum::VariantArray;
 pub use tag::Tag;
 pub use window::{HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};
-pub use worker::{
-    Checked, Load, MOST_UNVERIFIED, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker,
-};
+pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};

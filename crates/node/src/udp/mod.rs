@@ -49,7 +49,9 @@ impl Port {
         for _ in 1..count {
             sockets.push(bind_socket(address, true, asked_bytes)?);
         }
-        if let Err(error) = sys::spread_at_random(&sockets) {
+        if count > 1
+            && let Err(error) = sys::spread_at_random(&sockets)
+        {
             tracing::warn!(%error, "the kernel spreads packets over the sockets by sender");
         }
         let read_up_to = sockets.iter().map(|_| AtomicU64::new(0)).collect();
@@ -103,7 +105,7 @@ impl Sizes {
         let largest = sys::queue_state(&socket)?.limit_bytes as usize;
         let fits =
             |&count: &usize| ordinary.is_multiple_of(count) && total_bytes / count <= largest;
-        let sockets = (tune!("SOCKETS", 1)..ordinary).find(fits).unwrap_or(ordinary);
+        let sockets = (1..ordinary).find(fits).unwrap_or(ordinary);
         Ok(Self { sockets, asked_bytes: total_bytes / sockets / 2, total_bytes })
     }
 }

@@ -237,7 +237,8 @@ impl Worker {
             let outcome = owner.take_authentic(*authentic, arrival.receipt(), now);
             self.counters[outcome] += 1;
             if outcome == Outcome::Accepted && !was_open {
-                owner.unverified.take_siblings(batch.bundle_of(arrival).id, &mut self.taken);
+                let id = batch.bundle_of(arrival).id;
+                owner.unverified.take_siblings(id, arrival.fragment, &mut self.taken);
             }
         }
     }

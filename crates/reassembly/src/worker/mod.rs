@@ -18,15 +18,18 @@ use keelway_fragment::{CELL_BYTES, Schedule, Signature, Verifier, Workspace, res
 use self::batch::Lists;
 use self::bundle::Batch;
 use self::plan::Plan;
+pub use self::unverified::UNVERIFIED_BYTES;
 pub(crate) use self::unverified::Unverified;
 use self::unverified::{Buffers, IdHasher};
-pub use self::unverified::{MOST_UNVERIFIED, UNVERIFIED_BYTES};
 use crate::{Counters, Now, Outcome, Owner, Relayed, Window};
 
 /// Packets worked on together: enough to fill the lanes, few enough to stay in cache.
 const BATCH: usize = 256;
 /// Searches for shapes that one step makes, in leaves: about 0.3 ms.
 const SEARCH_LEAVES_PER_STEP: u32 = 768;
+/// Pages are kept ready for so many cells for each packet from the queue. It may open a set, and the
+/// ledger may be copying the witnesses of several batches of such sets. Faults would hold the owner's lock.
+const OPENING_CELLS: usize = 16;
 /// For the sets' fragments, and as much again for unverified packets.
 const RESERVED_BYTES: usize = 2 << 20;
 /// About 50 µs.
@@ -291,6 +294,7 @@ impl Worker {
     ) {
         loop {
             if !self.taken.is_empty() {
+                reserve_pages(OPENING_CELLS * self.taken.len() * CELL_BYTES);
                 let mut taken = std::mem::take(&mut self.taken);
                 self.take_waiting(&taken, now);
                 self.buffers.append(&mut taken);

@@ -27,7 +27,7 @@ use super::{Origin, Packet};
 use crate::LeakyBucket;
 
 /// The packets that the queue holds. At 700,000 forgeries a second, each stays for 11 ms.
-pub const MOST_UNVERIFIED: usize = 8192;
+const MOST_UNVERIFIED: usize = 8192;
 /// What a table of 16,384 places holds without growing. Two such tables remember a signature's
 /// positions for at least 20 ms after its last packet, since a set's relays can be far apart.
 const MOST_SHOWN: usize = 14_336;
@@ -231,8 +231,12 @@ impl Unverified {
 
     /// Takes the packets with the signature of `id`, whose set has just been opened. Its check is paid
     /// back, or small honest sets and full load's forgeries together would use up the savings.
-    pub(super) fn take_siblings(&mut self, id: Id, taken: &mut Buffers) {
+    pub(super) fn take_siblings(&mut self, id: Id, opener: Fragment<'_>, taken: &mut Buffers) {
         self.earned += Duration::from_micros(CHECK_PRICE as u64);
+        // A leader who sends one packet of each set must not cause a search of the queue for each.
+        if self.shown[0].get(&id) == Some(&(1 << (opener.position() % 64))) {
+            return;
+        }
         let short_id = id.0 as u32;
         if self.short_ids.contains(&short_id) {
             let places = self.short_ids.iter().zip(&mut self.packets);

@@ -66,7 +66,7 @@ And simulator seed 193 gave a proof that showed nothing: a place that was filled
 ## What is missed, and what is untried
 
 - **A liar who churns sets** gave 44 ms at 256 MiB, against 12 on 0.4.0. A profile showed episodes of about 0.1 s in which all threads spin on the owner's lock. Opening a set searched the queue for siblings and could fault a page in under that lock.
-  Both are gone. Dropping and freeing sets still happen under it, without a bound for each step.
+  Both are gone, but that was timed only on a disturbed machine (172 and 135 ms, where 0.4.0 lost a block), so the gain is unknown. Dropping and freeing sets still happen under it, without a bound for each step.
 - **"Until recovered" is three times the floor.** By estimate, the mathematics of a 32:32 set takes about 70 µs on AVX2, so some 25 are left: the look-up of the batch's duplicates, and the copies of its forgeries. Doing those after the wake-up is untried.
 - **0.68 of 0.4.0's cores is missed**: the reader takes 0.82, and the checks of forgeries 0.42. Leaving out the sender's address (1% of a profile), and waking the ledger before the recovery ends (52 µs for a third of the sets), are untried.
 - **1.5 million packets a second is missed on Zen 3.** An earlier build lost nearly every block at 1.2 million, and nothing between that and 750,000 was run. Receiving alone costs about 1.2 µs a packet there.

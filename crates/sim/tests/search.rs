@@ -95,6 +95,11 @@ fn a_sync_of_a_second_at_full_load() {
 }
 
 #[test]
+fn a_sync_of_a_second_at_full_load_in_tiny_sets_with_parity_last() {
+    assert_within_bounds("190", Cost::LogBytes, 40_000_000);
+}
+
+#[test]
 fn honest_sets_as_relays_send_them_beside_slightly_cheaper_ones() {
     assert_within_bounds("130.11", Cost::Relayed, 40_000);
 }

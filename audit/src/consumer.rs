@@ -114,7 +114,7 @@ impl Link {
         start: Start,
     ) -> Result<(Streaming<EventBatch>, EventBatch), Status> {
         let (start, gap_if_too_old) = (Some(start), role.accepts_trims());
-        let request = proto::SubscribeRequest { start, gap_if_too_old, filled: Vec::new() };
+        let request = proto::SubscribeRequest { start, gap_if_too_old, ..Default::default() };
         let mut stream = self.client().subscribe(request).await?.into_inner();
         let first = stream.message().await?.ok_or_else(|| Status::aborted("no first batch"))?;
         Ok((stream, first))

@@ -21,7 +21,7 @@ Renames and changed signatures are not listed. No planted fault was removed. Eac
 | `a_block_that_can_not_be_kept_on_the_disk_is_refused_for_now` | The path can no longer be swapped under a node, so a full disk causes the same refusal. Same assertions |
 | `wiretap.rs` | What is owed is the same window as before: only the poll reaches lower. Unscheduled slots and false ids can't be fetched, and occur only in new kinds of seed |
 | The probe's retry, `outlast_echoes` for liars, a liar's invalid reply | The retry is the contract's own, and only while no other honest node is ready. The others apply only to the new liars |
-| `outlast_catching_up` | Stricter: few liars can no longer extend the wait |
+| `outlast_catching_up` | Stricter: few liars can no longer extend the wait with their own blocks |
 | The four pipeline tests of gaps, and the simulator's "never ended" | The contract changed: an ended slot goes on collecting. Ranges are still forbidden, now after a gap too |
 | `peers/tests/fetch.rs` | The case without a leader can't be written any more. A wrong leader took its place |
 | `peers/tests/late.rs`, ten fetches and no cancel | The contract now lets a slow peer finish. The bound on fetches moved to `trickling_peers_make_way_for_a_slow_honest_one` |
@@ -46,6 +46,7 @@ They need a reader of their own.
 
 - A gap may name a slot that the consumer's first log had ended early, also after a rollback (seed 742). The same gap passed before the rollback, and the slot's block comes as `late`.
 - A log begins at the tip of its first run that took a step. A paused node that was stopped at once had never seen a tip (13262).
+- A node may go on catching up while blocks that honest members led are coming, even from a liar who alone holds them (43335). It can't be told from a slow honest holder. 0.4.0's check allowed that for any block.
 - The calm's blocks may come as `late` whenever honest nodes were held up in catching up. That exemption used to guess from the cluster's size (25131).
 
 ## Two places where the contract asks for too much

@@ -202,6 +202,11 @@ impl History {
         !self.has_rotted && last.is_some_and(|last| block.plan.path_to(last).iter().all(is_kept))
     }
 
+    /// How many sets of the slots that pass `test` were recovered or failed.
+    pub fn sets_where(&self, test: impl Fn(u64) -> bool) -> usize {
+        self.sets.iter().filter(|key| test(key.slot)).count()
+    }
+
     pub fn note_start(&mut self, tip: u64) {
         self.started_in.get_or_insert(tip);
     }

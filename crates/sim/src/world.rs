@@ -295,14 +295,20 @@ fn outlast_catching_up(
 ) -> Result<Duration> {
     let conduct = &at.scenario.conduct;
     let is_waiting = |node: &Node| conduct[node.index] == Conduct::Honest && !node.is_ready();
-    let logged =
-        |nodes: &[Node]| nodes.iter().map(|it| it.history.sets_and_proofs()).sum::<usize>();
+    // Where liars are few, only blocks that honest members led are a reason to go on waiting.
+    let chain = &at.scenario.chain;
+    let is_vouched =
+        |slot| chain.leader_node(slot).is_some_and(|it| conduct[it] == Conduct::Honest);
+    let logged_by = |node: &Node| match are_liars_few(conduct) {
+        true => node.history.sets_where(is_vouched),
+        false => node.history.sets_and_proofs(),
+    };
+    let logged = |nodes: &[Node]| nodes.iter().map(logged_by).sum::<usize>();
     let (mut before, mut fed_at) = (logged(nodes), at.now);
     while nodes.iter().any(is_waiting) {
         ensure!(at.now < fed_at + LONGEST_CATCHING_UP, "a node is stuck catching up");
         step(nodes, at, STEP)?;
-        // Where liars are few, what they alone hold must not keep a node waiting.
-        if std::mem::replace(&mut before, logged(nodes)) != before && !are_liars_few(conduct) {
+        if std::mem::replace(&mut before, logged(nodes)) != before {
             fed_at = at.now;
         }
     }

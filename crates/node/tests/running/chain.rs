@@ -11,7 +11,11 @@ use crate::rig::{CHAIN, Rig, TIP, wait_for};
 
 /// A block on top of the slot before it.
 async fn lead(rig: &Rig, node: &Node, slot: u64) {
-    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [9; 32] };
+    lead_on(rig, node, slot, [9; 32]).await;
+}
+
+async fn lead_on(rig: &Rig, node: &Node, slot: u64, parent_id: [u8; 32]) {
+    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id };
     let sets = BlockEncoder::new(plan).finish(&rig.leader, Shape::STANDARD, &[1; 100]);
     let fragments = sets.flat_map(|set| set.fragments).map(Bytes::from).collect();
     node.submit_fragments(fragments).await.unwrap();
@@ -67,4 +71,16 @@ fn a_host_that_stops_setting_the_tip_shows_as_silent_until_it_sets_it_again() {
     let node = rig.start();
     wait_for(&node, |it| it.window.unwrap().host_silent_ms.is_some());
     assert_eq!(node.set_tip(Some(TIP + 1)).host_silent_ms, None);
+}
+
+#[tokio::test]
+async fn a_chain_that_starts_after_the_node_misses_no_ancestor() {
+    let rig = Rig::new(1);
+    let node = rig.start();
+    node.flush().await.unwrap();
+    lead_on(&rig, &node, TIP + 2, [0; 32]).await;
+    for slot in TIP + 3..TIP + 8 {
+        lead(&rig, &node, slot).await;
+    }
+    assert_eq!(chain(&wait_for(&node, |it| it.blocks == 6)).missing_ancestor, None);
 }

@@ -157,7 +157,9 @@ impl Sequencer {
                 SlotStatus::Closed => {
                     self.late.wanted.contains(slot) || self.ancestry.parents().contains_key(&slot)
                 }
-                _ => true,
+                // A chain's first block names a parent too, but nobody owes it.
+                SlotStatus::Unseen => self.ancestry.debt(slot).is_some(),
+                SlotStatus::Open | SlotStatus::Abandoned => true,
             }
     }
 

@@ -7,7 +7,7 @@ Every run here shared 16 cores with builds, at a load average of 30 to 150. So t
 
 ## The promises
 
-[The audit's README](../audit/README.md#promises-that-are-checked) lists every promise with its check, and then those that have none. These are the ones that are new or were unchecked.
+[The audit's README](../testing/audit/README.md#promises-that-are-checked) lists every promise with its check, and then those that have none. These are the ones that are new or were unchecked.
 
 | Promise (spec section) | Check | Seen to fail on |
 | --- | --- | --- |

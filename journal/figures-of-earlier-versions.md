@@ -139,7 +139,7 @@ Every run completed all 660 blocks.
 On A the four nodes' live blocks alone take nearly all that the disk gives. In the slow run on a tmpfs, the host held back the machine's cores.
 Of B's 15 s, 12 are the time that three peers take at the default `serve-rate`.
 
-The [audit's](../audit/README.md) `catch-up` times from the leader's call, so with the hop through the tree. On B it gives 15.9–16.2 s, and a p99 of 16–21 for the peers meanwhile.
+The [audit's](../testing/audit/README.md) `catch-up` times from the leader's call, so with the hop through the tree. On B it gives 15.9–16.2 s, and a p99 of 16–21 for the peers meanwhile.
 
 ### Many nodes on one machine
 

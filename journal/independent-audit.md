@@ -140,7 +140,7 @@ Both older forms of `caught-up` also took the window at the first answer, so the
 while the node caught up. It now takes the window at the start.
 
 It also failed a node for a block that had been delivered and then rightly trimmed. A longer log would have hidden the case,
-and excusing every `too_old` would pass a node that never had the block. So the excuse [needs evidence](../audit/README.md#caught-up)
+and excusing every `too_old` would pass a node that never had the block. So the excuse [needs evidence](../testing/audit/README.md#caught-up)
 from other consumers. If none happened to read the block from that log, the check fails.
 
 ## Catching up
@@ -239,7 +239,7 @@ Version 0.3.0 fails `no-promotion`, and doctored output fails the fill's checks.
 | The audit fetched the last block while its own leader, 3 s late, was still submitting it | `fetch`, once | It waits for the submissions. |
 | It waited only for the prompt consumer's open slots, and stopped a node 34 s after a wipe | a slow consumer had 11 slots without an ending. A node gives `lost` only once it has run for a window's length, as 0.3.0 did | It waits for that length and 2 s. |
 
-[The audit's README](../audit/README.md#promises-that-are-not-checked-here) lists what it does not check. No test at all holds a node to keeping its blocks on busy cores, to 500,000 forgeries a second
+[The audit's README](../testing/audit/README.md#promises-that-are-not-checked-here) lists what it does not check. No test at all holds a node to keeping its blocks on busy cores, to 500,000 forgeries a second
 on four cores, or to a cluster of two versions. Those rest on benchmarks and on the testnet, run by hand.
 
 ### A second reading of changed tests
@@ -260,4 +260,4 @@ on four cores, or to a cluster of two versions. Those rest on benchmarks and on 
 ## Limits
 
 - Those machines tear no 4 KiB block, and can't show a missing flush of a direct write. Only the simulator covers those.
-- The promises that can't be seen from outside are listed in [the audit's README](../audit/README.md).
+- The promises that can't be seen from outside are listed in [the audit's README](../testing/audit/README.md).

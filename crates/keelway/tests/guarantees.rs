@@ -17,14 +17,16 @@ fn sources_under(path: &Path) -> String {
 fn every_test_that_the_guarantees_name_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let page = fs::read_to_string(root.join("docs/promises.md")).unwrap();
-    let sources = sources_under(&root.join("crates"));
+    let in_testing = ["model", "sim", "testnet"].map(|name| root.join("testing").join(name));
+    let sources =
+        sources_under(&root.join("crates")) + &in_testing.map(|it| sources_under(&it)).concat();
     let last_cells = page.lines().filter_map(|row| row.strip_suffix(" |")?.rsplit('|').next());
     let quoted = last_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
     // One word, or words with hyphens, name a fuzz target or a check of the audit.
     let tests: Vec<_> = quoted.filter(|name| name.contains('_') && !name.contains(' ')).collect();
     let exists = |name: &str| {
         sources.contains(&format!("fn {name}()"))
-            || root.join(format!("fuzz/src/bin/{name}.rs")).exists()
+            || root.join(format!("testing/fuzz/src/bin/{name}.rs")).exists()
     };
     let missing: Vec<_> = tests.iter().filter(|name| !exists(name)).collect();
     assert!(tests.len() > 80 && missing.is_empty(), "of {}: {missing:?}", tests.len());

@@ -18,7 +18,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 FOLDER = Path(__file__).resolve().parent
-ROOT = FOLDER.parent
+ROOT = FOLDER.parents[1]
 CORES_PER_COPY = 3
 TEST_TIME_LIMIT = "5m"
 CAUGHT, MISSED, ERROR = range(3)

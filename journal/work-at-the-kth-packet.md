@@ -35,7 +35,7 @@ Under a flood, all six workers ran on four cores, fought for the sockets and the
 
 ## Floods
 
-Four cores, full load and 500,000 single forgeries a second. Every run kept every block.
+Four cores, full load and 500,000 single forgeries a second. Each run of this table kept every block.
 
 | Variant | p99, ms | Cores |
 | --- | --- | --- |
@@ -44,6 +44,7 @@ Four cores, full load and 500,000 single forgeries a second. Every run kept ever
 | And checks get half a core while the queue overflows | 14.6 | 2.44 |
 
 All three let only one helper in four cores make the checks that can wait. The last was removed: that helper has no spare time in a flood anyway. In that variant, pairs gave 14.8 ms on 2.57 cores, and groups of 16 at the tip 4.9 on 2.62.
+Singles at the tip gave 10.8 ms on 2.48 cores. Groups of 64 gave 5.5 and 6.5 ms, on 2.86 and **3.43** cores. While the host was taking CPU away, groups of 64 **lost a block of 7**, and singles at the tip took 48 ms.
 On a busy Zen 5, whose senders fell behind, 0.4.0 took 3.58 cores and this 2.35.
 
 The limit on checkers is lifted while most checks pass. Otherwise a leader's lone packets would be checked only when the queue must make room, which is on the reader's path. That was reasoned, not timed.
@@ -55,6 +56,8 @@ The price: under a flood, an honest set that shows one position gets less spare 
 | Sets of 4:4 | 16.9 | 1.95 |
 | Full load's mix at 750,000 packets a second | 21 | 2.70 |
 
+A light node took 0.09 cores. On a busy Zen 5 it took 0.23, where 0.3.0 took 0.21 and 0.4.0 took 0.28.
+
 ## Claims are made when they are taken
 
 Full load in 2:2 sets with parity last lost 3 blocks of 7 to a sync of 1 s (the search's `190`). Each set queued a claim with a copy of its witnesses, which doubled its cost and used up the room for claims.
@@ -65,9 +68,10 @@ And simulator seed 193 gave a proof that showed nothing: a place that was filled
 
 ## What is missed, and what is untried
 
-- **A liar who churns sets** gave 44 ms at 256 MiB, against 12 on 0.4.0. A profile showed episodes of about 0.1 s in which all threads spin on the owner's lock. Opening a set searched the queue for siblings and could fault a page in under that lock.
-  Both are gone, but that was timed only on a disturbed machine (172 and 135 ms, where 0.4.0 lost a block), so the gain is unknown. Dropping and freeing sets still happen under it, without a bound for each step.
+- **A liar who churns sets** gave 44 ms at 256 MiB, against 12 on 0.4.0. A profile showed all threads spinning on the owner's lock, so opening a set no longer searches the queue or faults a page in under it. That left 39 ms, and **295 ms** in a run of 12 s whose host was taking CPU away.
+  Of the slowest sets' 41 ms, 31 pass before the packet is read. The likely cause: a check that opens a set is paid back, so all the liar's lone packets are checked ahead of the sockets until their wait has grown by 15 ms or more.
+  Paying back no lone packet's check gave 35 and 28 ms. That is a one-line change in `take_siblings`, which came too late to be tested and is not in. Dropping and freeing sets still happen under the lock, without a bound for each step.
 - **"Until recovered" is three times the floor.** By estimate, the mathematics of a 32:32 set takes about 70 µs on AVX2, so some 25 are left: the look-up of the batch's duplicates, and the copies of its forgeries. Doing those after the wake-up is untried.
 - **0.68 of 0.4.0's cores is missed**: the reader takes 0.82, and the checks of forgeries 0.42. Leaving out the sender's address (1% of a profile), and waking the ledger before the recovery ends (52 µs for a third of the sets), are untried.
-- **1.5 million packets a second is missed on Zen 3.** An earlier build lost nearly every block at 1.2 million, and nothing between that and 750,000 was run. Receiving alone costs about 1.2 µs a packet there.
+- **1.5 million packets a second is missed on Zen 3.** Every block came at 750,000. At 975,000 only 3 of 24 did, and at 1.2 million none, both while the host was taking CPU away. No profile was made at those rates.
 - The search still shows delays of sets with k ≤ 4 without a bound: 1.8 s in its worst attack. Those are the paces of events, not the workers.

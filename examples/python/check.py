@@ -132,7 +132,7 @@ def main() -> None:
     ):
         db.executescript(SCHEMA)
         check(Path(sys.argv[1]).resolve(), Path(folder), db)
-    print("the Python example read every block exactly, across kills, wipes, a late block and a gap")
+    print("the Python example read every block, across kills, wipes, a late block and a gap")
 
 
 if __name__ == "__main__":

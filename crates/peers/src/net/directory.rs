@@ -394,7 +394,6 @@ impl Directory {
         state.membership.list.find(key).is_some() || state.has_spare(key)
     }
 
-    /// For reading. Changes go through [`Self::update`].
     /// Connects to a member or a follower, wherever it is now. Has no timeout.
     pub async fn connect(&self, peer: PublicKey, protocol: Protocol) -> io::Result<Connection> {
         let address = self.state().address_of(&peer);
@@ -403,6 +402,7 @@ impl Directory {
         endpoint.open(endpoint.dial(address).await?, peer, protocol).await
     }
 
+    /// For reading. Changes go through [`Self::update`].
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock()
     }

@@ -121,7 +121,8 @@ impl Ancestry {
 
     /// Notes a block that the reader was given. Its parent is owed, unless that was given too.
     pub fn note_block(&mut self, block: Block, parent: Option<Block>) {
-        // Before the block ends its slot, which would hide whether a hole lies above the parent.
+        // Note the parent first. Once the block's own slot has ended, a hole above the parent would be
+        // hidden.
         if let Some(parent) = parent.filter(|parent| parent.slot < block.slot) {
             self.owe(parent);
         }
@@ -226,7 +227,7 @@ impl Ancestry {
         let (mut missing, mut settled) = (SlotSet::default(), Vec::new());
         let (mut walked_to, mut is_held) = (u64::MAX, false);
         for &slot in due.iter().rev() {
-            // The holes under a higher slot may reach past this one, and then include its own.
+            // Skip a slot that the walk from a higher one has passed, since that walk covered its holes.
             if slot < walked_to {
                 is_held = false;
                 for hole in self.holes_under(slot) {
@@ -238,7 +239,8 @@ impl Ancestry {
             settled.extend((!is_held).then_some(slot));
         }
         settled.iter().for_each(|slot| _ = self.owed.remove(slot));
-        // The ancestors may lie under the floor too, and that may fall later.
+        // The missing ancestors may go on below the floor. Keep a debt there, in case the floor falls
+        // later.
         if let Some((&lowest, under)) = due.first().zip(self.floor.checked_sub(1))
             && self.holes_between(under, lowest).any(|hole| hole.start == under)
         {

@@ -144,7 +144,8 @@ fn into_parts(
     let first = BlockPart { block: Some(block), batch_ends, sets, data: Bytes::new() };
     let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
         while unsent.is_empty() {
-            // At their end the pieces are dropped there too: freeing a large file takes time.
+            // After the last piece, the file is closed on the pool too, since freeing a large one takes
+            // time.
             let read = keelway_pool::run(Queue::Host, || Some((pieces.next()?, pieces))).await;
             let Some((piece, later)) = read else {
                 return Ok(None);

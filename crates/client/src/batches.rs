@@ -30,7 +30,7 @@ pub(crate) struct Batches {
     connection: Connection,
     body: h2::RecvStream,
     messages: Messages,
-    /// An older node sends none, so its silence says nothing.
+    /// Whether the node has said that it sends heartbeats. If not, its silence says nothing.
     pub has_heartbeats: bool,
 }
 
@@ -129,7 +129,7 @@ struct Connection {
 impl Connection {
     /// Reads the socket, a piece at a time, until the call has what `poll` waits for.
     async fn read_until<T>(&mut self, mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>) -> T {
-        // Only this function brings the call news, so the call need wake no one.
+        // The call can only get further when this function reads the socket, so it needs no waker.
         let mut poll = || poll(&mut Context::from_waker(Waker::noop()));
         poll_fn(|cx| {
             let mut may_have_more = true;

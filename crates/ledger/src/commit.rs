@@ -18,12 +18,12 @@ impl Ledger {
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
         // No record may follow the mark of a clean stop.
         if self.journal.appended.last().is_some_and(|last| last.record == Record::Stopped) {
-            // Or damage to the last commit would pass for a torn tail.
+            // Without the seal, damage to the last commit would pass for a torn tail.
             self.journal.log.seal()?;
             return Ok(self.take_durable());
         }
         match self.is_retrying {
-            // What waits for room must not grow with each try.
+            // On a full disk, add no further records, or the waiting commit would grow with each try.
             true => self.sequencer.settle(now, &mut self.journal),
             false => self.prepare_commit(now),
         }

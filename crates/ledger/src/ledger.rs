@@ -14,7 +14,8 @@ use crate::{Checkpoint, Mark, decode_record};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
-/// Reading all of an earlier version's log at the start would take minutes on an archive.
+/// How many records a start reads of segments whose checkpoints list no endings. All of an archive's
+/// would take minutes.
 const OLD_RECORDS_AT_START: usize = 1 << 16;
 const OLD_RECORDS_PER_TICK: usize = 1 << 12;
 const OLD_SEGMENT_COST_RECORDS: usize = 1 << 10;
@@ -147,7 +148,8 @@ impl Ledger {
         self.sequencer.tick(window, now, &mut self.journal);
     }
 
-    /// Goes on with finding the endings in an earlier version's segments, for about so many records.
+    /// Reads about so many more records of the segments whose checkpoints list no endings, and notes
+    /// those.
     fn read_old_segments(&mut self, mut records_left: usize) {
         let reader = self.log().reader();
         while records_left > 0 && self.sequencer.unread_below() > reader.segments().start {
@@ -264,7 +266,8 @@ fn restore(
         Some(newest) => Checkpoint::read(reader, newest)?,
         None => Checkpoint::default(),
     };
-    // An earlier version kept no list of the slots that ended without a block.
+    // This checkpoint does not list the slots that ended without a block, so the segments are read for
+    // them.
     if snapshot.late.is_none() {
         snapshot.late.insert(LateBlocks::default()).unread_below = newest.unwrap_or(0);
     }

@@ -414,7 +414,8 @@ impl LogReader {
             if position.offset() as usize != COMMIT_HEAD_BYTES {
                 durable.index.push(position.offset(), meta);
             }
-            // The index shows that any but a commit's last is empty.
+            // An empty blob needs no cache entry, since the index shows that it is empty. It can't show
+            // that for a commit's last record.
             if !blob.is_empty() || records.peek().is_none() {
                 durable.blobs.push((position, blob.clone()), blob.len(), now);
             }

@@ -72,7 +72,8 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
         return Err(folder.damaged(Position::start_of(lost)));
     }
     let spare = unstarted.pop();
-    // So is the index of N - 1. If N's file is gone or cut short, the log has only been rolled back.
+    // The index of segment N - 1 is also written only once N is durable, so an N that seems unused was
+    // overwritten. If N's file is gone or cut short, the log has only been rolled back.
     if let (Some(Newest { file, end, index }), Some(spare)) = (&newest, &spare)
         && stored_index(file, Extent { end: *end, index_bytes: index.stored_bytes() as u32 })?
             .is_some()

@@ -173,7 +173,8 @@ impl Gauge {
         if was_refused || log_bytes >= self.before_trims.0 || now >= self.before_trims.1 {
             self.before_trims = (log_bytes, now + SETTLING_TIME);
         }
-        // Or a file system that frees room late would make each trim call for the next.
+        // Count what recent trims freed, even if the file system does not show it yet. Otherwise each
+        // trim would call for the next.
         left = left.max(self.left_bytes.min(left.saturating_add(self.before_trims.0 - log_bytes)));
 
         if was_refused && self.had_margin && left - log_bytes >= margin {

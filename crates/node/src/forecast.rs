@@ -57,7 +57,7 @@ impl Forecast {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_read, now));
         self.recent_seconds = self.recent_seconds * MEMORY + elapsed.as_secs_f32();
         self.recent_positions *= MEMORY;
-        // What the sets lack that have gained a position since the last one was completed.
+        // `latest` is the fewest positions that any set lacks, of those that grew since one was completed.
         let (mut is_ripe, mut latest) = (false, None);
         for fragment in fragments {
             let Some((before, after)) = self.sight(fragment) else { continue };

@@ -52,7 +52,8 @@ impl Intake {
         let is_duty = |fragment: Fragment<'_>| {
             relays.is_some_and(|relays| relays(fragment.key(), fragment.position()))
         };
-        // While the workers are behind, every batch is ripe and they have no time to guess.
+        // If the sockets hold more, the workers are behind. The batch is then worked on at once, with no
+        // forecast.
         let is_ripe =
             sockets_hold_more || (has_packets && self.forecast.note_read(fragments, is_duty, now));
         if self.batch.len() == 0 {

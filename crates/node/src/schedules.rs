@@ -146,7 +146,8 @@ impl ScheduleFiles {
         let more = match version.and_then(|version| known.read.get(&version)) {
             Some(more) => more.clone(),
             None => {
-                // Or copying the same files over the old ones would double their memory in a reload.
+                // Share a loaded schedule that is equal. Otherwise copying the same files over the old
+                // ones would double their memory in a reload.
                 let more = Schedule::from_file(path)?;
                 known.read.values().find(|known| **known == more).cloned().unwrap_or(more)
             }

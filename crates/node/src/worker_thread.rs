@@ -198,7 +198,7 @@ impl WorkerThread {
                 if is_late {
                     self.step(false)?;
                 } else if self.check_unverified() {
-                    // Or a thread that is woken on this core would wait for all the checks.
+                    // Yield, or a thread that is woken on this core would wait for all the checks.
                     std::thread::yield_now();
                 } else {
                     core.crew.note_checked(now);

@@ -15,7 +15,7 @@ use sha2::{Digest, Sha256};
 
 /// Agreed in the TLS handshake, with the chain version. It covers the relay tree too.
 pub const PROTOCOL_VERSION: u16 = 3;
-/// That of version 0.4.0, which a node speaks too. It has the same relay tree and the same greetings.
+/// The oldest protocol that a node also speaks. It has the same relay tree and the same greetings.
 pub const OLDEST_PROTOCOL_VERSION: u16 = 2;
 /// The largest encoded [`Call`]: a proof of 134 fragments fits.
 pub const MAX_CALL_BYTES: usize = 192 << 10;

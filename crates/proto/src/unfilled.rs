@@ -1,7 +1,7 @@
 //! The last part of a node's cursor, which is the only one that a client reads.
 //!
-//! The fills of versions 0.3.0 and 0.4.0 could leave the node's cursor bare, so a new fill can't
-//! trust a bare one by itself. A node therefore notes from which slot on no fill can have used it.
+//! It says from which slot on no fill can have used the cursor. A cursor without this part may be a
+//! fill's, so a fill that starts from one doubts every slot that it has ended.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 

@@ -41,12 +41,12 @@ pub enum Record {
         /// What happened.
         event: Event,
     },
-    /// Only version 0.2.0 wrote this. The slot's later sets were logged unchecked.
+    /// Read, but never written. The slot's later sets are in the log unchecked, so a restart checks them.
     Parked {
         /// The slot.
         slot: u64,
     },
-    /// Only version 0.2.0 wrote this. The slot's sets had all been checked again.
+    /// Read, but never written. It ends a `Parked`: all of the slot's sets have been checked.
     Resumed {
         /// The slot.
         slot: u64,
@@ -59,7 +59,8 @@ pub enum Record {
         /// logged once or twice as it rises to `slot`, and is never above a slot that is still to come.
         final_below: u64,
     },
-    /// These slots give no ranges. A `gap` alone does not say so, since version 0.2.0 logged false ones.
+    /// These slots give no ranges. A `gap` without this record is not enough, since it may name slots
+    /// that were still to come.
     GivenUp {
         /// The first.
         start: u64,

@@ -383,7 +383,7 @@ impl WindowTracker {
                 // The clock may have been slow at the start, and have come back since.
                 let by_clock = self.tip_logged_unix.map(|logged| now.unix.saturating_sub(logged));
                 let silence = (age + now.monotonic.saturating_sub(at)).max(by_clock.unwrap_or(age));
-                // Until then, the slots ahead of its tip leave room enough.
+                // During a shorter silence, the window's slots ahead of the tip still cover the chain.
                 let is_silent =
                     self.is_tip_known && silence >= SLOT_DURATION * self.settings.ahead / 2;
                 let slots = if is_silent { slots_in(silence) } else { 0 };

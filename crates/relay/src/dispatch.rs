@@ -141,7 +141,7 @@ impl<S: Slots> Dispatcher<S> {
         }
         for ((hop, slot), fragments) in hops {
             let mut to = routes.addresses_of(hop, slot);
-            // A set needs only half of its relays, so nobody is last if each starts elsewhere.
+            // Each relay starts at a random member, so that no member is last in every relay's round.
             let start = rand::random_range(0..to.len().max(1));
             to.rotate_left(start);
             let mut datagrams: Vec<_> = fragments.iter().map(|it| it.bytes.to_vec()).collect();

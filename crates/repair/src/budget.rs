@@ -61,7 +61,8 @@ impl FillBudget {
         if open_indices > 0 {
             return bytes <= room;
         }
-        // The size is only a peer's word, so it can end no more than the second half of a fill.
+        // The size is only a peer's word, so it ends the fill only once the fill has used more than the
+        // room that is left.
         if bytes.min(used) > room {
             self.left_to_history.insert(slot..outage.end);
         }

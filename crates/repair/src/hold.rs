@@ -62,7 +62,7 @@ impl Repairer {
     pub fn coming(&self, view: &View) -> SlotSet {
         let mut coming = SlotSet::default();
         for run in self.holds.0.values().flat_map(|hold| hold.slots.within(0..u64::MAX)) {
-            // Even one that is past the budget is finished once it is begun.
+            // The budget is left out, since a slot that is begun is finished even past it.
             view.holes(run, &FillBudget::default()).for_each(|hole| coming.insert_run(hole));
         }
         coming

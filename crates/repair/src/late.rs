@@ -253,8 +253,10 @@ impl Repairer {
             }
         }
         let open = || self.late.running.iter().map(|(it, _)| it).filter(|it| view.is_open(it.slot));
-        // Repair would only crowd the slow link. Catching up must go on judging the peer, though.
-        // One that has since delivered in time was not slow but cut off, and so may that fetch be.
+        // While a block is fetched whole from a slow holder, ask that holder for no repair of it, which
+        // would crowd its link. There are two exceptions. Catching up needs the requests to judge the
+        // peer. And a holder that has since delivered in time was cut off and not slow, so the fetch may
+        // be stuck.
         for block in open().filter(|_| self.catch_up.is_none()) {
             let holders =
                 self.partners.iter_mut().filter(|it| block.holders.contains(&it.identity));

@@ -481,14 +481,15 @@ impl Repairer {
                 self.catch_up.iter_mut().for_each(|catch_up| catch_up.extend_wait(now));
                 let answered = partner.requests.iter_mut().filter_map(|r| r.answered_at.as_mut());
                 answered.for_each(|answered_at| *answered_at = now);
-                // Its next answers are not read until the owners have had those.
+                // The partner's next answers are not read until the workers have taken these, so it is
+                // not silent.
                 if partner.requests.iter().any(|open| open.answered_at.is_some()) {
                     partner.waiting_since = now;
                 }
             }
             let is_overdue =
                 |answered_at: Option<_>| answered_at.is_some_and(|at| now >= at + PATIENCE);
-            // A good proof that changes nothing here is nobody's fault.
+            // A valid proof may log nothing new here, so such a request ends without blaming the partner.
             partner
                 .requests
                 .retain(|r| !(matches!(r.want, Want::Proofs(_)) && is_overdue(r.answered_at)));

@@ -83,7 +83,8 @@ impl OpenRequest {
         view.slot(self.slot).is_none_or(|slot| match &self.want {
             Want::Sets(stretches) => slot.ended || stretches.iter().all(|it| slot.covers(it)),
             Want::Rival => slot.holding.is_conflicted(),
-            // A proof is checked when it comes. Which kind it gives here is not the peer's doing.
+            // Any kind of proof will do. The peer's was checked when it came, and may show another kind
+            // here.
             Want::Proofs(_) => slot.holding.proof_kinds != 0,
         })
     }

@@ -124,7 +124,8 @@ impl Repairer {
             let is_new = now < p.since + PATIENCE;
             let has_had_its_turn =
                 !is_new || (p.has_answered() && (is_trying || p.kind != Kind::Standing));
-            // Or liars that never finish their lists would in time be the only partners.
+            // A list that brings nothing keeps its partner for one rotation only. Otherwise liars that
+            // never finish their lists would in time be the only partners.
             let may_list = p.kind != Kind::Standing
                 || now < p.survey.delivered_at.unwrap_or(p.since) + ROTATION;
             let is_needed = (may_list && (p.survey.open_id.is_some() || !p.late_offers.is_empty()))

@@ -53,7 +53,8 @@ impl Sweep {
             peers[self.place].identity
         })
         .find(|peer| *peer != roster.me)
-        // One on the bench keeps its turn, unless all peers are partners whenever they are available.
+        // A peer that has lately failed is still visited. A small cluster skips it, since every peer
+        // becomes a partner there once it is available again.
         .filter(|peer| others > PARTNERS || roster.is_available(peer, now))
     }
 }

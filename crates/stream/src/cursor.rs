@@ -60,7 +60,7 @@ pub struct Cursor {
     blockless: Watched<Blockless>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
-    /// The text was an older version's.
+    /// The text lacked the part that says which slots ended without a block.
     is_of_older_version: bool,
 }
 
@@ -259,7 +259,7 @@ impl Cursor {
         self.unfilled_from = (!may_fill).then(|| self.unfilled_from.unwrap_or(after_ended));
     }
 
-    /// The fill of version 0.3.0 left no trace in its cursors, so any of their gaps may have been filled.
+    /// If the cursor's text had no record of what a fill gave, any of its gaps may have been filled.
     pub(crate) fn doubt_old_gaps(&mut self) {
         if self.is_of_older_version {
             *self.closed = self.ancestry.ended().clone();

@@ -152,7 +152,8 @@ impl Subscription {
     /// Ends the parents that only the cursor knows to be missing, after a window's length. A host that
     /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
     pub fn run_parent_timer(&mut self, now: ParentTimer) {
-        // Or a consumer that subscribes often would never get to the end of a wait.
+        // The timer restarts with each subscription. So a resumed one also ends parents that have left
+        // the window, or a consumer that subscribes often would wait for ever.
         if self.is_resumed && now.waited >= now.patience {
             let window_slots = now.patience.div_duration_f64(SLOT_DURATION) as u64;
             self.overdue_below_slot =

@@ -132,7 +132,8 @@ impl<'a> Race<'a> {
         let has_more_patience = self.shared.lock().close(ask, outcome, now - asked_at, now);
         let (gain, lacks_root) = match outcome {
             Outcome::Gain(gain) => (gain, gain.proven == 0),
-            // One that was giving may only be restarting.
+            // A refused connection counts as lacking the block, unless the peer was giving sets. That one
+            // may only be restarting.
             Outcome::Refused => {
                 (Gain::default(), !self.report.givers.contains(&peer) || !candidate.is_ahead)
             }
@@ -159,7 +160,8 @@ impl<'a> Race<'a> {
     }
 
     pub fn finish(mut self) -> Report {
-        // A peer's patience can outlast the whole transfer.
+        // The transfer may end before an open request times out, so a peer that has given nothing for
+        // long is reported here.
         for (candidate, _, asked_at) in &mut self.asked {
             candidate.is_stalled |= self.stepped_at >= *asked_at + FIRST_PATIENCE
                 && !self.report.givers.contains(&candidate.peer);

@@ -78,7 +78,8 @@ impl Fill {
             Ok(fetched) => {
                 let is_a_parent = late.is_none() && !self.progress.open.contains_key(&slot);
                 if !(is_a_parent && self.fetches_parent_first(&fetched.block)) {
-                    // The node would not announce this version a second time.
+                    // This version does not fit the consumer's ranges. End the slot now, so that the
+                    // block can follow: the node sends its `late` only once.
                     if late.is_some() && self.joins_at(&fetched).is_none() {
                         self.tell(slot..=slot);
                     }
@@ -143,7 +144,8 @@ impl Fill {
         let is_untold = self.progress.untold.contains(&slot);
         match self.joins_at(&fetched) {
             Some(from) => {
-                // Other blocks must not keep an ending held back.
+                // Only a block of a held slot restarts the wait, or other blocks could hold an ending
+                // back for ever.
                 if is_untold || self.progress.untold.is_empty() {
                     self.waiting_since = None;
                 }
@@ -151,12 +153,14 @@ impl Fill {
                 self.finish(&block);
                 self.push_own(Kind::Block(block));
             }
-            // Its own version may come next. If not, the slot is `lost`, and this one comes after that.
+            // The consumer has ranges of another version, which may come next. If it does not, the slot
+            // ends as `lost`, and this version is fetched after that.
             None if is_untold => {
                 self.progress.fetches.retain(|it| it.slot != slot || it.late.is_some());
                 self.progress.wanted.note_missing(slot..=slot);
             }
-            // Only a second ending would make the consumer discard its ranges.
+            // The consumer has ranges of another version, and the slot can't end twice to make it discard
+            // them. So it gets a `late`, and fetches this version itself.
             None => {
                 self.finish(&block);
                 let Block { id, parent_slot, parent_id, .. } = block;

@@ -139,14 +139,16 @@ impl Fill {
     /// The consumer's next events, if there is any news. Each cursor resumes a fill.
     pub fn poll(&mut self, now: Duration) -> Option<EventBatch> {
         self.fetch_retry_at.take_if(|at| *at <= now);
-        // The time that a consumer takes over a block is no wait, so the clock starts at a later poll.
+        // The consumer's time over a block must not count as waiting for History. So held events move on,
+        // and their wait starts, only once it has taken the batch that is ready.
         if self.ready.is_none() {
             self.pass_events_on(now);
         }
         self.choose_fetch(now);
         let (is_paused, is_awaited) = (self.is_history_paused(), self.is_awaiting_history());
         let Progress { wanted, untold, .. } = &self.progress;
-        // Held events wait for no call but their own.
+        // While events are held back, a History call for other slots is cancelled, so that they don't
+        // wait for it.
         let is_in_the_way = |search: &Search| is_awaited && !untold.overlaps(&search.slots);
         self.search.take_if(|it| is_paused || is_in_the_way(it) || !wanted.overlaps(&it.slots));
         if self.search.is_none() && !is_paused {
@@ -204,7 +206,8 @@ impl Fill {
                     self.received = None;
                     self.ready.get_or_insert_default();
                 }
-                // Endings of its own come together, and share one wait.
+                // While events are held back, take only further endings with `seq` 0. The node sends
+                // those together, so they can share one wait.
                 Some(event)
                     if self.is_holding_events && (event.seq > 0 || fillable(&event).is_none()) =>
                 {
@@ -251,7 +254,8 @@ impl Fill {
                 open.insert(*slot, OpenSlot { next_index: *end, last_root: root_prefix.to_vec() });
                 true
             }
-            // Below a block that has come there is no order left to keep. A leader can cause such a gap.
+            // A gap is held back to keep slots in order, which is pointless below a block that the
+            // consumer has. A leader could otherwise cause such waits.
             Kind::Gap(gap) => is_own && gap.last_slot >= self.newest_block,
             _ => false,
         };

@@ -82,7 +82,7 @@ impl Progress {
         parts.ok_or_else(|| Refusal::BadCursor("bad cursor: it was cut short or changed".into()))
     }
 
-    /// The fill of 0.3.0 kept no record of what it gave.
+    /// For a cursor with no record of what a fill gave. Any slot that it has ended may have been filled.
     fn unknown() -> Self {
         Self { doubted_below: u64::MAX, ..Self::default() }
     }

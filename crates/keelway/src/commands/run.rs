@@ -144,7 +144,7 @@ fn start_logging(format: LogFormat, level: tracing::Level) -> std::io::Result<Ar
         .with_writer(stderr.clone())
         .with_max_level(level)
         .with_target(false)
-        // Its report of a closed standard error would go there too, and panic.
+        // The library would report a closed standard error to standard error, and panic.
         .log_internal_errors(false);
     match format {
         LogFormat::Text => lines.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -126,7 +126,7 @@ impl RealDisk {
             reserve.set_len(left)?;
             created = create();
         }
-        // On a full disk it gets back what it can, and the rest at a later start.
+        // Grow the reserve again as far as the disk allows. A later start adds the rest.
         let mut steps = (left..RESERVE_BYTES).step_by(RESERVE_STEP_BYTES as usize);
         _ = steps.try_for_each(|at| {
             rustix::fs::fallocate(&reserve, FallocateFlags::empty(), at, RESERVE_STEP_BYTES)
@@ -168,7 +168,8 @@ fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&path)?;
-    // One more than were missing: the caller may just have made the parent.
+    // Sync the parent of each new folder, and one more, since the caller may just have made the topmost
+    // parent.
     let mut parents = path.ancestors().skip(1).take(missing + usize::from(missing > 0));
     parents.try_for_each(|parent| sync(File::open(parent)))
 }

@@ -56,7 +56,8 @@ fn window_slots(settings: &Settings) -> usize {
 fn parts(settings: &Settings) -> [[usize; 2]; 6] {
     let rows = window_slots(settings) * MOST_ROWS_PER_SLOT * ROW_BYTES;
     let half = rows.min(rows / 2 + ROWS_PER_TICK * ROW_BYTES);
-    // A third of liars need less than half, and the API has more use for the difference.
+    // With a third of the leaders lying, under half of the rows are needed. The API gets some of the
+    // difference.
     let lent = if half < rows { (rows / 20).min(API_BYTES[0]) } else { 0 };
     let (rows, api) = ([half - lent, rows], [API_BYTES[0] + lent, API_BYTES[1]]);
     [api, rows, LOG_CACHES_BYTES, SET_BYTES, MORE_API_BYTES, SLACK_BYTES]

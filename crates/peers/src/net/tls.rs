@@ -148,7 +148,8 @@ impl Endpoint {
                 key.clone(),
             )));
         client.resumption = Resumption::disabled();
-        // Protocol 1 is offered only to tell such a peer from one of another chain.
+        // No node serves a peer of protocol 1. It is offered so that the error can tell such a peer from
+        // one of another chain.
         let offers = [
             [&repair[..], &[name(1, "")]].concat(),
             greeting.clone(),

@@ -239,7 +239,8 @@ impl Owner {
         let Some(coding) = partial.and_then(|partial| partial.coding()) else { return 0 };
         let leaves = coding.shape.total();
         self.recoverable.push(key.slot, leaves, key.index);
-        // Or a slot would look cheap, and get more room, just because its sets have to wait.
+        // Charge for a set that has to wait. Otherwise its slot would look cheap, and get more room, just
+        // because its sets are not being logged.
         if !self.reports.has_room(key.slot, self.coming_bytes) {
             self.reports.charge_for_waiting(key.slot, coding.shape.capacity(false));
         }

@@ -168,7 +168,8 @@ impl Owner {
     /// The reports whose turn it is, until they reach `bytes`, in batches. Each batch is about one
     /// slot, and must be judged together. Given the time, those that no packets paid for are paced.
     pub fn take_reports(&mut self, bytes: usize, paced_at: Option<Duration>) -> Vec<Vec<Report>> {
-        // A slot's packets must fade at the same moment as its sets, or it would look twice as dear.
+        // Halve each slot's past packets and past costs at the same moment, or its cost per packet would
+        // seem to double.
         paced_at.inspect(|&now| self.advance(now));
         self.reports.take(bytes, paced_at, |key, ticket| self.sets.incomplete(key)?.news(ticket))
     }
@@ -219,7 +220,8 @@ impl Owner {
         if let halvings @ 1.. = self.recoverable.advance(now) {
             for slot in self.sets.slots.values_mut() {
                 slot.recent_openings >>= halvings;
-                // Or a leader could save packets up for the relay.
+                // Old packets fade here too, or a leader could save them up to pay for a burst at the
+                // relay.
                 *slot.packets_since_relay.get_mut() >>= halvings;
             }
         }
@@ -250,7 +252,7 @@ impl Owner {
 
     /// Queues the batch's reports, and drops sets if memory is short.
     pub(crate) fn finish_batch(&mut self, now: Duration) {
-        // Or the next wake-up would often be for a set that is long finished.
+        // Drop the timers of finished sets, so that they cause no wake-up.
         while self.quiet_timers.pop_front_if(|(_, key)| !self.sets.is_incomplete(*key)).is_some() {}
         self.queue_reports();
         self.keep_within_pool(now);

@@ -194,7 +194,8 @@ fn candidates(
     let mut shapes: Vec<Shape> = candidate_shapes(k, height).collect();
     shapes.sort_by_key(|&shape| Some(shape) != last_found);
     let starts = parity_hint.filter(|&hint| hint != key.index).into_iter().chain([key.index]);
-    // Both starts for the likeliest shape, since a search may run long. Then all others by start.
+    // Try the likeliest shape with both first parity indices, since a search may run long. Then try all
+    // other shapes with the first of those indices, and then with the second.
     let with = |shapes: &[Shape]| {
         let each = |first_parity| shapes.iter().map(move |&shape| Coding { shape, first_parity });
         starts.clone().flat_map(each).collect::<Vec<_>>()

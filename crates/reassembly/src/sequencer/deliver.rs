@@ -75,7 +75,8 @@ impl Sequencer {
 
     fn next_turn(&self, now: Duration) -> Option<(Duration, u64)> {
         self.backlog.next_due(now, |slot| {
-            // Paid slots can keep the pace far ahead for good, so a shared turn gets their burst.
+            // A turn that is reserved for the least served slot gets the larger burst too. Otherwise
+            // slots that pay their way could keep the pace so far ahead that it never came.
             let is_paid = self.is_paid_for(slot) || self.backlog.is_shared_turn();
             let burst = if is_paid { PAID_BURST } else { Pace::SPARE_BURST };
             Some(self.pace.as_ref().map_or(Duration::ZERO, |pace| pace.due(burst)))

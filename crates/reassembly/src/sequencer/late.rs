@@ -79,15 +79,17 @@ pub struct LateBlocks {
     unfinished: BTreeMap<u64, BTreeSet<u64>>,
     /// The latest slots that a block names as its parent from over [`ANCHOR_SLOTS`] slots above.
     pub far_parents: SlotSet,
-    /// An earlier version wrote the segments below this one, and their records are yet to be noted.
+    /// The segments below this one have checkpoints that list no endings, and their records are yet to be
+    /// noted.
     pub unread_below: u64,
     /// Only the sequencer keeps these up.
     pub(super) links: Links,
-    /// The latest links behind `far_parents`. Version 0.4.0 did not write them.
+    /// The latest links behind `far_parents`. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     pub far_links: BTreeSet<FarLink>,
     /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
-    /// records ends at its `Closed`, so later ones are found here. Version 0.4.0 did not write them.
+    /// records ends at its `Closed`, so later ones are found here. Empty if the checkpoint ends before
+    /// this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     conflicts: BTreeMap<(u64, ConflictKind), Position>,
 }

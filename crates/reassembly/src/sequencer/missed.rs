@@ -27,7 +27,7 @@ const MOST_OWED: usize = 4096;
 /// Which slots the log accounts for, and what the host has set. It is part of each checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Missed {
-    /// See [`Record::Floor`]. `None` in a new log, and in one of version 0.2.0.
+    /// See [`Record::Floor`]. `None` until the log has such a record.
     pub floor: Option<u64>,
     /// See [`Record::Floor`].
     pub final_below: u64,
@@ -252,8 +252,9 @@ impl Sequencer {
         }
     }
 
-    /// The gaps of version 0.2.0 stay final, but only where the chain is known to have passed them:
-    /// after a wrong clock, they can name slots that are still to come.
+    /// A log without a `Floor` record has no `GivenUp` records for its gaps either. This makes those gaps
+    /// final, but only where the chain is known to have passed them: after a wrong clock, they can name
+    /// slots that are still to come.
     fn adopt_old_gaps(&mut self, turn: &mut Turn<'_>) {
         let (None, Some(lowest)) = (self.missed.floor, self.lowest_seen()) else { return };
         let newest = self.seen_slots_newest_first().next().unwrap_or(0);

@@ -109,7 +109,8 @@ pub struct Sequencer {
     window: Option<Window>,
     /// Records taken on since the start, which times the looks at memory.
     records: u64,
-    /// During a restart: what the owner will be told, and the slots that version 0.2.0 left parked.
+    /// During a restart: what the owner will be told, and the slots that have a `Parked` record and no
+    /// `Resumed`.
     restored: BTreeMap<u64, SetTable<KnownSet>>,
     parked: BTreeSet<u64>,
     /// Sets of which the current batch has brought news.
@@ -253,7 +254,8 @@ impl Sequencer {
             self.forget_root(Tag::of(&claim.root), key);
         }
         if is_one_too_many {
-            // It was logged so that a peer that repairs from this node passes the limit too.
+            // The set past the limit is logged too, so that a peer that repairs from this node also
+            // abandons the slot.
             return self.close(key.slot, AbandonReason::TooManySets, turn);
         }
         self.unsettled.push(key);

@@ -32,15 +32,16 @@ pub struct SequencerSnapshot {
     pub replay_from_segment: Option<u64>,
     /// No `gap` before this point names this slot or a higher one.
     pub gaps_reported_below: u64,
-    /// Which slots the log accounts for. Version 0.2.0 did not write it.
+    /// Which slots the log accounts for. It has its default if the snapshot ends before this field.
     #[borsh(deserialize_with = "read_if_present")]
     pub missed: Missed,
-    /// `None` if version 0.3.0 or an earlier one wrote the snapshot.
+    /// `None` if the snapshot ends before this field. The ledger then reads the segments for it.
     #[borsh(deserialize_with = "read_if_present")]
     pub late: Option<LateBlocks>,
 }
 
-/// A snapshot is the last field of a checkpoint, and an earlier version's ends sooner.
+/// Gives the default for a field that the stored snapshot lacks. A snapshot is the last field of a
+/// checkpoint, so the bytes just end there.
 pub(super) fn read_if_present<T: BorshDeserialize + Default>(
     reader: &mut impl Read,
 ) -> io::Result<T> {

@@ -191,7 +191,8 @@ impl Unverified {
         let positions = self.note_positions(id, shown);
         let checks = !positions.is_power_of_two() && self.spend(positions);
         if checks {
-            // Or each repeat of one packet would have all those positions.
+            // Reset the count. Otherwise each repeat of one packet would be credited with all those
+            // positions, and earn a check.
             self.shown[0].insert(id, 0);
         }
         checks

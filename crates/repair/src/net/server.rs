@@ -201,7 +201,7 @@ impl<H: Host> Server<H> {
             }
             let permit = (bytes > SMALL_CALL_BYTES).then(|| self.waiting.lock().take(party, bytes));
             if permit.is_some() {
-                // Those who lost their permits to it free their calls first.
+                // Let the connections that this one has displaced free their memory first.
                 yield_now().await;
             }
             let (call, room) = tokio::select! {
@@ -209,7 +209,8 @@ impl<H: Host> Server<H> {
                 Some(_) = OptionFuture::from(permit) => return Ok(()),
                 next = self.next_call(&mut receiver, is_transfer) => next?,
             };
-            // A task of its own, so that turning this connection out can't make the work free.
+            // A task of its own, so that the peer is charged for the work even if this connection is
+            // closed meanwhile.
             let reply = self.clone().reply_and_charge(party, call, (turn, room));
             let frame = tokio::spawn(reply).await?;
             let bytes = frame.len();

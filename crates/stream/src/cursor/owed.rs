@@ -148,7 +148,8 @@ impl Cursor {
         unseen.into_iter().rev().take(MOST_SPARED_HOLES).for_each(|hole| lacked.remove(hole));
         let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(lacked).collect();
         lost.into_iter().for_each(|run| self.unavailable.insert_slots(run));
-        // Those from before the consumer's time are no loss, but can't be given from index 0 either.
+        // Other slots that are open at this checkpoint can't be given from index 0 either. They began
+        // before the consumer's start, so they are closed without an event.
         for slot in before.open.runs().flatten() {
             if !self.unavailable.contains(slot) {
                 if !self.is_over(slot) {

@@ -68,14 +68,14 @@ impl Cursor {
             debts(&|slot, debt| debt.wanted == Wanted::Another && !chain.ended().contains(slot));
         let parts = (
             (RunsOf(|| self.closed.runs()), RunsOf(|| chain.ended().runs()), &*self.conflicts),
-            // Version 0.3.0 added this part.
+            // The owed slots. A stored cursor may end before this part.
             (
                 *self.owed_from,
                 RunsOf(|| owed.iter().cloned()),
                 RunsOf(|| timed.iter().cloned()),
                 RunsOf(|| self.unavailable.runs()),
             ),
-            // Version 0.4.0 added this one.
+            // The slots that ended without a block. A stored cursor may end before this part too.
             (
                 RunsOf(|| blockless.slots.iter().cloned()),
                 chain.forgotten_below(),
@@ -123,7 +123,7 @@ impl Cursor {
         let doubts: Option<(Slots, Slots, bool)> = take(rest)?;
         it.unfilled_from = unfilled::at_end_of(rest);
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
-            // Version 0.2.0 kept no links, so any of its holes may hold a missing parent.
+            // This cursor does not list its owed slots, so any of its holes may hold a missing parent.
             let lowest = lowest.into_iter().chain(it.open.keys().copied()).min();
             let from = Some(it.from_slot).filter(|&slot| slot > 0).or(lowest);
             let holes = it.holes_in(from.unwrap_or(1)..=newest.unwrap_or(0));

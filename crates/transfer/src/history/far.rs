@@ -27,7 +27,8 @@ impl<S: Sources> History<S> {
             }
             match self.fetch(link.child, &Wanted::held_by(holders.iter().copied())).await? {
                 Some((_, parent)) if parent == link.parent => return Ok(Some(parent)),
-                // They have lied, and each further lie would cost a whole block.
+                // The block names another parent, so these holders lied. Drop their other links, since
+                // checking each would cost a whole block.
                 Some(_) => {
                     let others = self.far_links.iter_mut().flat_map(FarLinks::values_mut);
                     others.for_each(|sources| sources.retain(|it| !holders.contains(it)));

@@ -226,7 +226,7 @@ fn refused(interval: &Interval, kind: Outcome) -> Option<Finding> {
             "no packet is signed by the leader that the schedule names",
             "check that the schedule is this chain's; if it is, only forgeries are arriving",
         ),
-        // The finding on the schedule says it.
+        // Packets of unscheduled slots are explained by the `schedule` finding.
         _ => return None,
     })
 }

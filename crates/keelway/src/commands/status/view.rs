@@ -121,7 +121,7 @@ fn figures(interval: &Interval) -> Vec<String> {
 }
 
 fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
-    // A node of an older version has none of this.
+    // A status without `chain` has none of these rows.
     let Some(chain) = &status.chain else { return Vec::new() };
     let ChainStatus { owed_slots, gaps, late_blocks, .. } = chain;
     let waits = [chain.block_wait, chain.repaired_block_wait];

@@ -3,7 +3,7 @@
 ## The problem
 
 The fair queue, the rows and the one queue of unverified packets were tested by those who wrote them, against six known inputs and a seeded search over one
-slot. This is a reading of the same code by someone else, for what that search can't draw: work that is saved up and set off at once, several slots or
+slot. This is a reading of the same code by a model that had not written it, for what that search can't draw: work that is saved up and set off at once, several slots or
 leaders acting together, and honest sets that arrive slowly. Each finding was first a failing test in `crates/ledger/tests/pipeline`, on a simulated disk and clock.
 None has a lie in the testnet yet, so their cost in latency on a running node was not measured.
 

@@ -1,6 +1,6 @@
 # A second reading of the tests that changed after 0.4.0
 
-Every line that was removed from a test, from the simulator, `audit/`, `fuzz/` or `planted/` was read against its replacement, by someone who had written neither.
+Every line that was removed from a test, from the simulator, `audit/`, `fuzz/` or `planted/` was read against its replacement, by a model that had written neither.
 Renames and changed signatures are not listed. No planted fault was removed. Each one's text was checked against its file, and each named test exists.
 
 ## Made strict again
@@ -42,7 +42,7 @@ Renames and changed signatures are not listed. No planted fault was removed. Eac
 
 ## Checks that this reading changed
 
-They need a reader of their own.
+[A third reading](#a-reading-of-the-last-changes) judges them.
 
 - A gap may name a slot that the consumer's first log had ended early, also after a rollback (seed 742). The same gap passed before the rollback, and the slot's block comes as `late`.
 - A log begins at the tip of its first run that took a step. A paused node that was stopped at once had never seen a tip (13262).
@@ -56,3 +56,34 @@ When a new log lacks that block and a child names it, one is owed an ending and 
 
 **History's 5 s.** "Held the call up" can't include the transfer of a slot's first version: blocks come oldest first, so none is known to be a parent at its turn, and every large or distant block would become a gap.
 The code gives the first version 32 kbit/s, and all others 5 s together. The contract's sentence should say so.
+
+## A reading of the last changes
+
+Another model read these against the contract. It had written none of them, and ran nothing.
+
+### One covers a miss
+
+**Seed 43335.** The contract says that liars under a third can't keep a node unready "with blocks that only they offer", whoever led those blocks. So the old check was right by its letter.
+`may_be_a_lie` counts the leader with the holders. With one liar among four to six members, an honest member's block is therefore never in doubt, and each set that the liar trickles renews the wait of 30 s.
+The contract also has a node wait for what three peers held, and lets a slow peer finish. A node can't tell the two cases apart, so it can't keep both rules. No answer is wrong, and the wait ends with the block.
+The check stays, and docs/guarantees.md now states the limit. The check is also wider than the product needs: a set of an honest member that any node logs renews it, in a cluster of any size.
+
+### The others
+
+| Check | Verdict |
+| --- | --- |
+| Seed 742 | The old check was wrong. It excused slots that a leader had ended early only until the log changed. The new one adds just the run of such slots at the consumer's start. |
+| Seed 13262 | The old check was wrong. A run that never took a step has read no tip. Every other run still fixes where the log begins. |
+| Seed 25131 | Within the contract, which lets liars make a block `late`. It still needs a liar in the cluster, and lost blocks are checked as before. |
+| The audit's `conflicts` | The old check was wrong: section 3 defines `parent_root` by a parent that is complete here. A parent that is wrongly missing still fails `complete`. docs/cluster.md now has the exception to "proofs included". |
+| Four bounds on events in `pace.rs` | As strict, in a consumer's time. With their 50 open slots an event's charge fell by 2.08 times, and three bounds rose by 2.08, 2.08 and 1.44. With none open it fell by 1.43, and that bound rose by 1.32. |
+| The search's cost of an event | Supported: 5 µs and 1.5 ns a byte of cursor, where [3.4 to 4.2 µs and 0.9 ns](durable-to-consumer.md) were measured. But 6.6 µs fell by a quarter, and the measured cost by a tenth. The product's charge moved with it, so only runs of real consumers check either. cbcec09 only adds a case. |
+| The scattered backlog | Its rate bounds hold, and a busy disk is a new case. Looser than needed: all four cases get 3 s to finish, and the three old ones had 0.5 s. Nothing else bounds the scattered case from below. |
+| `overlap.rs` | Only the calls changed. It still asserts that commits overlapped and were trimmed in flight, and has one more case. |
+| The log's read buffers | The product now keeps one huge page on purpose. The test pins both sides: that page stays, and further ones go. |
+| `large_late_blocks_come_one_at_a_time…` | The contract does not ask for one at a time. The order of leaders is asserted as before for large blocks, and a new test bounds small ones side by side. The order among small ones is no longer asserted here. |
+| The cursor's random bodies | The same bytes, now decoded from the text. The assertions are the same. |
+| `doctor`'s sysctl | Stricter: the other limit must be left alone, and the file must sort before Agave's. |
+| `stall.rs` and `packets.rs` in 772614c | The same numbers of packets, worked out from the total buffer, since the count of sockets now varies. |
+| `a_set_whose_data_comes_slowly_costs_two_claims` | Stricter. It takes the reports after each fragment, which it must do now that a claim is made when it is taken. |
+| c3fb6cc | It changes no test. |

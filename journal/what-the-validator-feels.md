@@ -49,3 +49,16 @@ The primary answers with the key if it is *not* its spare. A primary of 0.4.0 th
 
 `rate(x[1m])` needs two samples in a minute. Widening every range to 3 minutes made `KeelwayUdpClosed` true for that long after a chain halts with one recent repair, and delays `KeelwayNoBlocks` for everyone.
 `irate(x[3m])` takes the last two samples whatever the interval, so those rules use it.
+
+## Reading `status` without the code
+
+A model that had seen neither the code nor the manual read the output of `keelway status` in four states. These are its first answers, unchanged.
+
+| | Wrong, and its cause | What I would do | Unclear |
+|---|---|---|---|
+| a | The disk stalled: sync takes 0.7 s at p99 and 1.3 ms at p50, so some blocks reach the validator 1.3 s late. The peer warning is left from an outage that ended 21 s ago. | Look for another writer on the disk, and run `keelway doctor`. Leave the peer alone. | Why a peer that is connected and answers is "failing". What a "range" is. Why `wait` is slow too, if the disk is the cause. Whether the stall is over. |
+| b | The node restarted 8 s ago and missed slot 161 while it was down. It has no peers to ask, so the validator can't replay anything newer. | Run `keelway slot 161`, add a peer list and restart. Failing that, start from a later snapshot. | "1 slots owed" beside "0 gaps". The consumer is "up to date" though it can't replay. The fix needs a restart, which `turn` calls unsafe. |
+| c | The peer at 127.77.0.2 is down or cut off now. Blocks still arrive, so nothing is lost. | Tell its operator. Nothing on this node. | Its line still says "answers in 0.57 ms", and does not say that it is the one not connected. |
+| d | Nothing. The peer's failures ended 43 s ago. | Nothing. | Whether "gave 0 fragments" and as many duplicates as accepted packets are normal. The log stays at 31.5 MiB while it reaches further back. |
+
+docs/operating.md now explains most of the unclear rows. The output is unchanged.

@@ -75,3 +75,11 @@ A signed fragment in the answer would save that fetch, but would be a second way
 
 A new kind of request needs a way to tell a 0.4.0 peer, such as a second name in the TLS handshake. A request for proofs of no kind needs none: 0.4.0 never sends it, and answers it with an empty list.
 The look-ahead of 32 blocks stays, since near links are not listed and 0.4.0 peers list none. Each History call costs one more round trip at its end.
+
+## Forgetting in sweeps
+
+A start on a replayed log of 20,000 slots took 9 to 11 s, and under 1 s before this type came. `replay` leaves nearly all slots tracked, and the start closes them. A profile showed that each closing visited every remembered id,
+those of tracked slots too, to find the oldest closed ones. The parents of abandoned slots had the same flaw.
+
+A sweep now comes once in as many closings as a sixteenth of what is remembered. The same starts take 0.05 to 0.34 s (one run of four starts, on a busy machine). Between sweeps the view knows a few more ids, which can only make it owe less.
+An index of the closed blocks by age would keep the limit exact. It was not built: it needs a second structure to be kept in step, and the limit is only there to keep checkpoints small.

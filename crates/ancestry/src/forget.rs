@@ -14,6 +14,9 @@ use crate::{Ancestry, Doubt, SlotSet};
 const MOST_VERSIONS: usize = 256;
 const MOST_PARENTS: usize = 1024;
 const MOST_DOUBTED_RUNS: usize = 32;
+/// A sweep visits every id and parent, and a restart may retire a whole log's slots at once. So
+/// sweeps are spaced to cost this many visits a slot, and the limits may be passed by one such part.
+const VISITS_PER_RETIREMENT: usize = 16;
 
 impl Ancestry {
     /// A lower slot that counts as ended may really be a hole.
@@ -47,6 +50,14 @@ impl Ancestry {
         if !self.has_holes_under(slot) {
             self.versions.remove(slot);
         }
+        self.until_sweep = self.until_sweep.saturating_sub(1);
+        if self.until_sweep == 0 {
+            self.sweep(is_recent);
+            self.until_sweep = (self.versions.len() + self.parents.len()) / VISITS_PER_RETIREMENT;
+        }
+    }
+
+    fn sweep(&mut self, is_recent: impl Fn(u64) -> bool) {
         self.versions.keep_latest(MOST_VERSIONS, &is_recent);
         let excess = self.parents.len().saturating_sub(MOST_PARENTS);
         self.parents.extract_if(.., |&slot, _| !is_recent(slot)).take(excess).for_each(drop);

@@ -71,6 +71,8 @@ pub struct Ancestry {
     /// A lower slot that counts as ended may really be a hole.
     forgotten_below: u64,
     doubt: Doubt,
+    /// How many more slots retire before old ids and parents are next forgotten.
+    until_sweep: usize,
 }
 
 impl Ancestry {

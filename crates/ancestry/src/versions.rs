@@ -79,6 +79,10 @@ impl Versions {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.blocks.len()
+    }
+
     pub fn contains(&self, block: Block) -> bool {
         self.blocks.contains_key(&block)
     }

@@ -78,3 +78,26 @@ fn the_first_hole_under_a_slot_is_found_without_walking_the_history() {
         assert_eq!(chain.holes_under(start + 31).next(), Some(start..start + 4));
     }
 }
+
+/// A restart tracks every slot that was never closed, and then closes them all.
+#[test]
+fn retiring_many_slots_at_once_takes_a_few_visits_for_each() {
+    const SLOTS: u64 = 10_000;
+    let mut chain = Ancestry::from_floor(0);
+    for slot in 1..=SLOTS {
+        match slot % 2 {
+            0 => chain.note_block(Block::new(slot, &[1; 32]), None),
+            _ => chain.note_begun(slot, Some(slot - 1)),
+        }
+    }
+    let visits = std::cell::Cell::new(0);
+    for slot in 1..=SLOTS {
+        chain.retire(slot, |other| {
+            visits.set(visits.get() + 1);
+            other > slot
+        });
+    }
+    assert!(visits.get() < 20 * SLOTS, "{} visits", visits.get());
+    let (ids, parents) = (chain.blocks().count(), chain.parents().len());
+    assert!(ids < 400 && parents < 1200, "{ids} ids and {parents} parents are kept");
+}

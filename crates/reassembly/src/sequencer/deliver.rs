@@ -29,8 +29,8 @@ const READ_BYTES: usize = 30_000;
 const JOINED_READ_BYTES: usize = 256 << 10;
 /// At this price, three of a consumer's six reads are under way.
 const BYTES_PER_READ_US: usize = 200;
-/// How far a slot whose packets pay may run ahead of the pace: 19 MB.
-const PAID_BURST: Duration = Duration::from_millis(32);
+/// How far a slot whose packets pay may run ahead of the pace: 23 MB, of which dear slots may have taken 3.
+const PAID_BURST: Duration = Duration::from_millis(38);
 /// The most recent packets that a [`FairQueue`](crate::FairQueue) counts at 250,000 a second.
 const FULL_LOAD_PACKETS: usize = 50_000;
 /// Covers the live ranges between two releases.
@@ -101,13 +101,17 @@ impl Sequencer {
     ) {
         let (cost, now) = (self.release(slot, may_go, turn), turn.now.monotonic);
         self.backlog.note_overtaking(cost);
-        if self.pace.as_ref().is_some_and(|pace| pace.due(2 * Pace::SPARE_BURST) <= now) {
-            self.charge_pace(cost, now);
-        } else {
+        if self.is_into_burst(now) {
             let shared = cost.min(self.live_share);
             self.live_share -= shared;
             self.charge_pace(shared, now);
+        } else {
+            self.charge_pace(cost, now);
         }
+    }
+
+    fn is_into_burst(&self, now: Duration) -> bool {
+        self.pace.as_ref().is_some_and(|pace| pace.due(2 * Pace::SPARE_BURST) > now)
     }
 
     /// Past full load the pace rises with the packets, or a backlog would never catch up with them.
@@ -150,6 +154,10 @@ impl Sequencer {
                     }
                     cost +=
                         least.max(bytes as usize + least.min(READ_BYTES) / 2) + self.event_cost();
+                    // Consumers are behind, so it may have left memory by the time that they get to it.
+                    if is_apart && !is_read && self.is_into_burst(turn.now.monotonic) {
+                        cost += READ_BYTES.min(bytes as usize) / 2;
+                    }
                     self.emit(event, Bytes::new(), turn);
                 }
                 Some(block) => {

@@ -62,3 +62,5 @@ A model that had seen neither the code nor the manual read the output of `keelwa
 | d | Nothing. The peer's failures ended 43 s ago. | Nothing. | Whether "gave 0 fragments" and as many duplicates as accepted packets are normal. The log stays at 31.5 MiB while it reaches further back. |
 
 docs/operating.md now explains most of the unclear rows. The output is unchanged.
+
+Two of these points were mended: a peer's answer time is cleared when it fails, and `failing_peer` ends once the peer answers again.

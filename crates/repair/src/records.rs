@@ -14,7 +14,7 @@ const MOST_PEERS: usize = 32;
 pub struct PeerRecord {
     /// Polls that it has answered.
     pub answers: u64,
-    /// A moving average of what its answers took. Zero until one has been timed.
+    /// A moving average of what its answers took. Zero until one has been timed since its last failure.
     pub answer_time: Duration,
     /// Data indices that it gave and the log took.
     pub delivered: u64,
@@ -47,6 +47,7 @@ impl PeerRecords {
     pub(crate) fn note_failure(&mut self, peer: PublicKey, why: &str, now: Duration) {
         let record = self.record(peer, now);
         record.failures += 1;
+        record.answer_time = Duration::ZERO;
         record.last_failure = Some((now, why.into()));
     }
 

@@ -85,11 +85,15 @@ fn slow_peer(status: &NodeStatus) -> Option<Finding> {
 /// Some member of a large cluster is always down, so one failure says nothing.
 fn failing_peer(status: &NodeStatus) -> Option<Finding> {
     let is_recent = |peer: &&PeerReport| {
-        peer.failures > 1 && Duration::from_millis(peer.last_failure_age_ms) < RECENT_FAILURE
+        let is_back = peer.answer_us > 0;
+        peer.failures > 1
+            && !is_back
+            && Duration::from_millis(peer.last_failure_age_ms) < RECENT_FAILURE
     };
     let peer = status.peer_reports.iter().filter(is_recent).max_by_key(|peer| peer.failures)?;
+    let (times, ago) = (peer.failures, span(Duration::from_millis(peer.last_failure_age_ms)));
     let detail =
-        format!("{} has failed {} times: {}", name(peer), peer.failures, peer.last_failure);
+        format!("{} has failed {times} times, last {ago} ago: {}", name(peer), peer.last_failure);
     let fix = "if other peers answer, tell its operator; the node asks those meanwhile";
     Some(Finding::warn("failing_peer", detail, fix))
 }
@@ -148,6 +152,8 @@ mod tests {
         let repair = |it: &mut NodeStatus| it.chain.as_mut().unwrap().repaired_block_wait = slow;
         assert_eq!(said(repair), [("slow_blocks", true)]);
         assert_eq!(said(|it| it.peer_reports[0].answer_us = 900_000), [("slow_peer", true)]);
-        assert_eq!(said(|it| it.peer_reports[0].failures = 2), [("failing_peer", true)]);
+        assert_eq!(said(|it| it.peer_reports[0].failures = 2), []);
+        let down = PeerReport { failures: 2, ..PeerReport::default() };
+        assert_eq!(said(|it| it.peer_reports[0] = down), [("failing_peer", true)]);
     }
 }

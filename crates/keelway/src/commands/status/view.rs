@@ -155,7 +155,7 @@ fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
 fn peer_text(peer: &PeerReport) -> String {
     let mut text = super::validator::name(peer);
     text += &match peer.answer_us {
-        0 => format!(": {} answers", peer.answers),
+        0 => ": no answer timed lately".into(),
         us => format!(": answers in {}", span(Duration::from_micros(us))),
     };
     text += &format!(", gave {} fragments", peer.delivered);

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::claims::Claims;
 use super::directory::{Directory, Location, Role};
 use super::greeting::{Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, Move, Postscript};
+use super::pacing::ReportTimes;
 use super::permits::Permits;
 use super::standing::Announcement;
 use super::tls::{Connection, Ends, Protocol};
@@ -50,6 +51,7 @@ pub struct Greeter {
     pub(super) tip: Box<dyn Fn() -> u64 + Send + Sync>,
     pub(super) announced: Mutex<Option<Announcement>>,
     claims: Mutex<Claims>,
+    reports: Mutex<ReportTimes>,
     checks: Mutex<Permits<PublicKey>>,
     next_inquiry: Mutex<Instant>,
 }
@@ -57,16 +59,21 @@ pub struct Greeter {
 impl Greeter {
     /// Peers compare their stakes from the `tip` on.
     pub fn new(directory: Arc<Directory>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        let (claims, announced) = Default::default();
+        let (claims, reports, announced) = Default::default();
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
         let next_inquiry = Mutex::new(Instant::now());
-        Self { directory, tip: Box::new(tip), announced, claims, checks, next_inquiry }
+        Self { directory, tip: Box::new(tip), announced, claims, reports, checks, next_inquiry }
     }
 
     /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
     /// most one more call made than the news that it gave.
     pub(super) async fn follow_moves(self: Arc<Self>, mut moves: Vec<Move>) {
-        moves.retain(|&(key, address, _)| self.directory.state().is_news(PublicKey(key), address));
+        moves.retain(|&(key, address, _)| {
+            let (state, member) = (self.directory.state(), PublicKey(key));
+            let members = state.membership.list.peers().len();
+            state.is_news(member, address)
+                && self.reports.lock().admit(member, members, Instant::now())
+        });
         let mut followed = 0;
         while followed < moves.len() {
             let next = &moves[followed..moves.len().min(2 * followed + 1)];
@@ -117,6 +124,7 @@ impl Greeter {
             let holds = takeover > now.takeover || has_left && Some(now) == known;
             if holds && state.is_news(peer, claimed.address) {
                 state.set_location(peer, Location { takeover, ..claimed });
+                self.reports.lock().note_followed(&peer);
             }
             holds || now.address == claimed.address
         })
@@ -175,6 +183,7 @@ impl Greeter {
         }
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
+        self.announced.lock().iter_mut().for_each(|it| it.note_call_of(peer));
         if call.instance != self.directory.instance {
             self.take_claim(peer, address, &call, ends);
         }

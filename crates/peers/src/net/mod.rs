@@ -5,6 +5,7 @@ mod claims;
 mod directory;
 mod greeter;
 mod greeting;
+mod pacing;
 mod permits;
 mod standing;
 mod takeover;

@@ -5,19 +5,22 @@
 //! finds that its peers follow another node. Only `set-identity` or a restart ends that role.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::stream::FuturesUnordered;
 use keelway_signature::PublicKey;
 use rand::seq::IndexedRandom;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use super::directory::{Location, Role};
 use super::greeter::{Greeter, Speech};
+use super::pacing::GreetingWindow;
 
 /// Between a member's greetings, and between those of any other node.
 const MEMBER_ROUND: Duration = Duration::from_secs(3);
@@ -30,7 +33,6 @@ const GUIDES: usize = 3;
 /// A peer takes up to 0.6 s to check this node's claim, so it is asked again a few times.
 const ASKS: usize = 8;
 const ASK_GAP: Duration = Duration::from_millis(150);
-const ANNOUNCEMENTS_AT_ONCE: usize = 128;
 /// Doubles each time, or a lying peer could have this node call everyone again and again.
 const FIRST_ANNOUNCEMENT_GAP: Duration = Duration::from_secs(2);
 
@@ -47,11 +49,21 @@ enum Vote {
 }
 
 /// The last time that this node greeted everyone.
-#[derive(Clone, Copy)]
 pub(super) struct Announcement {
     role: Role,
     at: Instant,
     gap: Duration,
+    task: JoinHandle<()>,
+    /// The peers that have called since it began. They know where this node is.
+    callers: HashSet<PublicKey>,
+}
+
+impl Announcement {
+    pub fn note_call_of(&mut self, peer: PublicKey) {
+        if !self.task.is_finished() {
+            self.callers.insert(peer);
+        }
+    }
 }
 
 impl Greeter {
@@ -92,7 +104,9 @@ impl Greeter {
             return sleep(SHORT_ROUND).await;
         }
         let role = self.directory.state().shown_role();
-        if role.takeover() > 0 && self.announced.lock().is_none_or(|last| last.role != role) {
+        if role.takeover() > 0
+            && self.announced.lock().as_ref().is_none_or(|last| last.role != role)
+        {
             self.announce();
         }
         if role == Role::Joining || !self.hold_vote(1).await {
@@ -206,25 +220,36 @@ impl Greeter {
         Some(Vote::Elsewhere { is_later_takeover })
     }
 
-    /// Greets every peer in the background, the largest stakes first, unless it just did.
+    /// Greets every peer in the background, the largest stakes first, unless it is doing so or just did.
     fn announce(self: &Arc<Self>) {
         let (slot, now) = ((self.tip)(), Instant::now());
         let (state, mut announced) = (self.directory.state(), self.announced.lock());
-        let gap = match announced.filter(|last| last.role == state.role) {
-            Some(last) if now < last.at + last.gap => return,
+        let gap = match announced.as_ref().filter(|last| last.role == state.role) {
+            Some(last) if now < last.at + last.gap || !last.task.is_finished() => return,
             Some(last) => last.gap * 2,
             None => FIRST_ANNOUNCEMENT_GAP,
         };
-        *announced = Some(Announcement { role: state.role, at: now, gap });
         let mut peers: Vec<_> = state.membership.list.peers().iter().collect();
         // The node that had this identity comes first.
         peers.sort_by_key(|peer| Reverse((peer.identity == state.member, peer.stake_at(slot))));
         let at = |key| Some((key, state.location(&key)?.address));
-        let peers: Vec<_> = peers.iter().filter_map(|peer| at(peer.identity)).collect();
-        let this = self.clone();
-        tokio::spawn(async move {
-            let greet = async |(peer, address)| drop(this.greet(peer, address, Speech::Call).await);
-            stream::iter(peers).for_each_concurrent(ANNOUNCEMENTS_AT_ONCE, greet).await;
-        });
+        let peers = peers.iter().filter_map(|peer| at(peer.identity)).collect();
+        let task = tokio::spawn(self.clone().greet_all(peers));
+        let new = Announcement { role: state.role, at: now, gap, task, callers: HashSet::new() };
+        announced.replace(new).inspect(|earlier| earlier.task.abort());
+    }
+
+    async fn greet_all(self: Arc<Self>, peers: Vec<(PublicKey, SocketAddr)>) {
+        let (mut window, mut running) = (GreetingWindow::default(), FuturesUnordered::new());
+        for (peer, address) in peers {
+            while running.len() >= window.size() {
+                window.note(running.next().await.flatten());
+            }
+            if !self.announced.lock().as_ref().is_some_and(|it| it.callers.contains(&peer)) {
+                let (greeting, began) = (self.greet(peer, address, Speech::Call), Instant::now());
+                running.push(async move { greeting.await.ok().map(|_| began.elapsed()) });
+            }
+        }
+        running.count().await;
     }
 }

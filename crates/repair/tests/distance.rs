@@ -152,7 +152,11 @@ fn a_stall_that_the_tree_can_explain_costs_one_poll() {
         SlotView { partial_sets: vec![(0, Positions::from_iter(0..16))], ..SlotView::default() };
     let holding = Holding { ranges: std::iter::once(0..32).collect(), ..Holding::default() };
     let awaits_leader = SlotView { holding, ..SlotView::default() };
-    for (stalled, explained_ms) in [(awaits_runs, 180), (awaits_leader, 380)] {
+    let partial_sets = vec![(32, Positions::from_iter(0..16))];
+    let awaits_later_runs = SlotView { partial_sets, ..awaits_leader.clone() };
+    for (stalled, explained_ms) in
+        [(awaits_runs, 180), (awaits_later_runs, 180), (awaits_leader, 380)]
+    {
         let mut far = Far::new(200, 0);
         far.run(20_000);
         far.view.slots.insert(99, stalled);

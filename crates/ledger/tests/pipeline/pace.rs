@@ -137,7 +137,8 @@ fn sets_of_one_packet_each_give_events_no_faster_than_a_consumer_reads_them() {
     let overlap = |set: &Set| set.edited(|plan| plan.coding.first_parity = 0);
     for sets in [&ranges.iter().map(overlap).collect(), &ranges] {
         let (mut rig, honest) = (rig_with(48), block(TIP, &[EVEN; 50]));
-        let commits = run(&mut rig, 100, &[(&first_parity(sets), 150), (&everything(&honest), 32)]);
+        // Unpaced, these would all be told within 50 ms.
+        let commits = run(&mut rig, 100, &[(&first_parity(sets), 300), (&everything(&honest), 32)]);
         rig.assert_delivered(&honest);
         let most = most_in_50_ms(&commits);
         assert!((2_000..8_300).contains(&most), "{most} events");

@@ -36,7 +36,10 @@ fn a_start_leaves_old_epochs_for_later_and_a_bad_one_is_reported() {
     std::fs::File::options().append(true).open(&middle).unwrap().write_all(b"}").unwrap();
     let node = rig.start();
     assert!(first_slot(&node) <= TIP - EPOCH);
-    let status = wait_for(&node, |it| it.schedule.unwrap().first_slot == TIP - 3 * EPOCH);
+    // The two old files may be read in either order.
+    let status = wait_for(&node, |it| {
+        it.schedule.unwrap().first_slot == TIP - 3 * EPOCH && !it.reload_refusal.is_empty()
+    });
     assert!(status.reload_refusal.contains("old2.json"), "{}", status.reload_refusal);
     assert!(node.reload().unwrap_err().to_string().contains("old2.json"));
     assert_eq!(first_slot(&node), TIP - 3 * EPOCH);
@@ -49,7 +52,8 @@ fn a_start_leaves_old_epochs_for_later_and_a_bad_one_is_reported() {
 #[tokio::test]
 async fn no_slot_is_called_unscheduled_while_its_file_waits_to_be_read() {
     let (rig, _) = rig_with_old_epochs();
-    let (node, slot) = (rig.start(), TIP - 3 * EPOCH);
+    // A slot of the large file, which takes longest to read.
+    let (node, slot) = (rig.start(), TIP - 2 * EPOCH);
     wait_for(&node, |status| status.ready);
     let refusal = node.fetch_block(slot, [7; 32]).await.err().unwrap().to_string();
     assert!(!refusal.contains("unscheduled"), "{refusal}");

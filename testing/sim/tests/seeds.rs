@@ -69,3 +69,10 @@ fn a_seed_repeats_its_run() {
 fn commits_in_flight_do_not_outrun_the_trimming_of_the_smallest_log() {
     keelway_sim::run(28_793).unwrap();
 }
+
+#[test]
+fn a_liars_offer_does_not_hold_back_the_gap_under_a_new_log() {
+    for seed in [10_131, 17_110] {
+        keelway_sim::run(seed).unwrap();
+    }
+}

@@ -289,7 +289,8 @@ impl Sequencer {
 
         // The root's own block is not needed.
         let needed_from = window.first + u64::from(root == Some(window.first + 1));
-        let passed = window.gap_below.min(needed_from).min(slot);
+        // A liar's offer can hold the window's tail for ever, but not `lost_below`.
+        let passed = window.gap_below.min(needed_from.max(window.lost_below)).min(slot);
         let mut final_below = self.missed.final_below.min(slot);
         if final_below == 0 || passed == slot {
             final_below = passed;

@@ -6,7 +6,8 @@
 //! that peer was somewhere that this node was not.
 //!
 //! A restart forgets what was due. So the newest blocks of earlier runs are compared with the first
-//! partners, and with the peers that were silent while the node caught up.
+//! partners, and with the peers that were silent while the node caught up. That is done again once a
+//! wrong clock has come back, or a missing schedule has come.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
-use super::{Action, Repairer, View};
+use super::{Action, Leaders, Repairer, View};
 
 const MOST_RUNNING: usize = 4;
 /// The blocks that the node lacks go first: a comparison waits until the peer has given none for this long.
@@ -62,6 +63,8 @@ pub(super) struct Comparisons {
     window: Range<u64>,
     /// The slots behind the window from the first one that an earlier run logged, until the node is ready.
     of_earlier_runs: Option<Range<u64>>,
+    /// The first of those, if its leader was unknown when they fell due.
+    unscheduled: Option<u64>,
 }
 
 impl Comparisons {
@@ -108,19 +111,31 @@ impl Comparisons {
 }
 
 impl Repairer {
-    pub(super) fn compare(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
-        let Comparisons { due, window, of_earlier_runs } = &mut self.comparisons;
-        *window = view.polled.clone();
-        if self.catch_up.is_some() {
+    pub(super) fn compare(
+        &mut self,
+        view: &View,
+        leaders: &impl Leaders,
+        now: Duration,
+        out: &mut Vec<Action>,
+    ) {
+        let Comparisons { due, window, of_earlier_runs, unscheduled } = &mut self.comparisons;
+        let before = std::mem::replace(window, view.polled.clone());
+        let has_jumped = before.end < window.start || window.end < before.start;
+        let has_schedule = unscheduled.take_if(|slot| leaders.leader(*slot).is_some()).is_some();
+        of_earlier_runs.take_if(|_| has_jumped);
+        if self.catch_up.is_some() || has_jumped || has_schedule {
             of_earlier_runs.get_or_insert_with(|| {
                 let from = window.start.saturating_sub(SLOTS_BACK_AT_A_START);
                 let from = from.max(view.lacking.slots.start);
                 let hole = view.lacking.ranges(from).next().filter(|hole| hole.start == from);
                 hole.map_or(from, |hole| hole.end)..window.start
             });
+        }
+        if self.catch_up.is_some() {
             return;
         }
         if let Some(slots) = of_earlier_runs.take() {
+            *unscheduled = slots.clone().next().filter(|&slot| leaders.leader(slot).is_none());
             let serving = self.partners.iter().filter(|partner| partner.is_serving);
             for partner in serving.take(PARTNERS_AT_A_START) {
                 due.entry(partner.identity).or_default().at.get_or_insert(now + DELAY);

@@ -406,7 +406,7 @@ impl Repairer {
         self.renew_stale_debts(view, now, out);
         self.judge_readiness(view, now);
         self.judge_lag(view, now, out);
-        self.compare(view, now, out);
+        self.compare(view, leaders, now, out);
         self.sweep(view, now, out);
         self.survey(view, now, out);
         let next_poll = self.keep_pace(view, now, out);

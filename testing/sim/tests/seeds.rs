@@ -76,3 +76,10 @@ fn a_liars_offer_does_not_hold_back_the_gap_under_a_new_log() {
         keelway_sim::run(seed).unwrap();
     }
 }
+
+#[test]
+fn old_blocks_are_compared_after_a_start_with_a_wrong_clock_or_without_their_schedule() {
+    for seed in [9_321, 1_899] {
+        keelway_sim::run(seed).unwrap();
+    }
+}

@@ -131,6 +131,33 @@ fn filling_sockets_stop_the_smallest_sets_first_and_a_pause_stops_none() {
 }
 
 #[test]
+fn late_workers_skip_only_lone_parity_that_finishes_no_set_and_is_no_duty() {
+    let (pairs, singles) = (Shape { k: 2, m: 2 }, Shape { k: 1, m: 1 });
+    let (pairs, singles) = (block(9, &[pairs; 1_000]), block(9, &[singles; 1_000]));
+    let send = |packets: &[Vec<u8>], waited_ms, is_duty| {
+        let mut rig =
+            Rig::with(Setup { relay: Some(Arc::new(move |_, _| is_duty)), ..Setup::default() });
+        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(waited_ms));
+        rig.feed(packets, Load::Normal);
+        rig
+    };
+    let skipped = |rig: Rig| rig.pipeline.counters()[Outcome::TurnedAway];
+    let first_data: Vec<_> = pairs.iter().map(|set| set.data()[0].clone()).collect();
+    let all_parity: Vec<_> = pairs.iter().flat_map(|set| set.parity().to_vec()).collect();
+    assert!(skipped(send(&first_parity(&pairs), 3, false)) > 500);
+    assert_eq!(skipped(send(&first_parity(&pairs), 1, false)), 0);
+    assert_eq!(skipped(send(&first_parity(&pairs), 3, true)), 0);
+    for packets in [&first_parity(&singles), &first_data, &all_parity] {
+        assert_eq!(skipped(send(packets, 3, false)), 0);
+    }
+    // An honest leader who sends position by position, parity first.
+    let by_position = (0..4).rev().flat_map(|at| pairs.iter().map(move |set| &set.fragments[at]));
+    let mut rig = send(&by_position.cloned().collect::<Vec<_>>(), 3, false);
+    rig.send(&[]);
+    rig.assert_delivered(&pairs);
+}
+
+#[test]
 fn sets_that_are_cheap_to_send_and_dear_to_recover_take_turns_by_slot() {
     let (honest, dear, mut rig) = (block(9, &[WIDE; 2]), block(20, &[WIDE; 1_000]), Rig::new());
     rig.feed(&first_parity(&dear), Load::Normal);

@@ -3,6 +3,8 @@
 //! Opening a set costs as much as about twenty packets of one that is open. Leaders who send tiny sets
 //! can thus overflow the sockets, where the kernel drops every slot's packets alike. So the sockets get
 //! the rule of the other queues: the dearer a slot is, the sooner it has no room for new sets.
+//!
+//! That may cost a block, so it waits for a real backlog. Lone parity is spare, and goes much sooner.
 
 use std::time::Duration;
 
@@ -14,6 +16,10 @@ const MOST_PACKETS_PER_SET: f32 = 6.0;
 const LEAST_FULLNESS: f32 = 0.05;
 /// A slot may always have opened so many lately. That is about 400 a second.
 const FREE_SETS: usize = 64;
+/// Workers that keep up read a packet within a quarter of this.
+const LATE: Duration = Duration::from_millis(2);
+/// A slot with fewer packets for each set sends hardly any set a second one.
+const LONE_PACKETS_PER_SET: f32 = 1.2;
 
 /// Tells sockets that are filling from those that a pause has left full, and that are emptying.
 #[derive(Default)]
@@ -35,6 +41,7 @@ impl Filling {
 pub(super) struct SocketBacklog {
     filling: Filling,
     least_packets_per_set: f32,
+    is_late: bool,
 }
 
 impl SocketBacklog {
@@ -42,13 +49,20 @@ impl SocketBacklog {
         let growth = self.filling.note(fullness > LEAST_FULLNESS, delay);
         self.least_packets_per_set =
             growth.div_duration_f32(GROWTH_PER_PACKET).min(MOST_PACKETS_PER_SET);
+        self.is_late = delay > LATE;
     }
 
     /// `recent` gives the sets that a slot has lately opened, and its packets.
     pub fn has_room(&self, recent: impl Fn() -> (usize, usize)) -> bool {
-        self.least_packets_per_set <= 1.0 || {
-            let (sets, packets) = recent();
-            sets.saturating_sub(FREE_SETS) as f32 * self.least_packets_per_set <= packets as f32
-        }
+        self.least_packets_per_set <= 1.0 || sends_enough(recent(), self.least_packets_per_set)
     }
+
+    /// The same for a set that a lone parity fragment would open and leave incomplete.
+    pub fn has_room_for_lone_parity(&self, recent: impl Fn() -> (usize, usize)) -> bool {
+        !self.is_late || sends_enough(recent(), LONE_PACKETS_PER_SET)
+    }
+}
+
+fn sends_enough((sets, packets): (usize, usize), packets_per_set: f32) -> bool {
+    sets.saturating_sub(FREE_SETS) as f32 * packets_per_set <= packets as f32
 }

@@ -87,14 +87,27 @@ impl Owner {
         // Only a slot that breaks a rule has more leaves than indices.
         let is_far_behind =
             || self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
-        let recent = || {
-            let sets = self.sets.slots.get(&slot).map_or(0, |it| it.recent_openings);
-            (sets, self.reports.queue.arrivals(slot))
-        };
-        let has_time = || self.sockets.has_room(recent) || self.sets.is_incomplete(key);
+        let has_time =
+            || self.sockets.has_room(|| self.recent(slot)) || self.sets.is_incomplete(key);
         (origin.is_network()
             && (is_far_behind() || !has_time() || !self.reports.has_room_for_claims(slot)))
             || !self.sets.has_room_for(key, origin, || self.reports.queue.packets(slot))
+    }
+
+    /// Whether late workers pass over this fragment if it comes alone. Its set has never been seen, and
+    /// needs more than it. A set whose data all arrives thus loses nothing.
+    pub(crate) fn skips_if_alone(&self, fragment: Fragment<'_>, origin: Origin) -> bool {
+        let SetKey { slot, index } = fragment.key();
+        origin.is_network()
+            && !self.sockets.has_room_for_lone_parity(|| self.recent(slot))
+            && fragment.coding().is_some_and(|coding| coding.shape.k > 1)
+            && self.sets.slots.get(&slot).is_some_and(|it| it.rows.get(index).is_none())
+    }
+
+    /// The sets that a slot has lately opened, and its packets.
+    fn recent(&self, slot: u64) -> (usize, usize) {
+        let sets = self.sets.slots.get(&slot).map_or(0, |it| it.recent_openings);
+        (sets, self.reports.queue.arrivals(slot))
     }
 
     /// Takes a fragment that had [`Standing::Known`].

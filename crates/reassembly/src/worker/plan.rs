@@ -106,7 +106,9 @@ impl Worker {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let mut owner = self.shared.owner();
         for bundle in 0..batch.bundles.len() {
-            let Some(Arrival { fragment, packet, .. }) = batch.first(bundle) else { continue };
+            let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
+                continue;
+            };
             let outcome = match owner.standing(fragment, packet.origin) {
                 Standing::Settled(outcome) => outcome,
                 Standing::Known(set) => {
@@ -122,6 +124,13 @@ impl Worker {
                 }
                 Standing::Unverified if batch.bundles[bundle].leader.is_none() => {
                     Outcome::Unscheduled
+                }
+                Standing::Unverified
+                    if batch.bundles[bundle].pending == 1
+                        && owner.skips_if_alone(fragment, packet.origin)
+                        && !is_duty(&owner, &first) =>
+                {
+                    Outcome::TurnedAway
                 }
                 Standing::Unverified => {
                     plan.unverified.push(bundle);

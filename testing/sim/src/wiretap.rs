@@ -90,6 +90,8 @@ impl Wiretap {
             Answer::CatchingUp if !is_for_request => BTreeSet::new(),
             _ => return,
         };
+        // A peer that has restarted since its first answer counts as holding nothing, like one that had before.
+        let held = held.filter(|_| reply.answer != Answer::CatchingUp);
         if let Some(unasked) = self.unasked.get_mut(&peer) {
             unasked.retain(|slot| held.is_some_and(|held| held.contains(slot)));
         }

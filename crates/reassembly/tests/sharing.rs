@@ -116,3 +116,14 @@ fn a_set_table_agrees_with_a_tree() {
         assert!(table.from(at).take(9).eq(tree.range(at..).take(9).map(pair)));
     }
 }
+
+#[test]
+fn a_slot_keeps_its_room_while_its_items_wait_for_a_slow_sync() {
+    let mut queue = FairQueue::default();
+    queue.credit(HONEST, 6_000);
+    (0..6_000).for_each(|_| queue.push(HONEST, 1_000, ()));
+    for ms in (0..2_000).step_by(100) {
+        queue.advance(Duration::from_millis(ms));
+        assert!(queue.has_room(HONEST, 1_000, LIMIT, PRICE), "after {ms} ms");
+    }
+}

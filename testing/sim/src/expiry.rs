@@ -10,6 +10,8 @@ use keelway_reassembly::{Now, SLOT_DURATION, WindowSettings};
 pub(crate) struct Expiry {
     window: WindowSettings,
     started: Duration,
+    /// The newest block in the log at the start. One that outlasted a failed sync was never reported.
+    newest_at_start: Option<u64>,
     /// The rising tips, each with the monotonic time at which it was first reached.
     first_current: BTreeMap<u64, Duration>,
     /// The host's last tip in this run, and when it set it.
@@ -21,10 +23,16 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn new(window: WindowSettings, may_have_host: bool, now: Duration) -> Self {
+    pub fn new(
+        window: WindowSettings,
+        may_have_host: bool,
+        newest_at_start: Option<u64>,
+        now: Duration,
+    ) -> Self {
         Self {
             window,
             started: now,
+            newest_at_start,
             first_current: BTreeMap::new(),
             host: None,
             may_have_host,
@@ -56,6 +64,8 @@ impl Expiry {
     /// must also be behind the window, or else be past and have a later block that is that old.
     pub fn check(&self, slot: u64, later_block_at: Option<Duration>) -> Result<()> {
         let WindowSettings { behind, ahead } = self.window;
+        let restored_at = (self.newest_at_start > Some(slot)).then_some(self.started);
+        let later_block_at = later_block_at.into_iter().chain(restored_at).min();
         let is_owed = later_block_at.is_some_and(|at| self.now >= at + SLOT_DURATION * behind);
         let margin = if is_owed { 0 } else { behind.into() };
         ensure!(slot + margin < self.tip, "slot {slot} expired in the window");

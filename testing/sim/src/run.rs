@@ -10,7 +10,7 @@ use keelway_fragment::{Verifier, peek_key};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
 use keelway_reassembly::{
-    Load, Now, Origin, Packet, SLOT_DURATION, TipSource, Window, WindowTracker, Worker,
+    Load, Now, Origin, Packet, SLOT_DURATION, SlotStatus, TipSource, Window, WindowTracker, Worker,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -85,6 +85,8 @@ impl Run {
         // So many that none waits for its time to begin, which does not pass within a step.
         ledger.allow_commits_in_flight(u32::MAX);
         let mut write_order = ChaCha8Rng::seed_from_u64(mark);
+        let is_complete = |&slot: &u64| ledger.sequencer().status(slot) == SlotStatus::Complete;
+        let newest_block = ledger.sequencer().tracked_slots().filter(is_complete).max();
         let pipeline = Pipeline::new(settings, ledger);
         Self {
             workers: vec![pipeline.worker.clone(); scenario.workers],
@@ -95,7 +97,7 @@ impl Run {
             window,
             expire_below: 0,
             abandon_below: 0,
-            expiry: Expiry::new(scenario.window, scenario.host.sets_tip, at.now),
+            expiry: Expiry::new(scenario.window, scenario.host.sets_tip, newest_block, at.now),
             drops: DropOrder::default(),
             next_host_word: at.now,
             owes_tick: false,

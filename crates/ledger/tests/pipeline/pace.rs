@@ -202,3 +202,18 @@ fn open_slots_are_at_most_128_more_than_the_window_has() {
     rig.send(&honest[1].fragments);
     rig.assert_delivered(&honest);
 }
+
+#[test]
+fn sets_that_were_saved_up_get_no_burst_for_their_old_packets() {
+    let (mut rig, sets) = (rig_with(64), block(TIP + 1, &[EVEN; 400]));
+    let all_but_one: Vec<_> = sets.iter().flat_map(|set| set.parity()[1..].to_vec()).collect();
+    rig.send(&all_but_one);
+    rig.pass(2 * SLOT_DURATION);
+    let mut last_packets = first_parity(&sets);
+    // The first set comes last, so all go through the backlog.
+    last_packets.rotate_left(1);
+    let commits = run(&mut rig, 300, &[(&last_packets, 100)]);
+    rig.assert_delivered(&sets);
+    let most = commits.iter().map(Vec::len).max().unwrap();
+    assert!(most < 320, "{most} events at once");
+}

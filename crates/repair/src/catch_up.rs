@@ -115,9 +115,10 @@ impl CatchUp {
     }
 
     /// Live slots don't count, or they would keep the node waiting for a withholder for ever.
-    /// Pass the leader only if an awaited peer delivered, since no other's blocks are a reason to wait.
+    /// Only an awaited peer's delivery restarts the wait, since no other's blocks are a reason to wait.
     pub fn note_delivery(
         &mut self,
+        peer: &PublicKey,
         (slot, leader): (u64, Option<PublicKey>),
         indices: u32,
         roster: &Roster,
@@ -126,8 +127,8 @@ impl CatchUp {
         if self.owed.as_ref().is_none_or(|owed| !(self.polled_from..owed.end).contains(&slot)) {
             return;
         }
-        let earned =
-            if self.may_be_a_lie(leader, roster) { WAIT_PER_INDEX * indices } else { WAIT };
+        let restarts = self.awaits(peer) && !self.may_be_a_lie(leader, roster);
+        let earned = if restarts { WAIT } else { WAIT_PER_INDEX * indices };
         self.gives_up_at = self.gives_up_at.map(|at| (at + earned).min(now + WAIT));
     }
 
@@ -146,7 +147,7 @@ impl CatchUp {
         self.gives_up_at = self.gives_up_at.and(Some(now + WAIT));
     }
 
-    pub fn awaits(&self, peer: &PublicKey) -> bool {
+    fn awaits(&self, peer: &PublicKey) -> bool {
         self.answered.contains(peer) && !self.matched.contains(peer)
     }
 

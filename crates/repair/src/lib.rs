@@ -451,9 +451,8 @@ impl Repairer {
                 self.roster.forgive(&partner.identity);
                 self.records.note_delivery(partner.identity, indices, now);
                 if let Some(catch_up) = &mut self.catch_up {
-                    let leader =
-                        leaders.leader(slot).filter(|_| catch_up.awaits(&partner.identity));
-                    catch_up.note_delivery((slot, leader), indices, &self.roster, now);
+                    let block = (slot, leaders.leader(slot));
+                    catch_up.note_delivery(&partner.identity, block, indices, &self.roster, now);
                     // Old slots may have to wait for the window, and no consumer waits for their end.
                     partner.believed_from = Some(0);
                 }

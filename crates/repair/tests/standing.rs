@@ -200,6 +200,21 @@ fn a_member_that_trickles_its_own_blocks_keeps_no_node_unready() {
 }
 
 #[test]
+fn a_matched_peers_delivery_buys_a_withholder_no_second_wait() {
+    let mut node = Node::new(0, 3, 0, TIP - 10);
+    for (seconds, held) in [(20, 0..0), (12, TIP - 5..TIP - 4)] {
+        assert!(!node.is_ready());
+        node.run(seconds, |peer, request| match (peer, request) {
+            (1, _) => serve(held.clone(), 32, request),
+            (_, Request::Sets { .. }) => Some(Answer::Fragments(Vec::new())),
+            _ => serve(TIP - 8..TIP - 7, 32, request),
+        });
+    }
+    assert_eq!(node.view.slots[&(TIP - 5)].holding.ranges, block(32).ranges);
+    assert!(node.is_ready());
+}
+
+#[test]
 fn a_peer_that_always_names_the_next_slot_keeps_no_node_unready() {
     let mut node = Node::new(0, 4, 0, TIP - 10);
     for tip in TIP..TIP + 10 {

@@ -83,3 +83,8 @@ fn old_blocks_are_compared_after_a_start_with_a_wrong_clock_or_without_their_sch
         keelway_sim::run(seed).unwrap();
     }
 }
+
+#[test]
+fn two_honest_members_do_not_wait_in_turn_for_a_withholder() {
+    keelway_sim::run(13_773).unwrap();
+}

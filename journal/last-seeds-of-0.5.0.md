@@ -1,6 +1,6 @@
 # The last seeds of 0.5.0
 
-Three seeds of the [simulator](simulator.md) that failed just before the release. One was fixed in the product, one in the check, and one is left.
+Four seeds of the [simulator](simulator.md) that failed just before the release. Two were fixed in the product, one in the check, and one is left.
 
 ## 13773: an honest block came late
 
@@ -15,6 +15,12 @@ Now only an awaited peer's delivery restarts the wait.
 
 **The check was wrong.** A peer answered a poll, restarted, and answered the survey with "catching up". The contract counts such a peer as holding nothing.
 The check still counted what it had held beyond the poll. Fixed in 067c68d.
+
+## 95154: ready too early
+
+**The product was wrong.** A node restarted under a silent host, so its first polls ended at 1024, and its partners named 1029. Surveys brought the offers in between.
+Until the tip reaches such a slot, a partner counted as ahead only while it offered something beyond the window. The blocks that came moved the window over 1026 and 1028, which a forger had been asked for, but not over 1029.
+So those two were neither beyond the window nor in a debt. Now any offer from the window's start on counts.
 
 ## 20967: a gap for the current slot (not fixed)
 

@@ -227,8 +227,9 @@ impl Repairer {
         for partner in &self.partners {
             let Some(owed) = &partner.debt else { continue };
             slots_behind = slots_behind.max(owed.len());
+            // What a survey has offered counts too once the window has moved over it, as no debt names it yet.
             let may_give_more = !partner.survey.is_finished()
-                || partner.offers.range(view.polled.end..).next().is_some();
+                || partner.offers.range(view.polled.start..).next().is_some();
             let is_ahead = partner.beyond_poll.is_some_and(|newest| {
                 newest < view.polled.end || (newest < view.lacking.slots.end && may_give_more)
             });

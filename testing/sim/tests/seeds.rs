@@ -88,3 +88,8 @@ fn old_blocks_are_compared_after_a_start_with_a_wrong_clock_or_without_their_sch
 fn two_honest_members_do_not_wait_in_turn_for_a_withholder() {
     keelway_sim::run(13_773).unwrap();
 }
+
+#[test]
+fn a_node_with_a_stale_tip_waits_for_blocks_that_only_a_survey_has_offered() {
+    keelway_sim::run(95_154).unwrap();
+}

@@ -92,3 +92,13 @@ Two of 97 fetches at node 0 also got `busy`, with four open. The audit did not k
 
 In both runs with large blocks, `SubmitFragments` fell so far behind that many blocks expired. On eight cores of their own, 51618ac and 0.4.0 each completed 9 blocks in the first 13 s, so that was the machine.
 These scenarios, `load` and `catch-up` still need a run on an idle one.
+
+## A slot that ended 2.4 s late under a silent host
+
+A full run of the checks failed in `SilentHosts`, seed 1: a visitor read on for 6.1 s after a withheld slot's descendant, and got no ending. The window was 4 s. The ending came after 6.4 s.
+
+The first guess was that the check was wrong, since the manual lets a silent host delay endings. The record said otherwise: slots 1095 and 1099 ended in the same millisecond, 4 s after the silence was noticed.
+A timer starts no earlier than its slot's own time, and that was read from the tip. For the first 3.2 s of a silence the tip stands still, so the slots of that stretch all started their timers at its end.
+
+Now a slot's time has come once a leader's signature and the time since the host's last tip both say so (`Window::tip_lag`). Liars can't bring it forward, and nor can a halted chain.
+In the unit test the slot ends after 153 slots, and after 157 without the change. The audit's check and seed are unchanged.

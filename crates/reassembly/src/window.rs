@@ -60,6 +60,8 @@ pub struct Window {
     pub tip_doubt: u64,
     /// The chain has surely reached this slot. It is below the tip only while the host is silent.
     pub least_tip: u64,
+    /// How many slots the chain has gone past the tip, while the host's silence is too short to move it.
+    pub tip_lag: u64,
     /// Slots above this one are admitted only because the host is silent.
     pub held_above: u64,
     /// The newest slot admitted.
@@ -92,6 +94,7 @@ impl Window {
         tip: 0,
         tip_doubt: 0,
         least_tip: u64::MAX,
+        tip_lag: 0,
         held_above: u64::MAX,
         last: u64::MAX,
         expire_below: 0,
@@ -328,12 +331,16 @@ impl WindowTracker {
         let awaited_from = tail.min(self.delivering_from);
         // Unlike a gap, the end of a begun slot can't be false. So it waits only for time, as the log's own do.
         let is_steady = self.steady_for(tip, now) >= patience;
+        let host_tip_age = (self.tip_set)
+            .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at));
+        let current = self.chain_tip.min(least.saturating_add(slots_in(host_tip_age)));
         Window {
             first,
             held_below: self.tail_of(tip),
             tip,
             tip_doubt: tip - self.chain_reached.clamp(least, tip),
             least_tip: least,
+            tip_lag: current.saturating_sub(tip),
             held_above: tip.saturating_add(ahead),
             last: most.saturating_add(ahead),
             expire_below: passed.min(root),
@@ -348,8 +355,7 @@ impl WindowTracker {
             waited: self.waited,
             patience,
             host: self.host_has_set.then(|| self.host()),
-            host_tip_age: (self.tip_set)
-                .map_or(Duration::ZERO, |(at, age)| age + now.monotonic.saturating_sub(at)),
+            host_tip_age,
         }
     }
 

@@ -434,6 +434,22 @@ fn two_leaders_ahead_of_a_silent_host_neither_expire_nor_shut_out_live_slots() {
 }
 
 #[test]
+fn a_slot_from_the_first_moments_of_a_silence_ends_after_a_window_like_any_other() {
+    let (mut rig, schedule) = (rig_at(1_000), rotation());
+    let mut tracker = tracker(TipSource::Host { tip: 0 });
+    tracker.set_source(TipSource::Host { tip: 1_000 });
+    let ended_after = (0..200).find(|&elapsed| {
+        let sets = block(1_000 + u64::from(elapsed), &[SMALL; 2]);
+        sets.iter().take(if elapsed == 1 { 1 } else { 2 }).for_each(|set| rig.send(&set.fragments));
+        tracker.follow(rig.pipeline.books.sequencer(), &schedule, after(elapsed, 0));
+        rig.move_window(tracker.window(after(elapsed, 0)));
+        rig.story(1_001).ends_with('A')
+    });
+    // Its descendant came after 2 slots, and a tick may pass before the node notices.
+    assert!(matches!(ended_after, Some(152..=153)), "{ended_after:?}");
+}
+
+#[test]
 fn the_hosts_tip_and_root_outlast_a_restart() {
     let (mut rig, clock) = (rig_at(1_000), TipSource::Clock { genesis_unix: Duration::ZERO });
     let mut before = tracker(clock);

@@ -124,9 +124,10 @@ impl Sequencer {
         Vec::from_iter(partial.map(|(&slot, _)| slot))
             .into_iter()
             .for_each(|it| self.note_begun(it));
-        self.ancestry.start_timers(window.waited, window.tip);
+        let current = window.tip + window.tip_lag;
+        self.ancestry.start_timers(window.waited, current);
         // A fragment that comes early starts no timer before its slot's own time.
-        let earlier = |slot| self.timers.get(&slot).copied().filter(|_| slot <= window.tip);
+        let earlier = |slot| self.timers.get(&slot).copied().filter(|_| slot <= current);
         let started = |&slot| (slot, earlier(slot).unwrap_or(window.waited));
         self.timers = self.slots.keys().map(started).collect();
         self.end_overdue(window, turn);

@@ -132,6 +132,23 @@ async fn commits_overlap_on_a_slow_disk_and_nobody_learns_of_one_before_it_is_du
         node.submit_fragments(rig.block(slot, 8).fragments()).await.unwrap();
         node.flush().await.unwrap();
     }
+
+    // A heartbeat waits for the commits before it too. One may have been on its way.
+    let hang = device.gate.lock();
+    let request = SubscribeRequest { heartbeats: true, ..Start::Live.into() };
+    let mut subscriber = node.subscribe(request).await.unwrap();
+    node.submit_fragments(rig.block(TIP, 1).fragments()).await.unwrap();
+    let mut batches = 0;
+    let count = async {
+        while subscriber.next_batch().await.is_ok() {
+            batches += 1;
+        }
+    };
+    _ = tokio::time::timeout(Duration::from_secs(3), count).await;
+    drop(hang);
+    assert!(batches <= 3, "{batches} batches while the disk hung");
+    node.flush().await.unwrap();
+
     let (mut subscriber, moment) =
         (node.subscribe(Start::Live).await.unwrap(), Duration::from_millis(50));
     subscriber.next_batch().await.unwrap();
@@ -148,21 +165,6 @@ async fn commits_overlap_on_a_slow_disk_and_nobody_learns_of_one_before_it_is_du
         node.flush().await.unwrap();
     }
     assert!(device.most_in_flight.load(SeqCst) >= 3);
-
-    // A heartbeat waits for the commits before it too. One may have been on its way.
-    let hang = device.gate.lock();
-    let request = SubscribeRequest { heartbeats: true, ..Start::Live.into() };
-    let mut subscriber = node.subscribe(request).await.unwrap();
-    node.submit_fragments(rig.block(TIP, 1).fragments()).await.unwrap();
-    let mut batches = 0;
-    let count = async {
-        while subscriber.next_batch().await.is_ok() {
-            batches += 1;
-        }
-    };
-    _ = tokio::time::timeout(Duration::from_secs(3), count).await;
-    drop(hang);
-    assert!(batches <= 3, "{batches} batches while the disk hung");
     node.stop().unwrap();
 }
 

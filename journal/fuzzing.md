@@ -27,3 +27,17 @@ For 0.3.0, `core` also lets slots expire and checks that gaps are final, and `re
 150 s from an empty corpus, on a busy machine, and none failed: 262,000 runs of `core` and 244,000 of `repair`.
 
 For 0.4.0, each target ran for 7 minutes from an empty corpus, on a busy machine and before the fixes for [rare seeds](rare-seeds.md). None failed: 204,000 runs of `core` and 162,000 of `repair`.
+
+For 0.5.0, `core` also takes sets as images, with flipped bits, and holds any that passes the check against the signed fragments. `repair` has protocol 3's requests and answers, and checks that an older peer is sent none of them.
+`peer_message` reads greetings and stored takeovers. `cursor` also starts from the log's own cursors, since a made-up one seldom has the log's mark.
+Each target ran for 8 minutes from an empty corpus at 8faadc0, and 5 more at c028831, on a core of its own (`core` on two). None failed.
+
+| Target | Runs at 8faadc0 |
+| --- | --- |
+| `fragment` | 44 million |
+| `core` | 371,000 |
+| `log` | 573,000 |
+| `proof` | 1.7 million |
+| `cursor` | 2.6 million |
+| `repair` | 393,000 |
+| `peer_message` | 41 million |

@@ -1,6 +1,34 @@
 # The last seeds of 0.5.0
 
-Four seeds of the [simulator](simulator.md) that failed just before the release. Two were fixed in the product, one in the check, and one is left.
+At 8faadc0, 19 of the [simulator](simulator.md)'s seeds 0 to 99,999 failed.
+
+| Seeds | Failure | Outcome |
+| --- | --- | --- |
+| 10131, 10726, 17110, 18718, 27193, 69714, 79318, 99873 | a silent hole | The product was fixed |
+| 1899, 9321, 66071, 99198 | another version went unreported | The product was fixed |
+| 13773, 95154 | an honest block came late; ready too early | The product was fixed |
+| 26249, 82249 | ready too early; a slot expired in the window | The check was wrong |
+| 86102, 87819 | History lacks a version of a split block | They pass since the first two fixes, which change a run's timing. Their cause was not found |
+| 20967 | a gap for the current slot | Not fixed |
+
+## 17110: a silent hole under a new log
+
+**The product was wrong.** A consumer gives up the slots under a new log's floor once that floor is final, which waited for the window's tail to pass it. But repair holds the tail at any slot that it is fetching.
+A liar offered an old block and never gave it, the tail stayed there to the end of the run, and the consumer never got its gap.
+
+The floor now also becomes final once `lost_below` has passed it. That bound waits a window's length, and is held back only by a partner that is really delivering. A liar can still hold the tail itself, which ends nothing.
+Four of the eight seeds were read, and the others pass with the same fix.
+
+## 9321 and 1899: old blocks that were never compared
+
+**The product was wrong.** A start has the blocks of earlier runs compared with its first partners'. In 9321 the clock was wrong at the start, so the first window chose no blocks. In 1899 the old epoch's schedule came a slot after the comparison, which had passed over the slots without a leader and counted as done.
+
+That comparison is now due again when the window jumps by more than its length, and when the first of its slots gets a leader. Failing a page with an unscheduled dispute was the other option, but such a page would block all later ones for as long as the schedule is missing.
+
+## 82249: a slot expired in the window
+
+**The check was wrong.** Block 1006 outlasted a failed sync, so the node had it after the restart, and its parent was owed and ended a window later. The simulator had never been told of that commit.
+The check now counts a block that is in the log at a start from the time of that start.
 
 ## 13773: an honest block came late
 

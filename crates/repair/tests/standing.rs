@@ -24,11 +24,12 @@ fn node_of(key: PublicKey) -> usize {
     u16::from_le_bytes([key.0[0], key.0[1]]).into()
 }
 
-struct Schedule;
+/// It names the leaders from this slot on.
+struct Schedule(u64);
 
 impl Leaders for Schedule {
     fn leader(&self, slot: u64) -> Option<PublicKey> {
-        Some(key(match slot {
+        (slot >= self.0).then_some(key(match slot {
             LED_BY_MEMBERS.. => 3 - slot as usize / 2 % 4,
             _ => 9999,
         }))
@@ -69,6 +70,7 @@ fn hold_nothing(request: &Request) -> Option<Answer> {
 struct Node {
     repairer: Repairer,
     view: View,
+    schedule: Schedule,
     now: Duration,
     /// The slots that it has asked for, in order.
     asked: Vec<u64>,
@@ -83,7 +85,14 @@ impl Node {
         let lacking = Lacking::new(lacks_from..TIP, SlotSet::default(), SlotSet::default());
         let view = View { fill_limit_bytes: 1 << 30, lacking, ..View::default() };
         let repairer = Repairer::new(key(me), list, seed, Duration::ZERO);
-        let mut node = Self { repairer, view, now: STEP, asked: Vec::new(), compared: Vec::new() };
+        let mut node = Self {
+            repairer,
+            view,
+            schedule: Schedule(0),
+            now: STEP,
+            asked: Vec::new(),
+            compared: Vec::new(),
+        };
         node.set_tip(TIP);
         node
     }
@@ -103,7 +112,7 @@ impl Node {
 
     fn step(&mut self, mut answer: impl FnMut(usize, &Request) -> Option<Answer>) {
         let mut actions = Vec::new();
-        self.repairer.step(&self.view, &Schedule, self.now, &mut actions);
+        self.repairer.step(&self.view, &self.schedule, self.now, &mut actions);
         for action in actions {
             if let Action::Compare { peer, slots } = action {
                 self.compared.push((node_of(peer), slots.clone()));
@@ -117,8 +126,8 @@ impl Node {
                         self.log(*slot, indices.clone());
                     }
                 }
-                let reply = Reply { id: call.id, answer }.check(&call.request, &Schedule);
-                self.repairer.on_reply(peer, reply, &Schedule, self.now, &mut Vec::new());
+                let reply = Reply { id: call.id, answer }.check(&call.request, &self.schedule);
+                self.repairer.on_reply(peer, reply, &self.schedule, self.now, &mut Vec::new());
             }
         }
         self.now += STEP;
@@ -376,6 +385,21 @@ fn the_blocks_of_an_earlier_run_are_compared_with_the_first_partners_and_the_sil
     node.view.lacking = Lacking::new(800..TIP + 2, closed, SlotSet::default());
     node.run(10, |peer, request| hold_nothing(request).filter(|_| peer == 1));
     assert!(node.is_ready());
+    node.run(60, |_, request| hold_nothing(request));
+    node.compared.sort_by_key(|(peer, _)| *peer);
+    assert_eq!(node.compared, [1, 2, 3].map(|peer| (peer, 900..TIP - 10)));
+}
+
+#[test]
+fn the_blocks_of_an_earlier_run_are_compared_again_once_their_schedule_has_come() {
+    let mut node = Node::new(0, 4, 0, 800);
+    let mut closed = SlotSet::default();
+    closed.insert_run(900..950);
+    node.view.lacking = Lacking::new(800..TIP + 2, closed, SlotSet::default());
+    node.schedule = Schedule(960);
+    node.run(20, |_, request| hold_nothing(request));
+    node.compared.clear();
+    node.schedule = Schedule(0);
     node.run(60, |_, request| hold_nothing(request));
     node.compared.sort_by_key(|(peer, _)| *peer);
     assert_eq!(node.compared, [1, 2, 3].map(|peer| (peer, 900..TIP - 10)));

@@ -245,6 +245,11 @@ The repair tests run on the same nodes. They had a model in which a fragment was
 port with three peers and steps of 25 ms missed the old rate of 150 MB/s (160 MB in 1.2 s): the allowance is for each peer, and each step adds to the round trip. With four peers and
 5 ms steps, 80 MB take 465 ms at 70 ms one way.
 
+## Version 0.5.0
+
+Of seeds 0 to 99,999, 19 failed at 8faadc0: see [the last seeds](last-seeds-of-0.5.0.md). At 99bbbe8, 99,999 passed and 20967 failed, in 415 core-minutes.
+190e001 then changed when a slot's timer starts. After it, at c57274a, only seeds 0 to 2,999 and the other 18 that had failed were run. They passed.
+
 ## What it missed
 
 - A block could complete ahead of evidence that came in the same batch. The simulator's lies each break one rule, and it does not

@@ -3,7 +3,7 @@
 Three series, each on a fresh idle 32-core Zen 3 VM (AVX2), with three rounds in which the builds took turns under one testnet. Times are in ms.
 Series A (a117254, with the `stamps` feature) and B (a117254) ran beside 0.4.0 (2c5e254). Series C (7803e21) also ran beside 0.3.0 (8374647).
 **Later commits were not timed**, among them 6569e4a, which changes `churn` and `unfinished-sets`. **No idle machine with AVX-512 was to be had.**
-No floor was disturbed, but only `lone` and `dedicated` ran beside one. In C's third round the host held back 20 s of CPU, so that round shows little. Many runs are shorter than the 20 s that were asked for.
+No floor was disturbed, but only `lone` and `dedicated` ran beside one. In C's third round the host held back 20 s of CPU, so that round shows little. Most cases ran for less than the 20 s that the targets name.
 No run had a violation, and blocks were lost only in the search for the highest rate.
 
 ## Targets
@@ -11,7 +11,7 @@ No run had a violation, and blocks were lost only in the search for the highest 
 | Case | Target | Measured | Verdict, and where the trials are |
 | --- | --- | --- | --- |
 | 500,000 forgeries | 50 ms, on 3 cores of 4 | p99 5–24, at most 32; 2.46–3.13 cores | met, but for the cores in one run of 12 |
-| Four spinners; 4:4 sets; churn | 50 ms | p99 5.9–6.4; 11.5–12.5; 35–36 | met; churn is **worse than 0.4.0's** 7–12 ([trials](work-at-the-kth-packet.md)) |
+| Four spinners; 4:4 sets; churn | 50 ms | p99 5.9–6.4; 11.5–12.5; 35–36 | met; churn is **worse than 0.4.0's** 7–12, before a change that gave 17–45 on a busy machine ([trials](churning-liar.md)) |
 | Lone, over the floor | 2 | p50 1.9–2.4; p99 1.6–3.0 | missed: both held in 2 rounds of 6 ([reader](work-at-the-kth-packet.md), [commit](one-commit-path.md), [consumer](durable-to-consumer.md)) |
 | Lone, over 0.4.0 | p99 0.5; p99.9 0.5; cores 0.68 | 0.70–0.77; 0.79–1.13; 0.91–0.94 | missed (the same) |
 | Lone, over 0.3.0 | p99 0.5; cores 0.7 | 0.43–0.58; 0.87–0.90 | missed |

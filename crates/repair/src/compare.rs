@@ -16,6 +16,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
+use super::sweep::{MOST_COVERED, SLOWEST};
 use super::{Action, Leaders, Repairer, View};
 
 const MOST_RUNNING: usize = 4;
@@ -65,6 +66,8 @@ pub(super) struct Comparisons {
     of_earlier_runs: Option<Range<u64>>,
     /// The first of those, if its leader was unknown when they fell due.
     unscheduled: Option<u64>,
+    /// The last peer that was called only for a comparison, and when another may be.
+    called: Option<(PublicKey, Duration)>,
 }
 
 impl Comparisons {
@@ -118,7 +121,8 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        let Comparisons { due, window, of_earlier_runs, unscheduled } = &mut self.comparisons;
+        let Comparisons { due, window, of_earlier_runs, unscheduled, called } =
+            &mut self.comparisons;
         let before = std::mem::replace(window, view.polled.clone());
         let has_jumped = before.end < window.start || window.end < before.start;
         let has_schedule = unscheduled.take_if(|slot| leaders.leader(*slot).is_some()).is_some();
@@ -143,17 +147,31 @@ impl Repairer {
             due.values_mut().for_each(|due| due.add(slots.clone()));
         }
         due.retain(|_, it| it.is_running || it.silent_from.is_some() || !it.slots.is_empty());
-        let running = due.values().filter(|it| it.is_running).count();
+        let mut running = due.values().filter(|it| it.is_running).count();
         let is_due = |it: &Due| !it.is_running && it.at.is_some_and(|at| at <= now);
         let mut waiting: Vec<_> = due.iter_mut().filter(|(_, it)| is_due(it)).collect();
         // Peers take turns, a page each, so one that trickles holds up no other.
         waiting.sort_by_key(|(_, it)| it.at);
-        for (&peer, due) in waiting.into_iter().take(MOST_RUNNING - running) {
+        for (&peer, due) in waiting {
+            if running == MOST_RUNNING {
+                break;
+            }
             let Some(slots) = due.slots.first().cloned() else {
                 due.at = None;
                 continue;
             };
-            due.is_running = true;
+            // After an outage in a large cluster, every node has hundreds of peers to call. Their
+            // handshakes would crowd out catching up, so the calls keep to the pace of the sweep.
+            if self.roster.others() > MOST_COVERED
+                && self.partners.iter().all(|it| it.identity != peer)
+            {
+                match *called {
+                    Some((last, _)) if last == peer => {}
+                    Some((_, next_at)) if now < next_at => continue,
+                    _ => *called = Some((peer, now + SLOWEST)),
+                }
+            }
+            (due.is_running, running) = (true, running + 1);
             out.push(Action::Compare { peer, slots });
         }
     }

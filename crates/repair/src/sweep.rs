@@ -17,9 +17,9 @@ use super::{Action, PATIENCE, Repairer, View};
 const ROUND: Duration = Duration::from_secs(18);
 /// The pace of 32 members, which covers this many in under two minutes.
 const QUICKEST: Duration = Duration::from_millis(560);
-const MOST_COVERED: usize = 180;
+pub(super) const MOST_COVERED: usize = 180;
 /// The pace in a larger cluster, and for followers.
-const SLOWEST: Duration = Duration::from_secs(3);
+pub(super) const SLOWEST: Duration = Duration::from_secs(3);
 /// Room for the visits to dead peers, each of which takes 2 s.
 const MOST_VISITORS: usize = 8;
 

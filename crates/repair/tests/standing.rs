@@ -419,3 +419,16 @@ fn the_slots_around_an_old_block_are_compared_with_the_peer_that_supplied_it() {
     node.run(10, |peer, request| serve(900..900 + u64::from(peer == 2), 32, request));
     assert_eq!(node.compared, [(2, 888..912)]);
 }
+
+#[test]
+fn after_a_cut_in_a_large_cluster_the_silent_peers_are_compared_a_few_at_a_time() {
+    let mut node = Node::new(0, 2500, 0, TIP - 10).caught_up();
+    node.run(60, |_, _| None);
+    node.set_tip(TIP + 30);
+    let mut peers_compared_after = |seconds| {
+        node.run(seconds, |_, request| serve(TIP..TIP + 1, 32, request));
+        node.compared.iter().map(|(peer, _)| *peer).collect::<BTreeSet<_>>().len()
+    };
+    let (soon, in_the_end) = (peers_compared_after(15), peers_compared_after(600));
+    assert!(soon <= 15 && in_the_end > 50, "{soon} soon, and {in_the_end} in the end");
+}

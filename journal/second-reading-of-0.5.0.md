@@ -87,3 +87,12 @@ The check stays, and docs/guarantees.md now states the limit. The check is also 
 | `stall.rs` and `packets.rs` in 772614c | The same numbers of packets, worked out from the total buffer, since the count of sockets now varies. |
 | `a_set_whose_data_comes_slowly_costs_two_claims` | Stricter. It takes the reports after each fragment, which it must do now that a claim is made when it is taken. |
 | c3fb6cc | It changes no test. |
+
+## Two last changes to the simulator's checks
+
+Each was read by someone who had not written it.
+
+| Change | Reading |
+| --- | --- |
+| 067c68d: a peer that restarts between two answers holds nothing | As strict. The spec counts a peer that says "catching up" as holding nothing. |
+| c028831: a block that is in the log at a start counts as a later block from that start | As strict. The node does hold that descendant, a whole window must still pass in this run, and the slot must still be past. |

@@ -102,3 +102,19 @@ A timer starts no earlier than its slot's own time, and that was read from the t
 
 Now a slot's time has come once a leader's signature and the time since the host's last tip both say so (`Window::tip_lag`). Liars can't bring it forward, and nor can a halted chain.
 In the unit test the slot ends after 153 slots, and after 157 without the change. The audit's check and seed are unchanged.
+
+## The whole audit again, on 190e001
+
+All 18 scenarios ran with seed 900, spread over eight virtual machines with eight cores. No answer was wrong in any of them. 17 passed, `big-blocks` among them.
+`load` failed on speed: the sender fell 0.9 s behind and the p99 was 728 ms. To tell the machine from the code, a shorter `load` then ran on that machine and two others, with 63e069b and 0.4.0 in turn.
+
+| Machine | 63e069b, p99 in ms | 0.4.0 |
+| --- | --- | --- |
+| the one that failed | 445, with the sender late | 458, with the sender late and packets dropped |
+| a second | 9.7 and 13 | 271 |
+| a third | 9.8 and 11 | 11 |
+
+So that machine can't carry the sender and a node. The full-length `load` has no passing run on the last code. 0.4.0 also failed `damage-named` each time, which this version fixes.
+
+The shared load scripts ran beside those, two or three times each on 63e069b. No run that was read lost a block. `dearer_slot_starves` missed its 50 ms twice (57, 65 and 14 ms), and `one_taken_core` once (143 ms).
+The control failed in two runs of `relay_duty_beside_liar` and one of `many_consumers`. `small_sets_alone`, `busy_cores`, `slow_sync_loses_block` and `parity_last_member` passed.

@@ -38,6 +38,19 @@ Series A, `bench/stages.py lone:6`. The floor's p99s were 758, 706 and 465 µs, 
 | held | 45–72 / 70–97 | 89–103 / 129–263 |
 | total | 315–412 / 593–1,084 | 704–825 / 1,845–2,891 |
 
+## Catching up beside 0.4.0
+
+`catch-up:62` ran later on 2c5e254 and 239461c in turn, on one idle machine, each with its own testnet. Every block came in all six runs.
+
+| | 0.4.0 | 239461c |
+| --- | --- | --- |
+| Caught up after, s | 28, 26, 26 | 17, 24, 24 |
+| The peers' delivery p99, ms | 13, 123, 197 | 147, 303, 172 |
+| Live p99 at the returning node, s | 6.8, 5.9, 5.4 | 4.0, 11.5, 10.2 |
+| Cores of the worst node | 4.3, 3.9, 3.6 | 2.6, 2.5, 2.6 |
+
+The node catches up sooner on less CPU. Both tails look worse, though the ranges overlap. The peers' p99 until the log is nearly the same as until delivery, and their sync's is under 6 ms, so the delay comes before the commit is durable.
+
 ## Untried headroom
 
 - The largest gap in the tail is the wait for the commit before, "submitted". Overlapping commits on a fast disk, and writing to the consumer during the next sync, would aim at it; [one-commit-path.md](one-commit-path.md) reasons about the second.

@@ -46,12 +46,16 @@ pub enum Refusal {
     /// The request, or a file that it made the node read, is wrong. Nothing changed.
     #[error("{0}")]
     Invalid(String),
+    /// The change is in force, but the disk has not taken it, so a restart may undo it. The node
+    /// goes on trying to store it.
+    #[error("{0}")]
+    NotStored(String),
 }
 
 impl Refusal {
     /// Whether the same call may succeed later.
     pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::CatchingUp(_) | Self::Busy(_) | Self::Stopping)
+        matches!(self, Self::CatchingUp(_) | Self::Busy(_) | Self::Stopping | Self::NotStored(_))
     }
 
     /// The value of the `keelway-error` trailer.
@@ -70,6 +74,7 @@ impl Refusal {
             Self::BadCursor(_) => ("bad_cursor", Code::InvalidArgument),
             Self::NotFound(_) => ("not_found", Code::NotFound),
             Self::Invalid(_) => ("invalid", Code::InvalidArgument),
+            Self::NotStored(_) => ("not_stored", Code::Unavailable),
         }
     }
 
@@ -89,6 +94,7 @@ impl Refusal {
             "damaged_log" => Self::DamagedLog(text),
             "bad_cursor" => Self::BadCursor(text),
             "not_found" => Self::NotFound(text),
+            "not_stored" => Self::NotStored(text),
             _ => Self::Invalid(text),
         })
     }
@@ -122,6 +128,7 @@ mod tests {
             Refusal::BadCursor,
             Refusal::NotFound,
             Refusal::Invalid,
+            Refusal::NotStored,
         ];
         let others = [Refusal::Stopping, Refusal::TooOld { oldest_seq: 5, oldest_slot: u64::MAX }];
         for refusal in with_text.map(|make| make("why".into())).into_iter().chain(others) {

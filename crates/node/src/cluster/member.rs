@@ -203,21 +203,21 @@ impl Member {
     }
 
     pub fn peer_reports(&self) -> Vec<PeerReport> {
-        let list = self.directory.placement().borrow().list.clone();
-        let report = |(identity, record): (keelway_fragment::PublicKey, PeerRecord)| {
+        let report = |(name, record): (keelway_fragment::PublicKey, PeerRecord)| {
+            let (identity, address) = self.directory.resolve(&name)?;
             let (age, why) = record.last_failure.unwrap_or_default();
-            PeerReport {
+            Some(PeerReport {
                 identity: identity.to_string(),
-                address: list.find(&identity).map(|it| it.address.to_string()).unwrap_or_default(),
+                address: address.to_string(),
                 answers: record.answers,
                 answer_us: record.answer_time.as_micros() as u64,
                 delivered: record.delivered,
                 failures: record.failures,
                 last_failure: why,
                 last_failure_age_ms: age.as_millis() as u64,
-            }
+            })
         };
-        self.service.peer_records().into_iter().map(report).collect()
+        self.service.peer_records().into_iter().filter_map(report).collect()
     }
 
     pub fn status(&self) -> PeerStatus {

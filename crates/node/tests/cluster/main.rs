@@ -1,7 +1,9 @@
 //! Relay, repair, catching up and fetch by id between running nodes.
 
+mod cuttable;
 mod fetch;
 mod hostile;
+mod links;
 mod moves;
 mod outages;
 mod promises;

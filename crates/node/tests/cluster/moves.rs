@@ -43,6 +43,10 @@ impl Rig {
         self.nodes[&node].status().member.unwrap()
     }
 
+    pub async fn until_role(&self, node: usize, role: &str) {
+        until(&format!("node {node} says {role}"), || self.member(node).role == role).await;
+    }
+
     pub async fn until_moved(&self, nodes: &[usize], count: u32) {
         let have_followed = || nodes.iter().all(|&node| self.member(node).moved_members == count);
         until("peers have followed", have_followed).await;
@@ -74,7 +78,7 @@ impl Rig {
     }
 
     /// Three members, and node 3 as the spare of node 2.
-    async fn with_spare() -> Self {
+    pub async fn with_spare() -> Self {
         let mut rig = Self::new(3);
         rig.settings.spares = vec![key(3).public()];
         rig.settings.primary = Some(key(2).public());

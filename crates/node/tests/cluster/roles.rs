@@ -1,106 +1,15 @@
 //! Which of two nodes with one key says that it is the member, when links fail and nodes restart.
 
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keelway_node::{NodeError, Settings};
-use tokio::io::copy_bidirectional;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use crate::cuttable::{Cuttable, PRIMARY, SPARE};
 use crate::rig::{Block, Rig, TIP, key, until};
 
-const PRIMARY: usize = 2;
-const SPARE: usize = 3;
 const PROMISED: Duration = Duration::from_secs(5);
-
-/// Three members and a spare. Their TCP goes through proxies, which can cut any pair apart.
-struct Cuttable {
-    rig: Rig,
-    cuts: watch::Sender<Vec<[IpAddr; 2]>>,
-}
-
-impl Cuttable {
-    async fn new() -> Self {
-        let mut rig = Rig::new(3);
-        rig.settings.spares = vec![key(SPARE).public()];
-        rig.settings.primary = Some(key(PRIMARY).public());
-        let mut net = Self { rig, cuts: watch::Sender::default() };
-        for node in 0..4 {
-            let listener = TcpListener::bind(net.rig.address(node)).await.unwrap();
-            tokio::spawn(proxy(listener, net.behind_proxy(node), net.cuts.subscribe()));
-            net.start_as(node, node);
-        }
-        net.rig.until_ready().await;
-        net.until_roles(["member", "spare"]).await;
-        net
-    }
-
-    fn behind_proxy(&self, node: usize) -> SocketAddr {
-        let address = self.rig.address(node);
-        (address.ip(), address.port() + 1000).into()
-    }
-
-    fn start_as(&mut self, node: usize, identity: usize) {
-        let peer_listen = Some(self.behind_proxy(node));
-        self.rig.start_as(node, identity, Settings { peer_listen, ..self.rig.settings.clone() });
-    }
-
-    fn restart_with_the_members_key(&mut self, node: usize) {
-        self.rig.stop(node);
-        self.start_as(node, PRIMARY);
-    }
-
-    /// Cuts the primary off from these nodes, and from no others.
-    fn cut_primary_from(&self, nodes: &[usize]) {
-        let pair = |&node: &usize| [PRIMARY, node].map(|node| self.rig.address(node).ip());
-        self.cuts.send_replace(nodes.iter().map(pair).collect());
-    }
-
-    async fn fail_over(&self) {
-        self.rig.nodes[&SPARE].set_identity(Arc::new(key(PRIMARY))).unwrap();
-        self.rig.until_moved(&[0, 1], 1).await;
-    }
-
-    fn roles(&self) -> [String; 2] {
-        [PRIMARY, SPARE].map(|node| self.rig.member(node).role)
-    }
-
-    async fn until_roles(&self, roles: [&str; 2]) {
-        until(&format!("the roles are {roles:?}"), || self.roles() == roles).await;
-    }
-
-    /// Watches for several rounds of greetings.
-    async fn primary_never_says_member(&self) {
-        let since = Instant::now();
-        while since.elapsed() < Duration::from_secs(3) {
-            assert_ne!(self.rig.member(PRIMARY).role, "member");
-            sleep(Duration::from_millis(5)).await;
-        }
-    }
-}
-
-/// The node sees each connection come from its caller's own IP address.
-async fn proxy(listener: TcpListener, node: SocketAddr, cuts: watch::Receiver<Vec<[IpAddr; 2]>>) {
-    while let Ok((mut caller, from)) = listener.accept().await {
-        let (mut cuts, ends) = (cuts.clone(), [from.ip(), node.ip()]);
-        tokio::spawn(async move {
-            let carry = async {
-                let socket = TcpSocket::new_v4()?;
-                socket.bind((from.ip(), 0).into())?;
-                copy_bidirectional(&mut caller, &mut socket.connect(node).await?).await
-            };
-            let is_cut = |cuts: &Vec<_>| cuts.contains(&ends) || cuts.contains(&[ends[1], ends[0]]);
-            tokio::select! {
-                biased;
-                _ = async { cuts.wait_for(is_cut).await.is_ok() } => {}
-                _ = carry => {}
-            }
-        });
-    }
-}
 
 #[tokio::test]
 async fn a_running_spare_never_promotes_itself() {

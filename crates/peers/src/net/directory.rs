@@ -7,21 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_signature::{PublicKey, Signer};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
 
+use super::followers::{Followers, Holder};
+use super::tls::Tie;
 use super::{Connection, Endpoint, Protocol};
 use crate::list::{Peer, PeerList, PeerListError};
-
-/// A spare gets fragments for this long after it last asked.
-const SPARE_LEASE: Duration = Duration::from_secs(3);
-/// Each spare costs its primary a copy of the whole stream.
-const MOST_SPARES: usize = 4;
 
 /// What the operator says of this node's place in the cluster.
 #[derive(Clone)]
@@ -120,6 +117,20 @@ pub struct Placement {
     pub spares: Vec<SocketAddr>,
 }
 
+/// An open connection for repair or transfers.
+struct Link {
+    purpose: Purpose,
+    own_key: PublicKey,
+    /// Dropping it cuts the connection's [`Tie`].
+    end: watch::Sender<()>,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Asking { name: PublicKey, node: Holder },
+    Serving { as_spare: bool },
+}
+
 pub(super) struct State {
     pub membership: Membership,
     /// See [`Membership::member`].
@@ -135,8 +146,8 @@ pub(super) struct State {
     pub moves: BTreeMap<PublicKey, Location>,
     /// Peers whose last greeting had another fingerprint of the stakes.
     pub differing: BTreeSet<PublicKey>,
-    /// Each spare's key, and when its lease ends.
-    leases: BTreeMap<SocketAddr, (PublicKey, Instant)>,
+    followers: Followers,
+    links: Vec<Link>,
     is_changed: bool,
 }
 
@@ -157,10 +168,38 @@ impl State {
             && self.location(&member).is_some_and(|at| at.address != address)
     }
 
-    /// Where to ask a member or a follower.
-    pub fn address_of(&self, key: &PublicKey) -> Option<SocketAddr> {
-        let follower = self.leases.iter().find(|(_, lease)| lease.0 == *key).map(|(at, _)| *at);
-        follower.or_else(|| Some(self.location(key)?.address))
+    /// The other nodes of this member: its followers, and the member itself if this node has its key.
+    fn relatives(&self) -> impl Iterator<Item = Holder> {
+        let is_demoted = self.role == Role::Spare && self.member == self.identity();
+        let member = self.location(&self.member).filter(|_| is_demoted);
+        let member = member.map(|at| Holder { key: self.member, address: at.address });
+        self.followers.all().chain(member)
+    }
+
+    /// The node that a listed key or an [alias](Holder::alias) stands for now.
+    fn node_named(&self, name: &PublicKey) -> Option<Holder> {
+        let member = self.location(name).map(|at| Holder { key: *name, address: at.address });
+        member.or_else(|| self.relatives().find(|it| it.alias() == *name))
+    }
+
+    fn tie(&mut self, purpose: Purpose) -> Tie {
+        let (end, tie) = watch::channel(());
+        self.links.retain(|link| !link.end.is_closed());
+        self.links.push(Link { purpose, own_key: self.identity(), end });
+        Tie(tie)
+    }
+
+    /// A node that has been replaced still proves the key and answers, so no error would end these.
+    fn cut_stale_links(&mut self) {
+        let mut links = std::mem::take(&mut self.links);
+        links.retain(|link| {
+            link.own_key == self.identity()
+                && match link.purpose {
+                    Purpose::Asking { name, node } => self.node_named(&name) == Some(node),
+                    Purpose::Serving { as_spare } => as_spare || self.role != Role::Spare,
+                }
+        });
+        self.links = links;
     }
 
     /// Where another node may still believe that it is the member.
@@ -168,7 +207,9 @@ impl State {
         let listed = self.membership.list.find(&self.member).map(|peer| peer.address);
         let is_left = |at: &SocketAddr| {
             let here = self.location(&self.member).map(|here| here.address);
-            self.role != Role::Spare && here != Some(*at) && !self.leases.contains_key(at)
+            self.role != Role::Spare
+                && here != Some(*at)
+                && self.followers.all().all(|it| it.address != *at)
         };
         listed.into_iter().chain(self.displaced).filter(is_left).collect()
     }
@@ -213,18 +254,14 @@ impl State {
         *key == self.identity() || self.spares().any(|spare| spare == key)
     }
 
-    pub fn renew_lease(&mut self, key: PublicKey, at: SocketAddr) {
-        let has_room = self.leases.len() < MOST_SPARES || self.leases.contains_key(&at);
-        if has_room && self.has_spare(&key) {
-            self.is_changed |=
-                self.leases.insert(at, (key, Instant::now() + SPARE_LEASE)).is_none();
+    pub fn renew_lease(&mut self, key: PublicKey, address: SocketAddr) {
+        if self.has_spare(&key) {
+            self.is_changed |= self.followers.renew(Holder { key, address });
         }
     }
 
     pub fn end_lapsed_leases(&mut self) {
-        let (before, now) = (self.leases.len(), Instant::now());
-        self.leases.retain(|_, (_, end)| *end > now);
-        self.is_changed |= self.leases.len() < before;
+        self.is_changed |= self.followers.end_lapsed();
     }
 
     fn placement(&self) -> Placement {
@@ -233,7 +270,7 @@ impl State {
             true => self.membership.list.clone(),
             false => Arc::new(self.membership.list.with_addresses(&moved)),
         };
-        let spares = self.leases.keys().copied().collect();
+        let spares = self.followers.fed().collect();
         Placement { list, signer: self.membership.endpoint.signer.clone(), role: self.role, spares }
     }
 
@@ -255,7 +292,7 @@ pub struct Directory {
     pub(super) instance: u64,
     /// The node's key or role was changed from outside the greeter's own rounds.
     pub(super) role_changed: Notify,
-    /// The peers that repair may ask. A move does not change it.
+    /// The peers that repair may ask. A move does not change it, but ends the links to the old address.
     sources: watch::Sender<Arc<PeerList>>,
     placement: watch::Sender<Placement>,
 }
@@ -275,7 +312,8 @@ impl Directory {
             fellow_spares: Vec::new(),
             moves: BTreeMap::new(),
             differing: BTreeSet::new(),
-            leases: BTreeMap::new(),
+            followers: Followers::default(),
+            links: Vec::new(),
             is_changed: false,
         };
         Ok(Arc::new(Self {
@@ -355,9 +393,15 @@ impl Directory {
         self.state().identity()
     }
 
-    /// The keys of the spares that follow this node. A primary that was displaced has this node's own.
+    /// Names for [`Self::connect`] of the spares that follow this node, and of the member if that has
+    /// this node's key. Each stands for one node, and is no key itself.
     pub fn followers(&self) -> Vec<PublicKey> {
-        self.state().leases.values().map(|(key, _)| *key).collect()
+        self.state().relatives().map(Holder::alias).collect()
+    }
+
+    /// The key and the address of the node that [`Self::connect`] would call.
+    pub fn resolve(&self, name: &PublicKey) -> Option<(PublicKey, SocketAddr)> {
+        self.state().node_named(name).map(|node| (node.key, node.address))
     }
 
     /// The member that this node follows, if it is a spare.
@@ -394,12 +438,35 @@ impl Directory {
         state.membership.list.find(key).is_some() || state.has_spare(key)
     }
 
-    /// Connects to a member or a follower, wherever it is now. Has no timeout.
-    pub async fn connect(&self, peer: PublicKey, protocol: Protocol) -> io::Result<Connection> {
-        let address = self.state().address_of(&peer);
-        let address = address.ok_or_else(|| io::Error::other("it has left the list"))?;
+    /// Connects to a member or a follower, wherever it is now. Has no timeout. The connection fails
+    /// once that name stands for another node, or this node has another key.
+    pub async fn connect(&self, name: PublicKey, protocol: Protocol) -> io::Result<Connection> {
+        let (node, mut tie, endpoint) = {
+            let mut state = self.state();
+            let node = state.node_named(&name);
+            let node = node.ok_or_else(|| io::Error::other("it has left the list"))?;
+            (node, state.tie(Purpose::Asking { name, node }), state.membership.endpoint.clone())
+        };
+        let open =
+            async { endpoint.open(endpoint.dial(node.address).await?, node.key, protocol).await };
+        let mut connection = tie.guard(open).await?;
+        connection.tie = Some(tie);
+        Ok(connection)
+    }
+
+    /// Runs the handshake on an incoming connection. Has no timeout. Unless it is for a greeting, it
+    /// fails once this node has another key or gives way, so that the caller looks for the member anew.
+    pub async fn answer(&self, stream: TcpStream) -> io::Result<Connection> {
         let endpoint = self.endpoint();
-        endpoint.open(endpoint.dial(address).await?, peer, protocol).await
+        let mut connection = endpoint.answer(stream).await?;
+        let mut state = self.state();
+        if state.identity() != endpoint.identity() {
+            return Err(io::Error::other("this node has changed its key"));
+        } else if connection.protocol != Protocol::Greeting {
+            let as_spare = state.role == Role::Spare;
+            connection.tie = Some(state.tie(Purpose::Serving { as_spare }));
+        }
+        Ok(connection)
     }
 
     /// For reading. Changes go through [`Self::update`].
@@ -411,6 +478,7 @@ impl Directory {
         let mut state = self.state();
         let result = change(&mut state);
         if std::mem::take(&mut state.is_changed) {
+            state.cut_stale_links();
             self.placement.send_replace(state.placement());
         }
         result

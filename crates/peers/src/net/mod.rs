@@ -3,6 +3,7 @@
 mod admission;
 mod claims;
 mod directory;
+mod followers;
 mod greeter;
 mod greeting;
 mod pacing;

@@ -24,6 +24,7 @@ use rustls::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::list::Peer;
@@ -59,6 +60,22 @@ pub(super) struct Ends {
     pub remote: IpAddr,
 }
 
+/// Holds for as long as a connection leads to the right node. The directory cuts it by dropping the sender.
+#[derive(Clone)]
+pub(super) struct Tie(pub watch::Receiver<()>);
+
+impl Tie {
+    /// Runs `work`, but fails as soon as the tie is cut.
+    pub async fn guard<T>(&mut self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        const WHY: &str = "it has moved, or this node has changed its key";
+        tokio::select! {
+            biased;
+            _ = self.0.changed() => Err(io::Error::new(io::ErrorKind::ConnectionReset, WHY)),
+            done = work => done,
+        }
+    }
+}
+
 /// A connection whose other end has proved `key`.
 pub struct Connection {
     /// The other end's identity.
@@ -68,6 +85,7 @@ pub struct Connection {
     /// The newest version of the protocol that both ends speak.
     pub version: u16,
     pub(super) ends: Ends,
+    pub(super) tie: Option<Tie>,
     stream: Stream,
 }
 
@@ -93,13 +111,14 @@ impl Connection {
             local: socket.local_addr()?.ip().to_canonical(),
             remote: socket.peer_addr()?.ip().to_canonical(),
         };
-        Ok(Self { key, protocol, version, ends, stream })
+        Ok(Self { key, protocol, version, ends, tie: None, stream })
     }
 
     /// Its two halves.
     pub fn split<Out: Message, In: Message>(self) -> (Sender<Out>, Receiver<In>) {
         let (read, write) = tokio::io::split(self.stream);
-        (Sender(write, PhantomData), Receiver { read, frame: Vec::new(), message: PhantomData })
+        let receiver = Receiver { read, tie: self.tie, frame: Vec::new(), message: PhantomData };
+        (Sender(write, PhantomData), receiver)
     }
 }
 
@@ -282,6 +301,7 @@ impl<M: Message> Sender<M> {
 /// The reading half of a connection. It keeps no buffer between messages, as a codec would.
 pub struct Receiver<M> {
     read: ReadHalf<Stream>,
+    tie: Option<Tie>,
     /// What has come of the next frame.
     frame: Vec<u8>,
     message: PhantomData<M>,
@@ -313,7 +333,12 @@ impl<M: Message> Receiver<M> {
     async fn fill_to(&mut self, bytes: usize) -> io::Result<()> {
         while let lacking @ 1.. = bytes.saturating_sub(self.frame.len()) {
             self.frame.reserve_exact(lacking);
-            match (&mut self.read).take(lacking as u64).read_buf(&mut self.frame).await {
+            let mut rest = (&mut self.read).take(lacking as u64);
+            let read = match &mut self.tie {
+                Some(tie) => tie.guard(rest.read_buf(&mut self.frame)).await,
+                None => rest.read_buf(&mut self.frame).await,
+            };
+            match read {
                 Ok(1..) => {}
                 Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
                 _ => {

@@ -144,7 +144,7 @@ impl<H: Host> Server<H> {
     /// A greeting is answered under the handshake's permit, and never takes repair's place.
     async fn admit(&self, stream: TcpStream) -> Option<Admitted> {
         let directory = &self.service.parts.directory;
-        let connection = directory.endpoint().answer(stream).await.ok()?;
+        let connection = directory.answer(stream).await.ok()?;
         if connection.protocol != Protocol::Greeting {
             return directory
                 .admits(&connection.key)

@@ -1,0 +1,66 @@
+//! The spares that follow a node.
+//!
+//! Several can have one key, as demoted primaries do. So a follower is known by its address.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use sha2::{Digest, Sha256};
+use tokio::time::Instant;
+
+/// A spare follows for this long after it last asked.
+const LEASE: Duration = Duration::from_secs(3);
+/// Each of these costs its primary a copy of the whole stream.
+const MOST_FED: usize = 4;
+/// The others are still asked for blocks that only they may hold.
+const MOST_KNOWN: usize = 16;
+
+/// One node among those that have a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Holder {
+    pub key: PublicKey,
+    pub address: SocketAddr,
+}
+
+impl Holder {
+    /// Repair tells its peers apart by key, and gets this in place of one.
+    pub fn alias(self) -> PublicKey {
+        let hash = Sha256::new().chain_update(self.key.0).chain_update(self.address.to_string());
+        PublicKey(hash.finalize().into())
+    }
+}
+
+/// Each follower and the end of its lease, in the order in which they came.
+#[derive(Default)]
+pub(super) struct Followers(Vec<(Holder, Instant)>);
+
+impl Followers {
+    pub fn all(&self) -> impl Iterator<Item = Holder> {
+        self.0.iter().map(|(follower, _)| *follower)
+    }
+
+    /// Those that are sent fragments.
+    pub fn fed(&self) -> impl Iterator<Item = SocketAddr> {
+        self.all().take(MOST_FED).map(|follower| follower.address)
+    }
+
+    /// Returns whether that changed who follows.
+    pub fn renew(&mut self, follower: Holder) -> bool {
+        let (lease, has_room) = ((follower, Instant::now() + LEASE), self.0.len() < MOST_KNOWN);
+        match self.0.iter_mut().find(|(it, _)| it.address == follower.address) {
+            Some(known) => std::mem::replace(known, lease).0 != follower,
+            None => {
+                self.0.extend(has_room.then_some(lease));
+                has_room
+            }
+        }
+    }
+
+    /// Returns whether any had lapsed.
+    pub fn end_lapsed(&mut self) -> bool {
+        let (before, now) = (self.0.len(), Instant::now());
+        self.0.retain(|(_, end)| *end > now);
+        self.0.len() < before
+    }
+}

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_fragment::Schedule;
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
 use keelway_reassembly::{
     Event, LateBlocks, LatePart, MemoryLimits, Now, Record, Sequencer, SlotSet, Store, Window,
+    WindowState, WindowTracker,
 };
 
 use crate::step::Pace;
@@ -102,10 +104,32 @@ impl Ledger {
     /// Opens a log, new or old, and appends this run's mark, and `restart` if the last run did not
     /// stop cleanly. Give the owner its [commands](crate::Books::exchange) before any packet, and
     /// [`Ledger::commit`] before serving any consumer.
+    ///
+    /// The run's new `tracker` gets the host's tip and root from the log before any slot is judged.
+    pub fn start(
+        disk: Arc<dyn Disk>,
+        settings: LedgerSettings,
+        tracker: &mut WindowTracker,
+        schedule: &Schedule,
+        now: Now,
+    ) -> Result<Self, LedgerError> {
+        Self::open_by(disk, settings, |log| tracker.for_tick(log, schedule, now), now)
+    }
+
+    /// Like [`Ledger::start`], for a caller whose window owes nothing to the log, such as a replay.
     pub fn open(
         disk: Arc<dyn Disk>,
         settings: LedgerSettings,
         window: Window,
+        now: Now,
+    ) -> Result<Self, LedgerError> {
+        Self::open_by(disk, settings, |_| window.into(), now)
+    }
+
+    fn open_by(
+        disk: Arc<dyn Disk>,
+        settings: LedgerSettings,
+        window: impl FnOnce(&Sequencer) -> WindowState,
         now: Now,
     ) -> Result<Self, LedgerError> {
         let log = Log::open(disk, settings.log)?;
@@ -131,9 +155,10 @@ impl Ledger {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }
         ledger.read_old_segments(OLD_RECORDS_AT_START);
-        ledger.tick(window, now);
-        ledger.note_oldest();
+        // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger.sequencer.restore_owners();
+        ledger.tick(window(&ledger.sequencer), now);
+        ledger.note_oldest();
         Ok(ledger)
     }
 
@@ -143,9 +168,9 @@ impl Ledger {
     }
 
     /// Closes what has left the window. Call it about once a slot.
-    pub fn tick(&mut self, window: Window, now: Now) {
+    pub fn tick(&mut self, window: impl Into<WindowState>, now: Now) {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
-        self.sequencer.tick(window, now, &mut self.journal);
+        self.sequencer.tick(window.into(), now, &mut self.journal);
     }
 
     /// Reads about so many more records of the segments whose checkpoints list no endings, and notes

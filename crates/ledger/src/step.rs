@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use keelway_log::{CommitWrite, Position};
-use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, Window};
+use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, WindowState};
 
 use crate::overlap::Overlap;
 use crate::{Ledger, LedgerError, Logged};
@@ -95,7 +95,7 @@ pub struct Begun {
     /// Whether the write is for another thread, so that further commits can begin meanwhile.
     pub overlaps: bool,
     /// The window, if it also ticked.
-    pub ticked: Option<Window>,
+    pub ticked: Option<WindowState>,
 }
 
 /// What [`Ledger::finish`] has made durable.
@@ -113,7 +113,7 @@ pub struct Stepped {
     /// The records that have become durable.
     pub logged: Vec<Logged>,
     /// The window, if it also ticked.
-    pub ticked: Option<Window>,
+    pub ticked: Option<WindowState>,
 }
 
 impl Ledger {
@@ -123,10 +123,10 @@ impl Ledger {
     }
 
     /// Begins a commit, writes it on this thread and finishes it.
-    pub fn step(
+    pub fn step<W: Into<WindowState>>(
         &mut self,
         shared: &Shared,
-        window: impl FnOnce(&Self) -> Window,
+        window: impl FnOnce(&Self) -> W,
         clock: impl Fn() -> Now,
     ) -> Result<Stepped, LedgerError> {
         let Begun { write, ticked, .. } = self.begin(shared, window, clock())?;
@@ -136,10 +136,10 @@ impl Ledger {
 
     /// Applies reports, ticks with `window` once a slot, and begins a commit. Call it when the owner has
     /// reports, and by [`Ledger::next_step`]. Call [`Ledger::finish`] after it. Any error is final.
-    pub fn begin(
+    pub fn begin<W: Into<WindowState>>(
         &mut self,
         shared: &Shared,
-        window: impl FnOnce(&Self) -> Window,
+        window: impl FnOnce(&Self) -> W,
         now: Now,
     ) -> Result<Begun, LedgerError> {
         if self.is_retrying || now.monotonic < self.next_commit() {
@@ -154,7 +154,7 @@ impl Ledger {
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             has_room && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
-        let ticked = (now.monotonic >= self.pace.next_tick).then(|| window(self));
+        let ticked = (now.monotonic >= self.pace.next_tick).then(|| window(self).into());
         if let Some(window) = ticked {
             self.tick(window, now);
             self.report_overload(shared, now);

@@ -9,7 +9,9 @@ use keelway_api::Feed;
 use keelway_fragment::{PublicKey, Schedule, SignedSet, peek_key};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
-use keelway_reassembly::{Counters, Now, Origin, Outcome, Shared, Window, WindowTracker};
+use keelway_reassembly::{
+    Counters, Now, Origin, Outcome, Shared, Window, WindowState, WindowTracker,
+};
 use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{SetOnce, mpsc, oneshot, watch};
@@ -141,10 +143,9 @@ impl Core {
     }
 
     /// The window for a tick, with what the log now shows of the chain.
-    pub fn window_after(&self, ledger: &Ledger) -> Window {
+    pub fn window_after(&self, ledger: &Ledger) -> WindowState {
         let schedule = self.schedule();
-        self.tip.lock().follow(ledger.sequencer(), &schedule, self.now());
-        self.window()
+        self.tip.lock().for_tick(ledger.sequencer(), &schedule, self.now())
     }
 
     /// Changes the host's tip or root, and has that logged at once.

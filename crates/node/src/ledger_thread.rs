@@ -10,7 +10,7 @@ use keelway_fragment::{reserve_pages, spare_page_bytes};
 use keelway_ledger::{Begun, Durable, Ledger, LedgerError};
 use keelway_log::Position;
 use keelway_pool::{Queue, Task};
-use keelway_reassembly::{Record, SLOT_DURATION};
+use keelway_reassembly::{Record, SLOT_DURATION, WindowState};
 use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
@@ -150,6 +150,7 @@ impl LedgerThread {
             let feed = core.feed.clone();
             self.once_durable(Box::new(move || {
                 feed.heartbeat();
+                let WindowState::Known(window) = window else { return };
                 feed.expire_below(window.lost_below);
                 feed.abandon_below(window.abandon_below);
                 let keelway_reassembly::Window { owed_below, waited, patience, .. } = window;

@@ -229,7 +229,8 @@ impl Node {
         self.core.shared.reserve_buffers();
         let (window, schedule) = (self.core.window(), self.core.schedule());
         keelway_pool::spawn(keelway_pool::Queue::Upkeep, move || {
-            let slots = window.first..=window.last;
+            // The host's root, or its silence, can stretch the rest of the window without bound.
+            let slots = window.held_below..=window.held_above;
             slots.filter_map(|slot| schedule.leader(slot)).for_each(|key| verifier.prepare(key));
         });
     }
@@ -321,8 +322,7 @@ fn open(
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
-    let ledger = Ledger::open(disk, ledger_settings, tracker.window(now), now)?;
-    tracker.follow(ledger.sequencer(), &schedule, now);
+    let ledger = Ledger::start(disk, ledger_settings, &mut tracker, &schedule, now)?;
     let reader = ledger.log().reader();
 
     let room = Room::new(plan, settings.memory_limit.0);

@@ -45,5 +45,7 @@ pub use sequencer::{
 pub use set_table::SetTable;
 pub use strum::VariantArray;
 pub use tag::Tag;
-pub use window::{HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowTracker};
+pub use window::{
+    HostSlots, Now, SLOT_DURATION, TipSource, Window, WindowSettings, WindowState, WindowTracker,
+};
 pub use worker::{Checked, Load, Origin, Packet, Shared, UNVERIFIED_BYTES, Worker};

@@ -56,6 +56,8 @@ pub struct Window {
     pub held_below: u64,
     /// The current slot.
     pub tip: u64,
+    /// Where a log begins if it is still empty: at the tip. A replay has none, and leaves that to its packets.
+    pub new_log_floor: Option<u64>,
     /// While the host is silent, this many of the slots up to the tip rest on one leader's word.
     pub tip_doubt: u64,
     /// The chain has surely reached this slot. It is below the tip only while the host is silent.
@@ -92,6 +94,7 @@ impl Window {
         first: 0,
         held_below: 0,
         tip: 0,
+        new_log_floor: None,
         tip_doubt: 0,
         least_tip: u64::MAX,
         tip_lag: 0,
@@ -116,6 +119,7 @@ impl Window {
             first,
             held_below: first,
             tip,
+            new_log_floor: Some(tip),
             held_above: last,
             last,
             expire_below: first,
@@ -128,6 +132,24 @@ impl Window {
     /// Whether the slot is in the regular window.
     pub fn is_regular(&self, slot: u64) -> bool {
         (self.held_below..=self.held_above).contains(&slot)
+    }
+}
+
+/// What a tick goes by. A slot's end is final, so none is judged by a window that is only a guess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WindowState {
+    /// The host is to set the tip, and has not done so in this run or an earlier one.
+    Unknown {
+        /// See [`Window::host`]. It may have a root.
+        host: Option<HostSlots>,
+    },
+    /// The clock or the host has given the tip.
+    Known(Window),
+}
+
+impl From<Window> for WindowState {
+    fn from(window: Window) -> Self {
+        Self::Known(window)
     }
 }
 
@@ -144,6 +166,8 @@ pub enum TipSource {
         /// The tip that it set last.
         tip: u64,
     },
+    /// The host validator, which has set no tip yet.
+    AwaitingHost,
 }
 
 /// How far the window reaches on either side of the tip.
@@ -170,7 +194,6 @@ pub struct WindowTracker {
     settings: WindowSettings,
     source: TipSource,
     root: Option<u64>,
-    is_tip_known: bool,
     host_has_set: bool,
     is_restored: bool,
     /// When the host set the tip, or this run learned that it had, and how old the tip was then.
@@ -200,13 +223,12 @@ pub struct WindowTracker {
 }
 
 impl WindowTracker {
-    /// A tracker for a run that starts `now`. With [`TipSource::Host`] the tip is not known yet.
+    /// A tracker for a run that starts `now`.
     pub fn new(settings: WindowSettings, source: TipSource, now: Now) -> Self {
         Self {
             settings,
             source,
             root: None,
-            is_tip_known: !matches!(source, TipSource::Host { .. }),
             host_has_set: false,
             is_restored: false,
             tip_set: None,
@@ -244,7 +266,7 @@ impl WindowTracker {
     /// Takes the host's new tip, or hands the tip back to the clock.
     pub fn set_source(&mut self, source: TipSource) {
         (self.source, self.tip_set, self.tip_logged_unix) = (source, None, None);
-        (self.is_tip_known, self.host_has_set) = (true, true);
+        self.host_has_set = true;
     }
 
     /// Holds the window's tail at the host's last rooted slot, or lets it go.
@@ -259,13 +281,13 @@ impl WindowTracker {
 
     /// Whether the window means anything yet.
     pub fn is_tip_known(&self) -> bool {
-        self.is_tip_known
+        self.source != TipSource::AwaitingHost
     }
 
     /// What the host has set, in this run or an earlier one.
     pub fn host(&self) -> HostSlots {
         let tip = if let TipSource::Host { tip } = self.source { Some(tip) } else { None };
-        HostSlots { tip: tip.filter(|_| self.is_tip_known), root: self.root }
+        HostSlots { tip, root: self.root }
     }
 
     /// Learns from the log. Call it once the log is open, and then before each tick.
@@ -277,7 +299,7 @@ impl WindowTracker {
             let (HostSlots { tip, root }, logged_unix) = sequencer.logged_host();
             self.root = root;
             if let Some(tip) = tip {
-                (self.source, self.is_tip_known) = (TipSource::Host { tip }, true);
+                self.source = TipSource::Host { tip };
                 self.tip_set = Some((now.monotonic, now.unix.saturating_sub(logged_unix)));
                 self.tip_logged_unix = Some(logged_unix);
             }
@@ -307,7 +329,25 @@ impl WindowTracker {
         self.chain_tip = near.map_or(0, |(slot, _)| slot);
     }
 
-    /// The window at `now`.
+    /// [Follows](Self::follow) the log, and gives what a tick at `now` goes by.
+    pub fn for_tick(
+        &mut self,
+        sequencer: &Sequencer,
+        schedule: &Schedule,
+        now: Now,
+    ) -> WindowState {
+        self.follow(sequencer, schedule, now);
+        match self.is_tip_known() {
+            true => WindowState::Known(self.window(now)),
+            false => WindowState::Unknown { host: self.host_to_log() },
+        }
+    }
+
+    fn host_to_log(&self) -> Option<HostSlots> {
+        self.host_has_set.then(|| self.host())
+    }
+
+    /// The window at `now`. Until the tip is known it admits packets as if that were slot 0.
     pub fn window(&mut self, now: Now) -> Window {
         let (least, most) = self.possible_tips(now);
         let tip = self.chain_tip.clamp(least, most);
@@ -338,6 +378,7 @@ impl WindowTracker {
             first,
             held_below: self.tail_of(tip),
             tip,
+            new_log_floor: Some(tip),
             tip_doubt: tip - self.chain_reached.clamp(least, tip),
             least_tip: least,
             tip_lag: current.saturating_sub(tip),
@@ -354,7 +395,7 @@ impl WindowTracker {
             },
             waited: self.waited,
             patience,
-            host: self.host_has_set.then(|| self.host()),
+            host: self.host_to_log(),
             host_tip_age,
         }
     }
@@ -384,14 +425,14 @@ impl WindowTracker {
                 let tip = slots_in(now.unix.saturating_sub(genesis_unix));
                 (tip, tip)
             }
+            TipSource::AwaitingHost => (0, 0),
             TipSource::Host { tip } => {
                 let (at, age) = *self.tip_set.get_or_insert((now.monotonic, Duration::ZERO));
                 // The clock may have been slow at the start, and have come back since.
                 let by_clock = self.tip_logged_unix.map(|logged| now.unix.saturating_sub(logged));
                 let silence = (age + now.monotonic.saturating_sub(at)).max(by_clock.unwrap_or(age));
                 // During a shorter silence, the window's slots ahead of the tip still cover the chain.
-                let is_silent =
-                    self.is_tip_known && silence >= SLOT_DURATION * self.settings.ahead / 2;
+                let is_silent = silence >= SLOT_DURATION * self.settings.ahead / 2;
                 let slots = if is_silent { slots_in(silence) } else { 0 };
                 (tip, tip.saturating_add(slots + slots / CHAIN_SLACK_ONE_IN))
             }

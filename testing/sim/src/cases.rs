@@ -106,3 +106,13 @@ fn a_leader_who_signs_early_does_not_hide_the_windows_oldest_blocks() {
         world::run(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
+
+/// A lone node with a long window gets too little of every set, and is restarted with some 200 slots open.
+#[test]
+fn a_restart_under_the_hosts_tip_ends_no_slot_of_a_full_window() {
+    let mut scenario = scenario(0, 1, 302, FIRST_SLOT + 400);
+    (scenario.window.behind, scenario.starved_sets) = (320, 1.0);
+    (scenario.host.sets_tip, scenario.host.is_awaited) = (true, true);
+    scenario.script = vec![(FIRST_SLOT + 300..FIRST_SLOT + 300, Fault::Stop)];
+    world::run(&scenario).unwrap();
+}

@@ -18,6 +18,8 @@ pub(crate) struct Expiry {
     host: Option<(u64, Duration)>,
     /// Whether an earlier run's host may have set the tip.
     may_have_host: bool,
+    /// The host's root, as the log has it.
+    pub root: Option<u64>,
     now: Duration,
     tip: u64,
 }
@@ -36,6 +38,7 @@ impl Expiry {
             first_current: BTreeMap::new(),
             host: None,
             may_have_host,
+            root: None,
             now,
             tip: 0,
         }
@@ -58,6 +61,13 @@ impl Expiry {
         let highest = self.first_current.last_key_value().map_or(0, |(&tip, _)| tip);
         let since = if self.first_current.is_empty() { self.started } else { now.monotonic };
         self.first_current.entry(highest.max(self.tip).max(true_tip)).or_insert(since);
+    }
+
+    /// A slot that may still get its block goes on collecting while the root holds it.
+    pub fn check_closed(&self, slot: u64) -> Result<()> {
+        let is_held = self.root.is_some_and(|root| slot > root);
+        ensure!(!is_held, "slot {slot} was closed though the host's root holds it");
+        Ok(())
     }
 
     /// A window's length of monotonic time must have passed since the slot could first be seen. It

@@ -180,6 +180,11 @@ impl History {
         self.ended.contains(&slot)
     }
 
+    /// Whether the slot was abandoned, and has had neither a block nor a conflict.
+    pub fn awaits_late_block(&self, slot: u64) -> bool {
+        self.has_ended(slot) && self.block_id(slot).is_none() && !self.is_conflicted(slot)
+    }
+
     fn has_ended_or_gap(&self, slot: u64) -> bool {
         self.has_ended(slot) || self.gaps.contains(slot)
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use keelway_reassembly::TipSource;
+
 use crate::outage::OutageKind;
 use crate::world::Moment;
 
@@ -9,6 +11,8 @@ use crate::world::Moment;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Host {
     pub sets_tip: bool,
+    /// The node is set to `tip = host`, so it has no tip until the host or its log gives one.
+    pub is_awaited: bool,
     /// How far its root trails the tip, if it sets one.
     pub root_lag: Option<u64>,
     /// The chain has fallen this far behind the wall clock, so only the host knows the tip.
@@ -23,6 +27,13 @@ pub(crate) struct Word {
 }
 
 impl Host {
+    pub fn first_tip(&self) -> TipSource {
+        match self.is_awaited {
+            true => TipSource::AwaitingHost,
+            false => TipSource::Clock { genesis_unix: Duration::ZERO },
+        }
+    }
+
     pub fn word(&self, node: usize, at: &Moment<'_>) -> Word {
         let tip = at.scenario.tip(at.now);
         let outage = at.scenario.outage.as_ref().filter(|outage| outage.hits(node));

@@ -12,8 +12,8 @@ use keelway_ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 use keelway_log::{LogError, SimDisk, Snapshot};
 use keelway_peers::PeerList;
 use keelway_reassembly::{
-    AbandonReason, DropReason, Event, Load, Now, Origin, Record, SLOT_DURATION, SlotStatus,
-    TipSource, Window, WindowTracker,
+    AbandonReason, DropReason, Event, Load, Now, Origin, Record, SLOT_DURATION, SlotStatus, Window,
+    WindowTracker,
 };
 use keelway_stream::Start;
 use keelway_stream::archive::Archive;
@@ -298,13 +298,13 @@ impl Node {
 
     fn start(&mut self, at: &mut Moment<'_>) -> Result<()> {
         let (scenario, now) = (at.scenario, self.clock(at));
-        let source = TipSource::Clock { genesis_unix: Duration::ZERO };
+        let source = scenario.host.first_tip();
         let mut tracker =
             WindowTracker::new(scenario.window, source, now).with_peers(self.peers.is_some());
-        let window = tracker.window(now);
         let log = crowding::log_options(scenario);
         let settings = LedgerSettings { log, memory: scenario.memory, mark: at.rng.random() };
-        let ledger = match Ledger::open(Arc::new(self.disk.clone()), settings, window, now) {
+        let (disk, schedule) = (Arc::new(self.disk.clone()), Loaded::at_start(self.index, at));
+        let ledger = match Ledger::start(disk, settings, &mut tracker, &schedule.get(), now) {
             Ok(ledger) => ledger,
             Err(error) => return self.fail(error, at).context("opening the log"),
         };
@@ -319,8 +319,7 @@ impl Node {
         let me = scenario.seed.identity(self.index).public();
         let mut peers: Vec<_> = members.filter(|peer| *peer != me).collect();
         peers.shuffle(at.rng);
-        let (archive, schedule) =
-            (Archive::new(ledger.log().reader()), Loaded::at_start(self.index, at));
+        let archive = Archive::new(ledger.log().reader());
         let fetcher = Fetcher {
             caller: Default::default(),
             transfers: Default::default(),
@@ -387,6 +386,10 @@ impl Node {
         let was_stalled = std::mem::take(&mut run.was_stalled);
         let segments = run.pipeline.books.log().reader().segments();
         let tip = at.scenario.tip(at.now);
+        let conflicted = Vec::from_iter(durable.iter().filter_map(|logged| match logged.record {
+            Record::Event { event: Event::Conflict { slot, .. }, .. } => Some(slot),
+            _ => None,
+        }));
         for Logged { position, record } in durable {
             if !matches!(record, Record::Set(_) | Record::Event { event: Event::Range { .. }, .. })
             {
@@ -418,6 +421,15 @@ impl Node {
                 } if !was_stalled && !self.history.may_have_been_trimmed(slot, &segments) => {
                     let later = self.block_times.range(slot + 1..).map(|(_, &at)| at).min();
                     run.expiry.check(slot, later)?;
+                }
+                Record::Host { slots, .. } => run.expiry.root = slots.root,
+                // A conflict that a late block shows is logged after its slot's closing.
+                Record::Closed { slot }
+                    if self.history.awaits_late_block(slot)
+                        && !conflicted.contains(&slot)
+                        && !self.history.may_have_been_trimmed(slot, &segments) =>
+                {
+                    run.expiry.check_closed(slot)?;
                 }
                 _ => {}
             }

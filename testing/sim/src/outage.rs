@@ -92,6 +92,7 @@ impl Outage {
         let sets_tip = is_about_host || rng.random_ratio(1, 3);
         scenario.host = Host {
             sets_tip,
+            is_awaited: false,
             root_lag: rng.random_ratio(1, 3).then(|| pick(rng, &[2, 32])),
             clock_lead: SLOT_DURATION * pick(rng, &[0, 0, 700]) * u32::from(sets_tip),
         };

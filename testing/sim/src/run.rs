@@ -10,7 +10,8 @@ use keelway_fragment::{Verifier, peek_key};
 use keelway_ledger::{Ledger, LedgerError, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, SimDisk};
 use keelway_reassembly::{
-    Load, Now, Origin, Packet, SLOT_DURATION, SlotStatus, TipSource, Window, WindowTracker, Worker,
+    Load, Now, Origin, Packet, SLOT_DURATION, SlotStatus, TipSource, Window, WindowState,
+    WindowTracker, Worker,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -69,7 +70,6 @@ impl Run {
         at: &Moment<'_>,
     ) -> Self {
         let scenario = at.scenario;
-        tracker.follow(ledger.sequencer(), &schedule.get(), now);
         let window = tracker.window(now);
         let settings = PipelineSettings {
             chain_version: CHAIN_VERSION,
@@ -88,6 +88,8 @@ impl Run {
         let is_complete = |&slot: &u64| ledger.sequencer().status(slot) == SlotStatus::Complete;
         let newest_block = ledger.sequencer().tracked_slots().filter(is_complete).max();
         let pipeline = Pipeline::new(settings, ledger);
+        let mut expiry = Expiry::new(scenario.window, scenario.host.sets_tip, newest_block, at.now);
+        expiry.root = tracker.host().root;
         Self {
             workers: vec![pipeline.worker.clone(); scenario.workers],
             pipeline,
@@ -97,7 +99,7 @@ impl Run {
             window,
             expire_below: 0,
             abandon_below: 0,
-            expiry: Expiry::new(scenario.window, scenario.host.sets_tip, newest_block, at.now),
+            expiry,
             drops: DropOrder::default(),
             next_host_word: at.now,
             owes_tick: false,
@@ -240,10 +242,8 @@ impl Run {
     /// One step of the ledger, after the jobs that wait for it.
     pub fn step_ledger(&mut self, disk: &SimDisk, now: Now) -> Result<Vec<Logged>, LedgerError> {
         let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, .. } = self;
-        let mut window_after = |ledger: &Ledger| {
-            tracker.follow(ledger.sequencer(), &schedule.get(), now);
-            tracker.window(now)
-        };
+        let mut window_after =
+            |ledger: &Ledger| tracker.for_tick(ledger.sequencer(), &schedule.get(), now);
         if books.is_idle() && std::mem::take(&mut self.owes_tick) {
             books.tick(window_after(books), now);
         }
@@ -258,7 +258,7 @@ impl Run {
             self.writes.swap_remove(self.write_order.random_range(..self.writes.len())).run();
         }
         let stepped = books.finish(now)?;
-        if let Some(window) = begun.ticked {
+        if let Some(WindowState::Known(window)) = begun.ticked {
             (self.expire_below, self.abandon_below) = (window.lost_below, window.abandon_below);
         }
         self.has_committed |= !stepped.logged.is_empty();

@@ -14,5 +14,6 @@ mod rig;
 mod room;
 mod saved_up;
 mod shares;
+mod start;
 mod timers;
 mod window;

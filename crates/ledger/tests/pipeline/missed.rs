@@ -390,7 +390,7 @@ fn a_clock_that_stays_fast_neither_expires_live_slots_nor_makes_a_gap_of_coming_
 #[test]
 fn while_the_host_is_silent_the_window_covers_a_chain_that_halts_and_one_that_runs_on() {
     let mut rig = rig_at(1_000);
-    let mut tracker = tracker(TipSource::Host { tip: 0 });
+    let mut tracker = tracker(TipSource::AwaitingHost);
     tracker.set_source(TipSource::Host { tip: 1_000 });
     assert_eq!([0, 7].map(|slots| tracker.window(after(slots, 0)).last), [1_016; 2]);
     let halted = tracker.window(after(800, 0));
@@ -408,7 +408,7 @@ fn while_the_host_is_silent_the_window_covers_a_chain_that_halts_and_one_that_ru
 fn two_leaders_ahead_of_a_silent_host_neither_expire_nor_shut_out_live_slots() {
     for runs_on in [false, true] {
         let (mut rig, schedule) = (rig_at(1_000), rotation());
-        let mut tracker = tracker(TipSource::Host { tip: 0 });
+        let mut tracker = tracker(TipSource::AwaitingHost);
         tracker.set_source(TipSource::Host { tip: 1_000 });
         let (mut chain, mut lied_in) = (1_000, Vec::new());
         for elapsed in 0..2_400 {
@@ -436,7 +436,7 @@ fn two_leaders_ahead_of_a_silent_host_neither_expire_nor_shut_out_live_slots() {
 #[test]
 fn a_slot_from_the_first_moments_of_a_silence_ends_after_a_window_like_any_other() {
     let (mut rig, schedule) = (rig_at(1_000), rotation());
-    let mut tracker = tracker(TipSource::Host { tip: 0 });
+    let mut tracker = tracker(TipSource::AwaitingHost);
     tracker.set_source(TipSource::Host { tip: 1_000 });
     let ended_after = (0..200).find(|&elapsed| {
         let sets = block(1_000 + u64::from(elapsed), &[SMALL; 2]);

@@ -196,7 +196,8 @@ fn open_slots_are_at_most_128_more_than_the_window_has() {
     let mut most = 0;
     for slot in 100..700 {
         rig.send(&first_parity(&block(slot, &[SINGLE; 2])[..1]));
-        most = most.max(rig.pipeline.books.sequencer().needs(window).len());
+        let collecting = rig.pipeline.books.sequencer().needs(window);
+        most = most.max(collecting.iter().filter(|it| !rig.story(it.slot).contains('A')).count());
     }
     assert_eq!(most + 1, 167 + 128, "a slot that opens is one more");
     rig.send(&honest[1].fragments);

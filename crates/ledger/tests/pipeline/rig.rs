@@ -12,7 +12,7 @@ use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings,
 use keelway_log::{Disk, Options, Position, SimDisk};
 use keelway_reassembly::{
     ConflictKind, DropReason, Event, Load, MemoryLimits, Now, Origin, Packet, Record, RelayFilter,
-    Window, decode_fragments, verify_proof,
+    Window, WindowTracker, decode_fragments, verify_proof,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -123,10 +123,12 @@ fn start(disk: &SimDisk, setup: &Setup, now: Now) -> Pipeline {
 }
 
 fn start_on(disk: Arc<dyn Disk>, seed: u64, setup: &Setup, now: Now) -> Pipeline {
-    let log = Options::new(CHAIN, setup.log_bytes);
-    let settings = LedgerSettings { log, memory: setup.memory, mark: seed };
-    let ledger = Ledger::open(disk, settings, setup.window, now).unwrap();
+    let ledger = Ledger::open(disk, ledger_settings(setup, seed), setup.window, now).unwrap();
     Pipeline::new(owner_settings(setup), ledger)
+}
+
+fn ledger_settings(setup: &Setup, mark: u64) -> LedgerSettings {
+    LedgerSettings { log: Options::new(CHAIN, setup.log_bytes), memory: setup.memory, mark }
 }
 
 pub fn owner_settings(setup: &Setup) -> PipelineSettings {
@@ -218,6 +220,24 @@ impl Rig {
     pub fn crash_and_start(&mut self) {
         self.disk.power_loss();
         self.pipeline = start(&self.disk, &self.setup, self.now);
+        self.commit();
+    }
+
+    /// Starts again as a node does, with the tracker of a new run.
+    pub fn crash_and_start_with(&mut self, tracker: &mut WindowTracker) {
+        self.disk.power_loss();
+        let (disk, settings) = (self.disk.clone(), ledger_settings(&self.setup, self.disk.steps()));
+        let ledger = Ledger::start(Arc::new(disk), settings, tracker, &schedule(), self.now);
+        self.setup.window = tracker.window(self.now);
+        self.pipeline = Pipeline::new(owner_settings(&self.setup), ledger.unwrap());
+        self.commit();
+    }
+
+    /// Ticks as a node does.
+    pub fn tick_with(&mut self, tracker: &mut WindowTracker) {
+        let window = tracker.for_tick(self.pipeline.books.sequencer(), &schedule(), self.now);
+        self.pipeline.books.tick(window, self.now);
+        self.pipeline.worker.window = tracker.window(self.now);
         self.commit();
     }
 

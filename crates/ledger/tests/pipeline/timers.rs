@@ -20,7 +20,7 @@ impl Outage {
         lead(&mut rig, 1_000..1_001);
         rig.send(&child(&rig, 1_001, 1_000).data()[..1]);
         send_child(&mut rig, 1_005, 1_004);
-        Self { rig, tracker: tracker(TipSource::Host { tip: 0 }).with_peers(has_peers) }
+        Self { rig, tracker: tracker(TipSource::AwaitingHost).with_peers(has_peers) }
     }
 
     /// Ticks at these times, in slots, and returns whether the open slot and the missed ones have ended.

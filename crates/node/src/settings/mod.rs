@@ -196,7 +196,7 @@ impl Settings {
     pub(crate) fn first_tip(&self) -> reassembly::TipSource {
         match self.tip {
             TipSource::Clock => self.clock_tip(),
-            TipSource::Host => reassembly::TipSource::Host { tip: 0 },
+            TipSource::Host => reassembly::TipSource::AwaitingHost,
         }
     }
 

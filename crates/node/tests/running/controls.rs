@@ -145,3 +145,15 @@ async fn a_subscription_right_after_a_lower_root_gets_no_gap_over_the_slots_that
         assert!(!first.iter().any(|it| matches!(it.kind, Some(Kind::Gap(_)))), "{first:?}");
     }
 }
+
+#[test]
+fn a_node_that_starts_with_a_wild_tip_above_its_root_still_stops() {
+    let rig = Rig::new(2);
+    let node = rig.start();
+    node.set_root(Some(TIP - 10));
+    node.set_tip(Some(u64::MAX));
+    node.stop().unwrap();
+    let (node, (stopped, has_stopped)) = (rig.start(), std::sync::mpsc::channel());
+    std::thread::spawn(move || stopped.send(node.stop()));
+    has_stopped.recv_timeout(crate::rig::PATIENCE).expect("it must stop").unwrap();
+}

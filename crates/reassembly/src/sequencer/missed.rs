@@ -111,12 +111,26 @@ impl Sequencer {
         (self.missed.host, Duration::from_micros(self.missed.host_unix_us))
     }
 
-    /// The part of a tick that comes before any slot is closed.
-    pub(super) fn review_missed(&mut self, window: Window, turn: &mut Turn<'_>) {
-        if let Some(slots) = window.host.filter(|&slots| slots != self.missed.host) {
-            let unix_us = turn.now.unix.saturating_sub(window.host_tip_age).as_micros() as u64;
+    /// All that a tick does while the window is unknown: the log takes on the host's root.
+    pub(super) fn review_without_tip(&mut self, host: Option<HostSlots>, turn: &mut Turn<'_>) {
+        self.log_host(host, Duration::ZERO, turn);
+        self.adopt_old_gaps(turn);
+        let lowest = [self.missed.floor, self.lowest_seen(), first_unrooted(host)];
+        if let Some(slot) = lowest.into_iter().flatten().min() {
+            self.log_floor(slot, self.missed.final_below.min(slot), turn);
+        }
+    }
+
+    fn log_host(&mut self, host: Option<HostSlots>, tip_age: Duration, turn: &mut Turn<'_>) {
+        if let Some(slots) = host.filter(|&slots| slots != self.missed.host) {
+            let unix_us = turn.now.unix.saturating_sub(tip_age).as_micros() as u64;
             self.append(Record::Host { slots, unix_us }, Bytes::new(), turn);
         }
+    }
+
+    /// The part of a tick that comes before any slot is closed.
+    pub(super) fn review_missed(&mut self, window: Window, turn: &mut Turn<'_>) {
+        self.log_host(window.host, window.host_tip_age, turn);
         self.adopt_old_gaps(turn);
         self.move_floor(window, turn);
 
@@ -277,7 +291,7 @@ impl Sequencer {
     /// The floor is the tip at which the log began, or a lower slot that it took or the host needs.
     fn move_floor(&mut self, window: Window, turn: &mut Turn<'_>) {
         let (lowest, now) = (self.lowest_seen(), turn.now.monotonic);
-        let tip = Some(window.tip).filter(|&tip| tip > 0);
+        let tip = window.new_log_floor;
         // The first tip of an empty log may be from before the clock or the host put it right.
         let has_jumped = self.empty_at.is_some_and(|(earlier, at)| {
             window.held_below > earlier + slots_in(now.saturating_sub(at))
@@ -285,7 +299,7 @@ impl Sequencer {
         let floor = self.missed.floor.filter(|_| !has_jumped);
         let began = tip.filter(|_| lowest.is_none() || has_jumped);
         self.empty_at = tip.filter(|_| lowest.is_none()).map(|tip| (tip, now));
-        let root = window.host.and_then(|host| host.root).map(|root| root.saturating_add(1));
+        let root = first_unrooted(window.host);
         let Some(slot) = [floor, began, lowest, root].into_iter().flatten().min() else { return };
 
         // The root's own block is not needed.
@@ -296,8 +310,16 @@ impl Sequencer {
         if final_below == 0 || passed == slot {
             final_below = passed;
         }
+        self.log_floor(slot, final_below, turn);
+    }
+
+    fn log_floor(&mut self, slot: u64, final_below: u64, turn: &mut Turn<'_>) {
         if (Some(slot), final_below) != (self.missed.floor, self.missed.final_below) {
             self.append(Record::Floor { slot, final_below }, Bytes::new(), turn);
         }
     }
+}
+
+fn first_unrooted(host: Option<HostSlots>) -> Option<u64> {
+    Some(host?.root?.saturating_add(1))
 }

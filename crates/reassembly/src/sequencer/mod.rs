@@ -105,7 +105,7 @@ pub struct Sequencer {
     closing: BTreeMap<u64, close::Drops>,
     /// As counted at the last tick, or when the last slot opened.
     open_slots: usize,
-    /// As of the last tick.
+    /// As of the last tick. `None` while it is unknown.
     window: Option<Window>,
     /// Records taken on since the start, which times the looks at memory.
     records: u64,

@@ -2,12 +2,16 @@
 
 use super::slot::{Ending, Slot};
 use super::{Sequencer, Store, Turn};
-use crate::{AbandonReason, Now, Window};
+use crate::{AbandonReason, Now, WindowState};
 
 impl Sequencer {
     /// Closes what has left the window. Call it at the start, and then about once a slot.
-    pub fn tick(&mut self, window: Window, now: Now, store: &mut dyn Store) {
+    pub fn tick(&mut self, window: WindowState, now: Now, store: &mut dyn Store) {
         let turn = &mut Turn { now, store };
+        let window = match window {
+            WindowState::Known(window) => window,
+            WindowState::Unknown { host } => return self.review_without_tip(host, turn),
+        };
         self.held_below = window.held_below;
         self.review_missed(window, turn);
         let is_left =

@@ -74,11 +74,13 @@ impl Sequencer {
     }
 
     /// Lets open slots outside the regular window expire while there are too many. Those that nobody
-    /// is delivering go first, and of those the ones that have waited longest.
+    /// is delivering go first, and of those the ones that have waited longest. They go on collecting.
     pub(super) fn limit_open_slots(&mut self, turn: &mut Turn<'_>) {
         let Some(window) = self.window else { return };
         let open = self.slots.iter().filter(|(_, state)| state.ending == Ending::Open);
-        let mut open: Vec<u64> = open.map(|(&slot, _)| slot).collect();
+        // A new slot past the last tick's window shows that the tip has moved, so the next tick judges it.
+        let is_judged = |slot: &u64| *slot <= window.last || self.timers.contains_key(slot);
+        let mut open: Vec<u64> = open.map(|(&slot, _)| slot).filter(is_judged).collect();
         // One place stays free, since a new slot's first range is logged before another slot ends.
         let most = (window.held_above - window.held_below).saturating_add(SPARE_OPEN_SLOTS);
         self.open_slots = open.len().min(most as usize);
@@ -89,7 +91,7 @@ impl Sequencer {
                 Reverse((window.is_regular(*slot), is_coming, since))
             });
             for slot in open.split_off(self.open_slots) {
-                self.close(slot, AbandonReason::Expired, turn);
+                self.abandon(slot, AbandonReason::Expired, turn);
             }
         }
     }

@@ -16,7 +16,7 @@ use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings}
 use keelway_log::{CommitWrite, Options, Position, SimDisk};
 use keelway_reassembly::{
     Load, MemoryLimits, Now, Origin, Packet, Record, SLOT_DURATION, TipSource, WindowSettings,
-    WindowTracker,
+    WindowState, WindowTracker,
 };
 use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Timeline};
 
@@ -270,16 +270,14 @@ impl Trial {
         let after = |bytes| {
             if bytes == 0 { now } else { now + sync + nanos(bytes as f64 * LOGGED_BYTE_NS) }
         };
-        let window_after = |ledger: &Ledger| {
-            tracker.follow(ledger.sequencer(), schedule, clock(now));
-            tracker.window(clock(now))
-        };
+        let window_after =
+            |ledger: &Ledger| tracker.for_tick(ledger.sequencer(), schedule, clock(now));
         let begun = books.begin(shared, window_after, clock(now))?;
         let ended = after(bytes_between(end, books.log().end_in_flight()));
         disk.set_time(ended);
         begun.write.inspect(CommitWrite::run);
         let stepped = books.finish(clock(ended))?;
-        if let Some(window) = begun.ticked {
+        if let Some(WindowState::Known(window)) = begun.ticked {
             self.consumer.subscription.expire_below(window.lost_below);
         }
         self.slow_syncs.pop_front_if(|_| slow.is_some() && logged_bytes() > 0);

@@ -41,6 +41,8 @@ pub struct WaitingBlock {
     pub batch_ends: Vec<u32>,
     /// Its sets, in order.
     pub sets: Vec<proto::SetEnd>,
+    /// In a history, a conflict in its slot, if a source has the proof of one.
+    pub conflict: Option<proto::Conflict>,
     /// Its bytes, in order. Taking a piece may wait for the disk.
     pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
 }

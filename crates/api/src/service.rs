@@ -139,9 +139,9 @@ fn caller<T>(request: &Request<T>) -> Caller {
 
 /// A piece is read only when the connection has room for it.
 fn into_parts(
-    WaitingBlock { block, batch_ends, sets, pieces }: WaitingBlock,
+    WaitingBlock { block, batch_ends, sets, conflict, pieces }: WaitingBlock,
 ) -> impl Stream<Item = Result<BlockPart, Refusal>> {
-    let first = BlockPart { block: Some(block), batch_ends, sets, data: Bytes::new() };
+    let first = BlockPart { block: Some(block), batch_ends, sets, conflict, data: Bytes::new() };
     let rest = stream::try_unfold((Bytes::new(), pieces), |(mut unsent, mut pieces)| async {
         while unsent.is_empty() {
             // After the last piece, the file is closed on the pool too, since freeing a large one takes

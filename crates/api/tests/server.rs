@@ -53,7 +53,7 @@ fn big_block() -> FetchedBlock {
         bytes: (9 << 20) + 5,
         ..proto::Block::default()
     };
-    FetchedBlock { block, batch_ends: vec![3, 8], sets: Vec::new(), pieces }
+    FetchedBlock { block, batch_ends: vec![3, 8], sets: Vec::new(), conflict: None, pieces }
 }
 
 impl Backend for FakeHost {
@@ -71,10 +71,10 @@ impl Backend for FakeHost {
             UNREADABLE_SLOT => Some(Err(Refusal::Busy("can't read it back".into()))),
             _ => return Err(Refusal::NotFound("no such block".into())),
         };
-        let FetchedBlock { block, batch_ends, sets, mut pieces } = big_block();
+        let FetchedBlock { block, batch_ends, sets, conflict, mut pieces } = big_block();
         let last = pieces.pop().map(Ok);
         let pieces = Box::new(pieces.into_iter().map(Ok).chain(failure.or(last)));
-        Ok(WaitingBlock { block, batch_ends, sets, pieces })
+        Ok(WaitingBlock { block, batch_ends, sets, conflict, pieces })
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

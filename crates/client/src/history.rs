@@ -36,12 +36,13 @@ pub(crate) struct Assembly(Option<(FetchedBlock, u64)>);
 impl Assembly {
     /// Returns the block if this part completes it.
     pub fn add(&mut self, part: BlockPart) -> Result<Option<FetchedBlock>, Error> {
-        let BlockPart { block, batch_ends, sets, data } = part;
+        let BlockPart { block, batch_ends, sets, conflict, data } = part;
         let (fetched, bytes) = match (block, &mut self.0) {
             (None, Some(so_far)) => so_far,
-            (Some(block), none @ None) => {
-                none.insert((FetchedBlock { block, batch_ends, sets, pieces: Vec::new() }, 0))
-            }
+            (Some(block), none @ None) => none.insert((
+                FetchedBlock { block, batch_ends, sets, conflict, pieces: Vec::new() },
+                0,
+            )),
             _ => return Err(cut_short()),
         };
         *bytes += data.len() as u64;

@@ -409,3 +409,15 @@ fn no_mix_of_gaps_late_blocks_and_resumes_repeats_or_loses_a_block() {
         assert!(lacking.is_empty(), "seed {seed}: {lacking:?}");
     }
 }
+
+#[test]
+fn the_conflict_that_comes_with_a_block_is_given_before_its_ranges() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    let event = Event { seq: 1, kind: Some(gap(5, 5)), ..Event::default() };
+    fill.on_batch(EventBatch { events: vec![event], ..EventBatch::default() });
+    assert_eq!(next_story(&mut fill), ["gap 5-5"]);
+    let conflict = Some(keelway_proto::Conflict { slot: 5, ..Default::default() });
+    fill.on_history(Ok(Some(HistoryItem::Block(FetchedBlock { conflict, ..block(5, 4) }))), TICK);
+    let kinds = Vec::from_iter(fill.poll(TICK).unwrap().events.into_iter().flat_map(|it| it.kind));
+    assert!(matches!(kinds[..], [Kind::Conflict(_), Kind::Range(_), _, Kind::Block(_)]));
+}

@@ -74,7 +74,7 @@ impl Chain {
     fn fetched(&self, version: Version) -> FetchedBlock {
         let set = |end| SetEnd { end, root: root(version, end), bytes: 1, batches: 0 };
         let (sets, pieces) = ((1..=SETS).map(set).collect(), vec![vec![0; SETS as usize].into()]);
-        FetchedBlock { block: self.block(version), sets, pieces, batch_ends: Vec::new() }
+        FetchedBlock { block: self.block(version), sets, pieces, ..FetchedBlock::default() }
     }
 
     /// A slot without a block is a gap if a block within reach names it.

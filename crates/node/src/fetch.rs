@@ -72,12 +72,12 @@ pub async fn find_within(
     let unreadable =
         move |error| Refusal::Busy(format!("can't read a fetched block back in {folder}: {error}"));
     let pieces = Box::new(parts.map(move |part| part.map_err(&unreadable)));
-    Ok(WaitingBlock { block, batch_ends, sets, pieces })
+    Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 
 /// Reads all of the block into memory, which is then the host's.
 pub async fn load(waiting: WaitingBlock) -> Result<FetchedBlock, Refusal> {
-    let WaitingBlock { block, batch_ends, sets, pieces } = waiting;
+    let WaitingBlock { block, batch_ends, sets, conflict, pieces } = waiting;
     let pieces = run(Queue::Host, || pieces.collect::<Result<_, _>>()).await?;
-    Ok(FetchedBlock { block, batch_ends, sets, pieces })
+    Ok(FetchedBlock { block, batch_ends, sets, conflict, pieces })
 }

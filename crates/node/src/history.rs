@@ -1,5 +1,7 @@
 //! Whole blocks by slot range.
 
+mod proofs;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use keelway_transfer::history::{self, BlockName, Listing, Sources, Step};
 use keelway_transfer::{Plan, Report};
 use parking_lot::Mutex;
 
+use self::proofs::Proofs;
 use crate::cluster::Ahead;
 use crate::{NodeHandle, fetch};
 
@@ -31,7 +34,11 @@ impl History {
         let slots = first_slot..last_slot.saturating_add(1);
         Ok(Self {
             steps: history::History::new(
-                LogAndPeers { node: node.clone(), ahead: Mutex::default() },
+                LogAndPeers {
+                    node: node.clone(),
+                    ahead: Mutex::default(),
+                    proofs: Proofs::default(),
+                },
                 slots,
             ),
             node,
@@ -77,6 +84,7 @@ impl History {
 struct LogAndPeers {
     node: NodeHandle,
     ahead: Mutex<BTreeMap<BlockName, Ahead>>,
+    proofs: Proofs,
 }
 
 impl Sources for LogAndPeers {
@@ -116,7 +124,9 @@ impl Sources for LogAndPeers {
     }
 
     async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
-        let Some(peer) = peer else { return list_log(&self.node, slots).await };
+        let Some(peer) = peer else {
+            return list_log(&self.node, slots).await.inspect(|it| self.proofs.note(None, it));
+        };
         // A peer's block is of no use without the key that must have signed it.
         let schedule = self.node.core.schedule();
         let first = slots.start.max(schedule.first_slot().unwrap_or(u64::MAX));
@@ -126,6 +136,7 @@ impl Sources for LogAndPeers {
             listing = self.node.cluster.list_blocks(peer, first..end).await?;
         }
         listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
+        self.proofs.note(Some(peer), &listing);
         Some(Listing { next: if listing.next < end { listing.next } else { slots.end }, ..listing })
     }
 
@@ -147,7 +158,8 @@ impl Sources for LogAndPeers {
             None => None,
         };
         match fetch::find_within(&self.node, slot, id, plan, begun, report).await {
-            Ok(waiting) => {
+            Ok(mut waiting) => {
+                waiting.conflict = self.proofs.fetch(&self.node, slot).await;
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);
                 Ok(Some((waiting, parent)))
@@ -167,9 +179,13 @@ async fn list_log(node: &NodeHandle, slots: Range<u64>) -> Option<Listing> {
     let archive = node.core.archive.clone();
     let held = keelway_pool::run(Queue::Host, move || archive.held_in(slots)).await;
     let held = held.inspect_err(|error| tracing::warn!(%error, "the log can't be listed")).ok()?;
+    let proofs = held.slots.iter().filter_map(|(&slot, held)| {
+        Some((slot, *held.proof_kinds.iter().find(|kind| kind.abandons())?))
+    });
+    let proofs = proofs.collect();
     let whole = held.slots.into_iter().filter_map(|(slot, held)| {
         let (first, end) = (held.ranges.first()?, held.end?);
         (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
     });
-    Some(Listing { blocks: whole.collect(), next: held.next })
+    Some(Listing { blocks: whole.collect(), proofs, next: held.next })
 }

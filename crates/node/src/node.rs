@@ -353,7 +353,12 @@ fn open(
         feed: Feed::new(reader.clone()),
         archive: Archive::new(reader.clone()),
         reader,
-        readiness: Mutex::new(Readiness { mark_is_logged: false, peers: Ok(()), lag: None }),
+        readiness: Mutex::new(Readiness {
+            mark_is_logged: false,
+            peers: Ok(()),
+            serves_early: false,
+            lag: None,
+        }),
         ending: Default::default(),
         settings,
     };

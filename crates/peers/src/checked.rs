@@ -14,7 +14,8 @@ use keelway_signature::PublicKey;
 
 use crate::message::{Answer, Call, Holding, Proof, Reply, Request};
 
-/// Beside the polled slots, a peer names its newest block and its newest proof.
+/// Beside the polled slots, a peer names its newest block, its newest proof, and an old proof.
+/// An asker that needs the first two can do without the third.
 const MOST_UNPOLLED: usize = 2;
 
 /// What checks need to know of slots' leaders.
@@ -177,10 +178,9 @@ impl OpenCalls {
         self.0.push_back(call);
     }
 
-    /// `None` if the reply is to no open call. Replies come in order, so it closes older ones too.
+    /// `None` if the reply is not to the oldest open call, as replies come in order.
     pub fn check(&mut self, reply: Reply, leaders: &impl Leaders) -> Option<CheckedReply> {
-        let at = self.0.iter().position(|call| call.id == reply.id)?;
-        let call = self.0.drain(..=at).next_back()?;
+        let call = self.0.pop_front_if(|call| call.id == reply.id)?;
         Some(reply.check(&call.request, leaders))
     }
 }

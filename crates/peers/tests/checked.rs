@@ -70,5 +70,5 @@ fn an_answer_of_another_kind_or_to_no_open_call_is_refused() {
     (1..4).for_each(|id| open.push(Call { id, request: request.clone() }));
     let is_taken =
         |id| open.check(Reply { id, answer: Answer::CatchingUp }, &Unscheduled).is_some();
-    assert_eq!([9, 2, 2, 1, 3].map(is_taken), [false, true, false, false, true]);
+    assert_eq!([9, 2, 1, 1, 3, 2].map(is_taken), [false, false, true, false, false, true]);
 }

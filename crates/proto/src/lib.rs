@@ -89,6 +89,8 @@ pub struct FetchedBlock {
     pub batch_ends: Vec<u32>,
     /// Its sets, in order.
     pub sets: Vec<SetEnd>,
+    /// In a history, a conflict in its slot, if a source has the proof of one.
+    pub conflict: Option<Conflict>,
     /// Its bytes, in order, in pieces of any size.
     pub pieces: Vec<Bytes>,
 }

@@ -249,8 +249,18 @@ impl Relay {
         self.0.shared.queue.lock().waiting.is_backed_up(|slot| self.0.shared.is_own(slot))
     }
 
+    /// Whether it has spares or `forward-to` addresses, which get every fragment.
+    pub fn forwards(&self) -> bool {
+        !self.0.shared.routes.load().forward_to.is_empty()
+    }
+
+    /// Whether fragments that can wait should, so that the queue loses none.
+    pub fn is_crowded(&self) -> bool {
+        self.0.shared.queue.lock().waiting.is_crowded()
+    }
+
     /// What the relay has done.
-    pub fn counters(&self) -> &Counters {
+    pub fn counters(&self) -> &Arc<Counters> {
         &self.0.shared.counters
     }
 

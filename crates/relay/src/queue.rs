@@ -152,6 +152,10 @@ impl RelayQueue {
         (fragments, dropped)
     }
 
+    pub(super) fn is_crowded(&self) -> bool {
+        self.fragments.items() >= QUEUED_FRAGMENTS / 16
+    }
+
     /// Whether one of these slots has so much waiting that its host should wait too.
     pub(super) fn is_backed_up(&self, is_own: impl Fn(u64) -> bool) -> bool {
         let held = |slot| lanes(slot).map(|lane| self.fragments.cost_of(lane));

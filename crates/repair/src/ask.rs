@@ -3,12 +3,13 @@
 //! Live slots go first, and then those of the window that lack the least. Slots behind it go oldest
 //! first, and get half of what is asked for while the window needs the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
 
+use super::budget::Admission;
 use super::partner::{Need, OpenRequest, Partner, Want, span};
 use super::view::{SlotView, View};
 use super::{Action, Leaders, Repairer};
@@ -76,34 +77,36 @@ impl Repairer {
                 for &slot in lane {
                     let is_full =
                         |p: &Partner| p.offers.is_empty() || p.room(p.need_of_old()).is_none();
-                    if self.partners.iter().all(is_full)
-                        || (slot < window_from && !self.may_fill(slot, view, now))
-                    {
+                    let open = self.open_requests().map(|open| open.indices() as usize);
+                    if self.partners.iter().all(is_full) || self.budget.is_paused(open, view, now) {
                         break;
                     }
-                    self.ask_for_slot(slot, view, sharing, now, out);
+                    if slot >= window_from || self.may_fill(slot, window_from, view, now) {
+                        self.ask_for_slot(slot, view, sharing, now, out);
+                    }
                 }
             }
         }
     }
 
     /// Whether the log has room for a slot behind the window. One that is begun is finished.
-    fn may_fill(&mut self, slot: u64, view: &View, now: Duration) -> bool {
-        let window_from = self.window_from(view);
-        let open: BTreeSet<u64> = self.open_requests().map(|open| open.slot).collect();
-        if open.contains(&slot)
+    fn may_fill(&mut self, slot: u64, window_from: u64, view: &View, now: Duration) -> bool {
+        if self.open_requests().any(|open| open.slot == slot)
             || self.is_owed(slot)
             || view.slot(slot).is_some_and(SlotView::is_seen)
         {
             return true;
         }
-        let to_come = |&slot: &u64| {
-            let offers = self.partners.iter().filter_map(|partner| partner.offers.get(&slot));
-            let held = view.slot(slot).map_or(0, |mine| mine.holding.indices());
-            offers.map(Holding::indices).min().unwrap_or(0).saturating_sub(held)
-        };
-        let (own, others) = (to_come(&slot), open.range(..window_from).map(to_come).sum());
-        self.budget.admits((slot, own), others, window_from, view, now)
+        let offers = self.partners.iter().filter_map(|partner| partner.offers.get(&slot));
+        let Some(least) = offers.map(Holding::indices).min() else { return false };
+        // A proof takes next to nothing of the log.
+        let open = self.open_requests().filter(|it| matches!(it.want, Want::Sets(_)));
+        let open = open.filter(|it| it.slot < window_from).map(|it| it.indices() as usize).sum();
+        let admission = self.budget.admit((slot, least), open, window_from, view, now);
+        if admission == Admission::TooLarge {
+            self.partners.iter_mut().for_each(|partner| _ = partner.offers.remove(&slot));
+        }
+        admission == Admission::Now
     }
 
     pub(super) fn open_requests(&self) -> impl Iterator<Item = &OpenRequest> {

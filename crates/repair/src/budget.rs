@@ -1,4 +1,8 @@
-//! Keeps what one outage fetches to half of the log, so that a fill can't trim its own first blocks.
+//! Keeps fetching from trimming events that consumers have had no chance to read.
+//!
+//! One outage may take half of the log. Only logged bytes spend that: the size in an offer is a
+//! peer's word, and decides about that offer alone. Live blocks can't be held back, so a node that
+//! is still catching up lets consumers in before its log wraps.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,13 +15,31 @@ use super::View;
 const BYTES_PER_INDEX: u64 = 1000;
 /// An outage is over once nothing of it has been fetched for this long.
 const PAUSE: Duration = Duration::from_secs(10);
+/// Consumers are let in once this run has logged so many quarters of an outage's half of the log.
+const QUARTERS_UNREAD: u64 = 5;
+/// With that much unread, fetching waits until consumers have had this long to connect.
+const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Outage {
     /// Later slots were still in the window when the fill began, and are not limited.
     end: u64,
     filled_bytes_before: u64,
+    /// What came while the tip was stale, and so is missing from [`View::filled_bytes`].
+    early_bytes: u64,
+    /// The slots of which something has come.
+    delivered: RangeSet<u64>,
     fetched_at: Duration,
+}
+
+/// Whether an offer of a slot behind the window may be taken up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Now,
+    /// It may fit once the open requests have ended, or the node is ready.
+    Later,
+    /// It is to be dropped.
+    TooLarge,
 }
 
 #[derive(Debug, Default)]
@@ -25,48 +47,125 @@ pub(super) struct FillBudget {
     outage: Option<Outage>,
     /// The slots that did not fit. This run no longer looks for them.
     left_to_history: RangeSet<u64>,
-    /// While the node is catching up, the data indices of its window, held or owed. Consumers can't
-    /// read yet, so those and the old slots together must fit, or the old ones wait.
-    pub window_indices: Option<usize>,
+    /// While the node is catching up, the data indices of its window that are held, and those that
+    /// are owed. Consumers can't read yet, so those and the old slots together must fit.
+    pub window_indices: Option<(usize, usize)>,
+    /// Where the regular window started at the last step.
+    regular_from: u64,
+    /// Since when consumers may read.
+    pub serving_since: Option<Duration>,
 }
 
 impl FillBudget {
-    /// Whether a slot may be begun that has so many data indices, while `open_indices` of other old
-    /// slots are still to come. If it can never fit, the rest of the outage is left to History.
-    pub fn admits(
+    /// Judges an offer of so many data indices, while requests for `open_indices` of other old slots
+    /// are open. Once the outage has no room for a usual block, its rest is left to History.
+    pub fn admit(
         &mut self,
         (slot, indices): (u64, usize),
         open_indices: usize,
         window_from: u64,
         view: &View,
         now: Duration,
-    ) -> bool {
-        if slot >= window_from {
-            return true;
-        }
-        self.outage.take_if(|outage| now >= outage.fetched_at + PAUSE);
-        let begun =
-            Outage { end: window_from, filled_bytes_before: view.filled_bytes, fetched_at: now };
-        let outage = self.outage.get_or_insert(begun);
-        if slot >= outage.end {
-            return true;
-        }
-        outage.fetched_at = now;
-        let used = view.filled_bytes - outage.filled_bytes_before;
+    ) -> Admission {
+        let window_indices = self.window_indices;
+        let Some(outage) = self.outage_of(slot, window_from, view, now) else {
+            return Admission::Now;
+        };
+        let used = view.filled_bytes - outage.filled_bytes_before + outage.early_bytes;
         let room = view.fill_limit_bytes.saturating_sub(used);
-        let bytes = (indices + open_indices) as u64 * BYTES_PER_INDEX;
-        if let Some(window) = self.window_indices {
-            return bytes + window as u64 * BYTES_PER_INDEX <= room;
+        let [own, open] = [indices, open_indices].map(bytes_of);
+        let fits = match window_indices {
+            Some((held, owed)) => {
+                let unread = view.logged_bytes.unwrap_or(0).max(used + bytes_of(held));
+                unread + bytes_of(owed) + own + open <= view.fill_limit_bytes
+            }
+            None if open > 0 => own + open <= room,
+            // An outage's first block is fetched whatever its size.
+            None if own.min(used) <= room => true,
+            None => {
+                let blocks: u64 = outage.delivered.iter().map(|run| run.end - run.start).sum();
+                let rest = slot..outage.end;
+                if room < used / blocks.max(1) {
+                    self.left_to_history.insert(rest);
+                }
+                return Admission::TooLarge;
+            }
+        };
+        outage.fetched_at = now;
+        if fits { Admission::Now } else { Admission::Later }
+    }
+
+    /// The outage that `slot` is part of, which begins now if there is none.
+    fn outage_of(
+        &mut self,
+        slot: u64,
+        window_from: u64,
+        view: &View,
+        now: Duration,
+    ) -> Option<&mut Outage> {
+        (slot < window_from).then_some(())?;
+        self.outage.take_if(|outage| now >= outage.fetched_at + PAUSE);
+        let outage = self.outage.get_or_insert_with(|| Outage {
+            end: window_from,
+            filled_bytes_before: view.filled_bytes,
+            early_bytes: 0,
+            delivered: RangeSet::new(),
+            fetched_at: now,
+        });
+        // A node that is catching up may only now have learned where its window is.
+        if self.window_indices.is_some() {
+            outage.end = outage.end.max(window_from);
         }
-        if open_indices > 0 {
-            return bytes <= room;
+        (slot < outage.end).then_some(outage)
+    }
+
+    /// The log has taken these indices since the last step.
+    pub fn note_delivery(
+        &mut self,
+        (slot, indices): (u64, usize),
+        window_from: u64,
+        view: &View,
+        now: Duration,
+    ) {
+        if slot >= self.regular_from
+            && let Some(outage) = self.outage_of(slot, window_from, view, now)
+        {
+            outage.early_bytes += bytes_of(indices);
         }
-        // The size is only a peer's word, so it ends the fill only once the fill has used more than the
-        // room that is left.
-        if bytes.min(used) > room {
-            self.left_to_history.insert(slot..outage.end);
+        self.note_block(slot);
+    }
+
+    /// The log has taken some or all of this slot.
+    pub fn note_block(&mut self, slot: u64) {
+        let outage = self.outage.iter_mut().filter(|it| slot < it.end);
+        outage.for_each(|it| it.delivered.insert(slot..slot + 1));
+    }
+
+    /// Call after the deliveries of each step.
+    pub fn note_window(&mut self, view: &View) {
+        self.regular_from = view.polled.start;
+    }
+
+    /// Lets consumers in if the node has caught up, or if they must not wait for that.
+    pub fn judge_serving(&mut self, has_caught_up: bool, view: &View, now: Duration) {
+        if has_caught_up || is_wrapping(view, 0) {
+            self.serving_since.get_or_insert(now);
         }
-        !self.has_left(slot)
+    }
+
+    /// When consumers have had the time to connect.
+    pub fn head_start_ends(&self) -> Option<Duration> {
+        self.serving_since.map(|since| since + CONSUMERS_HEAD_START)
+    }
+
+    /// Whether all but live slots wait, so that consumers are ahead of the trim.
+    pub fn is_paused(
+        &self,
+        open_indices: impl Iterator<Item = usize>,
+        view: &View,
+        now: Duration,
+    ) -> bool {
+        self.head_start_ends().is_none_or(|end| now < end) && is_wrapping(view, open_indices.sum())
     }
 
     /// The fill is still at work on `slot`, however long that takes.
@@ -82,4 +181,14 @@ impl FillBudget {
     pub fn wanted_of(&self, slots: Range<u64>) -> Vec<Range<u64>> {
         self.left_to_history.gaps(&slots).collect()
     }
+}
+
+fn bytes_of(indices: usize) -> u64 {
+    indices as u64 * BYTES_PER_INDEX
+}
+
+/// Whether this run will soon trim its own first events, once so many indices more have come.
+fn is_wrapping(view: &View, indices: usize) -> bool {
+    let unread = view.logged_bytes.map(|logged| logged + bytes_of(indices));
+    unread.is_some_and(|unread| unread / QUARTERS_UNREAD > view.fill_limit_bytes / 4)
 }

@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use keelway_signature::PublicKey;
 
-use super::partner::{OpenPoll, Want};
+use super::partner::{OpenPoll, Partner, Want};
 use super::roster::Roster;
 use super::{Action, Repairer, View};
-use keelway_peers::Holding;
 
 /// A node is ready once it has all that this many peers held.
 const PEERS_NEEDED: usize = 3;
@@ -18,6 +17,11 @@ const PEERS_NEEDED: usize = 3;
 const WAIT: Duration = Duration::from_secs(30);
 /// For a block that may be liars' work, each data index that comes adds only this: 1 s for 10 MB.
 const WAIT_PER_INDEX: Duration = Duration::from_micros(100);
+/// If all that a node waits for may be liars, an index of any other block adds this. It takes 150 ms
+/// on the slowest link that is promised to work, of 64 kbit/s.
+const WAIT_PER_HONEST_INDEX: Duration = Duration::from_millis(200);
+/// A tip that moves by more than this between two steps has jumped.
+const MOST_SLOTS_PER_STEP: u64 = 16;
 /// Slow partners can't be told from liars, so the node takes a further one this often.
 const WIDENING_PERIOD: Duration = Duration::from_secs(5);
 
@@ -70,6 +74,8 @@ pub(super) struct CatchUp {
     answered: BTreeSet<PublicKey>,
     /// The window at the first poll that was answered, or since the tip jumped.
     owed: Option<Range<u64>>,
+    /// The tip at the last step.
+    tip: u64,
     /// The lowest slot that was polled.
     polled_from: u64,
     /// Set once every peer has been tried.
@@ -79,9 +85,19 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn new(started_at: Duration) -> Self {
-        let (matched, failed, answered, owed, polled_from, gives_up_at) = Default::default();
+        let (matched, failed, answered, owed, tip, polled_from, gives_up_at) = Default::default();
         let readiness = Readiness::NoPeerReached { last_error: None };
-        Self { readiness, matched, failed, answered, owed, polled_from, gives_up_at, started_at }
+        Self {
+            readiness,
+            matched,
+            failed,
+            answered,
+            owed,
+            tip,
+            polled_from,
+            gives_up_at,
+            started_at,
+        }
     }
 
     pub fn owed_from(&self) -> Option<u64> {
@@ -128,7 +144,11 @@ impl CatchUp {
             return;
         }
         let restarts = self.awaits(peer) && !self.may_be_a_lie(leader, roster);
-        let earned = if restarts { WAIT } else { WAIT_PER_INDEX * indices };
+        let earned = match restarts {
+            true if self.may_all_lie(self.awaited(), roster) => WAIT_PER_HONEST_INDEX * indices,
+            true => WAIT,
+            false => WAIT_PER_INDEX * indices,
+        };
         self.gives_up_at = self.gives_up_at.map(|at| (at + earned).min(now + WAIT));
     }
 
@@ -138,8 +158,22 @@ impl CatchUp {
     pub fn may_be_a_lie(&self, leader: Option<PublicKey>, roster: &Roster) -> bool {
         let is_further_member =
             leader.is_some_and(|it| !self.awaits(&it) && roster.list.index_of(&it).is_some());
-        let involved = self.awaited() + usize::from(is_further_member);
+        self.may_all_lie(self.awaited() + usize::from(is_further_member), roster)
+    }
+
+    fn may_all_lie(&self, involved: usize, roster: &Roster) -> bool {
         !self.matched.is_empty() && involved <= roster.most_liars()
+    }
+
+    /// Only the node's own tip moves the slots that are owed. If a peer's word did, it could have
+    /// the live ones count for ever.
+    fn follow_tip(&mut self, view: &View) {
+        let has_jumped =
+            std::mem::replace(&mut self.tip, view.tip).abs_diff(view.tip) > MOST_SLOTS_PER_STEP;
+        if has_jumped && let Some(owed) = &mut self.owed {
+            *owed = view.polled.clone();
+            self.polled_from = self.polled_from.min(owed.start);
+        }
     }
 
     /// The node itself is holding answers up, which is no peer's fault.
@@ -192,12 +226,12 @@ impl Repairer {
     /// slot, that partner also owes what it holds of the window as it is then. A tip that liars have
     /// moved can be far ahead, and a partner then owes the window that ends at its newest block.
     pub(super) fn renew_stale_debts(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.follow_tip(view));
         for at in 0..self.partners.len() {
             let (Some(catch_up), partner) = (&mut self.catch_up, &mut self.partners[at]) else {
                 return;
             };
             if partner.beyond_poll.is_some_and(|newest| newest < view.polled.end) {
-                catch_up.owed = Some(view.polled.clone());
                 catch_up.matched.remove(&partner.identity);
                 self.poll(at, &view.polled, view, now, out);
             } else if let Some(newest) = partner.below_poll {
@@ -213,12 +247,16 @@ impl Repairer {
         self.catch_up.is_some() && debts.any(|debt| debt.contains_key(&slot))
     }
 
-    /// The data indices of the window that are held, and the most that one partner owes.
-    fn window_indices(&self, view: &View) -> usize {
-        let held = view.slots.range(self.window_from(view)..).map(|(_, it)| it.holding.indices());
-        let debts = self.partners.iter().flat_map(|partner| &partner.debt);
-        let owed = debts.map(|debt| debt.values().map(Holding::indices).sum::<usize>()).max();
-        held.sum::<usize>() + owed.unwrap_or(0)
+    /// The data indices of the window that are held, and the most that one partner has yet to give.
+    fn window_indices(&self, view: &View) -> (usize, usize) {
+        let window_from = self.window_from(view);
+        let held = view.slots.range(window_from..).map(|(_, it)| it.holding.indices());
+        let to_give = |partner: &Partner| {
+            let owes = |slot| partner.debt.iter().any(|debt| debt.contains_key(slot));
+            let offers = partner.offers.range(window_from..).filter(|(slot, _)| !owes(slot));
+            partner.debt.iter().flatten().chain(offers).map(|(_, it)| it.indices()).sum()
+        };
+        (held.sum(), self.partners.iter().map(to_give).max().unwrap_or(0))
     }
 
     pub(super) fn judge_readiness(&mut self, view: &View, now: Duration) {
@@ -244,6 +282,7 @@ impl Repairer {
         }
         catch_up.readiness = catch_up.judge(&self.roster, slots_behind, now);
         self.catch_up.take_if(|catch_up| catch_up.readiness == Readiness::Ready);
+        self.budget.judge_serving(self.catch_up.is_none(), view, now);
         self.budget.window_indices = self.catch_up.as_ref().map(|_| self.window_indices(view));
     }
 }

@@ -5,9 +5,11 @@
 //! answers. It also compares the slots around an old block with the peer that supplied it, since
 //! that peer was somewhere that this node was not.
 //!
-//! A restart forgets what was due. So the newest blocks of earlier runs are compared with the first
-//! partners, and with the peers that were silent while the node caught up. That is done again once a
+//! A restart forgets what was due. So all blocks of earlier runs are compared with the first partners,
+//! and the newest with the peers that were silent while the node caught up. That is done again once a
 //! wrong clock has come back, or a missing schedule has come.
+//!
+//! A node that finds a conflict this way names it in its answers to polls, so the proof spreads.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,8 +29,11 @@ const RETRY: Duration = Duration::from_secs(30);
 /// A peer's silence may be noticed this many windows late. An old block is a sign that the peers
 /// are back that fell silent up to twice as many before it.
 const WINDOWS_BACK: u64 = 3;
-/// How far back a start compares: under two hours, or 256 pages from each peer.
-const SLOTS_BACK_AT_A_START: u64 = 16_384;
+/// How far back a start compares with silent peers, which may be thousands: under two hours, or 256
+/// pages from each. These slots also go first with any peer.
+const RECENT_SLOTS: u64 = 16_384;
+/// Proofs often come in runs, and one page lists this many slots.
+const PAGE_SLOTS: u64 = 64;
 const PARTNERS_AT_A_START: usize = 4;
 
 #[derive(Debug, Default)]
@@ -98,6 +103,19 @@ impl Comparisons {
         self.due.entry(peer).and_modify(|due| due.wake(window_from, now + DELAY));
     }
 
+    /// `peer` has named a proof that may have been found after its slot left every window.
+    pub fn note_old_proof(&mut self, peer: PublicKey, slot: u64, view: &View, now: Duration) {
+        // Surveys ask about the slots that the log lacks.
+        let is_news = (view.lacking.slots.start..view.polled.start).contains(&slot)
+            && !view.lacking.contains(slot)
+            && view.late_proofs.iter().all(|(known, _)| *known != slot);
+        if is_news {
+            let due = self.due.entry(peer).or_default();
+            due.add(slot..view.polled.start.min(slot + PAGE_SLOTS));
+            due.at.get_or_insert(now);
+        }
+    }
+
     /// `peer` has supplied `slot`, which had left the window.
     pub fn note_old_block(&mut self, peer: PublicKey, slot: u64, now: Duration) {
         let Range { start: window_from, end } = self.window;
@@ -129,8 +147,7 @@ impl Repairer {
         of_earlier_runs.take_if(|_| has_jumped);
         if self.catch_up.is_some() || has_jumped || has_schedule {
             of_earlier_runs.get_or_insert_with(|| {
-                let from = window.start.saturating_sub(SLOTS_BACK_AT_A_START);
-                let from = from.max(view.lacking.slots.start);
+                let from = view.lacking.slots.start;
                 let hole = view.lacking.ranges(from).next().filter(|hole| hole.start == from);
                 hole.map_or(from, |hole| hole.end)..window.start
             });
@@ -138,13 +155,18 @@ impl Repairer {
         if self.catch_up.is_some() {
             return;
         }
+        let recent_from = window.start.saturating_sub(RECENT_SLOTS);
         if let Some(slots) = of_earlier_runs.take() {
-            *unscheduled = slots.clone().next().filter(|&slot| leaders.leader(slot).is_none());
+            let recent = slots.start.max(recent_from)..slots.end;
+            let mut firsts = [&recent, &slots].into_iter().filter_map(|it| it.clone().next());
+            *unscheduled = firsts.find(|&slot| leaders.leader(slot).is_none());
             let serving = self.partners.iter().filter(|partner| partner.is_serving);
             for partner in serving.take(PARTNERS_AT_A_START) {
-                due.entry(partner.identity).or_default().at.get_or_insert(now + DELAY);
+                let due = due.entry(partner.identity).or_default();
+                due.add(slots.clone());
+                due.at.get_or_insert(now + DELAY);
             }
-            due.values_mut().for_each(|due| due.add(slots.clone()));
+            due.values_mut().for_each(|due| due.add(recent.clone()));
         }
         due.retain(|_, it| it.is_running || it.silent_from.is_some() || !it.slots.is_empty());
         let mut running = due.values().filter(|it| it.is_running).count();
@@ -156,7 +178,9 @@ impl Repairer {
             if running == MOST_RUNNING {
                 break;
             }
-            let Some(slots) = due.slots.first().cloned() else {
+            let recent = due.slots.overlapping(recent_from..u64::MAX).next();
+            let recent = recent.map(|slots| slots.start.max(recent_from)..slots.end);
+            let Some(slots) = recent.or(due.slots.first().cloned()) else {
                 due.at = None;
                 continue;
             };

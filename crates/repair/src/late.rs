@@ -15,6 +15,7 @@ use std::time::Duration;
 use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 
+use super::budget::Admission;
 use super::partner::Partner;
 use super::{Action, Fault, Leaders, REQUEST_INDICES, Repairer, View};
 use keelway_peers::Holding;
@@ -191,17 +192,33 @@ impl Repairer {
             partner.late_offers.retain(|&slot, _| leaders.leader(slot).is_some());
         }
         self.fetch_from_slow_holders(view, leaders, now, out);
-        if view.congested {
+        if view.congested || self.budget.is_paused(std::iter::empty(), view, now) {
             return;
         }
         self.fill_place(view, leaders, now, out);
         while !view.is_memory_short
             && let Some((block, indices)) = self.late.choose_extra(&self.partners, leaders)
             && let open = self.late.running.len() * SMALL_INDICES
-            && self.budget.admits((block.slot, indices), open, self.window_from(view), view, now)
+            && self.admit_late(&block, (indices, open), view, now) == Admission::Now
         {
             self.late.start(block, now, out);
         }
+    }
+
+    /// Drops the offer if it is too large, so that a false size is in no other block's way.
+    fn admit_late(
+        &mut self,
+        &LateBlock { slot, .. }: &LateBlock,
+        (indices, open_indices): (usize, usize),
+        view: &View,
+        now: Duration,
+    ) -> Admission {
+        let window_from = self.window_from(view);
+        let admission = self.budget.admit((slot, indices), open_indices, window_from, view, now);
+        for partner in self.partners.iter_mut().filter(|_| admission == Admission::TooLarge) {
+            partner.late_offers.retain(|&of, offer| of != slot || offer.indices() < indices);
+        }
+        admission
     }
 
     fn fill_place(
@@ -214,13 +231,17 @@ impl Repairer {
         if self.late.is_full() || self.late.next_start().is_some_and(|at| now < at) {
             return;
         }
-        let Some((mut block, indices)) = self.late.choose(&self.partners, leaders, now) else {
-            return self.late.turns.retain(|_, _| !self.late.running.is_empty());
-        };
         let open = (self.late.running.len() - self.late.placed().count()) * SMALL_INDICES;
-        if !self.budget.admits((block.slot, indices), open, self.window_from(view), view, now) {
-            return;
-        }
+        let (mut block, indices) = loop {
+            let Some((block, indices)) = self.late.choose(&self.partners, leaders, now) else {
+                return self.late.turns.retain(|_, _| !self.late.running.is_empty());
+            };
+            match self.admit_late(&block, (indices, open), view, now) {
+                Admission::Now => break (block, indices),
+                Admission::Later => return,
+                Admission::TooLarge => {}
+            }
+        };
         let nearest = self.position(&block.holders[0]).map(|at| self.partners[at].round_trip);
         self.late.head_start = HEAD_START;
         if indices <= REQUEST_INDICES as usize && nearest > Some(NEAR) {
@@ -272,6 +293,9 @@ impl Repairer {
             return;
         };
         let (LateBlock { slot, holders, .. }, began) = self.late.running.remove(at);
+        if end.is_logged {
+            self.budget.note_block(slot);
+        }
         for holder in holders {
             let Some(at) = self.position(&holder) else { continue };
             self.partners[at].late_offers.remove(&slot);

@@ -195,6 +195,12 @@ impl Repairer {
         self.catch_up.as_ref().map_or(&Readiness::Ready, |catch_up| &catch_up.readiness)
     }
 
+    /// Whether consumers may subscribe. They may before the node is ready, if its log would
+    /// otherwise trim events that they have had no chance to read.
+    pub fn serves_consumers(&self) -> bool {
+        self.budget.serving_since.is_some()
+    }
+
     /// Why a node that is ready is not up to date, as of the last step.
     pub fn lag(&self) -> Option<&Lag> {
         self.lag.as_ref()
@@ -433,6 +439,7 @@ impl Repairer {
             self.contact.cut_off_at(),
         ];
         let deadlines = nudges.chain(stalls).chain(answers).chain(reservations);
+        let deadlines = deadlines.chain(self.budget.head_start_ends());
         deadlines.chain(recheck).chain(timers).filter(|&at| at > now).fold(next_poll, Duration::min)
     }
 
@@ -441,6 +448,7 @@ impl Repairer {
     }
 
     fn settle_requests(&mut self, view: &View, leaders: &impl Leaders, now: Duration) {
+        let window_from = self.window_from(view);
         for partner in &mut self.partners {
             for (&slot, offer) in &partner.offers {
                 if view.disputed_parents.get(&slot).is_some_and(|mine| offer.id != Some(*mine)) {
@@ -449,6 +457,7 @@ impl Repairer {
             }
             for (slot, indices) in partner.settle(view, now) {
                 self.roster.forgive(&partner.identity);
+                self.budget.note_delivery((slot, indices as usize), window_from, view, now);
                 self.records.note_delivery(partner.identity, indices, now);
                 if let Some(catch_up) = &mut self.catch_up {
                     let block = (slot, leaders.leader(slot));
@@ -460,6 +469,9 @@ impl Repairer {
             if let Some(slot) = partner.old_delivery.take() {
                 self.comparisons.note_old_block(partner.identity, slot, now);
             }
+            if let Some(slot) = partner.old_proof.take() {
+                self.comparisons.note_old_proof(partner.identity, slot, view, now);
+            }
             // A slot that is begun is finished, whatever it costs.
             let is_begun = |slot| view.slot(slot).is_some_and(SlotView::is_seen);
             for offers in [&mut partner.offers, &mut partner.late_offers] {
@@ -467,6 +479,7 @@ impl Repairer {
             }
             partner.lowest_slot().inspect(|&slot| self.budget.note_fetching(slot, now));
         }
+        self.budget.note_window(view);
     }
 
     fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
@@ -483,7 +496,7 @@ impl Repairer {
                 // The partner's next answers are not read until the workers have taken these, so it is
                 // not silent.
                 if partner.requests.iter().any(|open| open.answered_at.is_some()) {
-                    partner.waiting_since = now;
+                    (partner.waiting_since, partner.held_up_at) = (now, now);
                 }
             }
             let is_overdue =
@@ -496,8 +509,10 @@ impl Repairer {
                 self.plans.entry(open.slot).and_modify(|plan| plan.note_failure(partner.identity));
                 self.replace(at, Fault::Fruitless, "its answer came to nothing", now, out);
             } else if partner.answer_deadline().is_some_and(|deadline| now >= deadline) {
+                let is_silent = now >= partner.waiting_since + PATIENCE;
+                let why = if is_silent { "no answer within 2 s" } else { "it left a call open" };
                 self.late.note_timeout(partner);
-                self.replace(at, Fault::Silent, "no answer within 2 s", now, out);
+                self.replace(at, Fault::Silent, why, now, out);
             }
         }
     }

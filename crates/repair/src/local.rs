@@ -28,6 +28,7 @@ pub struct LocalLog {
     newest: Mutex<[Option<u64>; 2]>,
     /// As of the last view.
     lacking: Mutex<Lacking>,
+    late_proofs: Mutex<Vec<(u64, ConflictKind)>>,
 }
 
 impl LocalLog {
@@ -38,6 +39,7 @@ impl LocalLog {
             last_error: Mutex::default(),
             newest: Mutex::default(),
             lacking: Mutex::default(),
+            late_proofs: Mutex::default(),
         }
     }
 
@@ -54,7 +56,10 @@ impl LocalLog {
     /// Adds what the log held at the last refresh to a view from [`View::of`].
     pub fn complete(&self, view: &mut View) {
         for (&slot, mine) in &mut view.slots {
-            mine.holding = self.holding(slot).unwrap_or_default();
+            let held = self.archive.holdings(slot).unwrap_or_default();
+            let last_index = held.end.map_or(u32::MAX, |end| end.saturating_sub(1));
+            mine.holding = to_wire(held);
+            mine.unended_below = mine.prefix_end().min(last_index);
             mine.ended |= mine.holding.id.is_some();
         }
         let newest_where = |holds: fn(&Holding) -> bool| {
@@ -66,6 +71,7 @@ impl LocalLog {
         let mut newest = self.newest.lock();
         *newest = [block.or(newest[0]), proof.or(newest[1])];
         *self.lacking.lock() = view.lacking.clone();
+        self.late_proofs.lock().clone_from(&view.late_proofs);
     }
 
     /// What the log holds of these slots, however old. It may wait for the disk.
@@ -112,6 +118,13 @@ impl Store for LocalLog {
     fn newest_slots(&self) -> Vec<u64> {
         let [block, proof] = *self.newest.lock();
         block.into_iter().chain(proof.filter(|_| proof > block)).collect()
+    }
+
+    fn late_proof(&self, draw: u64) -> Option<(u64, ConflictKind)> {
+        // Half of the draws give the newest, which the fewest peers have.
+        let proofs = self.late_proofs.lock();
+        let age = (draw % 2 * (draw / 2)).checked_rem(proofs.len() as u64)?;
+        proofs.iter().nth_back(age as usize).copied()
     }
 
     fn blocks(&self, slots: &[Range<u64>]) -> Answer {
@@ -194,7 +207,12 @@ impl View {
                 };
                 (slot <= window.last).then(|| (slot, SlotView { ended, ..SlotView::default() }))
             });
+        let mut late_proofs = Vec::from_iter(
+            sequencer.late_conflicts().filter(|((slot, kind), _)| *slot < start && kind.abandons()),
+        );
+        late_proofs.sort_unstable_by_key(|(_, position)| *position);
         let mut view = Self {
+            late_proofs: late_proofs.into_iter().map(|(proof, _)| proof).collect(),
             tip: window.tip,
             slots: slots.collect(),
             polled,

@@ -16,6 +16,8 @@ use keelway_peers::{Call, Holding, OLDEST_PROTOCOL_VERSION, Request};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
+/// So is one that goes on answering, and leaves any one call open for this long.
+const LONGEST_CALL: Duration = Duration::from_secs(10);
 /// After this long and twice its slack, another partner may be asked for the same thing.
 pub(super) const RESERVATION: Duration = Duration::from_secs(1);
 /// If little is open, it may be asked after a round trip and a half, and this much.
@@ -126,6 +128,8 @@ pub(super) struct Partner {
     pub since: Duration,
     /// When it last answered, or was asked after a time with nothing to answer.
     pub waiting_since: Duration,
+    /// When this node last had no room for its answers.
+    pub held_up_at: Duration,
     /// When it was last polled for the whole window.
     pub polled_at: Option<Duration>,
     /// Each slot below this one has been in a poll or a survey.
@@ -140,6 +144,8 @@ pub(super) struct Partner {
     pub believed_from: Option<u64>,
     /// A slot behind the window that it has delivered since the last step.
     pub old_delivery: Option<u64>,
+    /// A slot behind the poll of which it has named a proof since the last step.
+    pub old_proof: Option<u64>,
     /// Offers that it has failed to give, since it last delivered an old slot.
     pub failed_offers: usize,
     /// The newest complete block that it has told of.
@@ -173,12 +179,14 @@ impl Partner {
             extra_late: 0,
             since: now,
             waiting_since: now,
+            held_up_at: now,
             polled_at: None,
             open_poll: None,
             round_trip: PATIENCE,
             is_serving: false,
             believed_from: None,
             old_delivery: None,
+            old_proof: None,
             failed_offers: 0,
             newest_block: 0,
             offers: BTreeMap::new(),
@@ -309,6 +317,8 @@ impl Partner {
         let polled = &(poll.first_slot..poll.slots.end);
         let blocks = answer.iter().filter(|(_, held)| held.id.is_some()).map(|(slot, _)| *slot);
         self.newest_block = blocks.fold(self.newest_block, u64::max);
+        let old_proof = answer.range(..polled.start).find(|(_, held)| held.is_conflicted());
+        self.old_proof = old_proof.map(|(slot, _)| *slot).or(self.old_proof);
         let beyond = answer.range(polled.end..).next().map(|(slot, _)| *slot);
         if self.debt.is_none() {
             let below = answer.range(poll.doubted_from..poll.first_slot).next_back();
@@ -363,7 +373,11 @@ impl Partner {
 
     /// When it runs out of time to answer.
     pub fn answer_deadline(&self) -> Option<Duration> {
-        self.is_awaited().then_some(self.waiting_since + PATIENCE)
+        let requests = self.requests.iter().filter(|open| open.answered_at.is_none());
+        let poll = self.open_poll.as_ref().map(|poll| poll.sent_at);
+        let survey = self.survey.open_id.map(|_| self.survey.sent_at);
+        let oldest = requests.map(|open| open.sent_at).chain(poll).chain(survey).min()?;
+        Some((self.waiting_since + PATIENCE).min(oldest.max(self.held_up_at) + LONGEST_CALL))
     }
 }
 

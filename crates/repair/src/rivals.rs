@@ -15,7 +15,7 @@ use crate::local::{Chain, LocalLog};
 use crate::serve::Store;
 
 /// The longest answer is a proof with every fragment of one set.
-const LARGEST_ANSWER_BYTES: usize = 3 * MAX_SHARDS as usize * PARITY_BYTES;
+pub(crate) const LARGEST_ANSWER_BYTES: usize = 3 * MAX_SHARDS as usize * PARITY_BYTES;
 
 /// The two sides of a comparison.
 pub trait Sides {

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
-use keelway_reassembly::FarLink;
-use keelway_reassembly::LeakyBucket;
+use keelway_reassembly::{ConflictKind, FarLink, LeakyBucket};
 
 use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload};
 
@@ -20,6 +19,11 @@ pub trait Store {
     /// The slot of the newest complete block, and of the newest conflict if that is later. Must not
     /// wait for the disk.
     fn newest_slots(&self) -> Vec<u64>;
+    /// One of the [proofs that polls no longer cover](crate::View::late_proofs), chosen by a random
+    /// `draw`. Must not wait for the disk.
+    fn late_proof(&self, _draw: u64) -> Option<(u64, ConflictKind)> {
+        None
+    }
     /// The [`Answer::Blocks`] for these slots.
     fn blocks(&self, slots: &[Range<u64>]) -> Answer;
     /// The sets behind [`Holding::ranges`] that meet `indices`, in order.
@@ -46,6 +50,12 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
             });
             for newest in store.newest_slots().into_iter().filter(|it| !slots.contains(it)) {
                 holdings.extend(store.holdings(newest..newest + 1));
+            }
+            if let Some((slot, kind)) = store.late_proof(*salt).filter(|it| it.0 < slots.start)
+                && holdings.iter().all(|(named, _)| *named != slot)
+            {
+                holdings
+                    .push((slot, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() }));
             }
             holdings.truncate(MAX_POLL_SLOTS);
             holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
@@ -116,7 +126,7 @@ pub(crate) fn join_sets(mut sets: Vec<(u32, Vec<Bytes>)>) -> Answer {
 
 /// The fewest fragments that bring `held` to k positions. One is parity, so that the asker need not
 /// search for the shape; the rest are data, so that it has little to decode.
-fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
+pub fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
     let shape = set.coding().shape;
     let wanted = usize::from(shape.k).saturating_sub(held.len()).max(1);
     let lacks = |position: &u8| !held.contains(*position);

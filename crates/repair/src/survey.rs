@@ -28,7 +28,10 @@ pub(super) struct Survey {
     end: u64,
     /// It has told of every slot below this one.
     listed_below: u64,
+    /// It has passed over some of those, to get to a window that lies ahead of a stale tip.
+    has_skipped: bool,
     pub open_id: Option<u64>,
+    pub sent_at: Duration,
     /// The open page tells of nothing from this slot on.
     page_end: u64,
     /// When it last delivered one of these slots.
@@ -74,13 +77,26 @@ impl Partner {
 
 impl Repairer {
     /// Slots from this one on count as the window: a node that is catching up is owed them.
+    ///
+    /// While the host is silent, the tip may lie before a whole outage, and the window then ends at
+    /// the partners' newest block. Of several partners, one alone can't move it.
     pub(super) fn window_from(&self, view: &View) -> u64 {
-        let owed_from = self.catch_up.as_ref().and_then(|catch_up| catch_up.owed_from());
-        owed_from.map_or(view.polled.start, |from| from.min(view.polled.start))
+        let Some(catch_up) = &self.catch_up else { return view.polled.start };
+        let serving = self.partners.iter().filter(|partner| partner.is_serving);
+        let mut newest = Vec::from_iter(serving.map(|partner| partner.newest_block));
+        newest.sort_unstable_by(|a, b| b.cmp(a));
+        let newest = newest.get(1).or(newest.first()).map_or(0, |&it| it);
+        let newest = newest.min(view.lacking.slots.end);
+        if view.lacking.slots.end > view.polled.end && newest >= view.polled.end {
+            return newest - view.tip.min(view.polled.end).saturating_sub(view.polled.start);
+        }
+        catch_up.owed_from().map_or(view.polled.start, |from| from.min(view.polled.start))
     }
 
     pub(super) fn survey(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {
         let slots = view.lacking.slots.start..view.polled.start;
+        let window_from = self.window_from(view);
+        let is_tip_stale = window_from > view.polled.start;
         let delivered_at = self.partners.iter().filter_map(|it| it.survey.delivered_at).max();
         for partner in &mut self.partners {
             // A primary that is cut off tells its spare so in polls, and still lists its blocks.
@@ -100,6 +116,7 @@ impl Repairer {
                 if is_ahead || is_host_silent { view.lacking.slots.end } else { view.past_below() };
             if survey.started_at.is_some_and(is_filling)
                 || has_jumped
+                || (survey.has_skipped && !is_tip_stale)
                 || (is_ahead && end > survey.end)
             {
                 survey.repeat();
@@ -107,13 +124,17 @@ impl Repairer {
             if survey.started_at.is_none() || slots.start < survey.slots.start {
                 (survey.started_at, survey.slots, survey.listed_below) =
                     (Some(now), slots.clone(), 0);
-                survey.end = end;
+                (survey.end, survey.has_skipped) = (end, false);
                 partner.polled_below = partner.polled_below.max(view.polled.end);
             } else if survey.is_finished() {
                 continue;
             }
             if outside >= OFFERS_AHEAD && survey.listed_below > 0 {
-                continue;
+                // The outage may not fit in the log, and only the newest blocks can move the tip.
+                if !is_tip_stale || survey.listed_below > window_from {
+                    continue;
+                }
+                (survey.listed_below, survey.has_skipped) = (window_from, true);
             }
             let mut holes = view.surveyed(survey.listed_below..survey.end, &self.budget);
             let slots: Vec<_> = holes.by_ref().take(MAX_SURVEY_RANGES).collect();
@@ -122,6 +143,7 @@ impl Repairer {
                 continue;
             }
             survey.page_end = holes.next().map_or(u64::MAX, |next| next.start);
+            survey.sent_at = now;
             partner.survey.open_id = Some(partner.call(Request::Blocks { slots }, now, out));
         }
     }

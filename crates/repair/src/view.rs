@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keelway_fragment::{Positions, Root};
-use keelway_reassembly::{Lacking, SlotSet};
+use keelway_reassembly::{ConflictKind, Lacking, SlotSet};
 use keelway_signature::PublicKey;
 
 use super::budget::FillBudget;
@@ -34,8 +34,12 @@ pub struct View {
     pub lacking: Lacking,
     /// The slots and ids of logged blocks of which a child names another version.
     pub disputed_parents: BTreeMap<u64, Root>,
+    /// The slots behind the window whose proofs were logged too late for polls of them, in log order.
+    pub late_proofs: Vec<(u64, ConflictKind)>,
     /// What this run has logged of slots behind the regular window.
     pub filled_bytes: u64,
+    /// How much the log has grown in this run, trimmed bytes included, if the driver measures that.
+    pub logged_bytes: Option<u64>,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,
     /// The spares that follow this node. A demoted primary may have the node's own key.
@@ -49,6 +53,8 @@ pub struct SlotView {
     pub holding: Holding,
     /// Complete or abandoned: no more sets are wanted.
     pub ended: bool,
+    /// The log has every index below this one, and none of them ends a block.
+    pub unended_below: u32,
     /// The incomplete sets, by set index, with the positions held.
     pub partial_sets: Vec<(u32, Positions)>,
 }
@@ -122,7 +128,7 @@ impl View {
 impl SlotView {
     const fn empty(ended: bool) -> Self {
         let holding = Holding { ranges: Vec::new(), id: None, proof_kinds: 0 };
-        Self { holding, ended, partial_sets: Vec::new() }
+        Self { holding, ended, unended_below: 0, partial_sets: Vec::new() }
     }
 
     pub(super) fn is_seen(&self) -> bool {
@@ -148,7 +154,10 @@ impl SlotView {
     /// Whether `offer` is another complete block, and there is no proof of that yet.
     pub(super) fn has_rival_in(&self, offer: &Holding) -> bool {
         let ids = self.holding.id.zip(offer.id);
-        ids.is_some_and(|(mine, theirs)| mine != theirs) && !self.holding.is_conflicted()
+        let end = offer.id.and(offer.ranges.last()).map(|last| last.end);
+        let is_shorter = !self.ended && end.is_some_and(|end| end <= self.unended_below);
+        (is_shorter || ids.is_some_and(|(mine, theirs)| mine != theirs))
+            && !self.holding.is_conflicted()
     }
 
     /// Takes out of `offer` whatever is held or not wanted. Returns whether anything is left.

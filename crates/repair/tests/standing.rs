@@ -432,3 +432,136 @@ fn after_a_cut_in_a_large_cluster_the_silent_peers_are_compared_a_few_at_a_time(
     let (soon, in_the_end) = (peers_compared_after(15), peers_compared_after(600));
     assert!(soon <= 15 && in_the_end > 50, "{soon} soon, and {in_the_end} in the end");
 }
+
+/// An honest peer that also names its newest block in each poll.
+fn serve_with_newest(held: Range<u64>, indices: u32, request: &Request) -> Option<Answer> {
+    let mut answer = serve(held.clone(), indices, request)?;
+    if let Answer::Holdings(offers) = &mut answer {
+        offers.push((held.end - 1, block(indices)));
+    }
+    Some(answer)
+}
+
+#[test]
+fn an_outage_ahead_of_a_silent_hosts_tip_takes_only_the_room_that_the_true_window_leaves() {
+    let mut node = Node::new(0, 3, 0, TIP - 10);
+    (node.view.lacking.slots.end, node.view.fill_limit_bytes) = (TIP + 600, 100 * 32_000);
+    node.run(10, |_, request| {
+        let mut answer = serve_with_newest(TIP..TIP + 500, 32, request)?;
+        if let Answer::Blocks { held, listed_below, .. } = &mut answer
+            && let Some(&(next, _)) = held.get(64)
+        {
+            held.truncate(64);
+            *listed_below = next;
+        }
+        Some(answer)
+    });
+    let asked = BTreeSet::from_iter(node.asked);
+    assert!(asked.is_superset(&(TIP + 490..TIP + 500).collect()), "{asked:?}");
+    assert!(asked.contains(&(TIP + 50)) && asked.len() <= 111, "{asked:?}");
+}
+
+#[test]
+fn a_node_lets_consumers_in_before_its_log_wraps_and_is_ready_no_sooner() {
+    let mut node = Node::new(0, 3, 0, TIP - 10);
+    let peers = |_, request: &_| serve(TIP - 10..TIP, 65_536, request);
+    node.view.logged_bytes = Some(node.view.fill_limit_bytes);
+    (0..3).for_each(|_| node.step(peers));
+    assert!(!node.repairer.serves_consumers() && !node.asked.is_empty());
+
+    node.view.logged_bytes = Some(node.view.fill_limit_bytes * 3 / 2);
+    node.asked.clear();
+    node.run(1, peers);
+    assert!(node.repairer.serves_consumers() && !node.is_ready());
+    assert!(node.asked.is_empty(), "consumers get a head start");
+    node.step(peers);
+    assert!(!node.asked.is_empty());
+}
+
+#[test]
+fn a_false_size_costs_an_outage_none_of_its_blocks() {
+    let mut node = Node::new(0, 4, 0, 900).caught_up();
+    node.view.fill_limit_bytes = 60 * 32_000;
+    let honest = |peer, request: &_| {
+        let mut answer = serve(900..951, 32, request)?;
+        if let Answer::Blocks { held, .. } = &mut answer {
+            held.retain(|(slot, _)| (*slot == 940) == (peer == 3));
+            held.iter_mut().filter(|_| peer == 3).for_each(|(_, held)| *held = block(65_536));
+        }
+        Some(answer)
+    };
+    for _ in 0..300 {
+        node.step(honest);
+        node.view.filled_bytes = 32_000 * node.asked.len() as u64;
+    }
+    assert_eq!(BTreeSet::from_iter(node.asked), (900..951).filter(|&it| it != 940).collect());
+}
+
+#[test]
+fn a_partner_that_leaves_one_call_open_is_replaced_whatever_else_it_answers() {
+    let (mut node, mut requests) = (Node::new(0, 2, 0, 900), 0);
+    for _ in 0..110 {
+        node.step(|_, request| {
+            let is_survey = matches!(request, Request::Blocks { .. });
+            requests += usize::from(matches!(request, Request::Sets { .. }));
+            serve(TIP - 10..TIP, 65_536, request).filter(|_| !is_survey)
+        });
+    }
+    assert!(requests > 100);
+    assert_eq!(node.repairer.counters().silent_partners, 1);
+}
+
+#[test]
+fn a_peer_that_gives_live_slots_and_names_the_next_keeps_no_node_unready() {
+    let mut node = Node::new(0, 4, 0, LED_BY_MEMBERS);
+    node.view.slots.clear();
+    for tip in (LED_BY_MEMBERS + 10..).take(150) {
+        node.set_tip(tip);
+        (0..4).for_each(|_| {
+            node.step(|peer, request| match request {
+                _ if peer != 3 => hold_nothing(request),
+                Request::Sets { slot, .. } if *slot > tip => None,
+                Request::Holdings { .. } => {
+                    let offers = [(tip, 256), (tip + 1, 65_536), (tip + 2, 1)];
+                    Some(Answer::Holdings(offers.map(|(slot, size)| (slot, block(size))).into()))
+                }
+                _ => serve(0..0, 1, request),
+            })
+        });
+        // The relay brings each block in the end.
+        node.view.slots.get_mut(&tip).unwrap().ended = true;
+    }
+    assert!(node.is_ready());
+}
+
+#[test]
+fn a_lone_holder_that_trickles_slower_than_any_honest_link_keeps_no_node_unready() {
+    let (mut node, slot) = (Node::new(0, 4, 0, LED_BY_MEMBERS), LED_BY_MEMBERS + 2);
+    node.view.slots.clear();
+    node.set_tip(LED_BY_MEMBERS + 10);
+    // It is never matched, since it also offers what it does not give.
+    while !node.is_ready() && node.now.as_secs() < 200 {
+        let shown = 1 + node.now.as_secs() as u32 / 2;
+        node.step(|peer, request| match request {
+            _ if peer != 3 => hold_nothing(request),
+            Request::Sets { slot: asked, .. } if *asked != slot => None,
+            Request::Holdings { .. } => {
+                Some(Answer::Holdings(vec![(slot, block(shown)), (slot + 1, block(128))]))
+            }
+            _ => serve(0..0, 1, request),
+        });
+    }
+    assert!(node.view.slots[&slot].holding.indices() > 5);
+    assert!((30..60).contains(&node.now.as_secs()), "{:?}", node.now);
+}
+
+#[test]
+fn a_start_compares_the_whole_log_and_its_newest_blocks_first() {
+    let (mut node, tip) = (Node::new(0, 2, 0, 800), 50_000);
+    node.view.slots.clear();
+    node.view.lacking = Lacking::new(800..TIP, (900..950).collect(), SlotSet::default());
+    node.set_tip(tip);
+    node.run(10, |_, request| hold_nothing(request));
+    let recent = tip - 10 - 16_384;
+    assert_eq!(node.compared, [(1, recent..tip - 10), (1, 900..recent)]);
+}

@@ -50,7 +50,7 @@ const RECORDS_PER_READ: usize = 1024;
 /// The first part of the answer to "what does the log hold of these slots?".
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Held {
-    /// Each slot below `next` that has a record. A complete one may lack proofs that came after its block.
+    /// Each slot below `next` that has a record.
     pub slots: BTreeMap<u64, Holdings>,
     /// Where to ask on from. It is the end of the range once all is told.
     pub next: u64,
@@ -163,13 +163,14 @@ impl Archive {
             let (mut held, mut on_disk) = (Held { next, ..Held::default() }, BTreeSet::new());
             self.with_slots(|slots| {
                 for slot in begun {
-                    match slots.get(slot).filter(|index| index.first >= oldest) {
+                    let is_whole = |it: &&SlotIndex| it.first >= oldest && !it.lacks_late_conflicts;
+                    match slots.get(slot).filter(is_whole) {
                         Some(index) => _ = held.slots.insert(slot, index.holdings()),
                         None => _ = on_disk.insert(slot),
                     }
                 }
             });
-            for (slot, index) in self.read_indexes(on_disk, Need::Sets)? {
+            for (slot, index) in self.read_indexes(on_disk, Need::Everything)? {
                 held.slots.insert(slot, index.holdings());
                 self.with_slots(|slots| slots.cache(slot, index));
             }

@@ -321,3 +321,14 @@ fn an_audit_goes_down_to_the_signatures() {
             && damaged.faults[0].ends_with(&spoiled.offset().to_string())
     );
 }
+
+#[test]
+fn a_proof_that_came_after_its_block_is_listed_for_as_long_as_the_log_has_the_slot() {
+    let mut node = Node::new(ROOMY);
+    node.send_sets(&block(5, 0));
+    node.send(&block(5, 1)[0].fragments[..1]);
+    node.send_blocks(6..30);
+    let archive = Archive::new(node.reader());
+    assert!(!archive.sets(5).unwrap().is_empty());
+    assert_eq!(archive.held_in(5..6).unwrap().slots[&5].proof_kinds, [ConflictKind::Equivocation]);
+}

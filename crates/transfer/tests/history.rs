@@ -92,7 +92,7 @@ impl Sources for &Cluster {
             Some(&Peer::Invents(count)) => {
                 let next = slots.start + count.max(1);
                 let blocks = (slots.start..slots.start + count).map(|slot| name(slot, 99));
-                return Some(Listing { blocks: blocks.collect(), next });
+                return Some(Listing { blocks: blocks.collect(), next, ..Listing::default() });
             }
             Some(Peer::Unlisted(_) | Peer::Stalls) => {
                 return Some(Listing { next: u64::MAX, ..Listing::default() });
@@ -105,7 +105,11 @@ impl Sources for &Cluster {
         };
         let mut held = blocks.keys().copied().filter(|(slot, _)| slots.contains(slot));
         let blocks = held.by_ref().take(PAGE).collect();
-        Some(Listing { blocks, next: held.next().map_or(u64::MAX, |(slot, _)| slot) })
+        Some(Listing {
+            blocks,
+            next: held.next().map_or(u64::MAX, |(slot, _)| slot),
+            ..Listing::default()
+        })
     }
 
     async fn fetch(

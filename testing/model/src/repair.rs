@@ -199,7 +199,10 @@ impl World<'_> {
                 ((set % run.sets * K) as u32, self.spread.held(set, node, now))
             };
             let partial_sets = lacking.map(partial).filter(|set| !set.1.is_empty()).collect();
-            (slot as u64, SlotView { ended: holding.id.is_some(), holding, partial_sets })
+            (
+                slot as u64,
+                SlotView { ended: holding.id.is_some(), holding, unended_below: 0, partial_sets },
+            )
         };
         let slots = tip.saturating_sub(WINDOW_SLOTS)..(tip + 2).min(self.blocks.len());
         let polled = slots.start as u64..slots.end.max(slots.start) as u64;

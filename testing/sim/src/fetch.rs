@@ -94,7 +94,7 @@ fn load((slot, id): BlockName, found: Result<Found, Unfound>) -> Option<FetchedB
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
     let pieces = parts.collect::<Result<_, _>>().expect("a temporary file reads back");
-    Some(FetchedBlock { block, batch_ends, sets, pieces })
+    Some(FetchedBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 
 impl Sources for Fetcher {
@@ -120,7 +120,11 @@ impl Sources for Fetcher {
                 let (first, end) = (held.ranges.first()?, held.end?);
                 (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
             });
-            return Some(Listing { blocks: whole.collect(), next: held.next });
+            return Some(Listing {
+                blocks: whole.collect(),
+                next: held.next,
+                ..Listing::default()
+            });
         };
         let answer = self.caller.call(peer, Request::Blocks { slots: vec![slots.clone()] }).await;
         Page::check(&[slots], answer.ok()?).map(Listing::from)

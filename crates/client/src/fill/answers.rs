@@ -175,10 +175,14 @@ impl Fill {
         }
     }
 
-    fn give_ranges(&mut self, fetched: FetchedBlock, from: u32) {
+    fn give_ranges(&mut self, mut fetched: FetchedBlock, from: u32) {
         let slot = fetched.block.slot;
         // A fill that resumes in the middle fetches this very version.
         self.progress.fetches.push_front(Fetch::new(slot, fetched.block.id.to_vec(), None));
+        // That fetch brings no conflict, so it goes first: it then comes once, wherever the fill resumes.
+        if let Some(conflict) = fetched.conflict.take() {
+            self.push_own(Kind::Conflict(conflict));
+        }
         for range in ranges_of(fetched).filter(|range| range.end > from) {
             let last_root = range.root.iter().copied().take(ROOT_PREFIX_BYTES).collect();
             self.progress.open.insert(slot, OpenSlot { next_index: range.end, last_root });
@@ -212,7 +216,7 @@ fn parent_of(block: &Block) -> Option<u64> {
 
 /// The `range` events that the stream would have had.
 fn ranges_of(fetched: FetchedBlock) -> impl Iterator<Item = Range> {
-    let FetchedBlock { block, batch_ends, sets, pieces } = fetched;
+    let FetchedBlock { block, batch_ends, sets, pieces, .. } = fetched;
     let (mut data, mut batch_ends) = (Bytes::from(pieces.concat()), batch_ends.into_iter());
     let (mut start, mut offset, mut chained_root) = (0, 0, block.parent_id);
     sets.into_iter().map(move |SetEnd { end, root, bytes, batches }| {

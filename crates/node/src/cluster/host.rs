@@ -6,31 +6,76 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use keelway_fragment::SignedSet;
 use keelway_ledger::Ledger;
+use keelway_log::{Options, Position};
 use keelway_pool::{Queue, run};
 use keelway_reassembly::{CheckedProof, LatePart, Origin, SlotSet};
+use keelway_relay::Relay;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::net::Host;
-use keelway_repair::{Repairer, View};
+use keelway_repair::serve::completing;
+use keelway_repair::{Readiness, Repairer, View};
 use keelway_transfer::SMALL_BYTES;
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{RwLock, Semaphore, watch};
 
+use crate::Settings;
 use crate::core::Core;
 
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const TIP_WAIT: Duration = Duration::from_millis(50);
+const FORWARDED_SETS_AT_ONCE: usize = 8;
+const FORWARD_TURNS: usize = 8;
+const RELAY_WAIT: Duration = Duration::from_millis(2);
 /// The sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
 const LATE_SETS_AT_ONCE: usize = 32;
 
 pub struct PeerHost {
-    pub core: Arc<Core>,
-    pub log: Arc<LocalLog>,
+    core: Arc<Core>,
+    log: Arc<LocalLog>,
+    relay: Relay,
+    /// Many answers that are forwarded at once would overflow the relay's queue.
+    forward_turns: Semaphore,
+    /// Where the log ended when this run began.
+    log_start: Position,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
-    pub late_turn: RwLock<()>,
+    late_turn: RwLock<()>,
 }
 
 impl PeerHost {
+    pub fn new(core: Arc<Core>, relay: Relay) -> Self {
+        Self {
+            log: LocalLog::new(core.archive.clone()).into(),
+            relay,
+            forward_turns: Semaphore::new(FORWARD_TURNS),
+            log_start: core.reader.end(),
+            late_turn: RwLock::default(),
+            core,
+        }
+    }
+
+    /// About how much the log has grown in this run.
+    fn logged_bytes(&self) -> u64 {
+        let Settings { chain_version, log_limit, .. } = self.core.settings;
+        let segment_bytes = Options::new(chain_version, log_limit.0).segment_bytes;
+        let place = |at: Position| at.segment() * segment_bytes + u64::from(at.offset());
+        place(self.core.reader.end()).saturating_sub(place(self.log_start))
+    }
+
+    /// Feeds whole sets of one slot as fragments, since only those reach the relay.
+    async fn forward(&self, sets: Vec<SignedSet>) {
+        for sets in sets.chunks(FORWARDED_SETS_AT_ONCE).map(<[_]>::to_vec) {
+            let enough =
+                move || sets.iter().flat_map(|set| completing(set, Default::default())).collect();
+            let _turn = self.forward_turns.acquire().await;
+            let fragments = run(Queue::Host, enough).await;
+            while self.relay.is_crowded() && !self.core.is_stopping() {
+                tokio::time::sleep(RELAY_WAIT).await;
+            }
+            self.core.feed(fragments, Origin::Repair).await;
+        }
+    }
+
     /// Returns whether the ledger took every part.
     async fn feed_late(&self, draft: Arc<Draft>) -> Result<bool, Unfound> {
         let (core, slot) = (self.core.clone(), draft.slot());
@@ -52,8 +97,18 @@ impl PeerHost {
             let (parts, core) = (parts?, self.core.clone());
             let is_last = parts.len() < LATE_SETS_AT_ONCE;
             let is_taken = if has_ended {
+                // A slot that has ended takes packets for as long as it is in the window.
+                let is_forwarded = self.relay.forwards() && core.window().is_regular(slot);
+                if is_forwarded {
+                    let sets = parts.iter().filter_map(|part| match part {
+                        LatePart::Set { set, .. } => Some(set.clone()),
+                        LatePart::Conflict(_) => None,
+                    });
+                    self.forward(sets.collect()).await;
+                }
                 let log = move |ledger: &mut Ledger| {
                     parts.into_iter().all(|it| ledger.log_late(it, core.now()))
+                        || (is_forwarded && !ledger.sequencer().lacks_block(slot))
                 };
                 self.core.with_ledger(log).await == Some(true)
             } else {
@@ -103,6 +158,7 @@ impl Host for PeerHost {
             })
             .await?;
         view.congested = asked_at.elapsed() > CONGESTED_WAIT;
+        view.logged_bytes = Some(self.logged_bytes());
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
             let owner = self.core.shared.owner();
@@ -127,6 +183,11 @@ impl Host for PeerHost {
             tip.note_contact(self.core.now().monotonic.saturating_sub(now - at));
         }
         drop(tip);
+        let serves_early = repairer.serves_consumers() && *repairer.readiness() != Readiness::Ready;
+        if serves_early && !self.core.readiness.lock().serves_early {
+            tracing::warn!("serving consumers before catching up, since the log is about to wrap");
+            self.core.change_readiness(|readiness| readiness.serves_early = true);
+        }
         let lag = repairer.lag().map(ToString::to_string);
         let before = std::mem::replace(&mut self.core.readiness.lock().lag, lag.clone());
         match (before, lag) {
@@ -162,7 +223,10 @@ impl Host for PeerHost {
     }
 
     async fn ingest_sets(&self, sets: Vec<SignedSet>) {
-        self.core.feed_sets(sets).await;
+        match self.relay.forwards() {
+            true => self.forward(sets).await,
+            false => self.core.feed_sets(sets).await,
+        }
     }
 
     async fn ingest(&self, fragments: Vec<Bytes>) {

@@ -9,7 +9,6 @@ use keelway_api::proto::{MemberStatus, PeerReport, PeerStatus};
 use keelway_fragment::Signer;
 use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role, Takeover};
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
-use keelway_repair::local::LocalLog;
 use keelway_repair::net::{Parts, Service};
 use keelway_repair::{PeerRecord, Readiness};
 use socket2::{Domain, Socket, Type};
@@ -44,9 +43,9 @@ impl Member {
     pub fn new(
         core: &Arc<Core>,
         configured: Arc<dyn Signer>,
-        counters: Arc<Counters>,
+        relay: keelway_relay::Relay,
     ) -> Result<(Self, Run), NodeError> {
-        let settings = &core.settings;
+        let (settings, counters) = (&core.settings, relay.counters().clone());
         let address = settings.peer_listen.unwrap_or(core.port.address);
         let (list, stored) = (read_list(settings)?, takeover::read(&*core.folder.disk));
         let taken = stored.and_then(|it| it.keypair(&*configured));
@@ -79,11 +78,7 @@ impl Member {
             }),
         }
         let parts = Parts {
-            host: PeerHost {
-                core: core.clone(),
-                log: LocalLog::new(core.archive.clone()).into(),
-                late_turn: Default::default(),
-            },
+            host: PeerHost::new(core.clone(), relay),
             directory: directory.clone(),
             readiness,
             serve_bytes_per_s: settings.serve_rate.0,

@@ -46,13 +46,14 @@ impl Cluster {
         core: Arc<Core>,
         signer: Option<Arc<dyn Signer>>,
     ) -> Result<(Arc<Self>, Option<Run>), NodeError> {
-        let counters = Arc::<Counters>::default();
-        let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, counters.clone());
-        let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
-        let relay = relay::start(&core, counters).map_err(|error| match error.kind() {
+        let relay = relay::start(&core, Arc::<Counters>::default()).map_err(|error| match error
+            .kind()
+        {
             std::io::ErrorKind::WouldBlock => NodeError::Thread(error),
             _ => error.into(),
         })?;
+        let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, relay.clone());
+        let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
         let forward_to = Mutex::new(core.settings.forward_to.clone());
         let cluster = Arc::new(Self { core, relay, member, forward_to });
         cluster.set_routes();
@@ -143,6 +144,15 @@ impl Cluster {
     /// The first blocks that a peer holds of these slots.
     pub async fn list_blocks(&self, peer: PublicKey, slots: Range<u64>) -> Option<Listing> {
         self.member.as_ref()?.run(|service| service.list_blocks(peer, slots)).await?
+    }
+
+    /// The peer's proof of this kind of conflict in a slot, if it gives one.
+    pub async fn fetch_proof(
+        &self,
+        peer: PublicKey,
+        conflict: (u64, keelway_reassembly::ConflictKind),
+    ) -> Option<keelway_reassembly::CheckedProof> {
+        self.member.as_ref()?.run(|service| service.fetch_proof(peer, conflict)).await?
     }
 
     /// The far links that a peer claims to parents from this slot on.

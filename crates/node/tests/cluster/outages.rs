@@ -1,13 +1,16 @@
 //! Outages of several windows, the host's root, and readiness.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelway_fragment::{BlockEncoder, BlockPlan, Shape};
 use keelway_node::proto::Kind;
 use keelway_node::settings::Size;
 use keelway_node::{Settings, Start};
 
-use crate::rig::{Block, CHAIN, Rig, TIP, delivered, events_until, key, read_until, until};
+use crate::rig::{
+    Block, CHAIN, PATIENCE, Rig, TIP, delivered, events_until, key, read_until, until,
+};
+use crate::support::is_block;
 
 /// Blocks of `sets` full sets, each on the one before. The first starts the chain.
 fn chain(slots: impl IntoIterator<Item = u64>, sets: usize) -> Vec<Block> {
@@ -293,4 +296,43 @@ async fn the_hosts_tip_and_root_hold_after_a_restart_and_its_silence_costs_no_bl
         node.submit_fragments(block.fragments()).await.unwrap();
         tokio::time::sleep(Duration::from_millis(400)).await;
     }
+}
+
+#[tokio::test]
+async fn a_block_that_comes_by_transfer_is_forwarded() {
+    let (mut rig, block) = (Rig::new(2), Block::new(TIP - 20, 1, 0));
+    let socket = rig.socket();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    rig.preload(1, &[&block]).await;
+    rig.start(1);
+    rig.settings.forward_to = vec![socket.local_addr().unwrap()];
+    rig.start(0);
+    let (mut buffer, mut lacking) = ([0; 1500], block.fragments());
+    while !lacking.is_empty() {
+        let length = socket.recv(&mut buffer).expect("a fragment");
+        let at = lacking.iter().position(|fragment| *fragment == buffer[..length]);
+        lacking.swap_remove(at.expect("each comes once"));
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
+    let mut rig = Rig::new(2);
+    rig.settings.log_limit = Size::mib(8);
+    rig.start(0);
+    let (node, blocks) = (&rig.nodes[&0], chain(TIP - 23..=TIP, 8));
+    for block in &blocks[..12] {
+        node.submit_fragments(block.fragments()).await.unwrap();
+    }
+    assert!(node.subscribe(Start::Oldest).await.is_err());
+    for block in &blocks[12..] {
+        node.submit_fragments(block.fragments()).await.unwrap();
+    }
+    let since = Instant::now();
+    while node.subscribe(Start::Oldest).await.is_err() {
+        assert!(since.elapsed() < PATIENCE, "consumers are still refused");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    assert_delivered(&events_until(node, is_block(TIP)).await, &blocks);
+    assert!(node.readiness().is_err());
 }

@@ -1,6 +1,7 @@
 //! Two versions of a block that never met while it was in the window.
 
 use keelway_node::proto::Kind;
+use keelway_node::{HistoryItem, Settings};
 
 use crate::rig::{Block, Rig, TIP, events_until, until};
 
@@ -30,5 +31,65 @@ async fn versions_from_two_sides_of_a_long_cut_are_reported_and_the_block_stays(
             let kept = node.fetch_block(TIP, one.id()).await.unwrap();
             assert!(kept.pieces.concat() == one.bytes);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_whole_version_that_is_shorter_than_the_sets_held_is_reported_by_all() {
+    let (mut rig, long, short) = (Rig::new(2), Block::new(TIP, 4, 0), Block::new(TIP, 2, 1));
+    let alone = rig.try_start(0, Settings { peers: None, ..rig.settings.clone() }).unwrap();
+    alone.set_tip(Some(TIP));
+    alone.submit_fragments(long.fragments()[..2 * 64].to_vec()).await.unwrap();
+    alone.stop().unwrap();
+    rig.preload(1, &[&short]).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    for node in rig.nodes.values() {
+        events_until(node, |it| matches!(it, Kind::Conflict(it) if !it.proof.is_empty())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_proof_that_one_node_finds_behind_the_window_reaches_the_others() {
+    let (mut rig, [one, other]) = (Rig::new(3), [0, 1].map(|it| Block::new(TIP, 2, it)));
+    let (later, is_proof) = (TIP + 500, |it: &Kind| matches!(it, Kind::Conflict(_)));
+    rig.settings.window_behind = 1;
+    for (node, block) in [&one, &one, &other].into_iter().enumerate() {
+        rig.preload(node, &[block]).await;
+    }
+    // Node 1 never meets the other version: its list names node 0 alone.
+    let own_list = rig.folder.path().join("short list");
+    let third = rig.peers.pop().unwrap();
+    rig.write_list();
+    std::fs::copy(rig.settings.peers.as_ref().unwrap(), &own_list).unwrap();
+    rig.peers.push(third);
+    rig.write_list();
+    let start = |rig: &mut Rig, node, settings| {
+        rig.nodes.insert(node, rig.try_start(node, settings).unwrap());
+        rig.nodes[&node].set_tip(Some(later));
+    };
+    let settings = rig.settings.clone();
+    start(&mut rig, 0, settings.clone());
+    start(&mut rig, 1, Settings { peers: Some(own_list), ..settings.clone() });
+    rig.until_ready().await;
+    let polls = rig.counts(1).polls;
+    until("the comparisons of the start are over", || rig.counts(1).polls > polls + 10).await;
+
+    start(&mut rig, 2, settings);
+    events_until(&rig.nodes[&0], is_proof).await;
+    events_until(&rig.nodes[&1], is_proof).await;
+}
+
+#[tokio::test]
+async fn a_history_gives_the_proof_that_a_peer_has_with_the_block() {
+    let (mut rig, [one, other]) = (Rig::new(2), [0, 1].map(|it| Block::new(TIP - 500, 2, it)));
+    rig.preload(1, &[&one, &other]).await;
+    (0..2).for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    for node in rig.nodes.values() {
+        let mut history = node.history(one.slot, one.slot).unwrap();
+        let Ok(Some(HistoryItem::Block(fetched))) = history.next().await else { panic!() };
+        let conflict = fetched.conflict.expect("a conflict");
+        assert_eq!((&conflict.kind[..], conflict.proof.len()), ("equivocation", 2));
     }
 }

@@ -231,6 +231,11 @@ impl Sequencer {
         self.late.links.disputed_parents()
     }
 
+    /// The slot and kind of each conflict that no `Closed` has followed, and where it is logged.
+    pub fn late_conflicts(&self) -> impl Iterator<Item = ((u64, ConflictKind), Position)> {
+        self.late.conflicts.iter().map(|(&conflict, &position)| (conflict, position))
+    }
+
     /// See [`LateBlocks::unread_below`].
     pub fn unread_below(&self) -> u64 {
         self.late.unread_below

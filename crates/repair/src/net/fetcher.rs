@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
-use keelway_reassembly::FarLink;
+use keelway_reassembly::{CheckedProof, ConflictKind, FarLink};
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{Query, Room, Stalled, is_hang_up};
 use rand::seq::SliceRandom;
@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::{Host, Service};
 use crate::Leaders;
+use crate::rivals::LARGEST_ANSWER_BYTES;
 use keelway_peers::checked::{CheckedReply, Page};
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_transfer::draft::Draft;
@@ -113,6 +114,21 @@ impl<H: Host> Service<H> {
             Some(Answer::FarLinks(links)) => links,
             _ => Vec::new(),
         }
+    }
+
+    /// The peer's proof of this kind of conflict, if it gives one.
+    pub async fn fetch_proof(
+        self: Arc<Self>,
+        peer: PublicKey,
+        (slot, kind): (u64, ConflictKind),
+    ) -> Option<CheckedProof> {
+        let request = Request::Proofs { slot, kinds: 1 << kind as u8 };
+        let answer = self.links.call_briefly(peer, request, LARGEST_ANSWER_BYTES).await?;
+        let (Answer::Proofs(proofs), chain) = (answer, self.parts.host.chain()) else {
+            return None;
+        };
+        let check = move || chain.check_proof(slot, proofs.first()?).filter(|it| it.kind() == kind);
+        keelway_pool::run(Queue::Host, check).await
     }
 
     /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keelway_fragment::Root;
-use keelway_reassembly::{FarLink, SlotSet};
+use keelway_reassembly::{ConflictKind, FarLink, SlotSet};
 use keelway_signature::PublicKey;
 
 pub use self::holes::History;
@@ -33,14 +33,22 @@ pub type BlockName = (u64, Root);
 pub struct Listing {
     /// Each block's id, by slot.
     pub blocks: BTreeMap<u64, Root>,
+    /// A kind of conflict that ends the slot, for each slot of which it has such a proof.
+    pub proofs: BTreeMap<u64, ConflictKind>,
     /// Where to ask on from.
     pub next: u64,
 }
 
 impl From<Page> for Listing {
     fn from(Page { held, listed_below, .. }: Page) -> Self {
+        let proofs = held.iter().filter(|(_, held)| held.is_conflicted());
+        let proofs = proofs
+            .map(|(&slot, held)| {
+                (slot, ConflictKind::ALL[held.proof_kinds.trailing_zeros() as usize])
+            })
+            .collect();
         let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
-        Self { blocks: blocks.collect(), next: listed_below }
+        Self { blocks: blocks.collect(), proofs, next: listed_below }
     }
 }
 

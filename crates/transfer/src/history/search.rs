@@ -303,7 +303,8 @@ impl Source {
     /// Returns the blocks that it lists, or `None` if the answer is of no use.
     fn take_in(&mut self, Answer { slots, listing, time, .. }: Answer) -> Option<Vec<BlockName>> {
         self.is_silent = listing.is_none() && self.peer.is_some();
-        let Some(Listing { mut blocks, next }) = listing.filter(|it| it.next > slots.start) else {
+        let Some(Listing { mut blocks, next, .. }) = listing.filter(|it| it.next > slots.start)
+        else {
             self.charge(time);
             self.is_followed = false;
             return None;

@@ -1,0 +1,72 @@
+//! The proofs that go with a history's blocks. A node's stream has none for slots from before its log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use keelway_api::proto;
+use keelway_fragment::PublicKey;
+use keelway_pool::{Queue, run};
+use keelway_reassembly::{CheckedProof, ConflictKind};
+use keelway_transfer::history::Listing;
+use parking_lot::Mutex;
+
+use crate::NodeHandle;
+
+/// A peer that has failed to give this many proofs in a row is asked for no more in the call.
+const MOST_FAILURES: u32 = 3;
+/// Blocks come oldest first, except for parents that turn up just before their child.
+const SLOTS_KEPT_BEHIND: u64 = 1024;
+
+/// A peer, or `None` for the log.
+type Source = Option<PublicKey>;
+
+/// Which sources say that they have a proof of which slots.
+#[derive(Default)]
+pub(super) struct Proofs {
+    claims: Mutex<BTreeMap<u64, BTreeMap<Source, ConflictKind>>>,
+    failures: Mutex<BTreeMap<Source, u32>>,
+}
+
+impl Proofs {
+    pub fn note(&self, source: Source, listing: &Listing) {
+        let mut claims = self.claims.lock();
+        for (&slot, &kind) in &listing.proofs {
+            claims.entry(slot).or_default().insert(source, kind);
+        }
+    }
+
+    /// The first proof of the slot that a source gives. Each slot's is given once.
+    pub async fn fetch(&self, node: &NodeHandle, slot: u64) -> Option<proto::Conflict> {
+        let sources = {
+            let mut claims = self.claims.lock();
+            *claims = claims.split_off(&slot.saturating_sub(SLOTS_KEPT_BEHIND));
+            claims.remove(&slot)?
+        };
+        for (source, kind) in sources {
+            let proof = match source {
+                None => read_logged(node, slot, kind).await,
+                Some(_) if self.failures.lock().get(&source) >= Some(&MOST_FAILURES) => continue,
+                Some(peer) => node.cluster.fetch_proof(peer, (slot, kind)).await,
+            };
+            let Some(proof) = proof else {
+                *self.failures.lock().entry(source).or_default() += 1;
+                continue;
+            };
+            self.failures.lock().remove(&source);
+            let (set, kind) = (proof.key().index, kind.to_string());
+            let proof = proof.fragments().iter().cloned().map(Bytes::from_owner).collect();
+            return Some(proto::Conflict { slot, set, kind, proof });
+        }
+        None
+    }
+}
+
+async fn read_logged(node: &NodeHandle, slot: u64, kind: ConflictKind) -> Option<CheckedProof> {
+    let core = node.core.clone();
+    let read = move || {
+        let proof = core.archive.proofs(slot).ok()?.into_iter().find(|it| it.kind == kind)?;
+        let version = core.settings.chain_version;
+        CheckedProof::check(kind, slot, &proof.fragments, &core.schedule(), version).ok()
+    };
+    run(Queue::Host, read).await
+}

@@ -1,0 +1,26 @@
+# 59: `forward-to` does not get the blocks that are repaired after a cut
+
+Status: fixed
+
+Found by a model testing peers (`forward_to_misses_repair.py`). It was new in 0.5.0.
+
+## Cause
+
+Slots over 8 behind the tip come as images of whole sets, which go straight to the owner. Only workers hand fragments to the relay.
+
+## The fix
+
+A node that has spares or `forward-to` addresses turns such sets into k fragments again, and feeds them to the workers. So the one place that relays each index at most once still does.
+That also covers a block from a slow holder, and a late block whose slot is still in the window, which 0.4.0 did not forward. Feeding waits while the relay's queue is a sixteenth full, so a fast transfer can't overflow it.
+
+Asking peers for fragments instead would have missed those two paths, and put the transfer on live repair's connection. Handing the rebuilt fragments straight to the relay would have needed a second record of what was sent.
+
+A late block of a slot that has left the window is still not forwarded: the node no longer knows which of its fragments it has sent, and a receiver's window has passed it too.
+
+## Tests and runs
+
+`a_block_that_comes_by_transfer_is_forwarded`. The script passes.
+
+## Cost
+
+Such a node encodes and recovers each transferred set once more, so it catches up more slowly. That was not measured. Other nodes are not affected.

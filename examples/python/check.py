@@ -3,7 +3,8 @@
 Both are killed in the middle of a block, twice, and the second time the node's disk is wiped. Then
 a wiped node gives up a third block, and a later one has it, so that it comes as `late`. The example
 must then hold the blocks that `keelway replay` makes of the same packets. Last, it is given a `gap`
-for all three, on the folder of that replay, and must get them from History.
+for all three, on the folder of that replay, and must get them from History. So it must for a slot
+that is `lost`.
 """
 
 import json
@@ -122,6 +123,9 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
         with connect(folder / "replay") as channel, db:
             gap = messages.Event(gap=messages.Gap(first_slot=first, last_slot=third))
             apply(db, services.KeelwayStub(channel), gap)
+            db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
+            lost = messages.Event(abandoned=messages.Abandoned(slot=second, reason="lost"))
+            apply(db, services.KeelwayStub(channel), lost)
     assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
 
 

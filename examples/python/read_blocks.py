@@ -3,7 +3,8 @@
 
 Kill this program or the node at any moment and start it again: no block is lost, doubled or mixed.
 That takes one thing: the cursor is saved in the same transaction as the events that it follows.
-For the slots of a `gap` it asks History, which also has what the node's peers keep.
+For the slots of a `gap`, and for a slot that is abandoned through no fault of its leader, it asks
+History, which also has what the node's peers keep.
 """
 
 import argparse
@@ -32,6 +33,8 @@ CREATE TABLE IF NOT EXISTS blocks
 CREATE TABLE IF NOT EXISTS resume (only_row INT PRIMARY KEY, cursor TEXT);
 """
 TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
+# No `late` comes for a block that the log has trimmed, or that is older than the log.
+REASONS_TO_ASK_HISTORY = {"lost", "diverged", "expired"}
 RETRY_SECONDS = 0.2
 
 
@@ -46,8 +49,12 @@ def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
         case "block":
             return store(db, event.block, take_ranges(db, event.block.slot))
         case "abandoned":
-            take_ranges(db, event.abandoned.slot)
-            return f"abandoned {event.abandoned.slot}: {event.abandoned.reason}"
+            slot, reason = event.abandoned.slot, event.abandoned.reason
+            take_ranges(db, slot)
+            line = f"abandoned {slot}: {reason}"
+            if reason in REASONS_TO_ASK_HISTORY:
+                return f"{line}\n{fetch_history(db, node, slot, slot)}"
+            return line
         case "gap":
             return fetch_history(db, node, event.gap.first_slot, event.gap.last_slot)
         case "late":

@@ -77,10 +77,15 @@ impl SlotSet {
     /// filled any. The newest holes stay, and so does the wide one that a jump of the clock leaves.
     pub fn fill_holes_below(&mut self, slot: u64) -> bool {
         let Some(excess) = self.0.len().checked_sub(MOST_RUNS) else { return false };
-        let end = slot.min(self.start_of_newest_runs(MOST_RUNS / 2));
+        let end = slot.min(self.exact_from());
         let holes = self.holes(self.first().unwrap_or(0)..end).filter(|hole| hole.end < slot);
         let narrowest = holes.k_smallest_by_key(excess, |hole| hole.end - hole.start);
         narrowest.map(|hole| self.insert_run(hole)).count() > 0
+    }
+
+    /// [`Self::fill_holes_below`] has filled no hole from this slot on.
+    pub fn exact_from(&self) -> u64 {
+        self.start_of_newest_runs(MOST_RUNS / 2)
     }
 
     /// Fills in the narrowest holes until `most` runs are left.

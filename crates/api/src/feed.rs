@@ -1,11 +1,11 @@
 //! What a node tells its consumers' subscriptions, and who may open one.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use keelway_log::LogReader;
 use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
-use keelway_stream::{IfTooOld, Subscription};
+use keelway_stream::{IfTooOld, Present, Subscription};
 use tokio::sync::watch;
 
 use crate::client::Caller;
@@ -39,6 +39,7 @@ pub struct Feed {
     /// Any send means that the log may have stalled.
     stalls: watch::Sender<()>,
     consumers: Arc<Consumers>,
+    present: Arc<OnceLock<Box<dyn Fn() -> Present + Send + Sync>>>,
 }
 
 impl Feed {
@@ -53,7 +54,13 @@ impl Feed {
             delays: watch::Sender::default(),
             stalls: watch::Sender::default(),
             consumers: Arc::default(),
+            present: Arc::default(),
         }
+    }
+
+    /// Says how to find the tip and the time, which each new subscription asks for. Only the first call counts.
+    pub fn follow_chain(&self, present: impl Fn() -> Present + Send + Sync + 'static) {
+        self.present.get_or_init(|| Box::new(present));
     }
 
     /// Wakes subscribers. Call it after each commit that holds an event.
@@ -166,9 +173,10 @@ impl Feed {
         self.check_serving()?;
         let consumer = self.consumers.admit(caller)?;
         self.wait_out_delays().await?;
-        let log = self.log.clone();
+        let (log, present) = (self.log.clone(), self.present.clone());
         let opening = keelway_pool::run(Queue::Host, move || {
-            let mut subscription = Subscription::open_with(log, &start, if_too_old)?;
+            let now = present.get().map(|present| present()).unwrap_or_default();
+            let mut subscription = Subscription::open_at(log, &start, if_too_old, now)?;
             filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
             Ok::<_, Refusal>(subscription)
         });

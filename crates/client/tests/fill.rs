@@ -29,7 +29,7 @@ fn block(slot: u64, parent_slot: u64) -> FetchedBlock {
 }
 
 fn gap(first_slot: u64, last_slot: u64) -> Kind {
-    Kind::Gap(Gap { first_slot, last_slot })
+    Kind::Gap(Gap { first_slot, last_slot, maybe_had: false })
 }
 
 fn late(slot: u64, maybe_had: bool) -> Kind {
@@ -170,6 +170,27 @@ fn a_late_block_comes_whole_and_what_can_not_be_filled_is_passed_on() {
     let node = Node::with_chain(1..=2, (1..).zip(stream).collect());
     let expected = ["expired 2", "maybe 1", "range 2.0", "range 2.1", "block 2", "late 9"];
     assert_eq!(node.story(""), expected);
+}
+
+#[test]
+fn a_gap_in_doubt_is_passed_on_and_not_filled() {
+    let doubt = Kind::Gap(Gap { first_slot: 1, last_slot: 1, maybe_had: true });
+    let node = Node::with_chain(1..=2, vec![(0, doubt), (0, gap(2, 2))]);
+    assert_eq!(without_ranges(node.story("")), ["gap 1-1", "block 2"]);
+}
+
+#[test]
+fn a_block_whose_late_is_left_to_the_consumer_is_not_given_too() {
+    let lates = (1..=100).map(|slot| late(slot, slot == 1));
+    let mut node =
+        Node::with_chain(1..=100, (1..).zip([gap(1, 100)].into_iter().chain(lates)).collect());
+    node.cut_off_until = Duration::from_secs(3);
+    let story = without_ranges(node.story(""));
+    assert!(story.contains(&"late 100".into()) && story.contains(&"block 2".into()));
+    let mut slots: Vec<u64> =
+        Vec::from_iter(story[1..].iter().map(|it| it.split_once(' ').unwrap().1.parse().unwrap()));
+    slots.sort();
+    assert_eq!(slots, Vec::from_iter(1..=100u64));
 }
 
 #[test]

@@ -132,7 +132,7 @@ impl Nodes {
     fn gap(&mut self, seq: u64, first_slot: u64, last_slot: u64) {
         self.end_blockless(first_slot..=last_slot);
         self.at.next_slot = self.at.next_slot.max(last_slot + 1);
-        self.send(seq, Kind::Gap(Gap { first_slot, last_slot }));
+        self.send(seq, Kind::Gap(Gap { first_slot, last_slot, maybe_had: false }));
     }
 
     fn abandon(&mut self, version: Version, seq: u64, reason: &str) {
@@ -250,7 +250,7 @@ impl Consumer {
                 assert!(self.ended.insert(slot), "slot {slot} ends twice");
                 self.open.remove(&slot);
             }
-            Kind::Gap(Gap { first_slot, last_slot }) => {
+            Kind::Gap(Gap { first_slot, last_slot, maybe_had: false }) => {
                 for slot in first_slot..=last_slot {
                     assert!(self.ended.insert(slot), "slot {slot} ends twice");
                     assert!(!self.open.contains_key(&slot), "a gap names open slot {slot}");

@@ -2,9 +2,9 @@
 
 mod support;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelway_client::proto::Gap;
@@ -66,6 +66,44 @@ async fn events_through(events: &mut Events, slot: u64) -> Vec<Event> {
         );
     }
     all
+}
+
+/// The ranges and blocks of a fill of `count` blocks, by slot.
+///
+/// A fill may let later slots pass after 0.4 s without a block, and give its gap after 2 s. Either
+/// is accepted only after such a wait, and a gap may name no slot twice, nor one that has come.
+async fn fill_in_order(mut events: Events, count: usize) -> Vec<Event> {
+    let (mut all, mut ended, mut blocks) = (Vec::new(), BTreeSet::new(), 0);
+    // Waits count from the last filled block but one, so they are never shorter than the fill's own.
+    let (mut since, mut last_filled, mut longest) =
+        (Instant::now(), Instant::now(), Duration::ZERO);
+    while blocks < count {
+        let event = next(&mut events).await;
+        longest = longest.max(since.elapsed());
+        let slot = match event.kind.as_ref().unwrap() {
+            Kind::Range(range) => range.slot,
+            Kind::Block(block) => {
+                blocks += 1;
+                ended.insert(block.slot);
+                if event.seq == 0 {
+                    since = std::mem::replace(&mut last_filled, Instant::now());
+                }
+                block.slot
+            }
+            Kind::Gap(gap) => {
+                assert!(longest >= Duration::from_secs(2), "{gap:?} after {longest:?}");
+                assert!((gap.first_slot..=gap.last_slot).all(|slot| ended.insert(slot)), "{gap:?}");
+                continue;
+            }
+            Kind::Restart(_) => continue,
+            other => panic!("{other:?}"),
+        };
+        let is_in_order = all.last().is_none_or(|(last, _)| *last <= slot);
+        assert!(is_in_order || longest >= Duration::from_millis(400), "{slot} after {longest:?}");
+        all.push((slot, event));
+    }
+    all.sort_by_key(|(slot, _)| *slot);
+    all.into_iter().map(|(_, event)| event).collect()
 }
 
 /// The events without what differs from one log to another.
@@ -193,7 +231,7 @@ async fn a_client_that_fills_gaps_gets_the_events_of_the_old_log_from_any_cursor
             let mut resumed = client.subscribe(Start::Cursor(event.cursor.clone())).fill_gaps();
             let mut got = contents(&events_through(&mut resumed, 12).await);
             // The four blocks above these skipped slots may be a fork.
-            let skipped = Kind::Gap(Gap { first_slot: 7, last_slot: 8 });
+            let skipped = Kind::Gap(Gap { first_slot: 7, last_slot: 8, maybe_had: false });
             assert!(got.extract_if(.., |kind| *kind == skipped).count() <= 1);
             assert!(got == contents(&expected[seen..]), "{seen}");
         }
@@ -247,13 +285,16 @@ async fn a_client_that_fills_gaps_gets_what_its_node_has_trimmed() {
             client.set_tip(Some(slot)).await.unwrap();
         }
         submit(old, &chain.0[&slot].1).await;
-        until(async || new.status().await.unwrap().last_block_slot == Some(slot)).await;
+        // `old` relays before it logs. Slots that wait for its disk together are logged in any order.
+        for client in [old, new] {
+            until(async || client.status().await.unwrap().last_block_slot == Some(slot)).await;
+        }
     }
     let start = || Start::Slot(TIP - 120);
     let refused = new.subscribe(start()).next().await;
     assert!(matches!(refused, Err(keelway_client::Error::Refused(Refusal::TooOld { .. }))));
     let expected = events_through(&mut old.subscribe(start()), TIP).await;
-    let filled = events_through(&mut new.subscribe(start()).fill_gaps(), TIP).await;
+    let filled = fill_in_order(new.subscribe(start()).fill_gaps(), chain.0.len()).await;
     assert!(contents(&filled) == contents(&expected));
 }
 

@@ -363,7 +363,14 @@ fn open(
         settings,
     };
     core.change_readiness(|_| {});
-    Ok((Arc::new(core), ledger))
+    let core = Arc::new(core);
+    let node = Arc::downgrade(&core);
+    core.feed.follow_chain(move || {
+        let present =
+            |core: Arc<Core>| keelway_stream::Present::of(&core.window(), core.now().unix);
+        node.upgrade().map(present).unwrap_or_default()
+    });
+    Ok((core, ledger))
 }
 
 async fn serve(

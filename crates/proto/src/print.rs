@@ -81,6 +81,8 @@ enum Fields<'a> {
         kind: &'a str,
         set: u32,
         proof: Vec<String>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_had: bool,
     },
     Drop {
         slot: u64,
@@ -98,6 +100,8 @@ enum Fields<'a> {
     Gap {
         first_slot: u64,
         last_slot: u64,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_had: bool,
     },
     Late {
         slot: u64,
@@ -207,6 +211,7 @@ impl Printer {
                     .iter()
                     .map(|fragment| BASE64_STANDARD.encode(fragment))
                     .collect(),
+                maybe_had: conflict.maybe_had,
             },
             Kind::Drop(drop) => Fields::Drop {
                 slot: drop.slot,
@@ -220,7 +225,11 @@ impl Printer {
                 turned_away: overload.turned_away,
             },
             Kind::Restart(_) => Fields::Restart,
-            Kind::Gap(gap) => Fields::Gap { first_slot: gap.first_slot, last_slot: gap.last_slot },
+            Kind::Gap(gap) => Fields::Gap {
+                first_slot: gap.first_slot,
+                last_slot: gap.last_slot,
+                maybe_had: gap.maybe_had,
+            },
             Kind::Late(late) => Fields::Late {
                 slot: late.slot,
                 id: hex::encode(&late.id),
@@ -245,6 +254,7 @@ fn sha256_of(range: &Range) -> String {
 
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let doubt = |maybe_had| if maybe_had { ", perhaps given before" } else { "" };
         match self {
             Self::Range(range) => {
                 let Range { slot, start, end, data, .. } = range;
@@ -261,8 +271,11 @@ impl fmt::Display for Kind {
             Self::Conflict(conflict) => {
                 write!(
                     f,
-                    "conflict   slot {}, set {}: {}",
-                    conflict.slot, conflict.set, conflict.kind
+                    "conflict   slot {}, set {}: {}{}",
+                    conflict.slot,
+                    conflict.set,
+                    conflict.kind,
+                    doubt(conflict.maybe_had)
                 )?;
                 match conflict.proof.len() {
                     0 => Ok(()),
@@ -285,12 +298,21 @@ impl fmt::Display for Kind {
                 write!(f, "restart    after an unclean stop; incomplete sets were lost")
             }
             Self::Gap(gap) => {
-                write!(f, "gap        slots {} to {}", gap.first_slot, gap.last_slot)
+                write!(
+                    f,
+                    "gap        slots {} to {}{}",
+                    gap.first_slot,
+                    gap.last_slot,
+                    doubt(gap.maybe_had)
+                )
             }
             Self::Late(late) => {
                 let (slot, parent, id) = (late.slot, late.parent_slot, hex::encode(&late.id));
-                let doubt = if late.maybe_had { ", perhaps given before" } else { "" };
-                write!(f, "late       slot {slot}, parent {parent}, id {id}{doubt}")
+                write!(
+                    f,
+                    "late       slot {slot}, parent {parent}, id {id}{}",
+                    doubt(late.maybe_had)
+                )
             }
         }
     }

@@ -14,13 +14,15 @@ pub fn part(slot: u64) -> impl Iterator<Item = u8> {
     slot.to_le_bytes().into_iter().chain([TAG])
 }
 
-/// The slot of that part, if these bytes end with one.
-pub fn at_end_of(bytes: &[u8]) -> Option<u64> {
-    Some(u64::from_le_bytes(*bytes.strip_suffix(&[TAG])?.last_chunk()?))
+/// Cuts that part off and returns its slot, if these bytes end with one.
+pub fn take_from_end(bytes: &mut &[u8]) -> Option<u64> {
+    let slot;
+    (*bytes, slot) = bytes.strip_suffix(&[TAG])?.split_last_chunk()?;
+    Some(u64::from_le_bytes(*slot))
 }
 
 /// The same for a cursor's text. The node checks the checksum when the cursor is used.
 pub fn in_cursor(text: &str) -> Option<u64> {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix("k1.")?).ok()?;
-    at_end_of(bytes.get(..bytes.len().checked_sub(CHECKSUM_BYTES)?)?)
+    take_from_end(&mut bytes.get(..bytes.len().checked_sub(CHECKSUM_BYTES)?)?)
 }

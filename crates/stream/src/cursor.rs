@@ -8,6 +8,7 @@
 //! 30 for each open slot. The first two are capped here. The node's window caps the third.
 
 mod blockless;
+mod moves;
 mod owed;
 mod text;
 mod watched;
@@ -20,6 +21,7 @@ use keelway_ledger::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
+use self::moves::Moves;
 pub(crate) use self::owed::{Loss, finished_runs};
 use self::watched::Watched;
 pub(crate) use self::writer::CursorWriter;
@@ -35,7 +37,7 @@ type RootPrefix = [u8; 20];
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cursor {
     pub(crate) chain_version: u16,
-    /// The start of the node under which the log had reached `next_seq`.
+    /// The start of the node under which the log had reached `next_seq`, or the end of a live start's backlog.
     pub(crate) mark: u64,
     pub(crate) next_seq: u64,
     /// When the newest event read was logged.
@@ -58,10 +60,11 @@ pub struct Cursor {
     unavailable: Watched<SlotSet>,
     conflicts: Watched<BTreeMap<u64, ConflictKinds>>,
     blockless: Watched<Blockless>,
+    moves: Watched<Moves>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
     /// The text lacked the part that says which slots ended without a block.
-    is_of_older_version: bool,
+    pub(crate) is_of_older_version: bool,
 }
 
 /// A stretch of the log that is read only for the sake of slots, because it is not news to the consumer.
@@ -145,8 +148,15 @@ impl Cursor {
 
     /// Moves to the start of the segment that opens with this checkpoint.
     pub(crate) fn enter(&mut self, checkpoint: &Checkpoint) {
-        self.mark = checkpoint.marks.last().map_or(0, |run| run.mark);
         self.move_to(checkpoint.sequencer.next_seq);
+        self.enter_run(checkpoint.marks.last().map_or(0, |run| run.mark));
+    }
+
+    /// Passes a start of the node. A live cursor names the run in which it began, so that it notices if that is cut short.
+    pub(crate) fn enter_run(&mut self, mark: u64) {
+        if !matches!(self.backlog, Some(Backlog::BeforeLive { .. })) {
+            self.mark = mark;
+        }
     }
 
     /// Moves on to the oldest checkpoint, unless events that the consumer needs were trimmed before it.
@@ -155,11 +165,8 @@ impl Cursor {
         let before = &oldest.sequencer;
         if self.next_seq != before.next_seq {
             let is_no_loss = match self.backlog {
-                None => false,
                 Some(Backlog::BeforeLive { until_seq }) => before.next_seq <= until_seq,
-                Some(Backlog::Shared { until_seq, .. }) => {
-                    before.next_seq <= until_seq && !self.lacks_slots_before(before)
-                }
+                _ => self.has_arrived_after(before.next_seq) && !self.lacks_slots_before(before),
             };
             if !is_no_loss {
                 return false;
@@ -221,6 +228,11 @@ impl Cursor {
         }
     }
 
+    /// Whether an earlier log may have proved a conflict of this slot that the cursor has forgotten.
+    pub(crate) fn doubts_conflicts_of(&self, slot: u64) -> bool {
+        self.blockless.has_left_a_log && !self.remembers_conflicts_of(slot)
+    }
+
     pub(crate) fn remembers_conflicts_of(&self, slot: u64) -> bool {
         self.conflicts.len() < MOST_CONFLICTED_SLOTS
             || self.conflicts.range(..=slot).next().is_some()
@@ -241,7 +253,7 @@ impl Cursor {
     }
 
     /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.
-    pub(crate) fn leave_log(&mut self) {
+    fn leave_log(&mut self) {
         *self.closed = self.ancestry.ended().clone();
         self.blockless.has_left_a_log = true;
         self.ancestry.start_timers(Duration::ZERO, u64::MAX);

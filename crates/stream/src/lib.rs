@@ -6,6 +6,7 @@
 pub mod archive;
 mod cursor;
 mod fault;
+mod head;
 mod lookahead;
 mod select;
 mod start;
@@ -14,5 +15,5 @@ mod walk;
 
 pub use cursor::Cursor;
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
-pub use start::IfTooOld;
+pub use start::{IfTooOld, Present};
 pub use subscription::{ParentTimer, Polled, Subscription};

@@ -16,7 +16,7 @@ use keelway_reassembly::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
     cursor::{Backlog, Cursor, Fit, Loss, OpenSlot},
-    fault::Fault,
+    fault::{Fault, oldest_checkpoint},
 };
 
 /// The new log has another version of the slot.
@@ -58,6 +58,20 @@ pub(crate) fn select(
     })
 }
 
+/// Ends in silence the slots below the consumer's start that another log had begun before the consumer did.
+pub(crate) fn leave_out_the_past(cursor: &mut Cursor, logged: &Logged) {
+    if cursor.is_before_its_time(logged.unix_us) {
+        match logged.event {
+            Event::Gap { start, end } if start < end => cursor.end_before_start(start..=end - 1),
+            Event::Range { slot, .. }
+            | Event::Block { slot, .. }
+            | Event::Abandoned { slot, .. }
+            | Event::Late { slot, .. } => cursor.end_before_start(slot..=slot),
+            _ => {}
+        }
+    }
+}
+
 /// The next event of its own that the consumer must get before [`select`] may give it `logged`.
 pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Event> {
     is_wanted(cursor, logged).then_some(())?;
@@ -82,7 +96,8 @@ pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Eve
         },
         // A consumer that came from another log may have missed the slot's ending here.
         Event::Late { slot, .. } => {
-            cursor.losses_in(slot..=slot).pop().or_else(|| own_gap(cursor, slot))
+            let ending = cursor.losses_in(slot..=slot).pop();
+            ending.filter(|it| !matches!(it, Loss::Doubt(_))).or_else(|| own_gap(cursor, slot))
         }
         _ => None,
     };
@@ -93,7 +108,8 @@ pub(crate) fn precede(cursor: &mut Cursor, logged: &Logged) -> Option<proto::Eve
 pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
     match loss {
         Loss::OpenSlot(slot) => abandon(cursor, slot, LOST),
-        Loss::Gap(slots) => end_alone(cursor, slots.clone(), gap(&slots)),
+        Loss::Gap(slots) => end_alone(cursor, slots.clone(), gap(&slots, false)),
+        Loss::Doubt(slots) => end_alone(cursor, slots.clone(), gap(&slots, true)),
     }
 }
 
@@ -118,7 +134,7 @@ fn note_links(cursor: &mut Cursor, kind: &Kind) {
                 [AbandonReason::Expired.into(), LOST, DIVERGED].contains(&&reason[..]);
             cursor.note_blockless(*slot..=*slot, may_come_late);
         }
-        Kind::Gap(gap) => cursor.note_blockless(gap.first_slot..=gap.last_slot, true),
+        Kind::Gap(gap) => cursor.note_blockless(gap.first_slot..=gap.last_slot, !gap.maybe_had),
         // The chain may run through a version with another parent.
         Kind::Conflict(conflict) => cursor.note_unknown_parent(conflict.slot..=conflict.slot),
         _ => {}
@@ -132,8 +148,8 @@ fn end_alone(cursor: &mut Cursor, slots: RangeInclusive<u64>, kind: Kind) -> pro
     proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
 }
 
-fn gap(slots: &RangeInclusive<u64>) -> Kind {
-    Kind::Gap(proto::Gap { first_slot: *slots.start(), last_slot: *slots.end() })
+fn gap(slots: &RangeInclusive<u64>, maybe_had: bool) -> Kind {
+    Kind::Gap(proto::Gap { first_slot: *slots.start(), last_slot: *slots.end(), maybe_had })
 }
 
 /// Whether the consumer, as it stands, would get this range's bytes. It is only a forecast.
@@ -149,27 +165,46 @@ fn is_wanted(cursor: &Cursor, Logged { event, unix_us, .. }: &Logged) -> bool {
         Event::Conflict { slot, .. } => cursor.remembers_conflicts_of(slot),
         _ => false,
     };
+    let is_from_before = cursor.is_before_its_time(*unix_us)
+        && match *event {
+            Event::Gap { .. } => false,
+            _ => event.slot().is_none_or(|slot| cursor.is_below_start(slot)),
+        };
     is_from_slot
+        && !is_from_before
         && match cursor.backlog {
             None => true,
-            Some(Backlog::BeforeLive { .. }) => {
-                event.slot().is_some_and(|slot| cursor.open.contains_key(&slot))
-            }
+            Some(Backlog::BeforeLive { .. }) => match *event {
+                Event::Gap { end, .. } => cursor.is_early(end.saturating_sub(1)),
+                _ => event
+                    .slot()
+                    .is_some_and(|it| cursor.open.contains_key(&it) || cursor.is_early(it)),
+            },
             Some(Backlog::Shared { until_unix_us, .. }) => {
                 cursor_can_tell || *unix_us > until_unix_us
             }
         }
 }
 
+/// What becomes of a slot whose earlier ranges the log can't give. That is `too_old` only if they
+/// were trimmed, and the consumer has yet to get as far.
+fn cut_off(log: &LogReader, cursor: &Cursor, slot: u64, seq: u64) -> Result<Choice, Fault> {
+    let is_orphan = cursor.open.get(&slot).is_some_and(|at| at.orphaned);
+    if is_orphan || cursor.has_passed(slot) || !oldest_checkpoint(log)?.1.sequencer.has_begun(slot)
+    {
+        return Ok(Choice::Abandon { slot, reason: LOST });
+    }
+    Err(Fault::Trimmed { seq })
+}
+
 fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choice, Fault> {
-    let trimmed = Fault::Trimmed { seq: logged.seq };
     Ok(Choice::Give(match logged.event {
         Event::Range { slot, .. } | Event::Abandoned { slot, .. } if cursor.is_closed(slot) => {
             return Ok(Choice::Skip);
         }
         Event::Block { slot, id, parent_slot, parent_id, bytes, .. } if !cursor.is_closed(slot) => {
             if cursor.open.get(&slot).is_none_or(OpenSlot::is_untouched) {
-                return Err(trimmed);
+                return cut_off(log, cursor, slot, logged.seq);
             }
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
             Kind::Block(proto::Block { slot, id, parent_slot, parent_id, bytes })
@@ -199,14 +234,11 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
                     return Ok(Choice::Skip);
                 }
                 Fit::Diverged => return Ok(Choice::Abandon { slot, reason: DIVERGED }),
-                Fit::Ahead if at.is_untouched() && !at.orphaned => return Err(trimmed),
+                Fit::Ahead if at.is_untouched() => return cut_off(log, cursor, slot, logged.seq),
                 Fit::Ahead => return Ok(Choice::Abandon { slot, reason: LOST }),
             }
             let image = match log.blob(set) {
-                Err(LogError::Trimmed { .. }) if at.orphaned => {
-                    return Ok(Choice::Abandon { slot, reason: LOST });
-                }
-                Err(LogError::Trimmed { .. }) => return Err(trimmed),
+                Err(LogError::Trimmed { .. }) => return cut_off(log, cursor, slot, logged.seq),
                 image => image?,
             };
             let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
@@ -235,11 +267,12 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             if kind != ConflictKind::ParentRoot {
                 cursor.rule_out_late(slot);
             }
+            let maybe_had = cursor.doubts_conflicts_of(slot);
             if cursor.repeats_conflict(slot, kind as u8, !proof.is_empty()) {
                 return Ok(Choice::Skip);
             }
             let proof = proof.into_iter().map(Bytes::from).collect();
-            Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof })
+            Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had })
         }
         Event::Drop { slot, set, reason, held, k } => Kind::Drop(proto::DroppedSet {
             slot,
@@ -257,7 +290,7 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {
                 return Ok(Choice::Skip);
             };
-            gap(&slots)
+            gap(&slots, false)
         }
     }))
 }

@@ -3,20 +3,19 @@
 //! Each segment opens with a checkpoint that says which events and slots came before it. So a start
 //! costs a binary search over checkpoints and the metas of two segments, however long the log is.
 
-use std::{
-    collections::BTreeSet,
-    ops::{ControlFlow, RangeInclusive},
-};
+use std::ops::{ControlFlow, RangeInclusive};
+use std::time::Duration;
 
-use keelway_ledger::{Checkpoint, Mark};
+use keelway_ledger::Checkpoint;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Refusal, Start};
-use keelway_reassembly::{Event, Record, SequencerSnapshot};
+use keelway_reassembly::{Event, Record, SequencerSnapshot, Window};
 
 use crate::{
     cursor::{Backlog, Cursor, finished_runs},
     fault::{Fault, oldest_checkpoint},
-    walk::{last_segment_where, walk},
+    head::Head,
+    walk::{last_segment_where, scan},
 };
 
 /// In a full log the oldest segment can go at any moment, so [`Start::Oldest`] leaves this share of the
@@ -42,12 +41,40 @@ pub enum IfTooOld {
     Gap,
 }
 
-/// Also returns the slot below which the log, as it now stands, will give nothing.
+/// Where the chain is when a subscription opens. The log alone can't tell, since a leader may sign early.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Present {
+    /// The current slot. If it is not known, every slot that the log has ended counts as past.
+    pub tip: Option<u64>,
+    /// The node's clock.
+    pub unix_us: u64,
+}
+
+impl Present {
+    /// The present of a node with this window and clock.
+    pub fn of(window: &Window, unix: Duration) -> Self {
+        // A tip of 0 is one that the host has yet to set.
+        let tip = Some(window.tip - window.tip_doubt).filter(|&tip| tip > 0);
+        Self { tip, unix_us: unix.as_micros() as u64 }
+    }
+
+    fn last_passed(self) -> u64 {
+        self.tip.unwrap_or(u64::MAX)
+    }
+
+    /// Those of these slots that are not above the tip.
+    fn passed_of(self, slots: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+        Some(*slots.start()..=self.last_passed().min(*slots.end())).filter(|it| !it.is_empty())
+    }
+}
+
+/// Also returns the log's end as it now stands.
 pub(crate) fn locate(
     log: &LogReader,
     start: &Start,
     if_too_old: IfTooOld,
-) -> Result<(Place, u64), Fault> {
+    now: Present,
+) -> Result<(Place, Head), Fault> {
     if log.segments().is_empty() {
         return Err(Fault::Refused(Refusal::CatchingUp(
             "catching up: the log is not written yet".into(),
@@ -56,8 +83,8 @@ pub(crate) fn locate(
     loop {
         let found = Head::read(log).and_then(|head| {
             let place = match start {
-                Start::Oldest => at_oldest(log),
-                Start::Live => at_live(log, &head),
+                Start::Oldest => at_oldest(log, now),
+                Start::Live => at_live(log, &head, now),
                 Start::Slot(slot) => at_slot(log, *slot, if_too_old),
                 Start::Cursor(text) => {
                     at_cursor(log, &head, text.parse().map_err(Fault::Refused)?, if_too_old)
@@ -65,7 +92,7 @@ pub(crate) fn locate(
             };
             let mut place = place?;
             place.cursor.note_subscriber(if_too_old == IfTooOld::Gap);
-            Ok((place, head.final_below))
+            Ok((place, head))
         });
         if !matches!(found, Err(Fault::Overtaken)) {
             return found;
@@ -82,12 +109,25 @@ fn oldest_lasting(log: &LogReader) -> Result<(u64, SequencerSnapshot), Fault> {
     Ok((segment, Checkpoint::read(log, segment)?.sequencer))
 }
 
-fn at_oldest(log: &LogReader) -> Result<Place, Fault> {
+fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
     let (segment, before) = oldest_lasting(log)?;
     let mut cursor = Cursor::new(log.chain_version());
     before.open.runs().for_each(|run| cursor.close_slots(run));
-    cursor.note_ended(finished_runs(&before));
-    cursor.start_after(before.highest_begun());
+    cursor.note_ended(finished_runs(&before).filter_map(|run| now.passed_of(run)));
+    cursor.start_after(before.highest_begun().map(|slot| slot.min(now.last_passed())));
+    // The first cursor comes before any event, and must already say where its consumer begins.
+    let mut first = None;
+    scan(log, segment, |record| match record {
+        Record::Event { unix_us, event: Event::Range { slot, .. }, .. }
+            if !cursor.is_closed(slot) && slot <= now.last_passed() =>
+        {
+            first = Some((unix_us, slot));
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    })?;
+    let (unix_us, first_slot) = first.unzip();
+    cursor.begin(unix_us.unwrap_or(now.unix_us), first_slot, now.tip);
     seek(log, segment, before.next_seq, cursor)
 }
 
@@ -112,20 +152,27 @@ pub(crate) fn past_trim(
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
 }
 
-fn at_live(log: &LogReader, head: &Head) -> Result<Place, Fault> {
+/// A slot that its leader signed before its time is no part of the past, even if it has ended. It
+/// comes from index 0, as the open slots do.
+fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
-    cursor.note_ended(finished_runs(&head.before));
-    cursor.note_ended(head.ended.iter().cloned());
-    let newest = head.ended.iter().map(|run| *run.end()).chain(head.before.highest_begun()).max();
+    let mut seen = head.finished();
+    let early_from = now.last_passed().saturating_add(1);
+    let has_early = seen.last() > Some(now.last_passed());
+    cursor.note_ended(seen.runs().filter_map(|run| now.passed_of(run)));
+    head.before.open.runs().for_each(|run| seen.insert_slots(run));
+    let newest = seen.last_below(early_from);
     cursor.start_after(newest);
-    let next = newest.map(|slot| slot.saturating_add(1));
-    head.open.iter().copied().chain(next).for_each(|slot| cursor.owe_from(slot));
-    if head.open.is_empty() {
+    cursor.begin(now.unix_us.max(head.unix_us), newest.map(|slot| slot + 1), now.tip);
+    head.open.first().inspect(|&&slot| cursor.owe_from(slot));
+    if head.open.is_empty() && !has_early {
         return seek(log, head.segment, head.next_seq, cursor);
     }
-    cursor.backlog = Some(Backlog::BeforeLive { until_seq: head.next_seq });
-    let none_begun =
-        |before: &SequencerSnapshot| !head.open.iter().any(|&slot| before.has_begun(slot));
+    cursor.read_back(head.run().mark, head.next_seq, now.tip);
+    let none_begun = |before: &SequencerSnapshot| {
+        before.highest_begun().max(before.missed.gaps.last()) < Some(early_from)
+            && !head.open.iter().any(|&slot| before.has_begun(slot))
+    };
     let segment = last_segment_where(log, log.segments(), none_begun)?.min(head.segment);
     // Trimming may have cut into an open slot since the head was read.
     let before = Checkpoint::read(log, segment)?.sequencer;
@@ -169,20 +216,22 @@ fn at_cursor(
     if if_too_old == IfTooOld::Gap {
         cursor.doubt_old_gaps();
     }
-    let shared_until_seq = head.end_of_run(cursor.mark);
-    let (_, trimmed) = oldest_checkpoint(log)?;
-    if shared_until_seq.is_some_and(|end| cursor.next_seq <= end) {
+    let (oldest, trimmed) = oldest_checkpoint(log)?;
+    if head.end_of_run(cursor.mark).is_some_and(|end| cursor.assumes_until_seq() <= end) {
+        if cursor.is_of_older_version {
+            recall_gaps(log, oldest, &mut cursor)?;
+        }
         if cursor.next_seq < trimmed.sequencer.next_seq && !cursor.step_over_trim(&trimmed) {
             return past_trim(log, cursor, 0, if_too_old);
         }
         return seek_seq(log, cursor.next_seq, cursor);
     }
 
-    cursor.leave_log();
+    let shared_until_seq = cursor.change_log(head.next_seq, |mark| head.end_of_run(mark));
     // Without a run in common, this is another log or an older copy of the same one. Only the clock can
     // tell which events of its earlier runs the consumer has had. The run now going is new either way.
     cursor.backlog = shared_until_seq.is_none().then(|| Backlog::Shared {
-        until_seq: head.marks.last().map_or(0, |run| run.first_seq),
+        until_seq: head.run().first_seq,
         until_unix_us: cursor.unix_us,
     });
     let from_seq = shared_until_seq.unwrap_or(0).max(trimmed.sequencer.next_seq);
@@ -193,76 +242,19 @@ fn at_cursor(
     Ok(Place { log_changed: true, ..place? })
 }
 
-/// The log's state at its end.
-struct Head {
-    segment: u64,
-    /// The state before that segment.
-    before: SequencerSnapshot,
-    marks: Vec<Mark>,
-    next_seq: u64,
-    /// Slots that may have ranges and have not ended.
-    open: BTreeSet<u64>,
-    /// Slots that ended since `before`.
-    ended: Vec<RangeInclusive<u64>>,
-    /// The log will give no slot below this.
-    final_below: u64,
-}
-
-impl Head {
-    fn read(log: &LogReader) -> Result<Self, Fault> {
-        let segment = log.segments().end - 1;
-        let Checkpoint { marks, sequencer: before } = Checkpoint::read(log, segment)?;
-        let open = before.open.runs().flatten().collect();
-        let (next_seq, final_below, ended) =
-            (before.next_seq, before.missed.final_below, Vec::new());
-        let mut head = Self { segment, marks, next_seq, before, open, ended, final_below };
-        scan(log, segment, |record| {
-            head.note(record);
-            ControlFlow::Continue(())
-        })?;
-        Ok(head)
-    }
-
-    fn note(&mut self, record: Record) {
+/// Tells a cursor that does not list its gaps of those that it has passed.
+fn recall_gaps(log: &LogReader, oldest: u64, cursor: &mut Cursor) -> Result<(), Fault> {
+    scan(log, oldest, |record| {
         match record {
-            Record::Started { mark } => self.marks.push(Mark { mark, first_seq: self.next_seq }),
-            Record::Floor { final_below, .. } => self.final_below = final_below,
-            Record::Event { seq, event, .. } => {
-                self.next_seq = seq + 1;
-                match event {
-                    Event::Range { slot, .. } => _ = self.open.insert(slot),
-                    Event::Block { slot, .. } | Event::Abandoned { slot, .. } => {
-                        self.open.remove(&slot);
-                        self.ended.push(slot..=slot);
-                    }
-                    Event::Gap { start, end } if start < end => self.ended.push(start..=end - 1),
-                    _ => {}
-                }
+            Record::Event { seq, .. } if seq >= cursor.next_seq => return ControlFlow::Break(()),
+            Record::Event { event: Event::Gap { start, end }, .. } if start < end => {
+                cursor.note_old_gap(start..=end - 1);
             }
             _ => {}
         }
-    }
-
-    /// One past the last event that this log holds of the run with this mark.
-    fn end_of_run(&self, mark: u64) -> Option<u64> {
-        let run = self.marks.iter().rposition(|run| run.mark == mark)?;
-        Some(self.marks.get(run + 1).map_or(self.next_seq, |next| next.first_seq))
-    }
-}
-
-/// Reads on from the start of `segment`. Returns the position of the record that `visit` broke at, or the end.
-fn scan(
-    log: &LogReader,
-    segment: u64,
-    mut visit: impl FnMut(Record) -> ControlFlow<()>,
-) -> Result<Position, Fault> {
-    let (mut next, mut broke_at) = (Position::start_of(segment), None);
-    walk(log, &mut next, |position, record| {
-        let flow = visit(*record);
-        broke_at = flow.is_break().then_some(position);
-        Ok(flow)
+        ControlFlow::Continue(())
     })?;
-    Ok(broke_at.unwrap_or(next))
+    Ok(())
 }
 
 /// Moves the cursor to an event that was kept a moment ago.
@@ -287,7 +279,7 @@ fn seek(log: &LogReader, segment: u64, least_seq: u64, mut cursor: Cursor) -> Re
     cursor.enter(&Checkpoint::read(log, segment)?);
     let position = scan(log, segment, |record| {
         match record {
-            Record::Started { mark } => cursor.mark = mark,
+            Record::Started { mark } => cursor.enter_run(mark),
             Record::Event { seq, .. } if seq >= least_seq => return ControlFlow::Break(()),
             Record::Event { seq, unix_us, .. } => cursor.pass(seq, unix_us),
             _ => {}

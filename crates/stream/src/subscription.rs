@@ -5,15 +5,16 @@ use std::time::Duration;
 use keelway_ancestry::SlotSet;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
-use keelway_reassembly::{Record, SLOT_DURATION};
+use keelway_reassembly::{Record, SLOT_DURATION, SequencerSnapshot};
 use prost::Message;
 
 use crate::{
-    cursor::{Cursor, CursorWriter, Loss},
+    cursor::{Cursor, CursorWriter, Loss, finished_runs},
     fault::{Fault, oldest_checkpoint},
+    head::Head,
     lookahead::Lookahead,
-    select::{Logged, precede, select, tell_loss},
-    start::{IfTooOld, Place, locate, past_trim},
+    select::{Logged, leave_out_the_past, precede, select, tell_loss},
+    start::{IfTooOld, Place, Present, locate, past_trim},
 };
 
 /// A batch ends with the event that takes it past this. Sending one holds up other consumers, and
@@ -64,11 +65,45 @@ pub struct Subscription {
     /// The log will give no slot below this. Records before `floor_as_of` are out of date.
     floor: u64,
     floor_as_of: Position,
-    /// The consumer's holes whose endings were trimmed before it came to this log.
-    unread: SlotSet,
+    unread: Unread,
+    /// The next batch is the first of a live start. It has only the cursor, however much was logged before.
+    is_starting_live: bool,
     if_too_old: IfTooOld,
     /// `None` if cursors are left empty.
     writer: Option<CursorWriter>,
+}
+
+/// The consumer's holes whose endings were trimmed before it came to them.
+#[derive(Default)]
+struct Unread {
+    trimmed: SequencerSnapshot,
+    slots: SlotSet,
+    /// The consumer's start when `slots` were worked out. It falls with each older block.
+    owed_from: Option<u64>,
+}
+
+impl Unread {
+    /// A trim may have overtaken the cursor since it was placed. Its next read then finds that out.
+    fn by(cursor: &Cursor, log: &LogReader) -> Result<Self, Fault> {
+        let trimmed = oldest_checkpoint(log)?.1.sequencer;
+        Ok(if trimmed.next_seq <= cursor.next_seq {
+            Self::before(trimmed)
+        } else {
+            Self::default()
+        })
+    }
+
+    fn before(trimmed: SequencerSnapshot) -> Self {
+        Self { trimmed, ..Self::default() }
+    }
+
+    fn slots(&mut self, cursor: &Cursor) -> &SlotSet {
+        if self.owed_from != cursor.owed_from() {
+            (self.owed_from, self.slots) =
+                (cursor.owed_from(), cursor.unread_before(&self.trimmed));
+        }
+        &self.slots
+    }
 }
 
 /// A batch being filled.
@@ -98,15 +133,20 @@ impl Subscription {
 
     /// As [`open`](Self::open), with a choice of what happens when trimming overtakes the consumer.
     pub fn open_with(log: LogReader, start: &Start, if_too_old: IfTooOld) -> Result<Self, Refusal> {
+        Self::open_at(log, start, if_too_old, Present::default())
+    }
+
+    /// As [`open_with`](Self::open_with), on a running node.
+    pub fn open_at(
+        log: LogReader,
+        start: &Start,
+        if_too_old: IfTooOld,
+        now: Present,
+    ) -> Result<Self, Refusal> {
         let floor_as_of = log.end();
-        let (Place { cursor, position, log_changed }, floor) =
-            locate(&log, start, if_too_old).map_err(|fault| fault.into_refusal(&log))?;
-        let unread = match start {
-            Start::Cursor(_) => {
-                unread_by(&cursor, &log).map_err(|fault| fault.into_refusal(&log))?
-            }
-            _ => SlotSet::default(),
-        };
+        let (Place { cursor, position, log_changed }, head) =
+            locate(&log, start, if_too_old, now).map_err(|fault| fault.into_refusal(&log))?;
+        let unread = Unread::by(&cursor, &log).map_err(|fault| fault.into_refusal(&log))?;
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
@@ -118,9 +158,10 @@ impl Subscription {
             parent_timer: None,
             is_resumed: matches!(start, Start::Cursor(_)) && !log_changed,
             overdue_below_slot: 0,
-            floor,
+            floor: head.final_below,
             floor_as_of,
             unread,
+            is_starting_live: *start == Start::Live,
             if_too_old,
             writer: Some(CursorWriter::default()),
         })
@@ -179,10 +220,13 @@ impl Subscription {
     /// A batch is empty if it is the first, or if the consumer wanted none of the events read.
     pub fn poll(&mut self) -> Result<Option<EventBatch>, Refusal> {
         let log = self.log.clone();
-        let mut read = self.read_batch(&log);
+        let (mut read, mut skipped_to) = (self.read_batch(&log), None);
+        // A second skip can help only after a further trim.
         while self.if_too_old == IfTooOld::Gap
             && matches!(read, Err(Fault::Trimmed { .. } | Fault::Overtaken))
+            && skipped_to < Some(log.segments().start)
         {
+            skipped_to = Some(log.segments().start);
             read = self.skip_what_was_trimmed(&log).and_then(|()| self.read_batch(&log));
         }
         read.map_err(|fault| fault.into_refusal(&log))
@@ -190,9 +234,14 @@ impl Subscription {
 
     fn skip_what_was_trimmed(&mut self, log: &LogReader) -> Result<(), Fault> {
         let place = past_trim(log, self.cursor.clone(), self.cursor.next_seq, self.if_too_old)?;
-        self.unread = unread_by(&place.cursor, log)?;
+        self.unread = Unread::by(&place.cursor, log)?;
         (self.cursor, self.lookahead) = (place.cursor, Lookahead::starting_at(place.position));
         Ok(())
+    }
+
+    /// Resumes after the last batch, or from the start if there has been none.
+    pub fn cursor(&self) -> String {
+        self.cursor.to_string()
     }
 
     /// The number of the first event that it has not read, and when the one before was logged, or 0.
@@ -218,7 +267,8 @@ impl Subscription {
 
     fn read_batch(&mut self, log: &LogReader) -> Result<Option<EventBatch>, Fault> {
         let (mut batch, first_seq) = (Filling::default(), self.cursor.next_seq);
-        let read = self.fill(log, &mut batch);
+        let is_greeting = std::mem::take(&mut self.is_starting_live);
+        let read = if is_greeting { Ok(false) } else { self.fill(log, &mut batch) };
         let has_news = self.greeting.is_some()
             || !batch.events.is_empty()
             || self.cursor.next_seq != first_seq;
@@ -234,8 +284,11 @@ impl Subscription {
     fn fill(&mut self, log: &LogReader, batch: &mut Filling) -> Result<bool, Fault> {
         for _ in 0..LISTINGS_PER_POLL {
             self.cursor.note_floor(self.floor);
-            self.cursor.note_unread(&self.unread);
+            self.cursor.note_unread(self.unread.slots(&self.cursor));
             while let Some(loss) = self.cursor.next_loss() {
+                if self.settles_by_log(log, &loss)? {
+                    continue;
+                }
                 batch.push(tell_loss(&mut self.cursor, loss), self.cursor_text());
                 if batch.is_full() {
                     return Ok(false);
@@ -256,9 +309,8 @@ impl Subscription {
                 match self.take(log, position, record, batch) {
                     // The next listing steps over the trim, or refuses.
                     Err(Fault::Overtaken) => break,
-                    taken => taken?,
+                    taken => _ = taken?.then(|| self.lookahead.records.pop_front()),
                 }
-                self.lookahead.records.pop_front();
                 if batch.is_full() {
                     return Ok(false);
                 }
@@ -267,15 +319,33 @@ impl Subscription {
         Ok(false)
     }
 
+    /// Asks the log how the slots of a doubt ended. Returns whether it could tell of any.
+    fn settles_by_log(&mut self, log: &LogReader, loss: &Loss) -> Result<bool, Fault> {
+        let Loss::Doubt(slots) = loss else { return Ok(false) };
+        let head = loop {
+            match Head::read(log) {
+                Err(Fault::Overtaken) => {}
+                head => break head?,
+            }
+        };
+        let mut recorded = head.recorded();
+        // What this log had trimmed before the consumer came to it, the consumer was never told.
+        if self.cursor.has_left_a_log() {
+            finished_runs(&self.unread.trimmed).for_each(|run| recorded.remove_slots(run));
+        }
+        Ok(self.cursor.settle_doubt(slots.clone(), &recorded, &head.finished()))
+    }
+
+    /// Returns false if the batch is full before the record is dealt with.
     fn take(
         &mut self,
         log: &LogReader,
         position: Position,
         record: Record,
         batch: &mut Filling,
-    ) -> Result<(), Fault> {
+    ) -> Result<bool, Fault> {
         match record {
-            Record::Started { mark } => self.cursor.mark = mark,
+            Record::Started { mark } => self.cursor.enter_run(mark),
             Record::Floor { final_below, .. } if position >= self.floor_as_of => {
                 self.floor = final_below
             }
@@ -284,8 +354,12 @@ impl Subscription {
             }
             Record::Event { seq, unix_us, event } => {
                 let logged = Logged { position, seq, unix_us, event };
+                leave_out_the_past(&mut self.cursor, &logged);
                 while let Some(event) = precede(&mut self.cursor, &logged) {
                     batch.push(event, self.cursor_text());
+                    if batch.is_full() {
+                        return Ok(false);
+                    }
                 }
                 if let Some(event) = select(log, &mut self.cursor, &logged)? {
                     batch.push(event, self.cursor_text());
@@ -293,7 +367,7 @@ impl Subscription {
             }
             _ => {}
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The segment being read is gone.
@@ -302,7 +376,7 @@ impl Subscription {
         if !self.cursor.step_over_trim(&checkpoint) {
             return Err(Fault::Trimmed { seq: 0 });
         }
-        self.unread = self.cursor.unread_before(&checkpoint.sequencer);
+        self.unread = Unread::before(checkpoint.sequencer);
         self.lookahead = Lookahead::starting_at(Position::start_of(oldest));
         Ok(())
     }
@@ -315,11 +389,4 @@ impl Subscription {
             batch.push(tell_loss(&mut self.cursor, Loss::OpenSlot(slot)), self.cursor_text());
         }
     }
-}
-
-/// A trim may have overtaken the cursor since it was placed. Its next read then finds that out.
-fn unread_by(cursor: &Cursor, log: &LogReader) -> Result<SlotSet, Fault> {
-    let before = oldest_checkpoint(log)?.1.sequencer;
-    let is_passed = before.next_seq <= cursor.next_seq;
-    Ok(if is_passed { cursor.unread_before(&before) } else { SlotSet::default() })
 }

@@ -30,6 +30,21 @@ pub fn walk(
     }
 }
 
+/// Reads on from the start of `segment`. Returns the position of the record that `visit` broke at, or the end.
+pub(crate) fn scan(
+    log: &LogReader,
+    segment: u64,
+    mut visit: impl FnMut(Record) -> ControlFlow<()>,
+) -> Result<Position, LedgerError> {
+    let (mut next, mut broke_at) = (Position::start_of(segment), None);
+    walk(log, &mut next, |position, record| {
+        let flow = visit(*record);
+        broke_at = flow.is_break().then_some(position);
+        Ok(flow)
+    })?;
+    Ok(broke_at.unwrap_or(next))
+}
+
 /// Where to start so as to meet all that is kept of the slots that `segment`'s snapshot has not closed.
 pub fn replay_start(reader: &LogReader, segment: u64, snapshot: &SequencerSnapshot) -> Position {
     Position::start_of(snapshot.replay_from_segment.unwrap_or(segment).max(reader.segments().start))

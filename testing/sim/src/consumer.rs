@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelway_client::fill::Fill;
 use keelway_log::LogReader;
 use keelway_stream::proto::Late;
-use keelway_stream::{Event, EventBatch, IfTooOld, Kind, Refusal, Start, Subscription};
+use keelway_stream::{Event, EventBatch, IfTooOld, Kind, Present, Refusal, Start, Subscription};
 use keelway_testnet::check::StreamRules;
 use rand::Rng;
 
@@ -44,6 +44,8 @@ pub(crate) struct Surroundings<'a> {
     pub is_cut_off: bool,
     pub expire_below: u64,
     pub abandon_below: u64,
+    /// What the node takes for the tip and the time.
+    pub present: Present,
     /// The chain's true current slot.
     pub tip: u64,
     /// The first slot of which no leader has sent anything yet.
@@ -177,7 +179,8 @@ impl Consumer {
             (self.filler, start) = (Some(Filler::new(fill, from.clone(), at.now)), from);
             self.rules.allow_fills();
         }
-        self.subscription = Some(Subscription::open_with(log.clone(), &start, self.if_too_old)?);
+        self.subscription =
+            Some(Subscription::open_at(log.clone(), &start, self.if_too_old, at.present)?);
         Ok(())
     }
 

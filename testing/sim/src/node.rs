@@ -477,6 +477,7 @@ impl Node {
         if self.disk.has_crashed() {
             return Ok(());
         }
+        let present = keelway_stream::Present::of(&run.window, self.clock(at).unix);
         let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
         self.first_ready_at.get_or_insert(at.now);
@@ -487,6 +488,7 @@ impl Node {
             is_cut_off: at.network.is_cut_off(self.index, at.now),
             expire_below: run.expire_below,
             abandon_below: run.abandon_below,
+            present,
             tip,
             node: self.index,
             consumer: 0,

@@ -175,7 +175,7 @@ fn false_accusations_are_caught() {
 }
 
 fn gap(first_slot: u64, last_slot: u64) -> Vec<Kind> {
-    vec![Kind::Gap(Gap { first_slot, last_slot })]
+    vec![Kind::Gap(Gap { first_slot, last_slot, maybe_had: false })]
 }
 
 #[test]

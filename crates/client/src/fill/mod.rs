@@ -9,6 +9,7 @@
 //! | `late` | the block, or the `late` if it has `maybe_had` or the block can't be had |
 //! | the log's `gap` or `expired` | that event at once, and then whichever of its blocks History finds |
 //! | a `gap` or `lost` of the consumer's own | the blocks in its place, and the ending for the rest |
+//! | a `gap` with `maybe_had` | that event alone |
 //!
 //! Only the node ends a slot. The fill may hold an ending back or replace it with the block, and never
 //! makes one up. It [reports](Fill::report) the blocks that it gives, so that the node ends their ancestors.
@@ -274,12 +275,16 @@ impl Fill {
             return true;
         }
         late.maybe_had |= slot < *doubted_below && !wanted.overlaps(&(slot..=slot));
-        let is_taken = !late.maybe_had && !self.takes_no_more && fetches.len() < MOST_FETCHES;
+        let is_taken = fetches.iter().any(|fetch| fetch.slot == slot && fetch.late.is_none())
+            || (!late.maybe_had && !self.takes_no_more && fetches.len() < MOST_FETCHES);
         if is_taken {
             let parent = (late.parent_slot, late.parent_id.to_vec());
             fetches.push_back(Fetch::new(slot, late.id.to_vec(), Some(parent)));
         } else {
+            // The consumer fetches this block itself, so the fill must not give it too.
             self.tell(slot..=slot);
+            self.progress.wanted.remove(slot..=slot);
+            self.progress.open.remove(&slot);
         }
         is_taken
     }
@@ -305,7 +310,11 @@ impl Fill {
         for run in untold {
             for gap in within(&self.progress.untold, run) {
                 self.progress.untold.remove(gap.clone());
-                self.push_own(Kind::Gap(Gap { first_slot: *gap.start(), last_slot: *gap.end() }));
+                self.push_own(Kind::Gap(Gap {
+                    first_slot: *gap.start(),
+                    last_slot: *gap.end(),
+                    maybe_had: false,
+                }));
             }
         }
     }
@@ -332,10 +341,10 @@ impl Fill {
     }
 }
 
-/// The slots of an ending that a block may follow.
+/// The slots of an ending that a block may follow. The consumer may have the blocks of a gap in doubt.
 fn fillable(event: &Event) -> Option<RangeInclusive<u64>> {
     let slots = match event.kind.as_ref()? {
-        Kind::Gap(gap) => gap.first_slot..=gap.last_slot,
+        Kind::Gap(gap) if !gap.maybe_had => gap.first_slot..=gap.last_slot,
         Kind::Abandoned(it) if [LOST, "expired", "diverged"].contains(&&it.reason[..]) => {
             it.slot..=it.slot
         }

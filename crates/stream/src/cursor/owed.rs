@@ -4,7 +4,7 @@
 //! can be owed older ones: it started from an older slot, or its cursor is from another log. Those
 //! end in a `gap` of its own, and are closed for it. If the log gets one after all, it comes as `late`.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use keelway_ancestry::{Block, SlotSet};
@@ -27,6 +27,8 @@ pub(crate) enum Loss {
     OpenSlot(u64),
     /// It has nothing of these.
     Gap(RangeInclusive<u64>),
+    /// The cursor has forgotten whether these have ended for it.
+    Doubt(RangeInclusive<u64>),
 }
 
 impl Cursor {
@@ -112,6 +114,7 @@ impl Cursor {
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across
     /// that line, its holes below it were skipped. If not, unseen blocks may descend from any of them.
     pub(crate) fn note_floor(&mut self, floor: u64) {
+        self.correct_first_tip(floor);
         if self.owed_from.is_some_and(|first| first < floor) {
             self.give_up_through(match self.is_over(floor - 1) {
                 true => self.ancestry.last_missing_below(floor, |_| true),
@@ -204,7 +207,7 @@ impl Cursor {
             // The slots below the first loss are known to have ended, and the cursor may soon forget that.
             let last_known = match &loss {
                 Some(Loss::OpenSlot(slot)) => slot.checked_sub(1),
-                Some(Loss::Gap(gap)) => gap.start().checked_sub(1),
+                Some(Loss::Gap(gap) | Loss::Doubt(gap)) => gap.start().checked_sub(1),
                 None => Some(*slots.end()),
             };
             last_known.inspect(|&last| self.ancestry.dismiss_doubt(*slots.start()..=last));
@@ -213,6 +216,45 @@ impl Cursor {
             }
             self.unavailable.remove_slots(slots);
         }
+    }
+
+    /// Settles what the log can of a doubt about these slots, and returns whether that is anything.
+    /// It has surely ended the `recorded` slots, and has ended none but the `finished` ones.
+    pub(crate) fn settle_doubt(
+        &mut self,
+        slots: RangeInclusive<u64>,
+        recorded: &SlotSet,
+        finished: &SlotSet,
+    ) -> bool {
+        let mut settled = SlotSet::default();
+        // The log's endings reach the consumer, but for those of closed slots.
+        for run in self.closed.holes(*slots.start()..slots.end().saturating_add(1)) {
+            recorded.within(run.clone()).for_each(|told| settled.insert_run(told));
+            // An earlier log's endings, and the consumer's own, are among the closed slots.
+            for untold in finished.holes(run).filter(|_| !self.blockless.has_left_a_log) {
+                self.ancestry.reopen(untold.start..=untold.end - 1);
+                settled.insert_run(untold);
+            }
+        }
+        settled.runs().for_each(|run| self.ancestry.dismiss_doubt(run));
+        !settled.is_empty()
+    }
+
+    /// Notes a gap that the log gave the consumer while its cursor kept no record of gaps.
+    pub(crate) fn note_old_gap(&mut self, slots: RangeInclusive<u64>) {
+        let first = self.owed_from.unwrap_or(u64::MAX).max(*slots.start());
+        for run in self.holes_in(first..=*slots.end()).runs() {
+            self.note_told(run.clone(), true);
+            self.note_ended([run]);
+        }
+    }
+
+    pub(crate) fn owed_from(&self) -> Option<u64> {
+        *self.owed_from
+    }
+
+    pub(crate) fn has_left_a_log(&self) -> bool {
+        self.blockless.has_left_a_log
     }
 
     /// What a logged gap means for the consumer, lowest slots first.
@@ -227,8 +269,15 @@ impl Cursor {
     pub(crate) fn losses_in(&self, slots: RangeInclusive<u64>) -> Vec<Loss> {
         let open = self.open.range(slots.clone()).map(|(&slot, _)| (slot, Loss::OpenSlot(slot)));
         let holes = self.holes_in(slots);
-        let holes = holes.runs().map(|hole| (*hole.start(), Loss::Gap(hole)));
-        let mut losses: Vec<_> = open.chain(holes).collect();
+        let mut unended = holes.clone();
+        let mut losses: Vec<_> = open.collect();
+        for hole in holes.within(0..self.ancestry.forgotten_below()) {
+            for Range { start, end } in self.ancestry.ended().within(hole) {
+                unended.remove_run(start..end);
+                losses.push((start, Loss::Doubt(start..=end - 1)));
+            }
+        }
+        losses.extend(unended.runs().map(|hole| (*hole.start(), Loss::Gap(hole))));
         losses.sort_by_key(|(first, _)| *first);
         losses.into_iter().map(|(_, loss)| loss).collect()
     }

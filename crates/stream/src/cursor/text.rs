@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::owed::MOST_DEBTS;
 use super::watched::Change;
-use super::{Cursor, CursorWriter};
+use super::{Backlog, Cursor, CursorWriter};
 
 /// Names the format, and keeps a cursor from looking like a command-line flag.
 pub(super) const PREFIX: &str = "k1.";
@@ -87,6 +87,7 @@ impl Cursor {
                 RunsOf(|| chain.doubt().slots.runs()),
                 chain.doubt().since.is_some(),
             ),
+            &*self.moves,
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
@@ -102,6 +103,7 @@ impl Cursor {
             self.owed_from.take_change(),
             self.unavailable.take_change(),
             self.blockless.take_change(),
+            self.moves.take_change(),
         ];
         changes.iter().any(|&change| change != Change::Nothing)
     }
@@ -121,7 +123,11 @@ impl Cursor {
         let owed: Option<(Option<u64>, Slots, Slots, Slots)> = take(rest)?;
         let blockless: Option<(Slots, u64, bool, Slots)> = take(rest)?;
         let doubts: Option<(Slots, Slots, bool)> = take(rest)?;
-        it.unfilled_from = unfilled::at_end_of(rest);
+        it.unfilled_from = unfilled::take_from_end(rest);
+        match take(rest)? {
+            Some(moves) => *it.moves = moves,
+            None => it.guess_moves(),
+        }
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
             // This cursor does not list its owed slots, so any of its holes may hold a missing parent.
             let lowest = lowest.into_iter().chain(it.open.keys().copied()).min();
@@ -152,6 +158,14 @@ impl Cursor {
             it.start_after(owed_from.and_then(|slot| slot.checked_sub(1)));
         }
         Some(it)
+    }
+
+    /// For a text that does not say when its consumer began. That was no later than its last event.
+    fn guess_moves(&mut self) {
+        self.moves.began_unix_us = if self.from_slot == 0 { self.unix_us } else { 0 };
+        if let Some(Backlog::Shared { until_seq, .. }) = self.backlog {
+            self.moves.arrived_at_seq = until_seq;
+        }
     }
 
     /// Cursors without a list of `disputed` slots name whole holes as owed. The slot above a hole stands for it.

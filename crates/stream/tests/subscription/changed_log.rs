@@ -16,10 +16,6 @@ fn midway() -> (TestNode, Consumer) {
     (node, consumer)
 }
 
-fn says_log_changed(node: &TestNode, start: &Start) -> bool {
-    Subscription::open(node.log(), start).unwrap().poll().unwrap().unwrap().log_changed
-}
-
 #[test]
 fn after_a_wipe_each_slot_goes_on_from_where_it_was() {
     let (mut node, mut consumer) = midway();
@@ -158,7 +154,8 @@ fn no_history_of_faults_gives_a_repeat_a_splice_or_a_slot_left_open() {
     let mut reasons = std::collections::BTreeSet::new();
     for seed in 0..150 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (mut node, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+        let mut node = TestNode::new(ROOMY_BYTES);
+        let mut consumer = Consumer::starting(&node, Start::Oldest, 1);
         let (mut copies, mut side) = (vec![node.disk.snapshot()], 0);
         for _ in 0..120 {
             match rng.random_range(0..100) {

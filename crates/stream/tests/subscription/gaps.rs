@@ -243,7 +243,7 @@ fn a_parent_in_a_hole_that_the_cursor_has_forgotten_is_named_on_another_log() {
     consumer.catch_up(&node);
     chain.after_a_wipe(&mut node, 400..=400);
     step_through(&mut consumer, &node);
-    assert_eq!(consumer.gaps, [4..=4]);
+    assert_eq!((consumer.gaps, consumer.doubts), (vec![], vec![4..=4]));
 }
 
 #[test]

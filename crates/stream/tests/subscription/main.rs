@@ -3,8 +3,10 @@
 mod changed_log;
 mod gaps;
 mod late;
+mod moving;
 mod no_skips;
 mod rereading;
 mod rig;
 mod same_log;
+mod starts;
 mod too_old;

@@ -4,10 +4,6 @@ use keelway_stream::{Refusal, Start, Subscription};
 
 use crate::rig::*;
 
-fn take_all(consumer: &mut Consumer, subscription: &mut Subscription) {
-    drain(subscription).unwrap().iter().for_each(|event| consumer.take(event));
-}
-
 /// Sends blocks from `slot` on until `segment` is trimmed, and returns the next slot.
 fn trim_away(node: &mut TestNode, segment: u64, mut slot: u64) -> u64 {
     while node.log().segments().start <= segment {
@@ -32,7 +28,7 @@ fn a_live_consumer_outlasts_the_trimming_of_an_old_open_slot() {
     let (mut node, mut consumer) = (with_an_old_open_slot(), Consumer::default());
     let mut subscription = Subscription::open(node.log(), &Start::Live).unwrap();
     let end = trim_away(&mut node, 0, 15);
-    take_all(&mut consumer, &mut subscription);
+    consumer.take_all(&mut subscription);
     assert!(consumer.ended.remove(&1).unwrap().is_err());
     consumer.assert_has_blocks(15..end);
 }
@@ -79,6 +75,6 @@ fn a_slot_whose_end_is_trimmed_during_the_rereading_still_ends() {
     assert!(consumer.open[&1].0 > 64);
     trim_away(&mut node, 0, 3);
     subscription.expire_below(2);
-    take_all(&mut consumer, &mut subscription);
+    consumer.take_all(&mut subscription);
     assert_eq!(consumer.ended.get(&1), Some(&Err("lost".into())));
 }

@@ -11,7 +11,7 @@ use keelway_ledger::{Ledger, LedgerSettings, Pipeline, PipelineSettings};
 use keelway_log::{LogReader, Options, SimDisk};
 use keelway_reassembly::{Load, MemoryLimits, Now, Origin, Packet, Window};
 use keelway_stream::archive::Archive;
-use keelway_stream::{Event, Kind, Refusal, Start, Subscription};
+use keelway_stream::{Event, IfTooOld, Kind, Present, Refusal, Start, Subscription};
 
 pub const CHAIN: u16 = 7;
 pub const ROOMY_BYTES: u64 = 256 << 20;
@@ -100,6 +100,19 @@ impl TestNode {
         node
     }
 
+    /// Another node, which starts now by the clock of `other`, and has marks of its own.
+    pub fn beside(other: &Self, limit_bytes: u64) -> Self {
+        let mut node = Self::new(limit_bytes);
+        (node.starts, node.now) = (other.starts + 1000, other.now);
+        node.restart(SimDisk::wipe);
+        node
+    }
+
+    /// Lets its clock catch up with that of `other`.
+    pub fn wait_for(&mut self, other: &Self) {
+        self.now.unix = self.now.unix.max(other.now.unix);
+    }
+
     /// Kills the node, does `harm` to its disk and starts it again.
     pub fn restart(&mut self, harm: impl FnOnce(&SimDisk)) {
         self.pipeline = None;
@@ -174,6 +187,10 @@ impl TestNode {
     }
 }
 
+pub fn says_log_changed(node: &TestNode, start: &Start) -> bool {
+    Subscription::open(node.log(), start).unwrap().poll().unwrap().unwrap().log_changed
+}
+
 pub fn drain(subscription: &mut Subscription) -> Result<Vec<Event>, Refusal> {
     let mut events = Vec::new();
     while let Some(batch) = subscription.poll()? {
@@ -191,6 +208,8 @@ pub struct Consumer {
     /// A block's bytes, or why the slot was abandoned.
     pub ended: BTreeMap<u64, Result<Vec<u8>, String>>,
     pub gaps: Vec<RangeInclusive<u64>>,
+    /// The gaps with `maybe_had`.
+    pub doubts: Vec<RangeInclusive<u64>>,
     pub conflicts: Vec<(u64, String)>,
     pub restarts: usize,
     pub late: Vec<u64>,
@@ -198,6 +217,24 @@ pub struct Consumer {
 }
 
 impl Consumer {
+    /// One that subscribes while the chain is in slot `tip`, and keeps a cursor from before any event.
+    pub fn starting(node: &TestNode, start: Start, tip: u64) -> Self {
+        let now = Present { tip: Some(tip), unix_us: node.now.unix.as_micros() as u64 };
+        let subscription = Subscription::open_at(node.log(), &start, IfTooOld::Refuse, now);
+        Self { start: Start::Cursor(subscription.unwrap().cursor()), ..Self::default() }
+    }
+
+    pub fn take_all(&mut self, subscription: &mut Subscription) {
+        drain(subscription).unwrap().iter().for_each(|event| self.take(event));
+    }
+
+    /// As [`Self::catch_up`], but it also keeps the cursors of batches without events.
+    pub fn read_on(&mut self, node: &TestNode) {
+        let mut subscription = Subscription::open(node.log(), &self.start).unwrap();
+        self.take_all(&mut subscription);
+        self.start = Start::Cursor(subscription.cursor());
+    }
+
     pub fn take(&mut self, event: &Event) {
         self.start = Start::Cursor(event.cursor.clone());
         let kind = event.kind.as_ref().unwrap();
@@ -205,6 +242,7 @@ impl Consumer {
             assert!(!self.gaps.iter().any(|gap| gap.contains(&slot)), "slot {slot} was in a gap");
         }
         match kind {
+            Kind::Gap(gap) if gap.maybe_had => self.doubts.push(gap.first_slot..=gap.last_slot),
             Kind::Gap(gap) => {
                 let gap = gap.first_slot..=gap.last_slot;
                 let mut had = self.open.keys().chain(self.ended.keys());

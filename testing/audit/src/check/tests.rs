@@ -86,7 +86,7 @@ fn faultless() -> Record {
     };
     let time = 103 * SLOT_US..104 * SLOT_US;
     let fetch = Fetch { slot: HONEST, id: sets[1].root, time, answer: Ok(fetched) };
-    let conflict = proto::Conflict { slot: LYING, set: 96, kind: "equivocation".into(), proof };
+    let conflict = proto::Conflict { slot: LYING, set: 96, kind: "equivocation".into(), proof, maybe_had: false };
     let abandoned =
         proto::Abandoned { slot: LYING, reason: "conflict".into(), ..Default::default() };
     let dropped = |slot, reason: &str| {
@@ -401,7 +401,7 @@ fn a_block_missed_in_an_outage_must_be_fetched_or_named() {
         super::delivery::completeness(&record, &scenario, &heard, &mut findings);
         findings.broken()
     };
-    let gap = || Kind::Gap(proto::Gap { first_slot: HONEST, last_slot: HONEST });
+    let gap = || Kind::Gap(proto::Gap { first_slot: HONEST, last_slot: HONEST, maybe_had: false });
     assert_eq!(broken(15, gap(), false), [""; 0]);
     assert_eq!(broken(15, gap(), true), ["outage-filled"]);
     assert_eq!(broken(15, overload(), false), ["no-silent-hole"]);

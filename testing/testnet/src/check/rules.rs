@@ -174,6 +174,18 @@ impl StreamRules {
     fn check_gap(&mut self, gap: &Gap) -> Result<(), String> {
         let slots = gap.first_slot..=gap.last_slot;
         require(!slots.is_empty(), "it is empty")?;
+        if gap.maybe_had {
+            require(
+                self.blocks.len() > HOLES_REMEMBERED,
+                "maybe_had, though nothing is forgotten",
+            )?;
+            require(
+                self.tip.is_none_or(|tip| gap.last_slot < tip),
+                "a slot of it is still to come",
+            )?;
+            self.gaps.insert(slots);
+            return Ok(());
+        }
         let is_repeat = self.gaps_of_this_log.overlaps(&slots);
         self.start.get_or_insert(gap.first_slot);
         self.gaps.insert(slots.clone());

@@ -6,7 +6,7 @@ const LATE_US: u64 = 200 * SLOT_US;
 const PARENT: u64 = HONEST - 1;
 
 fn gap(first_slot: u64, last_slot: u64) -> Got {
-    event(Kind::Gap(proto::Gap { first_slot, last_slot }))
+    event(Kind::Gap(proto::Gap { first_slot, last_slot, maybe_had: false }))
 }
 
 /// The second consumer starts below the block's parent, gets these first, and reads to the end.

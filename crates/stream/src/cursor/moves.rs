@@ -1,0 +1,119 @@
+//! What a consumer takes along to another log: where it began, and how far it read the logs before.
+//!
+//! Another log is read from its oldest event, since any of them may be news. Most are not. They are
+//! of slots that the consumer has had, or that ended before it began, and losing those to a trim costs nothing.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Backlog, Cursor};
+
+/// Enough for a consumer that takes five nodes in turn.
+const MOST_LOGS_LEFT: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Moves {
+    /// When the consumer began. It is 0 for one that began at a slot.
+    pub began_unix_us: u64,
+    /// The tip when the consumer began, if its log had no slot to begin from. That log ends the slots
+    /// from here on by itself, and may yet correct its first tip. So they are owed only on another log.
+    first_tip: Option<u64>,
+    /// The tip, while a live consumer reads what was logged before it began.
+    live_tip: Option<u64>,
+    /// Where the log ended when the consumer came to it from another.
+    pub arrived_at_seq: u64,
+    /// The mark and next sequence number at which it left other logs, latest first.
+    logs_left: Vec<(u64, u64)>,
+}
+
+impl Cursor {
+    /// Notes the time of the consumer's start, and its first slot if the log shows one.
+    pub(crate) fn begin(&mut self, unix_us: u64, first_slot: Option<u64>, tip: Option<u64>) {
+        self.moves.began_unix_us = unix_us;
+        match first_slot {
+            Some(slot) => self.owe_from(slot),
+            None => self.moves.first_tip = tip,
+        }
+    }
+
+    /// Notes that the log will give no slot below `floor`, so that a lower first tip was wrong.
+    pub(super) fn correct_first_tip(&mut self, floor: u64) {
+        if self.moves.first_tip.is_some_and(|tip| tip < floor) {
+            self.moves.first_tip = Some(floor);
+        }
+    }
+
+    /// Starts a live consumer on the events before `until_seq`, in the run with this mark.
+    pub(crate) fn read_back(&mut self, mark: u64, until_seq: u64, tip: Option<u64>) {
+        (self.mark, self.backlog) = (mark, Some(Backlog::BeforeLive { until_seq }));
+        self.moves.live_tip = tip;
+    }
+
+    /// Whether the slot was still to come when a live consumer began.
+    pub(crate) fn is_early(&self, slot: u64) -> bool {
+        self.moves.live_tip.is_some_and(|tip| slot > tip)
+    }
+
+    /// The cursor holds only for a log that has all events of its run below this number. A live one
+    /// knows how slots ended in events that it has yet to pass.
+    pub(crate) fn assumes_until_seq(&self) -> u64 {
+        match self.backlog {
+            Some(Backlog::BeforeLive { until_seq }) => until_seq.max(self.next_seq),
+            _ => self.next_seq,
+        }
+    }
+
+    /// Goes to another log, which ends at `end_seq`. `end_of_run` says how much it has of a run.
+    /// Returns the number below which the consumer has read that log, if it has read any of it.
+    pub(crate) fn change_log(
+        &mut self,
+        end_seq: u64,
+        end_of_run: impl Fn(u64) -> Option<u64>,
+    ) -> Option<u64> {
+        self.leave_log();
+        self.moves.first_tip.take().inspect(|&tip| self.owe_from(tip));
+        let Moves { logs_left, arrived_at_seq, live_tip, .. } = &mut *self.moves;
+        logs_left.insert(0, (self.mark, self.next_seq));
+        let shared = logs_left.iter().filter_map(|&(mark, seq)| Some(end_of_run(mark)?.min(seq)));
+        let read_until_seq = shared.max();
+        logs_left.retain(|&(mark, seq)| end_of_run(mark).is_none_or(|end| end < seq));
+        logs_left.truncate(MOST_LOGS_LEFT);
+        (*arrived_at_seq, *live_tip) = (end_seq, None);
+        read_until_seq
+    }
+
+    /// Whether the events before `seq` were all logged before the consumer came to this log from another.
+    pub(super) fn has_arrived_after(&self, seq: u64) -> bool {
+        seq <= self.moves.arrived_at_seq
+    }
+
+    /// Whether the next event, which was logged at this time, is one that another log had before the consumer began.
+    ///
+    /// The clocks of two nodes may differ, so this alone must hide no slot that the consumer is owed.
+    pub(crate) fn is_before_its_time(&self, unix_us: u64) -> bool {
+        self.has_arrived_after(self.next_seq + 1) && unix_us <= self.moves.began_unix_us
+    }
+
+    /// Whether the slot is below the consumer's start, and it has no part of it.
+    pub(crate) fn is_below_start(&self, slot: u64) -> bool {
+        self.owed_from.is_some_and(|first| slot < first) && !self.open.contains_key(&slot)
+    }
+
+    /// Ends those of these slots that are below the consumer's start, without an event.
+    pub(crate) fn end_before_start(&mut self, slots: RangeInclusive<u64>) {
+        let Some(last) = self.owed_from.and_then(|first| first.checked_sub(1)) else { return };
+        for run in self.holes_in(*slots.start()..=last.min(*slots.end())).runs() {
+            self.start_after(Some(*run.end()));
+            self.close_slots(run);
+            self.stay_small();
+        }
+    }
+
+    /// Whether the consumer is only looking back at `slot`, so that it need not be refused if a trim cuts into that.
+    pub(crate) fn has_passed(&self, slot: u64) -> bool {
+        let is_past = self.is_below_start(slot) || self.ancestry.ended().last() > Some(slot);
+        matches!(self.backlog, Some(Backlog::BeforeLive { .. }))
+            || (self.has_arrived_after(self.next_seq + 1) && is_past)
+    }
+}

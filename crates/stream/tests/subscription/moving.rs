@@ -1,0 +1,180 @@
+//! Taking a cursor to a node whose log is older or younger, and back.
+
+use keelway_stream::{IfTooOld, Kind, Refusal, Start, Subscription};
+
+use crate::gaps::*;
+use crate::rig::*;
+
+/// A node that began after `old`, by its clock too.
+fn younger_than(old: &TestNode) -> TestNode {
+    TestNode::beside(old, ROOMY_BYTES)
+}
+
+#[test]
+fn a_slot_that_the_other_log_has_trimmed_a_part_of_makes_no_cursor_too_old() {
+    let mut cut_logs = 0;
+    for (newest, start) in (40..46).flat_map(|it| [(it, Start::Live), (it, Start::Oldest)]) {
+        let mut old = TestNode::new(6 * SEGMENT_BYTES);
+        old.send_blocks(1..=newest);
+        let before = keelway_ledger::Checkpoint::read(&old.log(), old.log().segments().start);
+        cut_logs += usize::from(!before.unwrap().sequencer.open.is_empty());
+        let mut young = younger_than(&old);
+        let mut consumer = Consumer::starting(&young, start, newest);
+        young.send_blocks([newest]);
+        consumer.catch_up(&young);
+        old.send(&block(newest + 1).sets[..1]);
+        step_through(&mut consumer, &old);
+        consumer.assert_has_blocks([newest]);
+        assert!(consumer.open.keys().eq([&(newest + 1)]) && consumer.gaps.is_empty());
+    }
+    assert!(cut_logs > 0);
+}
+
+#[test]
+fn a_fork_that_only_the_other_log_saw_and_has_trimmed_a_part_of_is_lost() {
+    let mut old = TestNode::new(6 * SEGMENT_BYTES);
+    let (mut young, mut consumer) = (younger_than(&old), Consumer::default());
+    young.send_blocks((1..=30).filter(|&slot| slot != 2));
+    consumer.catch_up(&young);
+    old.send_blocks([1]);
+    old.send(&block(2).sets[..1]);
+    old.send_blocks(3..=8);
+    old.send(&block(2).sets[1..]);
+    let mut slots = 9..=30;
+    while old.log().segments().start == 0 {
+        old.send_blocks(slots.next());
+    }
+    step_through(&mut consumer, &old);
+    assert_eq!(consumer.ended[&2], Err("lost".into()));
+}
+
+#[test]
+fn a_trim_of_what_the_consumer_had_from_another_log_costs_nothing() {
+    let mut old = TestNode::new(16 * SEGMENT_BYTES);
+    let (mut young, mut consumer) = (younger_than(&old), Consumer::default());
+    [&mut old, &mut young].into_iter().for_each(|node| node.send_blocks(1..=100));
+    consumer.catch_up(&young);
+    let mut subscription = Subscription::open(old.log(), &consumer.start).unwrap();
+    let saved = Consumer::starting(&old, consumer.start.clone(), 100).start;
+    let oldest = old.log().segments().start;
+    old.send_blocks(101..=110);
+    assert!(old.log().segments().start > oldest);
+    let resumed = old.read(&saved).unwrap();
+    assert_eq!(resumed.len(), 50);
+    consumer.take_all(&mut subscription);
+    consumer.assert_has_blocks(1..=110);
+
+    old.send_blocks(111..=200);
+    assert!(matches!(old.read(&saved), Err(Refusal::TooOld { .. })));
+}
+
+#[test]
+fn an_older_log_gives_nothing_from_before_the_start_but_what_it_logs_later() {
+    let chain = Chain::of(1..=40);
+    for start in [Start::Live, Start::Oldest] {
+        let (mut old, _) = with_slots(&chain, &[2..=28, 30..=30]);
+        old.restart(|_| {});
+        old.send(&block(5).sets);
+        let mut young = younger_than(&old);
+        let mut consumer = Consumer::starting(&young, start, 30);
+        chain.send(&mut young, 30..=32);
+        consumer.catch_up(&young);
+
+        old.wait_for(&young);
+        [31..=35, 29..=29].into_iter().for_each(|slots| chain.send(&mut old, slots));
+        step_through(&mut consumer, &old);
+        assert!(consumer.ended.keys().copied().eq(29..=35), "{:?}", consumer.ended.keys());
+        assert_eq!((consumer.gaps, consumer.conflicts, consumer.restarts), (vec![], vec![], 0));
+    }
+}
+
+#[test]
+fn coming_back_to_a_node_repeats_none_of_its_events_and_hides_none() {
+    let (mut first, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+    let mut second = younger_than(&first);
+    for round in 1..=3 {
+        for node in [&mut first, &mut second] {
+            node.restart(|_| {});
+            node.send_blocks([round]);
+            consumer.catch_up(node);
+        }
+        assert_eq!(consumer.restarts as u64, 2 * round);
+        [&first, &second].into_iter().for_each(|node| consumer.read_on(node));
+        assert_eq!(consumer.restarts as u64, 2 * round);
+    }
+    consumer.assert_has_blocks(1..=3);
+}
+
+#[test]
+fn a_conflict_that_may_be_a_repeat_says_so() {
+    let mut first = TestNode::new(ROOMY_BYTES);
+    let (mut second, mut consumer) = (younger_than(&first), Consumer::default());
+    for node in [&mut first, &mut second] {
+        for (slot, filling) in (1..=40).flat_map(|slot| [(slot, 0), (slot, 1)]) {
+            node.send(&block_of(slot, &[(1, filling)]).sets);
+        }
+    }
+    let mut doubts_from = |node: &TestNode| {
+        let events = node.read(&consumer.start).unwrap();
+        events.iter().for_each(|event| consumer.take(event));
+        Vec::from_iter(events.into_iter().filter_map(|event| match event.kind {
+            Some(Kind::Conflict(conflict)) => Some(conflict.maybe_had),
+            _ => None,
+        }))
+    };
+    assert_eq!(doubts_from(&first), [false; 40]);
+    assert_eq!(doubts_from(&second), [true; 8]);
+}
+
+/// The cursor has forgotten the holes under slot 200. The consumer got the block of slot 402 from History.
+fn after_a_fill_of_a_child_of(parent: u64, is_wiped: bool) -> Consumer {
+    let chain = Chain::of((1..400).step_by(2).chain([400, 402, 403]));
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=400]);
+    node.send(&chain.0[&402].sets[1..]);
+    node.expire_below(403);
+    consumer.catch_up(&node);
+    if is_wiped {
+        chain.after_a_wipe(&mut node, 400..=400);
+    }
+    let mut subscription =
+        Subscription::open_with(node.log(), &consumer.start, IfTooOld::Gap).unwrap();
+    subscription.note_filled(402, Some(parent));
+    subscription.expire_below(403);
+    consumer.take_all(&mut subscription);
+    consumer
+}
+
+#[test]
+fn an_unchanged_log_says_how_a_slot_ended_that_the_cursor_has_forgotten() {
+    let (had, missed) =
+        (after_a_fill_of_a_child_of(5, false), after_a_fill_of_a_child_of(4, false));
+    assert_eq!((had.gaps, had.doubts), (vec![], vec![]));
+    assert_eq!((missed.gaps, missed.doubts), (vec![4..=4], vec![]));
+}
+
+#[test]
+fn on_another_log_the_gap_for_a_forgotten_slot_says_that_it_is_in_doubt() {
+    for parent in [4, 5] {
+        let consumer = after_a_fill_of_a_child_of(parent, true);
+        assert_eq!(consumer.doubts, [parent..=parent]);
+        assert!(!consumer.gaps.iter().any(|gap| gap.contains(&parent)));
+    }
+}
+
+#[test]
+fn a_cursor_of_version_0_2_0_gets_no_second_gap_before_a_late() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let chain = Chain::of(1..=9);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 6..=9]);
+    give_up_below(&mut node, 6);
+    consumer.catch_up(&node);
+    assert_eq!(consumer.gaps, [5..=5]);
+    // It is after 8 blocks of 3 events and the gap, and lists only the blocks.
+    let (place, ended) = ([7, 1, 26, 0, 0, 0, 0], [2, 1, 3, 2, 3]);
+    let mut bytes = [&place[..], &[0], &ended, &[0]].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    consumer.start = Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)));
+    node.send_late(5, &chain.0[&5]);
+    consumer.catch_up(&node);
+    assert_eq!((consumer.gaps, consumer.late), (vec![5..=5], vec![5]));
+}

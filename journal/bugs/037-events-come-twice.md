@@ -1,0 +1,23 @@
+# 37: `restart` and `drop` come again after failing back, and conflicts past 32 slots
+
+Status: open
+
+Both ways in which it showed are fixed. The part that depends on wrong clocks is not.
+
+**Found by** a model testing the clients, and another checking a record of requests. The conflicts were a known limit.
+
+**How it showed.** `tail A B` moved to B and back, and printed A's `restart` and `drop` events again. After a move, 8 of 40 conflicts came twice.
+
+**Cause.** A cursor knew only its present log, so a log that it came back to was new. And it remembers the conflicts of 32 slots, but stated older ones as news.
+
+**Fix.** A cursor keeps the mark and `seq` at which it left its last four logs, and goes on from there, with no clock involved. A conflict of a slot that it has forgotten has the new field `maybe_had`.
+[28](028-fill-believes-a-doubt.md) shows why a bounded cursor can't be exact.
+
+**What is left.** Between two logs with no run in common, `restart`, `drop` and `overload` of earlier runs are still told apart by the clock. A wrong one can hide or repeat those, and no other event.
+They also come again, unmarked, on a log that was left five or more logs ago, or if a node of 0.5.0 has written the cursor in between.
+
+**Tests.** `coming_back_to_a_node_repeats_none_of_its_events_and_hides_none` and `a_conflict_that_may_be_a_repeat_says_so`. Each was seen to fail with its fix taken out.
+
+**Scripts.** Both failback_repeats_events pass. failover_repeats_conflict counts a marked conflict as a repeat. A copy that excuses only those passes, and fails on 0.5.0.
+
+**Cost.** About 18 characters of the cursor for each log left. A failback no longer reads the log from its start.

@@ -119,7 +119,7 @@ async fn the_smallest_limit_holds_with_the_worst_clients_and_a_lying_leader() {
 
     let before = node.peak_bytes();
     let held = hold_all(&node, folder, id).await;
-    let growth = node.peak_bytes() - before;
+    let growth = node.peak_bytes().saturating_sub(before);
     assert!(growth < plan.api_bytes as u64 + BESIDE_THE_API_BYTES, "clients took {growth} bytes");
 
     flood(address);

@@ -86,7 +86,7 @@ async fn assert_within_the_plan(sets: Vec<EncodedSet>, requests: Vec<Request>, c
         before > least_served && served().await == before
     };
     until(is_clogged).await;
-    let growth = node.peak_bytes() - before;
+    let growth = node.peak_bytes().saturating_sub(before);
     println!("grew by {} MiB", growth >> 20);
     assert!(growth < MOST_GROWTH, "{growth}");
 }

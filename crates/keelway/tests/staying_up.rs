@@ -203,7 +203,7 @@ async fn clients_that_hold_all_they_may_stay_within_the_apis_share_of_memory() {
     }
     assert_eq!(streams.len(), 32);
     assert!(calls.join_all().await.contains(&true));
-    let grown = node.peak_bytes() - before;
+    let grown = node.peak_bytes().saturating_sub(before);
     assert!(grown < 40 << 20, "{grown}");
 }
 

@@ -55,7 +55,7 @@ impl Proofs {
             self.failures.lock().remove(&source);
             let (set, kind) = (proof.key().index, kind.to_string());
             let proof = proof.fragments().iter().cloned().map(Bytes::from_owner).collect();
-            return Some(proto::Conflict { slot, set, kind, proof });
+            return Some(proto::Conflict { slot, set, kind, proof, maybe_had: false });
         }
         None
     }

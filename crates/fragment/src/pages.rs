@@ -111,7 +111,7 @@ pub fn reserve_pages(bytes: usize) {
 }
 
 /// Bytes in a page, with a fixed capacity. Any thread may drop it.
-pub(crate) struct Buffer {
+pub struct Buffer {
     start: NonNull<u8>,
     len: u32,
     place: Place,

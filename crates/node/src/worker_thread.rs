@@ -268,6 +268,7 @@ impl WorkerThread {
         (self.worker.window, self.worker.schedule) = (core.window(), core.schedule());
         let (now, mut load) = (core.now(), Load::Busy);
         let mut packets = self.batch.packets(now.unix);
+        self.sockets = Some((0.0, Duration::ZERO));
         if let Some((first, last)) = packets.first().zip(packets.last()) {
             core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
             let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };

@@ -4,14 +4,13 @@
 //! can thus overflow the sockets, where the kernel drops every slot's packets alike. So the sockets get
 //! the rule of the other queues: the dearer a slot is, the sooner it has no room for new sets.
 //!
-//! That may cost a block, so it waits for a real backlog. Lone parity is spare, and goes much sooner.
+//! Their packets are [put aside](super::aside). That delays a block, so it waits for a real backlog.
+//! Lone parity is usually spare, and is put aside much sooner.
 
 use std::time::Duration;
 
 /// For each this much that the packets' wait has grown, a slot must send one packet more for each set.
 const GROWTH_PER_PACKET: Duration = Duration::from_millis(15);
-/// Sets of 4:4 always have room, since full load in such sets fits in four cores.
-const MOST_PACKETS_PER_SET: f32 = 6.0;
 /// Emptier sockets are no backlog.
 const LEAST_FULLNESS: f32 = 0.05;
 /// A slot may always have opened so many lately. That is about 400 a second.
@@ -20,6 +19,8 @@ const FREE_SETS: usize = 64;
 const LATE: Duration = Duration::from_millis(2);
 /// A slot with fewer packets for each set sends hardly any set a second one.
 const LONE_PACKETS_PER_SET: f32 = 1.2;
+/// Late workers take a bunch of what was put aside this often, which costs about a tenth of a core.
+const SPARE_WORK_EVERY: Duration = Duration::from_millis(2);
 
 /// Tells sockets that are filling from those that a pause has left full, and that are emptying.
 #[derive(Default)]
@@ -42,13 +43,13 @@ pub(super) struct SocketBacklog {
     filling: Filling,
     least_packets_per_set: f32,
     is_late: bool,
+    last_spare_work: Duration,
 }
 
 impl SocketBacklog {
     pub fn note(&mut self, fullness: f32, delay: Duration) {
         let growth = self.filling.note(fullness > LEAST_FULLNESS, delay);
-        self.least_packets_per_set =
-            growth.div_duration_f32(GROWTH_PER_PACKET).min(MOST_PACKETS_PER_SET);
+        self.least_packets_per_set = growth.div_duration_f32(GROWTH_PER_PACKET);
         self.is_late = delay > LATE;
     }
 
@@ -60,6 +61,15 @@ impl SocketBacklog {
     /// The same for a set that a lone parity fragment would open and leave incomplete.
     pub fn has_room_for_lone_parity(&self, recent: impl Fn() -> (usize, usize)) -> bool {
         !self.is_late || sends_enough(recent(), LONE_PACKETS_PER_SET)
+    }
+
+    /// The monotonic time from which workers have time for packets that were put aside.
+    pub fn spare_time_from(&self) -> Duration {
+        if self.is_late { self.last_spare_work + SPARE_WORK_EVERY } else { Duration::ZERO }
+    }
+
+    pub fn note_spare_work(&mut self, now: Duration) {
+        self.last_spare_work = now;
     }
 }
 

@@ -8,15 +8,12 @@ use keelway_fragment::{
     Workspace,
 };
 
-use super::sets::{Incomplete, State};
+use super::sets::{Incomplete, Keep, State};
 use super::shortcut::Shortcut;
 use super::{Owner, RelaySource, Relayed};
 use crate::fair::Pace;
 use crate::worker::Receipt;
-use crate::{
-    Claim, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag,
-    Witnessed,
-};
+use crate::{Claim, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag, Witnessed};
 
 /// What one step recovers, during which its worker reads no packet: about 0.15 ms, and what the
 /// step's own fragments need in 32:32 sets.
@@ -34,10 +31,18 @@ pub(crate) enum Standing<'a> {
     Known(&'a PartialSet),
     /// A signature check.
     Unverified,
+    /// Time or room, which their slot has run out of.
+    MustWait,
 }
 
 impl Owner {
-    pub(crate) fn standing(&self, fragment: Fragment<'_>, origin: Origin) -> Standing<'_> {
+    /// Only packets that `may_wait` get [`Standing::MustWait`].
+    pub(crate) fn standing(
+        &self,
+        fragment: Fragment<'_>,
+        origin: Origin,
+        may_wait: bool,
+    ) -> Standing<'_> {
         let (key, signature) = (fragment.key(), fragment.signature());
         let set = self.sets.partial(key).filter(|set| set.signature() == signature);
         let is_finished = match set {
@@ -55,6 +60,7 @@ impl Owner {
         match set {
             _ if is_finished => Standing::Settled(Outcome::Duplicate),
             _ if self.turns_away(key, origin) => Standing::Settled(Outcome::TurnedAway),
+            _ if may_wait && self.must_wait(key) => Standing::MustWait,
             Some(set) => Standing::Known(set),
             None => Standing::Unverified,
         }
@@ -82,32 +88,9 @@ impl Owner {
         }
     }
 
-    /// The host and repair wait for room in the queues instead.
-    fn turns_away(&self, key @ SetKey { slot, .. }: SetKey, origin: Origin) -> bool {
-        // Only a slot that breaks a rule has more leaves than indices.
-        let is_far_behind =
-            || self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
-        let has_time =
-            || self.sockets.has_room(|| self.recent(slot)) || self.sets.is_incomplete(key);
-        (origin.is_network()
-            && (is_far_behind() || !has_time() || !self.reports.has_room_for_claims(slot)))
-            || !self.sets.has_room_for(key, origin, || self.reports.queue.packets(slot))
-    }
-
-    /// Whether late workers pass over this fragment if it comes alone. Its set has never been seen, and
-    /// needs more than it. A set whose data all arrives thus loses nothing.
-    pub(crate) fn skips_if_alone(&self, fragment: Fragment<'_>, origin: Origin) -> bool {
-        let SetKey { slot, index } = fragment.key();
-        origin.is_network()
-            && !self.sockets.has_room_for_lone_parity(|| self.recent(slot))
-            && fragment.coding().is_some_and(|coding| coding.shape.k > 1)
-            && self.sets.slots.get(&slot).is_some_and(|it| it.rows.get(index).is_none())
-    }
-
-    /// The sets that a slot has lately opened, and its packets.
-    fn recent(&self, slot: u64) -> (usize, usize) {
-        let sets = self.sets.slots.get(&slot).map_or(0, |it| it.recent_openings);
-        (sets, self.reports.queue.arrivals(slot))
+    /// Whether memory is short, and the set's slot holds more than its share of it.
+    fn turns_away(&self, key: SetKey, origin: Origin) -> bool {
+        !self.sets.has_room_for(key, origin, || self.reports.queue.packets(key.slot))
     }
 
     /// Takes a fragment that had [`Standing::Known`].
@@ -191,7 +174,7 @@ impl Owner {
 
     fn settle_offer(&mut self, fragment: Fragment<'_>, receipt: Receipt, offer: Offer) -> Outcome {
         if receipt.origin == Origin::Host {
-            self.sets.keep_for_host(fragment.key());
+            self.sets.keep(fragment.key(), Keep::ForHost);
         }
         match offer {
             Offer::Added => {
@@ -236,6 +219,7 @@ impl Owner {
         }
         self.leaves_earned += LEAVES_PER_FRAGMENT;
         if is_recoverable {
+            self.sets.keep(key, Keep::UntilRecovered);
             let leaves = self.queue_if_recoverable(key);
             // The host and repair bring no more than the workers take, so they need no pace.
             self.recoverable

@@ -5,6 +5,8 @@
 //! most once. [`Worker`](crate::Worker)s hash, check signatures and recover, and lock the owner
 //! only to file what comes of it.
 
+mod admission;
+mod aside;
 mod backlog;
 mod collect;
 mod reports;
@@ -19,6 +21,8 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 
+use self::aside::Aside;
+pub(crate) use self::aside::Bunch;
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::collect::Standing;
@@ -28,14 +32,21 @@ use self::shape_search::SearchQueue;
 use crate::fair::Pace;
 use crate::worker::Unverified;
 use crate::{
-    Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Report, SetMemory, SlotSet,
+    Command, Counters, DropReason, FairQueue, MemoryLimits, Origin, Outcome, Report, SetMemory,
+    SlotSet,
 };
 
 /// A set that gets nothing for this long is reported as stalled.
 const QUIET: Duration = Duration::from_millis(2);
+/// The same once it has been quiet before and has grown since. With a delay of its own on each packet,
+/// every packet would otherwise cost a report. Repair waits for 20 ms before it asks.
+const QUIET_AGAIN: Duration = Duration::from_millis(16);
 /// The same if it may have all its data and no parity, and its shape is then searched for. It is a
 /// little less than the time between two reads, so that one without a packet of the set is enough.
 const QUIET_WITH_DATA_ALONE: Duration = Duration::from_micros(400);
+
+/// Packets that are put aside leave this part of the pool free for the sets of the next batches.
+const ASIDE_MARGIN_ONE_IN: usize = 16;
 
 /// How often the node measures its memory while the sets take over a quarter of what is reserved.
 const MEASURE_EVERY: Duration = Duration::from_millis(5);
@@ -113,6 +124,7 @@ pub struct Owner {
     quiet_timers: VecDeque<(Duration, SetKey)>,
     searches: SearchQueue,
     sockets: SocketBacklog,
+    aside: Aside,
 }
 
 impl Owner {
@@ -127,7 +139,7 @@ impl Owner {
 
     /// Sizes the pool by what the node has now, for the next step. Once called, call it again by [`Owner::measure_due`].
     pub fn note_memory(&mut self, memory: SetMemory, now: Duration) {
-        let used = self.sets.bytes() + self.report_bytes();
+        let used = self.used_bytes();
         let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
         self.pool_bytes = memory.reserved_bytes.max(with_loan);
         (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
@@ -135,7 +147,7 @@ impl Owner {
 
     /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
     pub fn measure_due(&self) -> Option<Duration> {
-        let is_in_use = self.sets.bytes() + self.report_bytes() > self.reports.limit / 4;
+        let is_in_use = self.used_bytes() > self.reports.limit / 4;
         self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
     }
 
@@ -157,6 +169,7 @@ impl Owner {
                 self.closed.insert(slot);
                 self.sets.forget_slot(slot);
                 self.searches.forget_slot(slot);
+                self.counters[Outcome::SlotClosed] += self.aside.forget_slot(slot) as u64;
                 while self.recoverable.pop_of(slot).is_some() {}
             }
             Command::Charge { slot, bytes } => self.reports.charge(slot, bytes),
@@ -195,6 +208,11 @@ impl Owner {
         self.unverified.len()
     }
 
+    /// Packets that wait until their slot has time or room, and are not counted yet either.
+    pub fn packets_aside(&self) -> usize {
+        self.aside.packets()
+    }
+
     /// Bytes in incomplete sets.
     pub fn incomplete_bytes(&self) -> usize {
         self.sets.bytes()
@@ -206,11 +224,15 @@ impl Owner {
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
         let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
         let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
-        [quiet, searches, recovery, at_once, self.measure_due()].into_iter().flatten().min()
+        [quiet, searches, recovery, at_once, self.aside_due(), self.measure_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Drops every incomplete set, for a clean stop.
     pub(crate) fn shut_down(&mut self) {
+        self.shrink_aside_to(0);
         while self.drop_oldest(DropReason::Shutdown) {}
     }
 
@@ -263,6 +285,12 @@ impl Owner {
     fn keep_within_pool(&mut self, now: Duration) {
         self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
         while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
+        let usable = self.sets.limit_bytes - self.sets.limit_bytes / ASIDE_MARGIN_ONE_IN;
+        self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()));
+    }
+
+    fn used_bytes(&self) -> usize {
+        self.sets.bytes() + self.report_bytes() + self.aside.bytes()
     }
 
     /// Returns false if there is no incomplete set.
@@ -279,6 +307,7 @@ impl Owner {
         let Some(set) = self.sets.incomplete(key).filter(|set| set.timer_armed) else { return };
         let due = quiet_at(set);
         set.timer_armed = due > now;
+        set.is_slow |= due <= now;
         self.claims.extend((due <= now).then(|| set.announce()).flatten());
         // A claim wakes the ledger only now, since most sets are recovered first and wake it anyway.
         self.has_urgent_report |= set.has_waiting_claim();
@@ -303,7 +332,8 @@ impl Owner {
 }
 
 fn quiet_at(set: &Incomplete) -> Duration {
-    set.last_added + set.partial.data_prefix().map_or(QUIET, |_| QUIET_WITH_DATA_ALONE)
+    let quiet = if set.is_slow { QUIET_AGAIN } else { QUIET };
+    set.last_added + set.partial.data_prefix().map_or(quiet, |_| QUIET_WITH_DATA_ALONE)
 }
 
 /// Keeps the timers in order.

@@ -1,6 +1,7 @@
 //! What waits for the sequencer. Reports can't be dropped, so a slot that is out of room has its
-//! packets turned away instead.
+//! sets wait for recovery, or its packets put aside.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_fragment::SetKey;
@@ -12,7 +13,7 @@ use crate::{FairQueue, Report};
 const PRICE: f32 = 2560.0;
 /// No set whose packets have all just come costs this much for each.
 const SAVED_UP_PRICE: f32 = 4.0 * PRICE;
-/// Until drops and lies take this part of the limit, no packet is turned away for their sake.
+/// Until drops and lies take this part of the limit, no packet is put aside for their sake.
 const FORCED_ONE_IN: usize = 64;
 /// Filing a set's news takes the ledger as long as logging this many bytes.
 const FILING_BYTES: usize = 2048;
@@ -44,6 +45,8 @@ pub(super) struct Reports {
     pub limit: usize,
     /// See [`forced_bytes`].
     forced: usize,
+    /// The same for each slot that has any.
+    forced_by: BTreeMap<u64, usize>,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
     /// When reports were last taken at that pace.
@@ -59,7 +62,7 @@ impl Reports {
         if has_set && self.queue.cost_per_arrival(slot) > SAVED_UP_PRICE {
             batch.insert(0, Report::SavedUp { slot });
         }
-        self.forced += forced_bytes(&batch);
+        self.note_forced(slot, forced_bytes(&batch).cast_signed());
         self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 
@@ -69,9 +72,11 @@ impl Reports {
     }
 
     /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next
-    /// to nothing to the queue until sets are dropped or leaders lie, so only then does it need room.
+    /// to nothing to the queue until its own sets are dropped or its leader lies, so only then does it need room.
     pub fn has_room_for_claims(&self, slot: u64) -> bool {
-        self.forced < self.limit / FORCED_ONE_IN || self.queue.has_room(slot, 0, self.limit, PRICE)
+        self.forced < self.limit / FORCED_ONE_IN
+            || !self.forced_by.contains_key(&slot)
+            || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
     /// Charges a slot for what its reports turned out to cost.
@@ -114,7 +119,7 @@ impl Reports {
             let is_paced = self.is_paced(slot);
             let (queued_bytes, mut batch) = self.queue.pop_of(slot)?;
             let charged = queued_bytes + filing_cost(&batch);
-            self.forced -= forced_bytes(&batch);
+            self.note_forced(slot, -forced_bytes(&batch).cast_signed());
             batch.retain_mut(|report| match *report {
                 Report::Stalled { key, ticket, .. } => {
                     news(key, ticket).map(|it| *report = it).is_some()
@@ -130,6 +135,14 @@ impl Reports {
         let batches = std::iter::from_fn(next).filter(|batch| !batch.is_empty()).collect();
         self.waiting_since = self.waiting_since.or(paced_at).filter(|_| self.queue.items() > 0);
         batches
+    }
+
+    fn note_forced(&mut self, slot: u64, change: isize) {
+        if change != 0 {
+            self.forced = self.forced.strict_add_signed(change);
+            let own = self.forced_by.remove(&slot).unwrap_or(0).strict_add_signed(change);
+            self.forced_by.extend((own > 0).then_some((slot, own)));
+        }
     }
 
     fn spend(&mut self, bytes: usize) {

@@ -3,6 +3,9 @@
 //! When memory is short, the oldest incomplete set goes. A leader who opens sets fast enough could
 //! make every set die young in that way. So while even the oldest is young, a slot that holds more
 //! than its share takes no further fragment. That is the average, or its part of recent packets.
+//!
+//! A set with k positions only waits for its turn, and is not dropped. So a slot's packets are put
+//! aside before its waiting sets take the others' memory.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -27,6 +30,8 @@ const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// or so little of the limit that a third of a window's slots can't fill the last eighth.
 const BYTES_PER_PACKET: usize = 2560;
 const FEW_ONE_IN: usize = 640;
+/// A dear slot has its packets put aside once all waiting sets take this part of the limit.
+const DEAR_WAITING_ONE_IN: usize = 8;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
@@ -52,6 +57,16 @@ pub(crate) enum State {
     Finished,
 }
 
+/// How firmly an incomplete set is kept when memory is short.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Keep {
+    WhileYoung,
+    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
+    ForHost,
+    /// It has k positions.
+    UntilRecovered,
+}
+
 const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
 
 #[derive(Default)]
@@ -62,6 +77,8 @@ pub(crate) struct Slot {
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
     incomplete_bytes: usize,
+    /// The part of those in sets that have k positions.
+    waiting_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
     /// The same, but they fade as a [`FairQueue`](crate::FairQueue)'s packets do.
@@ -88,6 +105,8 @@ pub(crate) struct Incomplete {
     /// A packet under its signature has had a bad proof.
     pub is_forged: bool,
     pub timer_armed: bool,
+    /// It has gone quiet before, so its fragments come far apart.
+    pub is_slow: bool,
     pub shortcut: Shortcut,
     pub parity_hint: Option<u32>,
     /// Codings still to try against the root, likeliest last.
@@ -98,7 +117,7 @@ pub(crate) struct Incomplete {
     /// Names that place. It differs for each opening, and after each claim.
     ticket: u64,
     age: Age,
-    from_host: bool,
+    keep: Keep,
     charged_bytes: usize,
 }
 
@@ -123,7 +142,8 @@ impl Incomplete {
     /// Whether the sequencer must hear of the set now. If it only has more data, that can wait until
     /// it goes quiet, or a set that comes slowly would cost a claim for each fragment.
     pub fn has_urgent_news(&self) -> bool {
-        self.reported.is_none_or(|old| old != Claim { least_k: old.least_k, ..self.claim() })
+        !self.is_announced
+            && self.reported.is_none_or(|old| old != Claim { least_k: old.least_k, ..self.claim() })
     }
 
     /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
@@ -164,9 +184,9 @@ pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
     pub least_life: Duration,
     incomplete: HashMap<SetKey, Box<Incomplete>>,
-    /// The incomplete sets, oldest first, and their bytes: others' sets, then the host's own.
-    by_age: [BTreeMap<Age, SetKey>; 2],
-    bytes: [usize; 2],
+    /// For each [`Keep`]: its incomplete sets, oldest first, and their bytes.
+    by_age: [BTreeMap<Age, SetKey>; 3],
+    bytes: [usize; 3],
     /// The sets of closed slots. Freeing a whole slot's at once would hold up packets for 20 ms.
     #[expect(clippy::vec_box, reason = "they are large, and boxed already")]
     pub forgotten: Vec<Box<Incomplete>>,
@@ -185,7 +205,7 @@ impl Sets {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes[0] + self.bytes[1]
+        self.bytes.iter().sum()
     }
 
     pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
@@ -243,11 +263,28 @@ impl Sets {
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
     }
 
+    /// Whether more of a slot's sets may reach k positions, and wait to be recovered. A slot is dear if
+    /// its recoveries are paced, or if its waiting sets hold too much for its recent `arrivals`.
+    pub fn has_room_to_wait(
+        &self,
+        slot: u64,
+        arrivals: impl Fn() -> usize,
+        is_paced: impl Fn() -> bool,
+    ) -> bool {
+        let all = self.bytes[Keep::UntilRecovered as usize];
+        if all <= self.limit_bytes / DEAR_WAITING_ONE_IN || self.least_life.is_zero() {
+            return true;
+        }
+        let own = self.slots.get(&slot).map_or(0, |it| it.waiting_bytes);
+        let is_dear = || own > arrivals() * BYTES_PER_PACKET || is_paced();
+        all <= self.short_from_bytes() && (own <= self.limit_bytes / FEW_ONE_IN || !is_dear())
+    }
+
     /// Starts collecting a set that is new, or that was dropped under this same root.
     pub fn open(&mut self, first: Authentic<'_>, now: Duration) {
         let (key, age) = (first.fragment().key(), (now, self.opened));
         self.opened += 1;
-        self.by_age[0].insert(age, key);
+        self.by_age[Keep::WhileYoung as usize].insert(age, key);
         let (root, signature) =
             (Tag::of(first.root()), SignatureTag::from(first.fragment().signature()).tag());
         let row = Row { root, signature, state: State::Unfinished, rival_reported: false };
@@ -263,6 +300,7 @@ impl Sets {
             touched: false,
             is_forged: false,
             timer_armed: false,
+            is_slow: false,
             shortcut: Shortcut::Untried,
             parity_hint: None,
             untried: Vec::new(),
@@ -270,28 +308,30 @@ impl Sets {
             is_announced: false,
             ticket: age.1 << u16::BITS,
             age,
-            from_host: false,
+            keep: Keep::WhileYoung,
             charged_bytes: 0,
         };
         self.incomplete.insert(key, Box::new(set));
         self.recharge(key);
     }
 
-    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
-    pub fn keep_for_host(&mut self, key: SetKey) {
-        let Some(set) = self.incomplete.get_mut(&key).filter(|set| !set.from_host) else { return };
-        set.from_host = true;
-        self.by_age[0].remove(&set.age);
-        self.by_age[1].insert(set.age, key);
-        self.bytes = [self.bytes[0] - set.charged_bytes, self.bytes[1] + set.charged_bytes];
+    /// Keeps an incomplete set at least so firmly.
+    pub fn keep(&mut self, key: SetKey, keep: Keep) {
+        let Some(set) = self.incomplete(key).filter(|set| set.keep < keep) else { return };
+        let (before, age, bytes) =
+            (std::mem::replace(&mut set.keep, keep), set.age, set.charged_bytes);
+        self.by_age[before as usize].remove(&age);
+        self.by_age[keep as usize].insert(age, key);
+        self.charge(key.slot, before, bytes, 0);
+        self.charge(key.slot, keep, 0, bytes);
     }
 
     /// Brings the accounts up to date with what an incomplete set holds.
     pub fn recharge(&mut self, key: SetKey) {
         let Some(set) = self.incomplete(key) else { return };
         let after = set.partial.heap_bytes() + INCOMPLETE_OVERHEAD_BYTES;
-        let (before, from_host) = (std::mem::replace(&mut set.charged_bytes, after), set.from_host);
-        self.charge(key.slot, from_host, before, after);
+        let (before, keep) = (std::mem::replace(&mut set.charged_bytes, after), set.keep);
+        self.charge(key.slot, keep, before, after);
     }
 
     /// Ends a set's collection for good, and hands over what it had.
@@ -313,7 +353,7 @@ impl Sets {
     }
 
     fn has_old_set(&self, now: Duration) -> bool {
-        self.next_to_drop().is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
+        self.oldest_short_of_k().is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
     }
 
     /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
@@ -338,23 +378,33 @@ impl Sets {
         self.limit_bytes / 8 * 7
     }
 
-    /// The host's sets go only if they alone fill half of the memory.
+    /// Sets with k positions go only at a stop, or if the pool has shrunk below what they alone hold.
     fn next_to_drop(&self) -> Option<(&Age, &SetKey)> {
-        let is_hosts_turn = self.bytes[1] > self.limit_bytes / 2 || self.by_age[0].is_empty();
-        self.by_age[usize::from(is_hosts_turn)].first_key_value()
+        self.oldest_short_of_k()
+            .or_else(|| self.by_age[Keep::UntilRecovered as usize].first_key_value())
+    }
+
+    /// The host's sets go only if they alone fill half of the memory.
+    fn oldest_short_of_k(&self) -> Option<(&Age, &SetKey)> {
+        let is_hosts_turn = self.bytes[Keep::ForHost as usize] > self.limit_bytes / 2
+            || self.by_age[Keep::WhileYoung as usize].is_empty();
+        let keep = if is_hosts_turn { Keep::ForHost } else { Keep::WhileYoung };
+        self.by_age[keep as usize].first_key_value()
     }
 
     fn remove(&mut self, key: SetKey) -> Option<Box<Incomplete>> {
         let set = self.incomplete.remove(&key)?;
-        self.by_age[usize::from(set.from_host)].remove(&set.age);
-        self.charge(key.slot, set.from_host, set.charged_bytes, 0);
+        self.by_age[set.keep as usize].remove(&set.age);
+        self.charge(key.slot, set.keep, set.charged_bytes, 0);
         Some(set)
     }
 
-    fn charge(&mut self, slot: u64, from_host: bool, before: usize, after: usize) {
-        let held = &mut self.slots.entry(slot).or_default().incomplete_bytes;
+    fn charge(&mut self, slot: u64, keep: Keep, before: usize, after: usize) {
+        let Slot { incomplete_bytes: held, waiting_bytes, .. } =
+            self.slots.entry(slot).or_default();
         self.holders -= usize::from(*held > 0);
-        for bytes in [&mut *held, &mut self.bytes[usize::from(from_host)]] {
+        let waiting = (keep == Keep::UntilRecovered).then_some(waiting_bytes);
+        for bytes in [&mut *held, &mut self.bytes[keep as usize]].into_iter().chain(waiting) {
             *bytes = *bytes - before + after;
         }
         self.holders += usize::from(*held > 0);

@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use keelway_fragment::{
-    Authentic, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate, climb, hash_leaves,
-    prefetch_header,
+    Authentic, CELL_BYTES, Fragment, Hashed, PartialSet, PublicKey, Rooted, authenticate, climb,
+    hash_leaves, prefetch_header, reserve_pages,
 };
 
 use super::bundle::{Arrival, Batch};
 use super::plan::{Next, Part, Plan, ROUNDS};
 use super::unverified::{Shown, Waiting};
-use super::{BATCH, Load, Packet, Worker, reuse};
+use super::{BATCH, Load, OPENING_CELLS, Packet, Worker, reuse};
 use crate::Outcome;
+use crate::owner::Bunch;
 
 const HEADERS_AHEAD: usize = 10;
 
@@ -86,27 +87,44 @@ impl Worker {
                 Err(outcome) => self.counters[outcome] += 1,
             }
         }
-        self.run_rounds(batch, now, load);
+        self.run_rounds(batch, now, load, true);
     }
 
-    /// Settles packets from the queue. They stay admitted, whatever this worker's window and schedule.
+    /// Settles packets from the queue, or puts them aside.
     pub(super) fn take_waiting(&mut self, waiting: &[Box<Waiting>], now: Duration) {
         let packets: Vec<_> = waiting.iter().map(|it| it.packet()).collect();
-        let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
-        for (packet, waiting) in prefetching(&packets).zip(waiting) {
-            let fragment =
-                Fragment::parse(packet.bytes, self.chain_version).expect("it was admitted");
-            batch.add((fragment, packet), &self.hasher, || Some(waiting.leader));
-        }
-        self.run_rounds(batch, now, Load::Normal);
+        self.take_admitted(&packets, |at| waiting[at].leader, now, true);
     }
 
-    fn run_rounds(&mut self, mut batch: Batch<'_>, now: Duration, load: Load) {
+    /// Settles packets that were put aside.
+    pub(super) fn take_bunch(&mut self, bunch: &Bunch, now: Duration) {
+        self.take_admitted(&bunch.packets(), |_| bunch.leader, now, false);
+    }
+
+    /// These packets stay admitted, whatever this worker's window and schedule are by now.
+    fn take_admitted(
+        &mut self,
+        packets: &[Packet<'_>],
+        leader_of: impl Fn(usize) -> PublicKey,
+        now: Duration,
+        may_wait: bool,
+    ) {
+        reserve_pages(OPENING_CELLS * packets.len() * CELL_BYTES);
+        let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
+        for (at, packet) in prefetching(packets).enumerate() {
+            let fragment =
+                Fragment::parse(packet.bytes, self.chain_version).expect("it was admitted");
+            batch.add((fragment, packet), &self.hasher, || Some(leader_of(at)));
+        }
+        self.run_rounds(batch, now, Load::Normal, may_wait);
+    }
+
+    fn run_rounds(&mut self, mut batch: Batch<'_>, now: Duration, load: Load, may_wait: bool) {
         for round in 1..=ROUNDS {
             if batch.bundles.iter().all(|bundle| bundle.pending == 0) {
                 break;
             }
-            let mut plan = self.plan_round(&mut batch, round, load);
+            let mut plan = self.plan_round(&mut batch, round, load, may_wait);
             if !plan.to_hash.is_empty() {
                 let mut lists: Lists<'_> = std::mem::take(&mut self.lists);
                 self.settle_known(&mut plan, &mut lists);

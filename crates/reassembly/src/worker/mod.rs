@@ -1,8 +1,8 @@
 //! From raw packets to authentic fragments, at the least cost that settles each one.
 //!
 //! Any number of workers can share one [`Owner`], and each may get any packet. A worker counts each
-//! packet under one [`Outcome`], or leaves it in the queue of unverified packets for any worker to
-//! check. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
+//! packet under one [`Outcome`], or leaves it for any worker to check: in the queue of unverified
+//! packets, or put aside until its slot has time and room. It hashes, checks and recovers without the owner's lock, which is all that it waits for.
 
 mod batch;
 mod bundle;
@@ -13,7 +13,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
-use keelway_fragment::{CELL_BYTES, Schedule, Signature, Verifier, Workspace, reserve_pages};
+use keelway_fragment::{
+    CELL_BYTES, Fragment, Schedule, Signature, Verifier, Workspace, reserve_pages,
+};
 
 use self::batch::Lists;
 use self::bundle::Batch;
@@ -62,6 +64,15 @@ pub struct Packet<'a> {
     pub origin: Origin,
     /// When it arrived, since 1970.
     pub received_unix: Duration,
+}
+
+impl Packet<'_> {
+    /// Without the bytes after its `fragment`, unless they could be a relay's permit.
+    fn without_junk(self, fragment: Fragment<'_>) -> Self {
+        let len = fragment.bytes().len();
+        let has_permit = self.bytes.len() == len + size_of::<Signature>();
+        Self { bytes: if has_permit { self.bytes } else { &self.bytes[..len] }, ..self }
+    }
 }
 
 /// All of a [`Packet`] but its fragment.
@@ -257,7 +268,12 @@ impl Worker {
                 self.finish_batch(now.monotonic);
             }
         }
-        if packets.is_empty() {
+        let bunch = self.shared.owner().take_aside(now.monotonic);
+        if let Some(bunch) = &bunch {
+            self.take_bunch(bunch, now.monotonic);
+            self.settle_taken(now.monotonic, |_, _| {});
+        }
+        if packets.is_empty() || bunch.is_some() {
             self.finish_batch(now.monotonic);
         }
     }
@@ -294,7 +310,6 @@ impl Worker {
     ) {
         loop {
             if !self.taken.is_empty() {
-                reserve_pages(OPENING_CELLS * self.taken.len() * CELL_BYTES);
                 let mut taken = std::mem::take(&mut self.taken);
                 self.take_waiting(&taken, now);
                 self.buffers.append(&mut taken);

@@ -102,6 +102,7 @@ impl Worker {
         batch: &mut Batch<'a>,
         round: usize,
         load: Load,
+        may_wait: bool,
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let mut owner = self.shared.owner();
@@ -109,7 +110,8 @@ impl Worker {
             let Some(first @ Arrival { fragment, packet, .. }) = batch.first(bundle) else {
                 continue;
             };
-            let outcome = match owner.standing(fragment, packet.origin) {
+            let may_wait = may_wait && packet.origin.is_network();
+            let outcome = match owner.standing(fragment, packet.origin, may_wait) {
                 Standing::Settled(outcome) => outcome,
                 Standing::Known(set) => {
                     let (key, root, held) = (set.key(), *set.root(), set.held().len());
@@ -122,18 +124,25 @@ impl Worker {
                     plan.end_part(next, lent);
                     continue;
                 }
-                Standing::Unverified if batch.bundles[bundle].leader.is_none() => {
+                Standing::Unverified | Standing::MustWait
+                    if batch.bundles[bundle].leader.is_none() =>
+                {
                     Outcome::Unscheduled
                 }
                 Standing::Unverified
-                    if batch.bundles[bundle].pending == 1
-                        && owner.skips_if_alone(fragment, packet.origin)
-                        && !is_duty(&owner, &first) =>
+                    if !may_wait
+                        || batch.bundles[bundle].pending > 1
+                        || !owner.waits_if_alone(fragment)
+                        || is_duty(&owner, &first) =>
                 {
-                    Outcome::TurnedAway
-                }
-                Standing::Unverified => {
                     plan.unverified.push(bundle);
+                    continue;
+                }
+                Standing::Unverified | Standing::MustWait => {
+                    let leader = batch.bundles[bundle].leader();
+                    while let Some(Arrival { fragment, packet, .. }) = batch.take_first(bundle) {
+                        owner.put_aside(packet.without_junk(fragment), fragment.slot(), leader);
+                    }
                     continue;
                 }
             };

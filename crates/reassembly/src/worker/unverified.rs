@@ -68,8 +68,7 @@ impl Waiting {
 
     /// Becomes a copy of `packet`, which holds `fragment`.
     pub fn fill(&mut self, packet: &Packet<'_>, fragment: Fragment<'_>, leader: PublicKey) {
-        let has_permit = packet.bytes.len() == fragment.bytes().len() + size_of::<Signature>();
-        let kept = if has_permit { packet.bytes } else { fragment.bytes() };
+        let kept = packet.without_junk(fragment).bytes;
         self.bytes[..kept.len()].copy_from_slice(kept);
         (self.len, self.leader) = (kept.len(), leader);
         (self.origin, self.received_unix) = (packet.origin, packet.received_unix);

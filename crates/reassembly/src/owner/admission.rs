@@ -1,0 +1,67 @@
+//! Which packets from the network are worked on now, and which are [put aside](super::aside).
+//!
+//! The host and repair wait for room before they bring fragments, so none of this applies to them.
+
+use std::time::Duration;
+
+use keelway_fragment::{Fragment, PublicKey, SetKey};
+
+use super::Owner;
+use super::aside::Bunch;
+use crate::{MAX_RELAYED_PER_SLOT, Outcome, Packet};
+
+impl Owner {
+    /// Whether the packets of this set must wait, since its slot is out of time or room.
+    pub(super) fn must_wait(&self, key @ SetKey { slot, .. }: SetKey) -> bool {
+        let has_time = self.sockets.has_room(|| self.recent(slot)) || self.sets.is_incomplete(key);
+        !has_time || !self.has_room_for_work(slot)
+    }
+
+    /// Whether late workers put this fragment aside if it comes alone. Its set has never been seen, and
+    /// needs more than it.
+    pub(crate) fn waits_if_alone(&self, fragment: Fragment<'_>) -> bool {
+        let SetKey { slot, index } = fragment.key();
+        !self.sockets.has_room_for_lone_parity(|| self.recent(slot))
+            && fragment.coding().is_some_and(|coding| coding.shape.k > 1)
+            && self.sets.slots.get(&slot).is_some_and(|it| it.rows.get(index).is_none())
+    }
+
+    /// Keeps a copy of a packet of this slot, until [`Owner::take_aside`] hands it out.
+    pub(crate) fn put_aside(&mut self, packet: Packet<'_>, slot: u64, leader: PublicKey) {
+        self.aside.push(slot, self.reports.queue.cost_per_arrival(slot), leader, packet);
+    }
+
+    /// The monotonic time from which a worker should take packets that were put aside. It may be past.
+    pub(super) fn aside_due(&self) -> Option<Duration> {
+        self.aside.next(|slot| self.has_room_for_work(slot)).map(|_| self.sockets.spare_time_from())
+    }
+
+    /// Hands out the packets whose turn it is. They must not be put aside again.
+    pub(crate) fn take_aside(&mut self, now: Duration) -> Option<Bunch> {
+        let is_due = self.sockets.spare_time_from() <= now;
+        let slot = self.aside.next(|slot| is_due && self.has_room_for_work(slot))?;
+        self.sockets.note_spare_work(now);
+        self.aside.take_turn(slot)
+    }
+
+    /// Turns away what was put aside, until the rest takes no more than `bytes`.
+    pub(super) fn shrink_aside_to(&mut self, bytes: usize) {
+        self.counters[Outcome::TurnedAway] += self.aside.shrink_to(bytes) as u64;
+    }
+
+    /// Whether a slot may add to what the node can't drop: sets with k positions, and reports.
+    fn has_room_for_work(&self, slot: u64) -> bool {
+        let is_paced = || self.is_paced(slot);
+        // Only a slot that breaks a rule has more leaves than indices.
+        let is_far_behind = self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && is_paced();
+        !is_far_behind
+            && self.reports.has_room_for_claims(slot)
+            && self.sets.has_room_to_wait(slot, || self.reports.queue.arrivals(slot), is_paced)
+    }
+
+    /// The sets that a slot has lately opened, and its packets.
+    fn recent(&self, slot: u64) -> (usize, usize) {
+        let sets = self.sets.slots.get(&slot).map_or(0, |it| it.recent_openings);
+        (sets, self.reports.queue.arrivals(slot))
+    }
+}

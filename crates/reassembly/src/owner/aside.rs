@@ -1,0 +1,140 @@
+//! Packets that wait, unchecked, until their slot has time or room again.
+//!
+//! The node can only guess whether a slot that costs much is a liar's, so a guess may delay packets
+//! but never discard them. They lie in memory that the sets leave free, and are turned away only when
+//! the sets need it back. A forger can therefore evict no set with them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keelway_fragment::{Buffer, CELL_BYTES, PARITY_BYTES, PublicKey, Signature};
+
+use crate::{Origin, Packet};
+
+/// No fragment lies in a page that is cut to this size, so freed bunches really go back to the system.
+const BUNCH_BYTES: usize = 32 * CELL_BYTES;
+/// A fragment, and a relay's permit.
+const MOST_PACKET_BYTES: usize = PARITY_BYTES + size_of::<Signature>();
+const PACKETS_PER_BUNCH: usize = BUNCH_BYTES / MOST_PACKET_BYTES;
+/// What a bunch is charged.
+const CHARGED_BYTES: usize = BUNCH_BYTES + PACKETS_PER_BUNCH * size_of::<Entry>();
+/// This part of the turns goes to the bunch that has waited longest, so that no slot is starved.
+const OLDEST_ONE_IN: u64 = 8;
+
+struct Entry {
+    len: u16,
+    origin: Origin,
+    received_unix: Duration,
+}
+
+/// Packets of one slot that a worker takes together, in order of arrival.
+pub(crate) struct Bunch {
+    /// Who should have signed them.
+    pub leader: PublicKey,
+    bytes: Buffer,
+    entries: Vec<Entry>,
+    /// How many bunches were begun before it.
+    number: u64,
+}
+
+impl Bunch {
+    pub fn packets(&self) -> Vec<Packet<'_>> {
+        let mut rest = &self.bytes[..];
+        let packet = |&Entry { len, origin, received_unix }| {
+            let bytes = rest.split_off(..len.into()).expect("each entry has its bytes");
+            Packet { bytes, origin, received_unix }
+        };
+        self.entries.iter().map(packet).collect()
+    }
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Never empty.
+    bunches: VecDeque<Bunch>,
+    /// The most that a packet of the slot has cost the node, since its first one was put aside.
+    price: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Aside {
+    lanes: BTreeMap<u64, Lane>,
+    bunches: usize,
+    packets: usize,
+    begun: u64,
+    turns: u64,
+}
+
+impl Aside {
+    pub fn bytes(&self) -> usize {
+        self.bunches * CHARGED_BYTES
+    }
+
+    pub fn packets(&self) -> usize {
+        self.packets
+    }
+
+    /// Copies a packet of a slot whose packets have lately cost `price` each.
+    pub fn push(&mut self, slot: u64, price: f32, leader: PublicKey, packet: Packet<'_>) {
+        let lane = self.lanes.entry(slot).or_default();
+        lane.price = lane.price.max(price);
+        let has_room =
+            |last: &Bunch| last.entries.len() < PACKETS_PER_BUNCH && last.leader == leader;
+        if !lane.bunches.back().is_some_and(has_room) {
+            let bytes = Buffer::with_capacity(BUNCH_BYTES);
+            let entries = Vec::with_capacity(PACKETS_PER_BUNCH);
+            lane.bunches.push_back(Bunch { leader, bytes, entries, number: self.begun });
+            (self.begun, self.bunches) = (self.begun + 1, self.bunches + 1);
+        }
+        let Packet { bytes, origin, received_unix } = packet;
+        let bunch = lane.bunches.back_mut().expect("it has one with room");
+        bunch.bytes.extend_from_slice(bytes);
+        bunch.entries.push(Entry { len: bytes.len() as u16, origin, received_unix });
+        self.packets += 1;
+    }
+
+    /// The slot whose turn it is, among those that `may_go`. That is usually the cheapest.
+    pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
+        let is_oldests_turn = self.turns % OLDEST_ONE_IN == OLDEST_ONE_IN - 1;
+        let rank = |lane: &Lane| match is_oldests_turn {
+            true => (0, lane.bunches[0].number),
+            false => (lane.price as u64, lane.bunches[0].number),
+        };
+        let allowed = self.lanes.iter().filter(|(slot, _)| may_go(**slot));
+        allowed.min_by_key(|(_, lane)| rank(lane)).map(|(&slot, _)| slot)
+    }
+
+    /// Takes a slot's oldest packets.
+    pub fn take_turn(&mut self, slot: u64) -> Option<Bunch> {
+        self.turns += 1;
+        self.pop(slot, VecDeque::pop_front)
+    }
+
+    /// Lets go of the dearest slots' newest packets until the rest fit. Returns how many went.
+    pub fn shrink_to(&mut self, bytes: usize) -> usize {
+        let before = self.packets;
+        while self.bytes() > bytes
+            && let Some((&slot, _)) = self.lanes.iter().max_by_key(|(_, lane)| lane.price as u64)
+        {
+            self.pop(slot, VecDeque::pop_back);
+        }
+        before - self.packets
+    }
+
+    /// Lets go of a slot's packets. Returns how many there were.
+    pub fn forget_slot(&mut self, slot: u64) -> usize {
+        let before = self.packets;
+        while self.pop(slot, VecDeque::pop_back).is_some() {}
+        before - self.packets
+    }
+
+    fn pop(&mut self, slot: u64, end: fn(&mut VecDeque<Bunch>) -> Option<Bunch>) -> Option<Bunch> {
+        let bunches = &mut self.lanes.get_mut(&slot)?.bunches;
+        let bunch = end(bunches)?;
+        if bunches.is_empty() {
+            self.lanes.remove(&slot);
+        }
+        (self.bunches, self.packets) = (self.bunches - 1, self.packets - bunch.entries.len());
+        Some(bunch)
+    }
+}

@@ -4,11 +4,14 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, PublicKey, SetKey};
+use keelway_fragment::{Fragment, PublicKey, SetKey, peek_key};
 
 use super::Owner;
 use super::aside::Bunch;
 use crate::{MAX_RELAYED_PER_SLOT, Outcome, Packet};
+
+/// Full load's forgeries, spread over the window, give a slot 300 a second.
+const MOST_FORGED_PER_SLOT: u64 = 1024;
 
 impl Owner {
     /// Whether the packets of this set must wait, since its slot is out of time or room.
@@ -29,6 +32,25 @@ impl Owner {
     /// Keeps a copy of a packet of this slot, until [`Owner::take_aside`] hands it out.
     pub(crate) fn put_aside(&mut self, packet: Packet<'_>, slot: u64, leader: PublicKey) {
         self.aside.push(slot, self.reports.queue.cost_per_arrival(slot), leader, packet);
+    }
+
+    /// The same for a packet that the queue of unverified ones has no room for, if it is likely to be
+    /// authentic: its leader is sending now, and no forger has aimed at its slot. Returns whether it is kept.
+    pub(crate) fn put_aside_if_likely(&mut self, packet: Packet<'_>, leader: PublicKey) -> bool {
+        let is_likely = |slot: &u64| {
+            self.reports.queue.packets(*slot).0 > 0
+                && self
+                    .sets
+                    .slots
+                    .get(slot)
+                    .is_some_and(|it| it.forged_aside < MOST_FORGED_PER_SLOT)
+        };
+        let slot = peek_key(packet.bytes).map(|key| key.slot).filter(is_likely);
+        slot.inspect(|&slot| self.put_aside(packet, slot, leader)).is_some()
+    }
+
+    pub(crate) fn note_forged_aside(&mut self, slot: u64, packets: u64) {
+        self.sets.slots.entry(slot).and_modify(|it| it.forged_aside += packets);
     }
 
     /// The monotonic time from which a worker should take packets that were put aside. It may be past.

@@ -29,6 +29,7 @@ struct Entry {
 
 /// Packets of one slot that a worker takes together, in order of arrival.
 pub(crate) struct Bunch {
+    pub slot: u64,
     /// Who should have signed them.
     pub leader: PublicKey,
     bytes: Buffer,
@@ -83,7 +84,7 @@ impl Aside {
         if !lane.bunches.back().is_some_and(has_room) {
             let bytes = Buffer::with_capacity(BUNCH_BYTES);
             let entries = Vec::with_capacity(PACKETS_PER_BUNCH);
-            lane.bunches.push_back(Bunch { leader, bytes, entries, number: self.begun });
+            lane.bunches.push_back(Bunch { slot, leader, bytes, entries, number: self.begun });
             (self.begun, self.bunches) = (self.begun + 1, self.bunches + 1);
         }
         let Packet { bytes, origin, received_unix } = packet;

@@ -83,6 +83,8 @@ pub(crate) struct Slot {
     openings: usize,
     /// The same, but they fade as a [`FairQueue`](crate::FairQueue)'s packets do.
     pub recent_openings: usize,
+    /// How many of its packets that were put aside have failed their check.
+    pub forged_aside: u64,
 }
 
 impl Slot {

@@ -128,7 +128,7 @@ impl Sequencer {
         may_go: impl Fn(usize, u32) -> bool,
         turn: &mut Turn<'_>,
     ) -> usize {
-        let (mut cost, mut last_set) = (0, None::<Position>);
+        let (mut cost, mut last_set, mut last_read) = (0, None::<Position>, None::<Position>);
         if self.backlog.cost_of(slot) > 0 {
             return cost;
         }
@@ -142,11 +142,14 @@ impl Sequencer {
                     break;
                 }
                 Some(event @ Event::Range { bytes, set, .. }) => {
-                    let distance = last_set
-                        .replace(set)
-                        .map_or(0, |last| u64::from(last).abs_diff(set.into()) as usize);
+                    let is_in_memory = turn.store.is_in_memory(set);
+                    // A consumer's reads join neighbours, also if sets from memory come between them.
+                    let before = last_read.filter(|_| !is_in_memory).or(last_set.replace(set));
+                    last_read = if is_in_memory { last_read } else { Some(set) };
+                    let distance =
+                        before.map_or(0, |last| u64::from(last).abs_diff(set.into()) as usize);
                     let is_apart = distance > bytes as usize + BLOCK_BYTES;
-                    let is_read = is_apart && !turn.store.is_in_memory(set);
+                    let is_read = is_apart && !is_in_memory;
                     let mut least = if is_read { READ_BYTES } else { 0 };
                     if is_read && distance > JOINED_READ_BYTES {
                         let read_us = turn.store.read_time().as_micros() as usize;

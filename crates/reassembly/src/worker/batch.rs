@@ -98,7 +98,13 @@ impl Worker {
 
     /// Settles packets that were put aside.
     pub(super) fn take_bunch(&mut self, bunch: &Bunch, now: Duration) {
+        let forged =
+            |it: &Self| it.counters[Outcome::BadSignature] + it.counters[Outcome::BadProof];
+        let before = forged(self);
         self.take_admitted(&bunch.packets(), |_| bunch.leader, now, false);
+        if let more @ 1.. = forged(self) - before {
+            self.shared.owner().note_forged_aside(bunch.slot, more);
+        }
     }
 
     /// These packets stay admitted, whatever this worker's window and schedule are by now.
@@ -278,8 +284,10 @@ impl Worker {
             // Another worker may have opened its set meanwhile.
             if owner.is_collecting(arrival.fragment) {
                 self.taken.push(copy);
-            } else if owner.unverified.push(batch.bundle_of(arrival).id, copy) {
-                self.counters[Outcome::TurnedAway] += 1;
+            } else if let Some(oldest) = owner.unverified.push(batch.bundle_of(arrival).id, copy) {
+                let is_kept = owner.put_aside_if_likely(oldest.packet(), oldest.leader);
+                self.counters[Outcome::TurnedAway] += u64::from(!is_kept);
+                owner.unverified.recycle(oldest);
             }
         }
     }

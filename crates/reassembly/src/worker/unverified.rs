@@ -2,7 +2,7 @@
 //!
 //! **Traffic saves up checks, and the more positions a signature has shown, the deeper it may dip into
 //! the savings.** With n positions it is checked while over 1/(n + 1) of the full savings are left.
-//! Otherwise its packets wait, unhashed, for spare time. A full queue turns its oldest packets away.
+//! Otherwise its packets wait, unhashed, for spare time. A full queue lets its oldest packets go.
 //!
 //! - Every 16 unverified packets earn a check. Forged groups of 16 or more therefore pay for their own.
 //!   Smaller ones, say of 8, use the savings down to 1/9, and leave the rest to sets that show more.
@@ -46,6 +46,8 @@ const FLOOD_LASTS: Duration = Duration::from_millis(10);
 const PACKETS_AT_ONCE: usize = 64;
 /// So few checks cost too little to put off. A quiet node thus settles packets in order of arrival.
 const FEW_CHECKS: usize = 8;
+/// `contains` compares a run of ids with vector instructions. With jitter, every set has siblings waiting.
+const IDS_PER_SEARCH: usize = 128;
 /// Stands for the positions of a signature that has had its check.
 const CHECKED: u64 = u64::MAX;
 
@@ -197,18 +199,22 @@ impl Unverified {
         checks
     }
 
-    /// Adds a packet, and returns whether the oldest was turned away for it.
-    pub(super) fn push(&mut self, id: Id, packet: Box<Waiting>) -> bool {
+    /// Adds a packet. A full queue returns its oldest.
+    pub(super) fn push(&mut self, id: Id, packet: Box<Waiting>) -> Option<Box<Waiting>> {
         let is_full = self.packets.len() == MOST_UNVERIFIED;
+        let oldest = is_full.then(|| self.pop_oldest()).flatten();
         if is_full {
-            let oldest = self.pop_oldest();
-            self.spare_buffers.extend(oldest);
             self.earns_from = self.last_arrival + FLOOD_LASTS;
         }
         self.packets.push_back(Some(packet));
         self.short_ids.push_back(id.0 as u32);
         self.len += 1;
-        is_full
+        oldest
+    }
+
+    /// Takes back a buffer whose packet is no longer needed.
+    pub(super) fn recycle(&mut self, buffer: Box<Waiting>) {
+        self.spare_buffers.push(buffer);
     }
 
     pub(super) fn has_overdue(&self) -> bool {
@@ -238,13 +244,19 @@ impl Unverified {
             return;
         }
         let short_id = id.0 as u32;
-        if self.short_ids.contains(&short_id) {
-            let places = self.short_ids.iter().zip(&mut self.packets);
-            let before = taken.len();
-            taken.extend(places.filter(|(it, _)| **it == short_id).filter_map(|(_, it)| it.take()));
-            self.len -= taken.len() - before;
-            self.close_gaps();
+        let (before, mut start) = (taken.len(), 0);
+        let (front, back) = self.short_ids.as_slices();
+        for run in front.chunks(IDS_PER_SEARCH).chain(back.chunks(IDS_PER_SEARCH)) {
+            if run.contains(&short_id) {
+                let places = run.iter().zip(self.packets.range_mut(start..));
+                taken.extend(
+                    places.filter(|(it, _)| **it == short_id).filter_map(|(_, it)| it.take()),
+                );
+            }
+            start += run.len();
         }
+        self.len -= taken.len() - before;
+        self.close_gaps();
     }
 
     /// Takes or gives spare buffers until a worker has `wanted`, as far as there are any.

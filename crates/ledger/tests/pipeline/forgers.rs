@@ -350,3 +350,14 @@ fn replays_of_rival_versions_go_no_further_ahead_than_forgeries() {
     rig.feed(&spread_among(&sets, 1_000, &mixed.collect::<Vec<_>>()), Load::Saturated);
     rig.assert_delivered(&sets);
 }
+
+#[test]
+fn a_flood_that_is_aimed_at_a_live_slot_is_soon_no_longer_put_aside() {
+    let (mut rig, flood) = (flooded_rig(), bogus(40_000, false));
+    rig.feed(&block(9, &[EVEN; 2])[0].fragments, Load::Normal);
+    let before = rig.pipeline.counters()[Outcome::BadSignature];
+    rig.feed(&flood, Load::Saturated);
+    assert_eq!(rig.pipeline.shared.owner().packets_aside(), 0);
+    let checked = rig.pipeline.counters()[Outcome::BadSignature] - before;
+    assert!((256..40_000 / 16).contains(&checked), "{checked} checks");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::Shape;
+use keelway_fragment::{Shape, offset};
 use keelway_reassembly::{DropReason, Load, MemoryLimits, Outcome, Report, SetMemory};
 
 use crate::rig::*;
@@ -134,4 +134,84 @@ fn small_sets_lose_no_packet_while_other_slots_fill_the_queue_and_memory_is_free
         rig.feed(&[b"noise".to_vec()], Load::Normal);
     }
     rig.assert_delivered(&small);
+}
+
+#[test]
+fn a_long_stall_turns_new_packets_away_and_drops_no_set_that_has_k_positions() {
+    let (mut rig, sets) = (rig_with(8 * MIB), block(9, &[EVEN; 400]));
+    sets.iter().for_each(|set| work(&mut rig, &set.fragments[16..48], Duration::from_millis(5)));
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    rig.send(&[b"noise".to_vec()]);
+    assert_eq!(rig.drops(DropReason::Pressure), []);
+    assert_eq!(rig.pipeline.counters().packets(), 400 * 32 + 1);
+    sets.iter().for_each(|set| rig.send(&set.fragments));
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn a_liars_tiny_sets_cost_no_honest_block_in_a_slow_sync() {
+    const SINGLE: Shape = Shape { k: 1, m: 1 };
+    // With data alone, the honest sets wait as incomplete ones, since their shapes are not known yet.
+    for honest_positions in [0..32, 4..64] {
+        let (mut rig, honest) = (rig_with(32 * MIB), block(9, &[EVEN; 300]));
+        let lies = (20..23).flat_map(|slot| block(slot, &[SINGLE; 3_000]));
+        let lies: Vec<_> = lies.map(|set| set.parity()[0].clone()).collect();
+        for (set, lies) in honest.iter().zip(lies.chunks(30)) {
+            work(&mut rig, lies, Duration::ZERO);
+            work(&mut rig, &set.fragments[honest_positions.clone()], Duration::from_millis(3));
+        }
+        rig.send(&[b"noise".to_vec()]);
+        rig.assert_delivered(&honest);
+        assert_eq!(rig.drops(DropReason::Pressure), []);
+    }
+}
+
+#[test]
+fn one_slots_bad_sets_hold_back_no_other_slot_and_cost_no_packet_while_memory_is_free() {
+    let (mut rig, honest) = (rig_with(4 * MIB), block(9, &[EVEN; 200]));
+    let rivals = [0, 1].map(|version| block_on(20, &[SMALL; 1_500], [0; 32], version));
+    for sets in &rivals {
+        measure(&rig, 64 * MIB);
+        let lies: Vec<_> = sets.iter().map(|set| set.parity()[0].clone()).collect();
+        work(&mut rig, &lies, Duration::ZERO);
+    }
+    let aside = rig.pipeline.shared.owner().packets_aside();
+    assert!(aside > 0);
+    honest.iter().for_each(|set| work(&mut rig, &set.fragments, Duration::from_micros(300)));
+    assert!(rig.pipeline.shared.owner().packets_aside() <= aside);
+    assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0);
+}
+
+#[test]
+fn workers_that_are_short_of_time_lose_no_packet_of_small_sets_with_jitter() {
+    const PAIRS: Shape = Shape { k: 2, m: 2 };
+    // Each set's two packets are further apart than the queue of unverified packets is long.
+    let (mut rig, sets) = (rig_with(200 * MIB), block(9, &[PAIRS; 16_000]));
+    rig.feed(&sets[0].fragments, Load::Normal);
+    for position in [1, 2] {
+        let packets: Vec<_> = sets[1..].iter().map(|set| set.fragments[position].clone()).collect();
+        let mut forged = packets[..12_000].to_vec();
+        forged.iter_mut().for_each(|it| it[offset::SLOT] = 30 + position as u8);
+        rig.feed(&[forged, packets].concat(), Load::Saturated);
+    }
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0, "the queue must overflow");
+    rig.send(&[]);
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn a_set_whose_packets_come_far_apart_is_not_reported_for_each() {
+    let (mut rig, sets) = (rig_with(4 * MIB), block(9, &[EVEN]));
+    let mut reports = 0;
+    for packet in sets[0].parity()[..31].chunks(1) {
+        work(&mut rig, packet, Duration::from_millis(3));
+        work(&mut rig, &[], Duration::ZERO);
+        reports += rig.pipeline.shared.owner().take_reports(usize::MAX, None).len();
+    }
+    assert_eq!(reports, 1);
+    // Repair learns what the set holds before it asks for the rest.
+    work(&mut rig, &[], Duration::from_millis(16));
+    work(&mut rig, &[], Duration::ZERO);
+    let last = rig.pipeline.shared.owner().take_reports(usize::MAX, None).concat();
+    assert!(matches!(last[..], [Report::Stalled { held, .. }] if held.len() == 31), "{last:?}");
 }

@@ -21,6 +21,10 @@ fn first_parity(sets: &[Set]) -> Vec<Vec<u8>> {
     sets.iter().map(|set| set.parity()[0].clone()).collect()
 }
 
+fn packets_aside(rig: &Rig) -> usize {
+    rig.pipeline.shared.owner().packets_aside()
+}
+
 /// The worker alone, as while the ledger is in a sync.
 fn step(rig: &mut Rig, packets: &[Vec<u8>]) {
     let packets: Vec<_> = packets.iter().map(|bytes| from_network(bytes)).collect();
@@ -86,12 +90,15 @@ fn slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_st
         for set in (20..25).flat_map(|slot| block(slot, &vec![shape; 7_000 / k])) {
             step(&mut rig, &set.fragments[1..=k]);
         }
-        let turned_away = rig.pipeline.counters()[Outcome::TurnedAway];
-        assert!(turned_away > 0);
+        assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
 
-        let honest = block(9, &[EVEN; 12]);
+        // The liars' packets that were put aside may go, but each honest one is taken at once.
+        let taken = |rig: &Rig| {
+            [Outcome::Accepted, Outcome::Duplicate].map(|it| rig.pipeline.counters()[it])
+        };
+        let (honest, before) = (block(9, &[EVEN; 12]), taken(&rig));
         honest.iter().for_each(|set| step(&mut rig, &set.fragments));
-        assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], turned_away);
+        assert_eq!(taken(&rig), before.map(|count| count + 12 * 32));
         rig.send(&[b"noise".to_vec()]);
         rig.assert_delivered(&honest);
     }
@@ -110,7 +117,7 @@ fn duplicates_earn_room_while_the_log_is_stalled() {
 }
 
 #[test]
-fn filling_sockets_stop_the_smallest_sets_first_and_a_pause_stops_none() {
+fn filling_sockets_put_off_the_smallest_sets_first_and_a_pause_puts_off_none() {
     let (tiny, small) = (block(20, &[Shape { k: 1, m: 1 }; 1_000]), block(9, &[SMALL; 1_000]));
     // How long two batches in a row have waited in sockets that are half full.
     for (waits_ms, is_filling) in [([20, 150], true), ([190, 160], false)] {
@@ -123,15 +130,17 @@ fn filling_sockets_stop_the_smallest_sets_first_and_a_pause_stops_none() {
         // The ledger may be the first to see that time has passed.
         rig.now.monotonic += Duration::from_millis(100);
         assert!(rig.pipeline.shared.owner().take_reports(0, Some(rig.now.monotonic)).is_empty());
-        rig.send(&everything(&small[900..]));
+        rig.feed(&everything(&small[900..]), Load::Normal);
         rig.assert_delivered(&small);
-        let turned_away = rig.pipeline.counters()[Outcome::TurnedAway];
-        assert!(if is_filling { turned_away > 800 } else { turned_away == 0 }, "{turned_away}");
+        let aside = packets_aside(&rig);
+        assert!(if is_filling { aside > 800 } else { aside == 0 }, "{aside}");
+        rig.send(&[]);
+        rig.assert_delivered(&tiny);
     }
 }
 
 #[test]
-fn late_workers_skip_only_lone_parity_that_finishes_no_set_and_is_no_duty() {
+fn late_workers_put_off_only_lone_parity_that_finishes_no_set_and_is_no_duty() {
     let (pairs, singles) = (Shape { k: 2, m: 2 }, Shape { k: 1, m: 1 });
     let (pairs, singles) = (block(9, &[pairs; 1_000]), block(9, &[singles; 1_000]));
     let send = |packets: &[Vec<u8>], waited_ms, is_duty| {
@@ -141,17 +150,17 @@ fn late_workers_skip_only_lone_parity_that_finishes_no_set_and_is_no_duty() {
         rig.feed(packets, Load::Normal);
         rig
     };
-    let skipped = |rig: Rig| rig.pipeline.counters()[Outcome::TurnedAway];
+    let put_off = |rig: Rig| packets_aside(&rig);
     let first_data: Vec<_> = pairs.iter().map(|set| set.data()[0].clone()).collect();
     let all_parity: Vec<_> = pairs.iter().flat_map(|set| set.parity().to_vec()).collect();
-    assert!(skipped(send(&first_parity(&pairs), 3, false)) > 500);
-    assert_eq!(skipped(send(&first_parity(&pairs), 1, false)), 0);
-    assert_eq!(skipped(send(&first_parity(&pairs), 3, true)), 0);
+    assert!(put_off(send(&first_parity(&pairs), 3, false)) > 500);
+    assert_eq!(put_off(send(&first_parity(&pairs), 1, false)), 0);
+    assert_eq!(put_off(send(&first_parity(&pairs), 3, true)), 0);
     for packets in [&first_parity(&singles), &first_data, &all_parity] {
-        assert_eq!(skipped(send(packets, 3, false)), 0);
+        assert_eq!(put_off(send(packets, 3, false)), 0);
     }
-    // An honest leader who sends position by position, parity first.
-    let by_position = (0..4).rev().flat_map(|at| pairs.iter().map(move |set| &set.fragments[at]));
+    // An honest leader who sends position by position, parity first. No set has a packet to spare.
+    let by_position = (2..4).rev().flat_map(|at| pairs.iter().map(move |set| &set.fragments[at]));
     let mut rig = send(&by_position.cloned().collect::<Vec<_>>(), 3, false);
     rig.send(&[]);
     rig.assert_delivered(&pairs);

@@ -8,10 +8,17 @@ use keelway_fragment::{Fragment, PublicKey, SetKey, peek_key};
 
 use super::Owner;
 use super::aside::Bunch;
+use super::sets::{BYTES_PER_PACKET, FEW_ONE_IN, Slot};
 use crate::{MAX_RELAYED_PER_SLOT, Outcome, Packet};
 
-/// Full load's forgeries, spread over the window, give a slot 300 a second.
-const MOST_FORGED_PER_SLOT: u64 = 1024;
+/// So many of a slot's packets may fail their check after they were put aside, and one more for each of
+/// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
+const FEW_FORGED: u64 = 256;
+/// The parts of the sets' memory up to which the dearest and the cheapest slots may add waiting sets.
+const LEAST_PART: f32 = 0.125;
+const MOST_PART: f32 = 0.875;
+/// What a packet of a 32:32 set costs in bytes of reports, if the whole set arrives.
+const USUAL_COST: f32 = 512.0;
 
 impl Owner {
     /// Whether the packets of this set must wait, since its slot is out of time or room.
@@ -37,13 +44,10 @@ impl Owner {
     /// The same for a packet that the queue of unverified ones has no room for, if it is likely to be
     /// authentic: its leader is sending now, and no forger has aimed at its slot. Returns whether it is kept.
     pub(crate) fn put_aside_if_likely(&mut self, packet: Packet<'_>, leader: PublicKey) -> bool {
+        let is_trusted = |it: &Slot| it.forged_aside < FEW_FORGED + it.rows.len() as u64;
         let is_likely = |slot: &u64| {
             self.reports.queue.packets(*slot).0 > 0
-                && self
-                    .sets
-                    .slots
-                    .get(slot)
-                    .is_some_and(|it| it.forged_aside < MOST_FORGED_PER_SLOT)
+                && self.sets.slots.get(slot).is_some_and(is_trusted)
         };
         let slot = peek_key(packet.bytes).map(|key| key.slot).filter(is_likely);
         slot.inspect(|&slot| self.put_aside(packet, slot, leader)).is_some()
@@ -73,12 +77,28 @@ impl Owner {
 
     /// Whether a slot may add to what the node can't drop: sets with k positions, and reports.
     fn has_room_for_work(&self, slot: u64) -> bool {
-        let is_paced = || self.is_paced(slot);
         // Only a slot that breaks a rule has more leaves than indices.
-        let is_far_behind = self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && is_paced();
-        !is_far_behind
-            && self.reports.has_room_for_claims(slot)
-            && self.sets.has_room_to_wait(slot, || self.reports.queue.arrivals(slot), is_paced)
+        let is_far_behind =
+            self.recoverable.cost_of(slot) > MAX_RELAYED_PER_SLOT && self.is_paced(slot);
+        !is_far_behind && self.reports.has_room_for_claims(slot) && self.has_room_to_wait(slot)
+    }
+
+    /// Whether more of a slot's sets may reach k positions, and wait to be recovered. The dearer its
+    /// packets are, the smaller the part of the memory that all such sets may have taken. So a liar runs
+    /// out of room before an honest slot does. A replay refuses no set.
+    fn has_room_to_wait(&self, slot: u64) -> bool {
+        let (all, limit) = (self.sets.waiting_bytes(), self.sets.limit_bytes);
+        let is_within = |part: f32| all as f32 <= part * limit as f32;
+        if is_within(LEAST_PART) || self.sets.least_life.is_zero() {
+            return true;
+        }
+        let own = self.sets.slots.get(&slot).map_or(0, |it| it.waiting_bytes);
+        let is_saved_up = own > self.reports.queue.arrivals(slot) * BYTES_PER_PACKET;
+        is_within(match self.reports.queue.cost_per_arrival(slot) {
+            _ if own <= limit / FEW_ONE_IN => MOST_PART,
+            _ if is_saved_up || self.is_paced(slot) => LEAST_PART,
+            cost => (USUAL_COST / cost).clamp(LEAST_PART, MOST_PART),
+        })
     }
 
     /// The sets that a slot has lately opened, and its packets.

@@ -11,6 +11,12 @@ use std::time::Duration;
 
 /// For each this much that the packets' wait has grown, a slot must send one packet more for each set.
 const GROWTH_PER_PACKET: Duration = Duration::from_millis(15);
+/// Sets of 4:4 have room until the sockets are half full, since full load in such sets fits in four cores.
+const MOST_PACKETS_PER_SET: f32 = 6.0;
+/// Sockets that are still filling at this point are about to overflow. Only slots that send as many packets
+/// for each set as 32:32 sets do may then open more.
+const HALF_FULL: f32 = 0.5;
+const PACKETS_PER_SET_WHEN_HALF_FULL: f32 = 48.0;
 /// Emptier sockets are no backlog.
 const LEAST_FULLNESS: f32 = 0.05;
 /// A slot may always have opened so many lately. That is about 400 a second.
@@ -49,7 +55,10 @@ pub(super) struct SocketBacklog {
 impl SocketBacklog {
     pub fn note(&mut self, fullness: f32, delay: Duration) {
         let growth = self.filling.note(fullness > LEAST_FULLNESS, delay);
-        self.least_packets_per_set = growth.div_duration_f32(GROWTH_PER_PACKET);
+        let least = growth.div_duration_f32(GROWTH_PER_PACKET).min(MOST_PACKETS_PER_SET);
+        let is_nearly_over = fullness > HALF_FULL && least > 1.0;
+        self.least_packets_per_set =
+            if is_nearly_over { PACKETS_PER_SET_WHEN_HALF_FULL } else { least };
         self.is_late = delay > LATE;
     }
 

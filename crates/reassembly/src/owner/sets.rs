@@ -28,10 +28,8 @@ const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
 /// or so little of the limit that a third of a window's slots can't fill the last eighth.
-const BYTES_PER_PACKET: usize = 2560;
-const FEW_ONE_IN: usize = 640;
-/// A dear slot has its packets put aside once all waiting sets take this part of the limit.
-const DEAR_WAITING_ONE_IN: usize = 8;
+pub(super) const BYTES_PER_PACKET: usize = 2560;
+pub(super) const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
@@ -78,7 +76,7 @@ pub(crate) struct Slot {
     pub packets_since_relay: Cell<usize>,
     incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
-    waiting_bytes: usize,
+    pub waiting_bytes: usize,
     /// How often a set was opened, those that had been dropped included.
     openings: usize,
     /// The same, but they fade as a [`FairQueue`](crate::FairQueue)'s packets do.
@@ -210,6 +208,11 @@ impl Sets {
         self.bytes.iter().sum()
     }
 
+    /// The part of those in sets that have k positions.
+    pub fn waiting_bytes(&self) -> usize {
+        self.bytes[Keep::UntilRecovered as usize]
+    }
+
     pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
         self.slots.get_mut(&key.slot)?.rows.get_mut(key.index)
     }
@@ -263,23 +266,6 @@ impl Sets {
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)
             || slot.rows.get(key.index).is_some_and(|it| it.state != State::Unfinished)
-    }
-
-    /// Whether more of a slot's sets may reach k positions, and wait to be recovered. A slot is dear if
-    /// its recoveries are paced, or if its waiting sets hold too much for its recent `arrivals`.
-    pub fn has_room_to_wait(
-        &self,
-        slot: u64,
-        arrivals: impl Fn() -> usize,
-        is_paced: impl Fn() -> bool,
-    ) -> bool {
-        let all = self.bytes[Keep::UntilRecovered as usize];
-        if all <= self.limit_bytes / DEAR_WAITING_ONE_IN || self.least_life.is_zero() {
-            return true;
-        }
-        let own = self.slots.get(&slot).map_or(0, |it| it.waiting_bytes);
-        let is_dear = || own > arrivals() * BYTES_PER_PACKET || is_paced();
-        all <= self.short_from_bytes() && (own <= self.limit_bytes / FEW_ONE_IN || !is_dear())
     }
 
     /// Starts collecting a set that is new, or that was dropped under this same root.

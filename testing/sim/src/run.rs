@@ -213,8 +213,9 @@ impl Run {
         while load == Load::Normal && self.workers[second].check_unverified(now) {}
         self.run_timers(now, Duration::ZERO);
 
-        let (counted, waiting) =
+        let (counted, unverified) =
             (self.pipeline.counters().packets(), self.pipeline.shared.unverified());
+        let waiting = unverified + self.pipeline.shared.owner().packets_aside();
         ensure!(counted + waiting as u64 == self.packets_fed, "a packet has no outcome, or two");
         let (held, limit) = (self.pipeline.held_bytes(), at.scenario.memory.set_bytes);
         ensure!(held <= limit, "incomplete sets hold {held} of {limit} bytes");

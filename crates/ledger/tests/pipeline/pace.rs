@@ -132,6 +132,22 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
 }
 
 #[test]
+fn small_sets_whose_parity_comes_last_are_delivered_as_fast_as_it_comes() {
+    let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
+    let sets = block(TIP + 1, &[PAIR; 8_000]);
+    // Every fifth set has lost a data fragment, and those after it wait on the disk.
+    let data =
+        sets.iter().enumerate().flat_map(|(at, set)| &set.data()[usize::from(at % 5 == 0)..]);
+    rig.send(&data.cloned().collect::<Vec<_>>());
+    rig.disk.set_time(Duration::from_secs(3_600));
+    rig.send(&first_parity(&block(TIP, &[SINGLE])));
+    let parity: Vec<_> = sets.iter().flat_map(|set| set.parity().to_vec()).collect();
+    // The parity takes 100 ms of virtual time.
+    run(&mut rig, 110, &[(&parity, 160)]);
+    rig.assert_delivered(&sets);
+}
+
+#[test]
 fn sets_of_one_packet_each_give_events_no_faster_than_a_consumer_reads_them() {
     let ranges = block(TIP + 1, &[SINGLE; 12_000]);
     let overlap = |set: &Set| set.edited(|plan| plan.coding.first_parity = 0);

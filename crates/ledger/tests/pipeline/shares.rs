@@ -94,11 +94,11 @@ fn slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_st
 
         // The liars' packets that were put aside may go, but each honest one is taken at once.
         let taken = |rig: &Rig| {
-            [Outcome::Accepted, Outcome::Duplicate].map(|it| rig.pipeline.counters()[it])
+            rig.pipeline.counters()[Outcome::Accepted] + rig.pipeline.counters()[Outcome::Duplicate]
         };
         let (honest, before) = (block(9, &[EVEN; 12]), taken(&rig));
         honest.iter().for_each(|set| step(&mut rig, &set.fragments));
-        assert_eq!(taken(&rig), before.map(|count| count + 12 * 32));
+        assert_eq!(taken(&rig), before + 12 * 64);
         rig.send(&[b"noise".to_vec()]);
         rig.assert_delivered(&honest);
     }

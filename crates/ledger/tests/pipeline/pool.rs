@@ -167,17 +167,21 @@ fn a_liars_tiny_sets_cost_no_honest_block_in_a_slow_sync() {
 }
 
 #[test]
-fn one_slots_bad_sets_hold_back_no_other_slot_and_cost_no_packet_while_memory_is_free() {
+fn one_slots_lies_hold_back_no_other_slot_and_cost_no_packet_while_memory_is_free() {
     let (mut rig, honest) = (rig_with(4 * MIB), block(9, &[EVEN; 200]));
-    let rivals = [0, 1].map(|version| block_on(20, &[SMALL; 1_500], [0; 32], version));
-    for sets in &rivals {
-        measure(&rig, 64 * MIB);
+    let send_honest = |rig: &mut Rig, sets: &[Set]| {
+        sets.iter().for_each(|set| work(rig, &set.fragments, Duration::from_micros(300)));
+    };
+    measure(&rig, 64 * MIB);
+    send_honest(&mut rig, &honest[..100]);
+    for version in [0, 1] {
+        let sets = block_on(20, &[SMALL; 1_500], [0; 32], version);
         let lies: Vec<_> = sets.iter().map(|set| set.parity()[0].clone()).collect();
         work(&mut rig, &lies, Duration::ZERO);
     }
     let aside = rig.pipeline.shared.owner().packets_aside();
     assert!(aside > 0);
-    honest.iter().for_each(|set| work(&mut rig, &set.fragments, Duration::from_micros(300)));
+    send_honest(&mut rig, &honest[100..]);
     assert!(rig.pipeline.shared.owner().packets_aside() <= aside);
     assert_eq!(rig.pipeline.counters()[Outcome::TurnedAway], 0);
 }

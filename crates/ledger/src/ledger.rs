@@ -167,7 +167,7 @@ impl Ledger {
         restore(reader, MemoryLimits::default()).map(drop)
     }
 
-    /// Closes what has left the window. Call it about once a slot.
+    /// Closes what has left the window. While reports may be waiting, call [`Ledger::tick_beside`].
     pub fn tick(&mut self, window: impl Into<WindowState>, now: Now) {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
         self.sequencer.tick(window.into(), now, &mut self.journal);

@@ -9,6 +9,7 @@ mod ledger;
 mod overlap;
 mod pipeline;
 mod step;
+mod waiting;
 
 pub use checkpoint::{Checkpoint, Mark, decode_record};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};

@@ -9,6 +9,7 @@ use keelway_log::{CommitWrite, Position};
 use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, WindowState};
 
 use crate::overlap::Overlap;
+use crate::waiting::Waiting;
 use crate::{Ledger, LedgerError, Logged};
 
 const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
@@ -80,6 +81,7 @@ pub(crate) struct Pace {
     reported_losses: [u64; 2],
     last_sync_time: Duration,
     reports_due: Option<Duration>,
+    waiting: Waiting,
     overlap: Overlap,
     next_measurement: Duration,
     /// The log's durable end after the last step, and when to seal it if that is still to do.
@@ -154,9 +156,11 @@ impl Ledger {
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             has_room && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
-        let ticked = (now.monotonic >= self.pace.next_tick).then(|| window(self).into());
-        if let Some(window) = ticked {
-            self.tick(window, now);
+        let is_caught_up = self.pace.reports_due.is_none_or(|due| due > now.monotonic);
+        self.pace.waiting.note_step(is_caught_up, now.monotonic);
+        let ticked = (now.monotonic >= self.pace.next_tick)
+            .then(|| self.tick_beside(shared, window(self), now));
+        if ticked.is_some() {
             self.report_overload(shared, now);
             self.pace.next_tick = now.monotonic + SLOT_DURATION;
         }
@@ -169,6 +173,25 @@ impl Ledger {
         }
         self.exchange(shared, now, true, |_, _| false);
         Ok(Begun { write, overlaps, ticked: ticked.filter(|_| !self.is_retrying) })
+    }
+
+    /// [Ticks](Ledger::tick), but spares the slots whose work still waits at the owner. Returns the window
+    /// for consumers, to whom those slots are not lost either.
+    pub fn tick_beside(
+        &mut self,
+        shared: &Shared,
+        window: impl Into<WindowState>,
+        now: Now,
+    ) -> WindowState {
+        let (mut window, waiting) = (window.into(), shared.owner().slots_with_work());
+        let spared = self.pace.waiting.spared(waiting, now.monotonic);
+        if let (WindowState::Known(window), Some(first)) = (&mut window, spared.first()) {
+            window.lost_below = window.lost_below.min(first);
+            window.abandon_below = window.abandon_below.min(first);
+        }
+        self.sequencer.spare(spared);
+        self.tick(window, now);
+        window
     }
 
     /// Shows readers the commits whose writes have ended. It waits for the disk only to try a full one

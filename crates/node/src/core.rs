@@ -161,7 +161,9 @@ impl Core {
         change(&mut tip);
         if tip.host() != before {
             drop(tip);
-            self.on_ledger(|core, ledger| ledger.tick(core.window_after(ledger), core.now()));
+            self.on_ledger(|core, ledger| {
+                ledger.tick_beside(&core.shared, core.window_after(ledger), core.now())
+            });
         }
     }
 

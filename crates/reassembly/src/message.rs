@@ -67,7 +67,7 @@ pub enum Command {
     Close { slot: u64 },
     /// The slot's reports have given events that cost a consumer as much as this many bytes.
     Charge { slot: u64, bytes: usize },
-    /// At a start: the slots that earlier runs closed.
+    /// The slots that the log has as closed, at a start and when trimming adds to them. It reopens none.
     RestoreClosed(SlotSet),
     /// At a start: the sets that earlier runs finished or dropped.
     RestoreSets { slot: u64, sets: SetTable<KnownSet> },

@@ -246,7 +246,7 @@ impl Run {
         let mut window_after =
             |ledger: &Ledger| tracker.for_tick(ledger.sequencer(), &schedule.get(), now);
         if books.is_idle() && std::mem::take(&mut self.owes_tick) {
-            books.tick(window_after(books), now);
+            books.tick_beside(shared, window_after(books), now);
         }
         disk.set_time(Duration::ZERO);
         let begun = books.begin(shared, window_after, now)?;

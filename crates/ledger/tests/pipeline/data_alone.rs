@@ -84,3 +84,16 @@ fn a_run_of_sets_whose_parity_follows_on_does_not_wait_for_the_log() {
     while pipeline.run_next_timer(&mut now) {}
     assert_eq!(pipeline.books.0.0.counters().blocks, 1);
 }
+
+#[test]
+fn a_set_that_was_dropped_with_parity_is_recovered_from_its_data_alone() {
+    for parity_gap in [0, 9] {
+        let mut sets = block(9, &[Shape { k: 3, m: 17 }, Shape { k: 5, m: 19 }]);
+        sets[1] = sets[1].edited(|plan| plan.coding.first_parity += parity_gap);
+        let mut rig = Rig::new();
+        rig.send(&[&sets[0].fragments[..], &sets[1].parity()[..1]].concat());
+        rig.stop_and_start();
+        rig.send(sets[1].data());
+        assert_eq!(rig.story(9), "rdrB");
+    }
+}

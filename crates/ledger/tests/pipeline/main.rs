@@ -14,6 +14,7 @@ mod rig;
 mod room;
 mod saved_up;
 mod shares;
+mod stalls;
 mod start;
 mod timers;
 mod window;

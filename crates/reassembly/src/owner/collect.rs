@@ -287,6 +287,7 @@ impl Owner {
     pub(super) fn take_to_recover(&mut self, key: SetKey) -> Box<Incomplete> {
         let set = self.sets.take(key, State::Recovering).expect("it is incomplete");
         self.coming_bytes += set.partial.heap_bytes();
+        self.sets.count_with_workers(key.slot, 1);
         set
     }
 
@@ -299,6 +300,7 @@ impl Owner {
     ) {
         let key = set.partial.key();
         self.counters.recoveries += 1;
+        self.sets.count_with_workers(key.slot, -1);
         if let Some(row) = self.sets.row(key) {
             row.state = State::Finished;
         }

@@ -173,7 +173,11 @@ impl Owner {
                 while self.recoverable.pop_of(slot).is_some() {}
             }
             Command::Charge { slot, bytes } => self.reports.charge(slot, bytes),
-            Command::RestoreClosed(slots) => self.closed = slots,
+            Command::RestoreClosed(mut slots) => {
+                // They lack the slots that are still logging their drops, which must stay closed.
+                self.closed.runs().for_each(|run| slots.insert_slots(run));
+                self.closed = slots;
+            }
             Command::RestoreSets { slot, sets } => self.sets.restore(slot, &sets),
         }
     }
@@ -190,6 +194,18 @@ impl Owner {
     /// The monotonic time from which there is another report to take. It may be past.
     pub fn reports_due(&self) -> Option<Duration> {
         self.reports.next().map(|(due, _)| due)
+    }
+
+    /// The slots with a report, a recovery or a search that is waiting or under way, in no order and with repeats.
+    pub fn slots_with_work(&self) -> Vec<u64> {
+        let has_work = |&(&slot, state): &(&u64, &sets::Slot)| {
+            state.with_workers + self.recoverable.cost_of(slot) + self.reports.queue.cost_of(slot)
+                > 0
+                || self.searches.is_waiting(slot)
+        };
+        // A set without parity starts its search only once it has gone quiet.
+        let fresh = self.quiet_timers.iter().map(|(_, key)| key.slot);
+        self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot).chain(fresh).collect()
     }
 
     /// Whether the slot's reports are within their share of the queue. If not, its sets wait to be

@@ -74,6 +74,8 @@ pub(crate) struct Slot {
     relayed: [FixedBitSet; 2],
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
+    /// How many recoveries and searches of its sets workers have taken and not yet finished.
+    pub with_workers: usize,
     incomplete_bytes: usize,
     /// The part of those in sets that have k positions.
     pub waiting_bytes: usize,
@@ -215,6 +217,13 @@ impl Sets {
 
     pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
         self.slots.get_mut(&key.slot)?.rows.get_mut(key.index)
+    }
+
+    /// Counts a recovery or a search that a worker takes (1) or finishes (-1), unless its slot has closed.
+    pub fn count_with_workers(&mut self, slot: u64, change: isize) {
+        if let Some(slot) = self.slots.get_mut(&slot) {
+            slot.with_workers = slot.with_workers.saturating_add_signed(change);
+        }
     }
 
     pub fn is_incomplete(&self, key: SetKey) -> bool {

@@ -53,6 +53,10 @@ impl SearchQueue {
         Some((failed_tries.due(SLOT_BURST).max(self.failed_tries.due(NODE_BURST)), slot))
     }
 
+    pub fn is_waiting(&self, slot: u64) -> bool {
+        self.slots.get(&slot).is_some_and(|searches| !searches.waiting.is_empty())
+    }
+
     pub fn forget_slot(&mut self, slot: u64) {
         if let Some(searches) = self.slots.remove(&slot) {
             self.busy.remove(&(searches.failed_tries, slot));
@@ -114,6 +118,7 @@ impl Owner {
                 tries = FIRST_TURN_TRIES;
             }
             let (set, hint) = (set.partial.clone(), set.parity_hint);
+            self.sets.count_with_workers(slot, 1);
             return Some(Search { set, hint, untried, tries, failed: 0, leaves: 0, found: None });
         }
     }
@@ -127,6 +132,7 @@ impl Owner {
     ) {
         let key = search.set.key();
         self.counters.failed_shape_tries += search.failed;
+        self.sets.count_with_workers(key.slot, -1);
         let Some(set) = self.sets.incomplete(key) else { return };
         if search.leaves > 0 {
             self.searches.charge(key.slot, search.leaves, now);

@@ -204,15 +204,18 @@ impl Sequencer {
     }
 }
 
-/// A set with only data needs to know where the parity of the set before it ended.
+/// A set with only data needs its first parity index. That is in its row if it held parity before it
+/// was dropped, and otherwise most likely where the parity of the set before it ended.
 fn parity_hints(slot: &Slot, claim: TaggedClaim) -> impl Iterator<Item = Command> {
-    let before = slot.before(claim.key.index).map(|other| (other, claim));
-    let after = slot.after(claim.key.index).map(|other| (claim, other));
-    before.into_iter().chain(after).filter_map(|(earlier, later)| {
-        let first_parity = earlier.parity()?.end;
-        let helps = later.coding.is_none()
-            && earlier.end() == later.key.index
-            && first_parity != later.key.index;
-        helps.then_some(Command::ParityHint { key: later.key, first_parity })
+    let (before, after) = (slot.before(claim.key.index), slot.after(claim.key.index));
+    let pairs = [(before, claim)].into_iter().chain(after.map(|after| (Some(claim), after)));
+    pairs.filter_map(|(earlier, TaggedClaim { key, coding, .. })| {
+        // Only what the owner holds now counts, since a drop makes it forget the set's parity.
+        slot.collecting.get(&key.index).filter(|set| set.facts.claim.coding.is_none())?;
+        let first_parity = match coding {
+            Some(coding) => coding.first_parity,
+            None => earlier.filter(|earlier| earlier.end() == key.index)?.parity()?.end,
+        };
+        (first_parity != key.index).then_some(Command::ParityHint { key, first_parity })
     })
 }

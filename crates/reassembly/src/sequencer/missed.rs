@@ -97,6 +97,16 @@ impl Sequencer {
         self.held_open = slots;
     }
 
+    /// The same for the slots of which the owner has yet to report what it has received.
+    pub fn spare(&mut self, slots: SlotSet) {
+        self.spared = slots;
+    }
+
+    /// Whether more of the slot is on its way, from a partner or from the owner.
+    pub(super) fn is_coming(&self, slot: u64) -> bool {
+        self.held_open.contains(slot) || self.spared.contains(slot)
+    }
+
     pub(crate) fn first_held_open(&self) -> Option<u64> {
         self.held_open.first()
     }
@@ -147,12 +157,12 @@ impl Sequencer {
         self.end_overdue(window, turn);
     }
 
-    /// Whether a slot's timer has run out, and no partner is delivering it.
+    /// Whether a slot's timer has run out, and no more of it is on its way.
     pub(super) fn is_overdue(&self, slot: u64, window: Window) -> bool {
         let started =
             self.ancestry.debt(slot).map_or(self.timers.get(&slot).copied(), |it| it.since);
         started.is_some_and(|started| window.waited >= started + window.patience)
-            && !self.held_open.contains(slot)
+            && !self.is_coming(slot)
     }
 
     fn end_overdue(&mut self, window: Window, turn: &mut Turn<'_>) {
@@ -177,7 +187,8 @@ impl Sequencer {
             }
         }
         owed.retain(|&slot| !self.is_open(slot));
-        let held = if excess == 0 { self.held_open.clone() } else { SlotSet::default() };
+        let mut held = if excess == 0 { self.held_open.clone() } else { SlotSet::default() };
+        self.spared.runs().for_each(|run| held.insert_slots(run));
         self.log_gaps(&owed, &held, turn);
     }
 

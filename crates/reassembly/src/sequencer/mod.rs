@@ -121,6 +121,8 @@ pub struct Sequencer {
     /// When each tracked slot was first seen, as a [`Window::waited`](crate::Window::waited).
     timers: BTreeMap<u64, Duration>,
     held_open: SlotSet,
+    /// See [`Self::spare`].
+    spared: SlotSet,
     late: LateBlocks,
     arriving: Option<Arriving>,
     /// Trimming has taken the slots below this one, so they are no longer looked for.

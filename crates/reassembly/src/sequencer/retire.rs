@@ -14,8 +14,7 @@ impl Sequencer {
         };
         self.held_below = window.held_below;
         self.review_missed(window, turn);
-        let is_left =
-            |slot: &u64| !self.held_open.contains(*slot) && self.backlog.cost_of(*slot) == 0;
+        let is_left = |slot: &u64| !self.is_coming(*slot) && self.backlog.cost_of(*slot) == 0;
         let left = self.slots.range(..window.expire_below).map(|(&slot, _)| slot).filter(is_left);
         let left = Vec::from_iter(left);
         self.close_all(Self::close, turn, |slot, state| {
@@ -26,8 +25,9 @@ impl Sequencer {
         let mut excess = (self.slots.len() as u64).saturating_sub(room);
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
         let overdue: Vec<_> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
+        let spared = self.spared.clone();
         self.close_all(Self::close, turn, |slot, state| {
-            let makes_way = excess > 0 && slot < window.held_below;
+            let makes_way = excess > 0 && slot < window.held_below && !spared.contains(slot);
             let is_due =
                 !state.may_complete() && (overdue.binary_search(&slot).is_ok() || makes_way);
             excess = excess.saturating_sub(is_due.into());

@@ -86,7 +86,7 @@ impl Sequencer {
         self.open_slots = open.len().min(most as usize);
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {
-                let is_coming = self.held_open.contains(*slot) || self.backlog.cost_of(*slot) > 0;
+                let is_coming = self.is_coming(*slot) || self.backlog.cost_of(*slot) > 0;
                 let since = self.timers.get(slot).copied().unwrap_or(Duration::MAX);
                 Reverse((window.is_regular(*slot), is_coming, since))
             });

@@ -1,0 +1,113 @@
+//! The sequencer and the owner, when one is ahead of the other.
+
+use std::time::Duration;
+
+use keelway_fragment::Shape;
+use keelway_ledger::Books;
+use keelway_reassembly::{
+    Command, Load, Outcome, SLOT_DURATION, SlotSet, SlotStatus, Window, WindowState,
+};
+
+use crate::missed::{child, gaps, lead, rig_at, send_child};
+use crate::rig::*;
+
+/// Gives the workers packets and time, and the ledger no turn.
+fn receive(rig: &mut Rig, packets: &[Vec<u8>]) {
+    for batch in packets.chunks(64) {
+        let batch = Vec::from_iter(batch.iter().map(|bytes| from_network(bytes)));
+        rig.pipeline.worker.step(&batch, rig.now, Load::Normal);
+        while rig.pipeline.worker.check_unverified(rig.now) {}
+    }
+    while rig.pipeline.next_deadline().is_some_and(|due| due <= rig.now.monotonic) {
+        rig.pipeline.worker.step(&[], rig.now, Load::Normal);
+    }
+}
+
+/// Steps the workers and the ledger as a node does, every 10 ms.
+fn run(rig: &mut Rig, window: Window, time: Duration) {
+    rig.pipeline.worker.window = window;
+    for _ in 0..time.as_millis() / 10 {
+        let stepped = rig.pipeline.books.step(&rig.pipeline.shared, |_| window, || rig.now);
+        rig.logged.extend(stepped.unwrap().logged);
+        rig.now.monotonic += Duration::from_millis(10);
+        receive(rig, &[]);
+    }
+}
+
+/// The rest of a block comes while the ledger stalls for two windows. It is far more than a step takes.
+fn stall(rest: impl Fn(&[Set]) -> Vec<Vec<u8>>) -> (Rig, Vec<Set>) {
+    let mut setup = Setup { window: Window::around(1_000), ..Setup::default() };
+    setup.memory.set_bytes = 64 << 20;
+    let (mut rig, sets) = (Rig::with(setup), block(1_000, &[EVEN; 600]));
+    receive(&mut rig, &sets[0].fragments);
+    run(&mut rig, Window::around(1_000), SLOT_DURATION);
+    receive(&mut rig, &rest(&sets[1..]));
+    rig.now.monotonic += 300 * SLOT_DURATION;
+    (rig, sets)
+}
+
+#[test]
+fn a_block_that_came_during_a_stall_is_delivered_though_its_slot_has_left_the_window() {
+    let data_alone = |sets: &[Set]| sets.iter().flat_map(|set| set.data().to_vec()).collect();
+    for rest in [everything, data_alone] {
+        let (mut rig, sets) = stall(rest);
+        run(&mut rig, Window::around(1_300), Duration::from_secs(3));
+        rig.assert_delivered(&sets);
+    }
+}
+
+#[test]
+fn a_tick_for_the_host_right_after_a_stall_loses_the_slot_neither_to_the_log_nor_to_a_consumer() {
+    let (mut rig, sets) = stall(everything);
+    let window = Window { abandon_below: 1_150, ..Window::around(1_300) };
+    let told = rig.pipeline.books.tick_beside(&rig.pipeline.shared, window, rig.now);
+    assert_eq!(
+        told,
+        WindowState::Known(Window { lost_below: 1_000, abandon_below: 1_000, ..window })
+    );
+    run(&mut rig, window, Duration::from_secs(3));
+    rig.assert_delivered(&sets);
+}
+
+#[test]
+fn a_slot_that_only_the_owner_has_seen_is_in_no_gap() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    send_child(&mut rig, 1_005, 1_004);
+    let waiting = child(&rig, 1_002, 1_000);
+    receive(&mut rig, &waiting.fragments);
+    rig.pipeline.books.tick_beside(&rig.pipeline.shared, Window::around(1_300), rig.now);
+    run(&mut rig, Window::around(1_300), 2 * SLOT_DURATION);
+    assert_eq!((rig.story(1_002), gaps(&rig)), ("rB".into(), vec![(1_001, 1_002), (1_003, 1_005)]));
+}
+
+#[test]
+fn a_leader_who_keeps_searches_waiting_does_not_hold_its_slot_open() {
+    let (mut rig, sets) = (rig_at(1_000), block(1_000, &[Shape { k: 65, m: 63 }; 400]));
+    receive(&mut rig, &sets.iter().flat_map(|set| set.data()[..64].to_vec()).collect::<Vec<_>>());
+    run(&mut rig, Window::around(1_000), 2 * SLOT_DURATION);
+    assert_eq!(rig.pipeline.shared.owner().slots_with_work(), [1_000]);
+    run(&mut rig, Window::around(1_300), Duration::from_millis(10));
+    assert_eq!(rig.pipeline.books.sequencer().status(1_000), SlotStatus::Closed);
+}
+
+#[test]
+fn a_slot_that_is_still_logging_its_drops_stays_closed_when_a_trim_renews_the_owners_list() {
+    let (mut rig, sets) = (rig_at(1_000), block(1_000, &[Shape { k: 2, m: 2 }; 100]));
+    receive(&mut rig, &sets.iter().map(|set| set.parity()[0].clone()).collect::<Vec<_>>());
+    run(&mut rig, Window::around(1_000), 2 * SLOT_DURATION);
+    rig.pipeline.books.tick(Window::around(1_300), rig.now);
+    let logged_as_closed = rig.pipeline.books.sequencer().snapshot().closed;
+    assert_eq!(logged_as_closed, SlotSet::default());
+    for command in rig
+        .pipeline
+        .books
+        .take_commands()
+        .into_iter()
+        .chain([Command::RestoreClosed(logged_as_closed)])
+    {
+        rig.pipeline.shared.owner().command(command);
+    }
+    receive(&mut rig, &sets[0].parity()[..1]);
+    assert_eq!((rig.pipeline.counters()[Outcome::SlotClosed], rig.pipeline.held_bytes()), (1, 0));
+}

@@ -81,5 +81,9 @@ pub trait Backend: Send + Sync + 'static {
     fn reload(&self) -> impl Future<Output = Result<proto::ReloadReply, Refusal>> + Send;
 
     /// Switches the node to the key with this seed. Without `force`, it must have caught up.
-    fn set_identity(&self, seed: [u8; 32], force: bool) -> Result<proto::MemberStatus, Refusal>;
+    fn set_identity(
+        &self,
+        seed: [u8; 32],
+        force: bool,
+    ) -> impl Future<Output = Result<proto::MemberStatus, Refusal>> + Send;
 }

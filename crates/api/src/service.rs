@@ -129,7 +129,7 @@ impl<B: Backend> Keelway for Service<B> {
         let SetIdentityRequest { seed, force } = request.into_inner();
         let seed = seed[..].try_into();
         let seed = seed.map_err(|_| Refusal::Invalid("a seed is 32 bytes".into()))?;
-        Ok(Response::new(self.backend.set_identity(seed, force)?))
+        Ok(Response::new(self.backend.set_identity(seed, force).await?))
     }
 }
 

@@ -94,7 +94,7 @@ impl Backend for FakeHost {
         Ok(proto::Window { root, ..proto::Window::default() })
     }
 
-    fn set_identity(&self, _: [u8; 32], _: bool) -> Result<proto::MemberStatus, Refusal> {
+    async fn set_identity(&self, _: [u8; 32], _: bool) -> Result<proto::MemberStatus, Refusal> {
         Err(Refusal::Stopping)
     }
 

@@ -82,11 +82,12 @@ fn a_key_is_rotated_at_one_address_without_a_restart() {
     unlisted.write_new(path("unlisted.json")).unwrap();
     let at = own_address(1);
     let list = format!("{old} {at} 5 none@20000\n{} {at} 5@20000\n", new.public());
-    fs::write(path("peers"), list).unwrap();
+    let down = format!("{} {} 1\n", Keypair::generate().public(), own_address(2));
+    fs::write(path("peers"), list + &down).unwrap();
     let _node = start(&folder, &["--peers=peers", &format!("--listen={at}")]);
     assert!((0..1000).any(|_| status(&folder)["identity"] == old.to_string()));
 
-    // The node has no peer to catch up with.
+    // The node's only peer is down, so it can't catch up.
     let (code, text) = control(&folder, &["set-identity", "new.json"]);
     assert!(code == 1 && text.contains("--force"), "{text}");
     let (code, text) = control(&folder, &["set-identity", "--force", "unlisted.json"]);

@@ -51,3 +51,46 @@ async fn a_spare_that_took_over_restarts_as_the_member_until_it_has_given_way() 
     let spare = start(SPARE).await;
     assert_eq!(spare.client.status().await.unwrap().identity, key(SPARE).public().to_string());
 }
+
+/// The config gets the new key while the node is stopped, or while it runs on.
+#[tokio::test]
+async fn after_a_rotation_the_retired_key_and_the_folder_do_not_give_the_new_key() {
+    const OLD: u8 = 4;
+    const NEW: u8 = 5;
+    for restarts in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, at) = (folder.path(), own_address(OLD));
+        let schedule = Schedule::from_leaders([(100, key(1).public())]);
+        schedule.write_file(folder.join("schedule.json")).unwrap();
+        let [old, new] = [OLD, NEW].map(|it| key(it).public());
+        let list = format!("{old} {at} 5 none@100\n{new} {at} 5@100\n");
+        std::fs::write(folder.join("peers"), list).unwrap();
+        let configure = |number| {
+            key(number).write_new(folder.join("next.json")).unwrap();
+            std::fs::rename(folder.join("next.json"), folder.join("key.json")).unwrap();
+        };
+        let flags = "--peers peers --identity key.json";
+        let start = async || Node::start(folder, "node", at, 100, flags).await;
+        let identity = async |node: &Node| node.client.status().await.unwrap().identity;
+        let stored = || std::fs::read_to_string(folder.join("node/takeover")).unwrap();
+
+        configure(OLD);
+        let node = start().await;
+        node.client.force_identity(key(NEW).seed()).await.unwrap();
+        until(async || stored().split_whitespace().count() == 3).await;
+        drop(node);
+        let mut node = start().await;
+        assert_eq!(identity(&node).await, new.to_string());
+        if restarts {
+            drop(node);
+            configure(NEW);
+            node = start().await;
+        } else {
+            configure(NEW);
+        }
+        until(async || stored().split_whitespace().count() == 2).await;
+        drop(node);
+        configure(OLD);
+        assert_eq!(identity(&start().await).await, old.to_string());
+    }
+}

@@ -37,6 +37,9 @@ pub enum NodeError {
     /// A switch of identity was not forced, and the node could not do a member's work. Holds the cause.
     #[error("it has not caught up since it started: {0}; wait, or switch anyway with `--force`")]
     NotCaughtUp(String),
+    /// The node has switched its identity, but the disk has not taken that. Holds the cause.
+    #[error("the new identity is in force but not stored, so a restart may undo it: {0}")]
+    TakeoverNotStored(String),
     /// The data folder can't be used, or a write to it failed.
     #[error(transparent)]
     Ledger(#[from] LedgerError),

@@ -117,8 +117,12 @@ impl NodeHandle {
     /// Switches the node's key. With a listed key it takes that member's place, from any node that
     /// has it. With another it follows its `primary` as a spare. It fails if the node has no tip, or
     /// has not caught up since it started. A signer can't be stored, so give it again at a restart.
+    ///
+    /// The switch is at once. The call blocks until it is durable, or for 3 s, and then fails with
+    /// [`NodeError::TakeoverNotStored`].
     pub fn set_identity(&self, signer: Arc<dyn Signer>) -> Result<proto::MemberStatus, NodeError> {
-        self.cluster.set_identity(signer, None, false)
+        let (status, receipt) = self.cluster.set_identity(signer, None, false)?;
+        receipt.wait().map(|()| status)
     }
 
     /// Like [`Self::set_identity`], even if the node has no tip or has not caught up.
@@ -126,7 +130,8 @@ impl NodeHandle {
         &self,
         signer: Arc<dyn Signer>,
     ) -> Result<proto::MemberStatus, NodeError> {
-        self.cluster.set_identity(signer, None, true)
+        let (status, receipt) = self.cluster.set_identity(signer, None, true)?;
+        receipt.wait().map(|()| status)
     }
 
     /// Counts, latencies and state. It never waits for the disk.
@@ -229,10 +234,16 @@ impl Backend for ApiBackend {
         Ok(self.0.set_root(slot))
     }
 
-    fn set_identity(&self, seed: [u8; 32], force: bool) -> Result<proto::MemberStatus, Refusal> {
+    async fn set_identity(
+        &self,
+        seed: [u8; 32],
+        force: bool,
+    ) -> Result<proto::MemberStatus, Refusal> {
         let signer = Arc::new(Keypair::from_seed(seed));
         let switched = self.0.cluster.set_identity(signer, Some(seed), force);
-        switched.map_err(|error| Refusal::Invalid(error.to_string()))
+        let (status, receipt) = switched.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        receipt.arrival().await.map_err(|error| Refusal::NotStored(error.to_string()))?;
+        Ok(status)
     }
 
     async fn reload(&self) -> Result<proto::ReloadReply, Refusal> {

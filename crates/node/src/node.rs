@@ -81,8 +81,10 @@ impl Node {
         let identity = signer.as_ref().map(|signer| signer.public());
         let reloads =
             Arc::new(Reloads { source: host.settings.clone(), refusal: Mutex::default() });
+        let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
+        identity_source.into_iter().for_each(|source| cluster.watch_identity(source));
         let server = data_folder::bind_api(&core)?;
 
         // From here on, an early return drops the node, which stops what has started.

@@ -1,5 +1,5 @@
 //! `keelway reload` and `keelway set-identity`: changes to a running node. Each exits 0 only if the
-//! node took the change, and 1 if it refused and so changed nothing.
+//! node took the change, and 1 if it refused and so changed nothing, or could not store the change.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -59,6 +59,10 @@ fn report(call: impl Future<Output = Result<String, Error>>) -> anyhow::Result<E
     match runtime.block_on(call) {
         Err(Error::Refused(Refusal::Invalid(why))) => {
             eprintln!("keelway: the node changed nothing: {why}");
+            Ok(ExitCode::FAILURE)
+        }
+        Err(Error::Refused(Refusal::NotStored(why))) => {
+            eprintln!("keelway: {why}");
             Ok(ExitCode::FAILURE)
         }
         taken => {

@@ -4,11 +4,13 @@
 use std::net::{SocketAddr, TcpListener};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelway_api::proto::{MemberStatus, PeerReport, PeerStatus};
-use keelway_fragment::Signer;
-use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role, Takeover};
+use keelway_fragment::{Keypair, Signer};
+use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role};
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
+use keelway_pool::Queue;
 use keelway_repair::net::{Parts, Service};
 use keelway_repair::{PeerRecord, Readiness};
 use socket2::{Domain, Socket, Type};
@@ -16,11 +18,13 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
 use super::host::PeerHost;
-use super::takeover::{self, TakeoverFile};
+use super::last_seen::{self, LastSeenFile};
+use super::takeover::{Receipt, Record, TakeoverFile};
 use crate::core::Core;
-use crate::{NodeError, Settings};
+use crate::{NodeError, Settings, SettingsSource};
 
 const NO_TIP: &str = "the host has not set the tip yet";
+const IDENTITY_READ_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Member {
     pub directory: Arc<Directory>,
@@ -31,8 +35,7 @@ pub struct Member {
     pub room_ahead: Arc<tokio::sync::Semaphore>,
     stop: Arc<Notify>,
     takeover: TakeoverFile,
-    /// The key that the node was started with.
-    configured: Arc<dyn Signer>,
+    last_seen: LastSeenFile,
 }
 
 /// The member's runtime, and what must run on it.
@@ -47,7 +50,8 @@ impl Member {
     ) -> Result<(Self, Run), NodeError> {
         let (settings, counters) = (&core.settings, relay.counters().clone());
         let address = settings.peer_listen.unwrap_or(core.port.address);
-        let (list, stored) = (read_list(settings)?, takeover::read(&*core.folder.disk));
+        let (list, record) = (read_list(settings)?, Record::read(&*core.folder.disk));
+        let stored = record.takeover();
         let taken = stored.and_then(|it| it.keypair(&*configured));
         let signer = match taken.filter(|it| list.find(&it.public()).is_some()) {
             Some(taken) => {
@@ -58,6 +62,8 @@ impl Member {
         };
         let membership = Membership {
             takeover: stored.filter(|it| it.identity == signer.public()).map_or(0, |it| it.number),
+            is_new: matches!(record, Record::NewFolder),
+            last_seen: last_seen::read(&*core.folder.disk),
             endpoint: endpoint(core, signer),
             list,
             primary: settings.primary,
@@ -88,7 +94,8 @@ impl Member {
         let service = Service::new(parts, move || tip_core.window().tip);
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, handle) = (Arc::new(Notify::new()), runtime.handle().clone());
-        let takeover = TakeoverFile::new(core, stored);
+        let takeover = TakeoverFile::new(core, record, configured);
+        let last_seen = LastSeenFile::new(core.folder.disk.clone(), directory.clone());
         let room_ahead = Arc::new(tokio::sync::Semaphore::new(super::ahead::MOST_AHEAD));
         let member = Self {
             directory,
@@ -98,8 +105,9 @@ impl Member {
             room_ahead,
             stop,
             takeover,
-            configured,
+            last_seen,
         };
+        member.note_placement();
 
         let (core, service, stop) = (core.clone(), member.service.clone(), member.stop.clone());
         let run = async move {
@@ -136,28 +144,40 @@ impl Member {
         signer: Arc<dyn Signer>,
         seed: Option<[u8; 32]>,
         force: bool,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Receipt, NodeError> {
         if !force {
             let knows_tip = core.tip.lock().is_tip_known();
             let caught_up = core.readiness.lock().peers.clone();
             if knows_tip { caught_up } else { Err(NO_TIP.into()) }
                 .map_err(NodeError::NotCaughtUp)?;
         }
-        self.directory.take_over(endpoint(core, signer)).map_err(in_list(&core.settings))?;
-        let Placement { signer, role, .. } = self.directory.placement().borrow().clone();
-        self.takeover.store(Takeover::new(
-            signer.public(),
-            role.takeover(),
-            seed,
-            &*self.configured,
-        ));
-        self.note_role();
-        Ok(())
+        let key = (signer.public(), seed);
+        let endpoint = endpoint(core, signer);
+        self.takeover
+            .store(key, || self.directory.take_over(endpoint).map_err(in_list(&core.settings)))
     }
 
-    /// Call it whenever the placement has changed.
-    pub fn note_role(&self) {
-        self.takeover.forget_key_if(|| self.directory.placement().borrow().role == Role::Spare);
+    /// Stores what the next run needs of the placement. Call it whenever that has changed.
+    pub fn note_placement(&self) {
+        self.takeover.note_role(|| {
+            let Placement { signer, role, .. } = self.directory.placement().borrow().clone();
+            (signer.public(), role == Role::Spare, self.directory.takeover())
+        });
+        self.last_seen.note_change();
+    }
+
+    /// While the data folder holds a sealed key, follows the key that the config names.
+    pub async fn watch_identity(&self, source: SettingsSource) {
+        loop {
+            tokio::time::sleep(IDENTITY_READ_EVERY).await;
+            if self.takeover.has_key() {
+                let source = source.clone();
+                let read = move || Keypair::read(source().ok()?.identity?).ok();
+                if let Some(key) = keelway_pool::run(Queue::Upkeep, read).await {
+                    self.takeover.note_configured(Arc::new(key));
+                }
+            }
+        }
     }
 
     pub fn place(&self, tip: u64) -> MemberStatus {
@@ -166,6 +186,7 @@ impl Member {
         MemberStatus {
             role: it.role.to_string(),
             member_identity: it.member.to_string(),
+            stands_in: it.stands_in,
             member_address: it.member_address.to_string(),
             listed_address: it.listed_address.to_string(),
             spares: placement.spares.iter().map(ToString::to_string).collect(),

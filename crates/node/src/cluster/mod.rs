@@ -2,6 +2,7 @@
 
 mod ahead;
 mod host;
+mod last_seen;
 mod member;
 mod relay;
 mod takeover;
@@ -26,8 +27,9 @@ use parking_lot::Mutex;
 pub use self::ahead::Ahead;
 pub use self::member::listen_on;
 use self::member::{Member, Run};
+use self::takeover::Receipt;
 use crate::core::Core;
-use crate::{NodeError, Settings};
+use crate::{NodeError, Settings, SettingsSource};
 
 /// The host's fragments are fed in runs of this many, so that the relay's queue can't overflow.
 const SUBMIT_RUN: usize = 2048;
@@ -62,7 +64,7 @@ impl Cluster {
             member.runtime.spawn(async move {
                 while placement.changed().await.is_ok() {
                     cluster.set_routes();
-                    cluster.member.iter().for_each(Member::note_role);
+                    cluster.member.iter().for_each(Member::note_placement);
                 }
             });
         }
@@ -85,16 +87,27 @@ impl Cluster {
         Ok(self.member.as_ref().map_or(0, |member| member.status().listed))
     }
 
-    /// With the key's `seed`, a takeover outlasts a restart.
+    /// For a node whose key comes from the `identity` file: see [`Member::watch_identity`].
+    pub fn watch_identity(self: &Arc<Self>, source: SettingsSource) {
+        let Some(member) = &self.member else { return };
+        let cluster = self.clone();
+        member.runtime.spawn(async move {
+            if let Some(member) = &cluster.member {
+                member.watch_identity(source).await;
+            }
+        });
+    }
+
+    /// Switches at once. With the key's `seed`, a takeover outlasts a restart once it is stored.
     pub fn set_identity(
         &self,
         signer: Arc<dyn Signer>,
         seed: Option<[u8; 32]>,
         force: bool,
-    ) -> Result<MemberStatus, NodeError> {
+    ) -> Result<(MemberStatus, Receipt), NodeError> {
         let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
-        member.set_identity(&self.core, signer, seed, force)?;
-        Ok(member.place(self.core.window().tip))
+        let receipt = member.set_identity(&self.core, signer, seed, force)?;
+        Ok((member.place(self.core.window().tip), receipt))
     }
 
     /// Adds the cluster's part to `status`.

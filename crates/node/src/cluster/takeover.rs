@@ -1,108 +1,255 @@
 //! Keeps the node's last takeover in its data folder, so that it is still the member after a restart,
 //! and still outranks earlier takeovers.
 //!
-//! It is made blank at the start and later overwritten, so that a takeover needs no new room.
+//! The file is made at the start and later overwritten, so that a takeover needs no new room.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use keelway_fragment::{PublicKey, Signer};
 use keelway_log::{BLOCK_BYTES, Blocks, Disk, Room};
 use keelway_peers::net::Takeover;
 use keelway_pool::Task;
 use parking_lot::Mutex;
 
+use crate::NodeError;
 use crate::core::Core;
 
 const FILE_NAME: &str = "takeover";
+const NEXT_FILE_NAME: &str = "takeover.next";
+/// The file's text until the node has had a role.
+const NEW_FOLDER: &str = "new";
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How long a caller waits for the disk, and how often it looks.
+const PATIENCE: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
-pub fn read(folder: &dyn Disk) -> Option<Takeover> {
-    let block = folder.open(FILE_NAME).and_then(|file| file.read(0, BLOCK_BYTES)).ok()?;
-    Takeover::parse(str::from_utf8(&block).ok()?)
+/// What the file says.
+#[derive(Clone, Copy)]
+pub enum Record {
+    /// No node has been a member or a spare on this folder.
+    NewFolder,
+    NoTakeover,
+    Takeover(Takeover),
+    /// The file can't be read, so it is left alone until there is a takeover to store.
+    Unreadable,
+}
+
+impl Record {
+    pub fn read(folder: &dyn Disk) -> Self {
+        match folder.open(FILE_NAME).and_then(|file| file.read(0, BLOCK_BYTES)) {
+            Ok(block) => match String::from_utf8_lossy(&block).trim() {
+                NEW_FOLDER => Self::NewFolder,
+                line => Takeover::parse(line).map_or(Self::NoTakeover, Self::Takeover),
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::NewFolder,
+            Err(error) => {
+                tracing::warn!(%error, "can't read the last takeover, so going on without it");
+                Self::Unreadable
+            }
+        }
+    }
+
+    pub fn takeover(self) -> Option<Takeover> {
+        if let Self::Takeover(takeover) = self { Some(takeover) } else { None }
+    }
+
+    fn line(self) -> Option<String> {
+        match self {
+            Self::NewFolder => Some(NEW_FOLDER.into()),
+            Self::NoTakeover => Some(String::new()),
+            Self::Takeover(takeover) => Some(takeover.line()),
+            Self::Unreadable => None,
+        }
+    }
 }
 
 /// It works in the background, because a slow disk must not hold up a failover. A failed write is
 /// tried again until the node stops.
 pub struct TakeoverFile {
     writer: Task<Writer>,
-    latest: Arc<Mutex<Option<Takeover>>>,
-    is_unsaved: Arc<AtomicBool>,
+    contents: Arc<Mutex<Contents>>,
+}
+
+struct Contents {
+    record: Record,
+    /// The key that the config names, which the next start will have.
+    configured: Arc<dyn Signer>,
+    /// How many times the record has changed, and how many of those changes are durable.
+    changes: u64,
+    stored: u64,
+    last_error: Option<String>,
+}
+
+/// A change of the file that may not be durable yet.
+pub struct Receipt {
+    contents: Arc<Mutex<Contents>>,
+    change: u64,
+    deadline: Instant,
 }
 
 struct Writer {
     folder: Arc<dyn Disk>,
     room: Room,
-    latest: Arc<Mutex<Option<Takeover>>>,
-    is_unsaved: Arc<AtomicBool>,
-    has_warned: bool,
+    contents: Arc<Mutex<Contents>>,
+    has_renewed: bool,
 }
 
 impl TakeoverFile {
-    pub fn new(core: &Core, stored: Option<Takeover>) -> Self {
-        let (latest, is_unsaved) = (Arc::new(Mutex::new(stored)), Arc::<AtomicBool>::default());
+    pub fn new(core: &Core, record: Record, configured: Arc<dyn Signer>) -> Self {
+        let contents = Contents {
+            record,
+            configured: configured.clone(),
+            changes: 1,
+            stored: 0,
+            last_error: None,
+        };
+        let contents = Arc::new(Mutex::new(contents));
         let writer = Writer {
             folder: core.folder.disk.clone(),
             room: core.reader.room().clone(),
-            latest: latest.clone(),
-            is_unsaved: is_unsaved.clone(),
-            has_warned: false,
+            contents: contents.clone(),
+            has_renewed: false,
         };
-        let writer = Task::new(writer, Writer::step);
-        writer.wake_after(Duration::ZERO);
-        Self { writer, latest, is_unsaved }
+        let file = Self { writer: Task::new(writer, Writer::step), contents };
+        file.note_configured(configured);
+        file.writer.wake_after(Duration::ZERO);
+        file
     }
 
-    pub fn store(&self, takeover: Takeover) {
-        *self.latest.lock() = Some(takeover);
-        self.save();
+    /// Stores the takeover whose number `take_over` gives. No other change comes between the two.
+    pub fn store(
+        &self,
+        (identity, seed): (PublicKey, Option<[u8; 32]>),
+        take_over: impl FnOnce() -> Result<u64, NodeError>,
+    ) -> Result<Receipt, NodeError> {
+        let mut contents = self.contents.lock();
+        let takeover = Takeover::new(identity, take_over()?, seed, &*contents.configured);
+        self.set(&mut contents, Record::Takeover(takeover));
+        let deadline = Instant::now() + PATIENCE;
+        Ok(Receipt { contents: self.contents.clone(), change: contents.changes, deadline })
     }
 
+    /// `look` gives the node's key, whether it is a spare, and its takeover once it has had a role.
+    ///
     /// A node that has given way to another restarts under its configured key. With the member's
     /// key it would take the place whenever the member happened to be down.
-    pub fn forget_key_if(&self, is_spare: impl FnOnce() -> bool) {
-        let mut latest = self.latest.lock();
-        if is_spare() && latest.as_mut().is_some_and(Takeover::forget_key) {
-            self.save();
+    pub fn note_role(&self, look: impl FnOnce() -> (PublicKey, bool, Option<u64>)) {
+        let mut contents = self.contents.lock();
+        let record = match (contents.record, look()) {
+            (Record::NewFolder, (_, _, Some(0))) => Record::NoTakeover,
+            (Record::NewFolder, (identity, _, Some(number))) => {
+                Record::Takeover(Takeover::new(identity, number, None, &*contents.configured))
+            }
+            (Record::Takeover(it), (identity, true, _))
+                if it.identity == identity && it.has_key() =>
+            {
+                Record::Takeover(it.without_key())
+            }
+            _ => return,
+        };
+        self.set(&mut contents, record);
+    }
+
+    /// Whether the file holds a sealed key.
+    pub fn has_key(&self) -> bool {
+        self.contents.lock().record.takeover().is_some_and(|it| it.has_key())
+    }
+
+    /// The config now names this key. The one before may have been retired because it leaked, so
+    /// nothing stays sealed under it.
+    pub fn note_configured(&self, key: Arc<dyn Signer>) {
+        let mut contents = self.contents.lock();
+        let before = std::mem::replace(&mut contents.configured, key.clone());
+        let Some(takeover) = contents.record.takeover().filter(Takeover::has_key) else { return };
+        let resealed = if takeover.identity == key.public() {
+            takeover.without_key()
+        } else if before.public() != key.public()
+            && let Some(taken) = takeover.keypair(&*before)
+        {
+            Takeover::new(takeover.identity, takeover.number, Some(taken.seed()), &*key)
+        } else {
+            return;
+        };
+        self.set(&mut contents, Record::Takeover(resealed));
+    }
+
+    fn set(&self, contents: &mut Contents, record: Record) {
+        (contents.record, contents.changes) = (record, contents.changes + 1);
+        self.writer.wake_after(Duration::ZERO);
+    }
+}
+
+impl Receipt {
+    /// Blocks until the change is durable, or the disk has had a few seconds.
+    pub fn wait(&self) -> Result<(), NodeError> {
+        loop {
+            match self.outcome() {
+                Some(outcome) => return outcome,
+                None => std::thread::sleep(LOOK_EVERY),
+            }
         }
     }
 
-    fn save(&self) {
-        self.is_unsaved.store(true, SeqCst);
-        self.writer.wake_after(Duration::ZERO);
+    /// Like [`Self::wait`]. It takes no thread of the pool, whose only one may be needed for the write.
+    pub async fn arrival(&self) -> Result<(), NodeError> {
+        loop {
+            match self.outcome() {
+                Some(outcome) => return outcome,
+                None => tokio::time::sleep(LOOK_EVERY).await,
+            }
+        }
+    }
+
+    fn outcome(&self) -> Option<Result<(), NodeError>> {
+        let contents = self.contents.lock();
+        if contents.stored >= self.change {
+            return Some(Ok(()));
+        }
+        let cause = || contents.last_error.clone().unwrap_or("the disk does not answer".into());
+        (Instant::now() >= self.deadline).then(|| Err(NodeError::TakeoverNotStored(cause())))
     }
 }
 
 impl Writer {
     fn step(&mut self) -> Option<Duration> {
-        let is_unsaved = self.is_unsaved.swap(false, SeqCst);
-        let latest = self.latest.lock().filter(|_| is_unsaved);
-        let line = latest.map(Takeover::line).unwrap_or_default();
-        let error = self.room.write(Duration::ZERO, || self.write(&line)).err()?;
-        self.is_unsaved.fetch_or(is_unsaved, SeqCst);
-        if is_unsaved && !std::mem::replace(&mut self.has_warned, true) {
-            tracing::warn!(%error, "can't store the takeover yet; until then, a restart forgets it");
+        let (record, change) = {
+            let contents = self.contents.lock();
+            (contents.stored < contents.changes).then_some((contents.record, contents.changes))?
+        };
+        let line = record.line()?;
+        let is_renewed =
+            !std::mem::replace(&mut self.has_renewed, true) && self.renew(&line).is_ok();
+        let write = || self.write(FILE_NAME, &line).and_then(|()| self.folder.sync_folder());
+        let outcome = if is_renewed { Ok(()) } else { self.room.write(Duration::ZERO, write) };
+        let mut contents = self.contents.lock();
+        let Err(error) = outcome else {
+            (contents.stored, contents.last_error) = (change, None);
+            return None;
+        };
+        if contents.last_error.replace(error.to_string()).is_none() && record.takeover().is_some() {
+            tracing::warn!(%error, "can't store the takeover yet; until then, a restart may forget it");
         }
         Some(RETRY_AFTER)
     }
 
-    /// An empty line only makes the file.
-    fn write(&self, line: &str) -> io::Result<()> {
-        let file = self.folder.open_for_overwriting(FILE_NAME)?;
-        if line.is_empty() && file.size()? > 0 {
-            return Ok(());
-        }
-        let block = format!("{line:width$}\n", width = BLOCK_BYTES - 1);
-        file.write_durably(0, &Blocks::holding(block.as_bytes()))?;
+    /// On btrfs, overwriting needs room if a snapshot shares the file, or if 0.4.0 made it.
+    fn renew(&self, line: &str) -> io::Result<()> {
+        let renamed = self.write(NEXT_FILE_NAME, line);
+        let renamed = renamed.and_then(|()| self.folder.rename(NEXT_FILE_NAME, FILE_NAME));
+        renamed.inspect_err(|_| _ = self.folder.remove(NEXT_FILE_NAME))?;
         self.folder.sync_folder()
+    }
+
+    fn write(&self, name: &str, line: &str) -> io::Result<()> {
+        let block = format!("{line:width$}\n", width = BLOCK_BYTES - 1);
+        self.folder.open_for_overwriting(name)?.write_durably(0, &Blocks::holding(block.as_bytes()))
     }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        if self.is_unsaved.load(SeqCst) {
-            self.step();
-        }
+        self.step();
     }
 }

@@ -172,6 +172,7 @@ async fn a_peers_report_does_not_move_the_node_itself() {
                     knows_you_at: Some(elsewhere),
                     moves: Vec::new(),
                     postscript: Some(Postscript { ip: None, is_probe: false, spares: Vec::new() }),
+                    credentials: None,
                     ..call
                 };
                 _ = sender.send(&answer).await;

@@ -113,7 +113,11 @@ impl Cuttable {
 }
 
 /// The node sees each connection come from its caller's own IP address.
-async fn proxy(listener: TcpListener, node: SocketAddr, cuts: watch::Receiver<Vec<[IpAddr; 2]>>) {
+pub async fn proxy(
+    listener: TcpListener,
+    node: SocketAddr,
+    cuts: watch::Receiver<Vec<[IpAddr; 2]>>,
+) {
     while let Ok((mut caller, from)) = listener.accept().await {
         let (mut cuts, ends) = (cuts.clone(), [from.ip(), node.ip()]);
         tokio::spawn(async move {

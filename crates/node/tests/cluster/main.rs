@@ -8,6 +8,7 @@ mod moves;
 mod outages;
 mod promises;
 mod rig;
+mod rivals;
 mod roles;
 mod substitutes;
 #[path = "../support/mod.rs"]

@@ -13,11 +13,12 @@ use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::cuttable::proxy;
 use crate::rig::{
     Block, PATIENCE, Rig, TIP, delivered, endpoint, is_block, key, read_until, until,
 };
 
-fn greeting(member: usize, at: SocketAddr, takeover: u64) -> Greeting {
+pub fn greeting(member: usize, at: SocketAddr, takeover: u64) -> Greeting {
     Greeting {
         instance: 1,
         role: Role::Member { takeover },
@@ -29,6 +30,7 @@ fn greeting(member: usize, at: SocketAddr, takeover: u64) -> Greeting {
         knows_you_at: None,
         moves: Vec::new(),
         postscript: Some(Postscript { ip: None, is_probe: false, spares: Vec::new() }),
+        credentials: None,
     }
 }
 
@@ -324,4 +326,78 @@ async fn peers_whose_stakes_differ_are_named_until_they_reload() {
     until("it is named", || rig.member(1).differing_peers == [key(0).public().to_string()]).await;
     rig.nodes[&1].reload().unwrap();
     until("they agree", || (0..2).all(|node| rig.member(node).differing_peers.is_empty())).await;
+}
+
+#[tokio::test]
+async fn peers_leave_an_old_address_that_passes_connections_on() {
+    let mut rig = Rig::running(3).await;
+    rig.stop(2);
+    let (tenant, cuts) =
+        (TcpListener::bind(rig.address(2)).await.unwrap(), watch::Sender::default());
+    rig.start_as(5, 2, rig.settings.clone());
+    tokio::spawn(proxy(tenant, rig.address(5), cuts.subscribe()));
+    rig.until_moved(&[0, 1], 1).await;
+    rig.relays_to_all(0, TIP).await;
+}
+
+#[tokio::test]
+async fn the_old_primary_of_a_list_of_one_follows_the_new_member() {
+    let mut rig = Rig::new(1);
+    (rig.settings.spares, rig.settings.primary) = (vec![key(3).public()], Some(key(0).public()));
+    [0, 3].into_iter().for_each(|node| rig.start(node));
+    rig.until_ready().await;
+    rig.stop(0);
+    rig.nodes[&3].set_identity(Arc::new(key(0))).unwrap();
+    let missed = Block::new(TIP, 2, 0);
+    rig.nodes[&3].submit_fragments(missed.fragments()).await.unwrap();
+    rig.start(0);
+    rig.until_role(0, "spare").await;
+    rig.all_deliver(&missed).await;
+
+    rig.stop(3);
+    until("it says that it is cut off", || rig.nodes[&0].readiness().is_err()).await;
+}
+
+#[tokio::test]
+async fn the_only_member_is_ready_while_its_next_key_is_listed_too() {
+    let mut rig = Rig::new(2);
+    rig.peers[1].address = rig.peers[0].address;
+    let change = |stake| StakeChange { from_slot: TIP + 10, stake };
+    rig.peers[0].stakes = [rig.peers[0].stakes[0], change(None)].into();
+    rig.peers[1].stakes = [change(Some(1))].into();
+    rig.write_list();
+    rig.start(0);
+    rig.until_ready().await;
+    rig.until_role(0, "member").await;
+    rig.nodes[&0].set_identity(Arc::new(key(1))).unwrap();
+    let block = Block::new(TIP, 2, 0);
+    rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
+    rig.all_deliver(&block).await;
+}
+
+#[tokio::test]
+async fn a_spare_finds_a_primary_that_is_back_at_its_listed_address() {
+    let mut rig = Rig::with_spare().await;
+    rig.stop(2);
+    rig.start_as(6, 2, rig.settings.clone());
+    until("the spare follows", || rig.member(6).spares.len() == 1).await;
+    [6, 0, 1].into_iter().for_each(|node| rig.stop(node));
+    let without_spares = Settings { spares: Vec::new(), ..rig.settings.clone() };
+    (0..2).for_each(|node| rig.start_as(node, node, without_spares.clone()));
+    rig.start(2);
+    until("the spare follows", || rig.member(2).spares.len() == 1).await;
+}
+
+#[tokio::test]
+async fn the_last_member_to_move_finds_the_others_where_they_were() {
+    let mut rig = Rig::running(2).await;
+    rig.stop(0);
+    rig.start_as(5, 0, rig.settings.clone());
+    rig.until_moved(&[1], 1).await;
+    rig.stop(1);
+    let folder = |node: usize| rig.folder.path().join(node.to_string());
+    std::fs::rename(folder(1), folder(6)).unwrap();
+    rig.start_as(6, 1, rig.settings.clone());
+    rig.until_moved(&[5, 6], 2).await;
+    rig.relays_to_all(5, TIP).await;
 }

@@ -69,9 +69,22 @@ async fn a_takeover_has_its_room_in_advance_and_is_stored_once_it_can_be() {
 
     std::fs::remove_file(&file).unwrap();
     std::fs::create_dir(&file).unwrap();
-    net.fail_over().await;
+    let refusal = net.rig.nodes[&SPARE].set_identity(Arc::new(key(PRIMARY))).unwrap_err();
+    assert!(refusal.to_string().contains("not stored"), "{refusal}");
+    net.rig.until_moved(&[0, 1], 1).await;
     std::fs::remove_dir(&file).unwrap();
     until("it is stored", || text().starts_with(&key(PRIMARY).public().to_string())).await;
+}
+
+#[tokio::test]
+async fn a_takeover_is_in_the_file_when_it_is_confirmed() {
+    let net = Cuttable::new().await;
+    let file = net.rig.folder.path().join(format!("{SPARE}/takeover"));
+    for identity in [PRIMARY, SPARE].repeat(10).into_iter().map(key) {
+        let name = identity.public().to_string();
+        net.rig.nodes[&SPARE].set_identity(Arc::new(identity)).unwrap();
+        assert!(std::fs::read_to_string(&file).unwrap().starts_with(&name));
+    }
 }
 
 #[tokio::test]

@@ -1,12 +1,12 @@
 //! Who may start a handshake, which costs about 0.3 ms before any key is proved.
 //!
-//! Listed addresses have permits and a rate of their own, so a flood from elsewhere takes nothing
-//! from them. Others get their share too: a peer may connect from another address than it listens on.
+//! The addresses of members and spares have permits and a rate of their own, so a flood from elsewhere
+//! takes nothing from them. Others get their share too: a peer may connect from another address than it listens on.
 //!
 //! Within a lane, an address may use whatever the others leave, and is the first to lose it.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -97,8 +97,13 @@ impl Default for Admission {
 
 impl Admission {
     /// Waiting holds up the kernel's queue, so only a listed address waits, and only until it has
-    /// had one handshake for each of its peers.
-    pub async fn permit_for(&mut self, from: IpAddr, list: Arc<PeerList>) -> Option<Permit> {
+    /// had one handshake for each of its peers. A spare's address counts as listed.
+    pub async fn permit_for(
+        &mut self,
+        from: IpAddr,
+        list: Arc<PeerList>,
+        has_spare: bool,
+    ) -> Option<Permit> {
         if self.list.as_ptr() != Arc::as_ptr(&list) {
             self.peers_at.clear();
             for peer in list.peers() {
@@ -107,8 +112,11 @@ impl Admission {
             self.list = Arc::downgrade(&list);
         }
         let from = from.to_canonical();
-        let peers = self.peers_at.get(&from).copied();
-        let lane = if peers.is_some() { &mut self.listed } else { &mut self.others };
+        let peers = self.peers_at.get(&from).copied().or(has_spare.then_some(1));
+        let (lane, from) = match peers {
+            Some(_) => (&mut self.listed, from),
+            None => (&mut self.others, network_of(from)),
+        };
         loop {
             match lane.take(from, peers.unwrap_or(1), Instant::now()) {
                 Verdict::Admitted(permit) => return Some(permit),
@@ -116,6 +124,14 @@ impl Admission {
                 Verdict::Wait | Verdict::Refused => return None,
             }
         }
+    }
+}
+
+/// One IPv6 host usually has a whole /64.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V4(_) => address,
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
     }
 }
 
@@ -159,6 +175,37 @@ mod tests {
             }
         }
         assert!(admitted <= 60_000 + BURST);
+    }
+
+    /// Strangers call 2,000 times a second, each from a fresh address, and `caller` twice a second.
+    async fn is_always_admitted(stranger: fn(u32) -> IpAddr, has_spare: bool) -> bool {
+        let listed =
+            crate::Peer::new(keelway_signature::PublicKey([1; 32]), ([192, 0, 2, 1], 1).into(), 1);
+        let (list, caller) =
+            (Arc::new(PeerList::new(vec![listed]).unwrap()), [192, 0, 2, 2].into());
+        let mut admission = Admission::default();
+        for call in 0..20_000 {
+            tokio::time::advance(PACE / 2).await;
+            admission.permit_for(stranger(call), list.clone(), false).await;
+            if call % 1000 == 999
+                && admission.permit_for(caller, list.clone(), has_spare).await.is_none()
+            {
+                return false;
+            }
+        }
+        true
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_fresh_addresses_keeps_no_spare_out() {
+        assert!(is_always_admitted(|call| Ipv4Addr::from_bits(call).into(), true).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_addresses_of_one_ipv6_network_count_as_one() {
+        let in_one_network =
+            |call| Ipv6Addr::from_bits(0x2001_0db8 << 96 | u128::from(call)).into();
+        assert!(is_always_admitted(in_one_network, false).await);
     }
 
     fn is_kept(permit: &mut Permit) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelway_signature::PublicKey;
 use tokio::time::Instant;
 
-use super::directory::Location;
+use super::state::Location;
 
 /// In this time a claim is checked once, and the limits below hold for each peer.
 const CLAIM_GAP: Duration = Duration::from_secs(2);

@@ -1,44 +1,48 @@
-//! Exchanges greetings, each on a short connection of its own, and follows members that move.
+//! Exchanges greetings, and follows members that move.
 //!
 //! One rule says where a member is. An address counts once the member has named it in a greeting,
 //! and has proved its key there when called. A node leaves an address that still answers as the
-//! member only for a later takeover. What other peers report only tells it where to ask.
+//! member only for a node of higher [`Rank`](super::Rank). What other peers report only tells it where to ask.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::join_all;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
+use super::announcement::Announcement;
 use super::claims::Claims;
-use super::directory::{Directory, Location, Role};
-use super::greeting::{Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, Move, Postscript};
+use super::directory::{Directory, Role};
+use super::followers::Holder;
+use super::greeting::{Credentials, Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, Move, Postscript};
+use super::inquiries::{Inquiries, prefix};
 use super::pacing::ReportTimes;
 use super::permits::Permits;
-use super::standing::Announcement;
-use super::tls::{Connection, Ends, Protocol};
+use super::rank::RankProof;
+use super::state::{Location, State};
+use super::tls::{Connection, Ends};
+use super::wire::{Patience, Tcp, Wire};
 
-/// An address that accepts no connection in this time does not answer. The kernel resends a lost
-/// SYN only after a second, so a second try starts meanwhile.
-const CONNECT_TIME: Duration = Duration::from_millis(600);
-const SECOND_TRY_AFTER: Duration = Duration::from_millis(200);
-const GREETING_TIME: Duration = Duration::from_secs(3);
 const CHECKS_AT_ONCE: usize = 128;
-/// Anyone can pose as a spare, so this bounds the calls that strangers make this node place.
-const INQUIRY_GAP: Duration = Duration::from_millis(100);
 
 /// Which end of a greeting this node is, and why.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Speech {
     /// It calls an address that the list or the peer itself has named.
     Call,
+    /// A call in which it asks for the peer's vote, or for the proof of a rival under this nonce.
+    Canvass(u64),
+    /// A call to a member whose place another node claims, perhaps with that node's nonce.
+    Challenge(Option<u64>),
     /// It calls an address that a third party has reported, and which may pass the connection on.
     Probe,
+    /// A probe that does not wait long.
+    Glance,
     /// It asks a member whether this key is its spare.
     Inquiry(PublicKey),
     /// It answers a call, which may have been an inquiry about a key.
@@ -50,19 +54,36 @@ pub struct Greeter {
     pub(super) directory: Arc<Directory>,
     pub(super) tip: Box<dyn Fn() -> u64 + Send + Sync>,
     pub(super) announced: Mutex<Option<Announcement>>,
+    wire: Box<dyn Wire>,
     claims: Mutex<Claims>,
     reports: Mutex<ReportTimes>,
     checks: Mutex<Permits<PublicKey>>,
-    next_inquiry: Mutex<Instant>,
+    inquiries: Mutex<Inquiries>,
+    /// Each challenged member's last proof with its nonce, which the challenger comes back for.
+    proofs: Mutex<HashMap<PublicKey, (u64, RankProof)>>,
 }
 
 impl Greeter {
     /// Peers compare their stakes from the `tip` on.
     pub fn new(directory: Arc<Directory>, tip: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        let (claims, reports, announced) = Default::default();
+        Self::over(Box::new(Tcp(directory.clone())), directory, Box::new(tip))
+    }
+
+    pub(super) fn over(
+        wire: Box<dyn Wire>,
+        directory: Arc<Directory>,
+        tip: Box<dyn Fn() -> u64 + Send + Sync>,
+    ) -> Self {
+        let (claims, reports, announced, inquiries, proofs) = Default::default();
         let checks = Mutex::new(Permits::new(CHECKS_AT_ONCE));
-        let next_inquiry = Mutex::new(Instant::now());
-        Self { directory, tip: Box::new(tip), announced, claims, reports, checks, next_inquiry }
+        Self { directory, tip, announced, wire, claims, reports, checks, inquiries, proofs }
+    }
+
+    /// For a member that does not answer: it may be back at its listed address, or where an earlier
+    /// run of this node knew it.
+    pub(super) async fn try_former_addresses(&self, member: PublicKey) {
+        let former = self.directory.state().former_addresses(&member);
+        join_all(former.into_iter().map(|at| self.follow_report(member, at))).await;
     }
 
     /// It checks one move, then two, and so on, and stops when one does not hold. So a liar gets at
@@ -94,13 +115,13 @@ impl Greeter {
         let Some(reply) = self.answers(member, address, Speech::Probe).await else { return false };
         let claimed = Location { address, takeover: reply.role.takeover() };
         reply.address(address.ip()) == address
-            && self.follow_if_proved(member, claimed, async { Some(reply) }).await
+            && self.follow_if_proved(member, claimed, None, async { Some(reply) }).await
     }
 
     /// Calls `peer` at an address that it has named, and returns whether it is now known there.
-    async fn check_claim(&self, peer: PublicKey, claimed: Location) -> bool {
+    async fn check_claim(&self, peer: PublicKey, claimed: Location, nonce: Option<u64>) -> bool {
         let proof = self.answers(peer, claimed.address, Speech::Call);
-        self.follow_if_proved(peer, claimed, proof).await
+        self.follow_if_proved(peer, claimed, nonce, proof).await
     }
 
     /// `proof` is what `peer` answers at the claimed address. The known one is tried meanwhile.
@@ -108,20 +129,29 @@ impl Greeter {
         &self,
         peer: PublicKey,
         claimed: Location,
+        nonce: Option<u64>,
         proof: impl Future<Output = Option<Greeting>>,
     ) -> bool {
-        let known = self.directory.state().location(&peer);
-        let has_left = async {
-            let Some(known) = known.filter(|it| claimed.takeover <= it.takeover) else {
-                return false;
-            };
-            self.answers(peer, known.address, Speech::Call).await.is_none()
+        let Some(known) = self.directory.state().location(&peer) else { return false };
+        let is_contested = claimed.takeover <= known.takeover;
+        let challenge = async {
+            is_contested.then_some(())?;
+            let reply = self.answers(peer, known.address, Speech::Challenge(nonce)).await?;
+            let proof = nonce.zip(reply.credentials.as_ref().and_then(|it| it.proof));
+            self.proofs.lock().extend(proof.map(|proof| (peer, proof)));
+            Some(reply)
         };
-        let (reply, has_left) = tokio::join!(proof, has_left);
-        let Some(takeover) = reply.map(|reply| reply.role.takeover()) else { return false };
+        let (Some(claimant), incumbent) = tokio::join!(proof, challenge) else { return false };
+        let has_left =
+            incumbent.map_or(is_contested, |it| match it.instance == claimant.instance {
+                // One node answers at both. If it names the new address at the old, that only passes calls on.
+                true => it.address(known.address.ip()) == claimed.address,
+                false => it.yields_to(claimant.rank()),
+            });
+        let takeover = claimant.role.takeover();
         self.directory.update(|state| {
             let Some(now) = state.location(&peer) else { return false };
-            let holds = takeover > now.takeover || has_left && Some(now) == known;
+            let holds = takeover > now.takeover || has_left && now.address == known.address;
             if holds && state.is_news(peer, claimed.address) {
                 state.set_location(peer, Location { takeover, ..claimed });
                 self.reports.lock().note_followed(&peer);
@@ -146,50 +176,66 @@ impl Greeter {
         address: SocketAddr,
         speech: Speech,
     ) -> io::Result<Greeting> {
-        let endpoint = &self.directory.endpoint();
-        let dial = |delay| {
-            Box::pin(async move {
-                sleep(delay).await;
-                endpoint.dial(address).await
-            })
+        let patience = match speech {
+            Speech::Challenge(_) | Speech::Glance => Patience::Brief,
+            _ => Patience::Full,
         };
-        let mut tries = [dial(Duration::ZERO), dial(SECOND_TRY_AFTER)];
-        let stream = timeout(CONNECT_TIME, select_ok(&mut tries)).await??.0;
-        drop(tries);
-        let exchange = async {
-            let connection = endpoint.open(stream, peer, Protocol::Greeting).await?;
-            let ends = connection.ends;
-            let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
-            sender.send(&self.greeting(peer, ends, speech, peer, (self.tip)())).await?;
-            receiver.receive().await
-        };
-        let (reply, _) = timeout(GREETING_TIME, exchange).await??;
+        let speak = |ends| self.greeting(peer, ends, speech, peer, (self.tip)());
+        let reply = self.wire.exchange(Holder { key: peer, address }, patience, &speak).await?;
         self.note(peer, address, &reply);
         Ok(reply)
     }
 
     /// Answers a greeting. An unlisted key gets no answer, unless it is a spare whose primary has moved.
     pub async fn welcome(self: &Arc<Self>, connection: Connection) -> io::Result<()> {
-        let (peer, ends) = (connection.key, connection.ends);
+        let (peer, ends, takes_credentials) =
+            (connection.key, connection.ends, connection.takes_credentials);
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
-        let (call, _) = receiver.receive().await?;
+        let answer = self.answer(peer, ends, receiver.receive().await?.0).await?;
+        sender.send(&answer.for_peer(takes_credentials)).await.map(drop)
+    }
+
+    pub(super) async fn answer(
+        self: &Arc<Self>,
+        peer: PublicKey,
+        ends: Ends,
+        call: Greeting,
+    ) -> io::Result<Greeting> {
         let member = PublicKey(call.member);
         if !self.directory.admits(&peer) {
             if call.role != Role::Spare || !self.is_spare_of_moved(peer, member).await {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
             let answer = self.greeting(peer, ends, Speech::Answer(None), member, call.slot);
-            return sender.send(&Greeting { moves: Vec::new(), ..answer }).await.map(drop);
+            return Ok(Greeting { moves: Vec::new(), credentials: None, ..answer });
         }
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
         self.announced.lock().iter_mut().for_each(|it| it.note_call_of(peer));
-        if call.instance != self.directory.instance {
+        if call.instance != self.directory.state().instance {
             self.take_claim(peer, address, &call, ends);
         }
         let asked = call.postscript.and_then(|it| it.spares.first().copied()).map(PublicKey);
-        let answer = self.greeting(peer, ends, Speech::Answer(asked), member, call.slot);
-        sender.send(&answer).await.map(drop)
+        let mut answer = self.greeting(peer, ends, Speech::Answer(asked), member, call.slot);
+        let proof = call.credentials.and_then(|it| self.proof_for(peer, &it, &answer));
+        answer.credentials.iter_mut().for_each(|it| it.proof = proof);
+        Ok(answer)
+    }
+
+    /// The proof that a call asks for: this node's own, or that of the caller's rival.
+    fn proof_for(
+        &self,
+        peer: PublicKey,
+        call: &Credentials,
+        answer: &Greeting,
+    ) -> Option<RankProof> {
+        let Some(nonce) = call.rivals_nonce else {
+            let (nonce, proof) = *self.proofs.lock().get(&peer)?;
+            return (call.nonce == Some(nonce)).then_some(proof);
+        };
+        let endpoint = self.directory.endpoint();
+        let is_member = answer.role != Role::Spare && answer.member == endpoint.identity().0;
+        is_member.then(|| RankProof::new(answer.rank(), nonce, &endpoint))
     }
 
     /// Only a primary knows its spares, so it is asked. A spare that is turned away asks again.
@@ -198,14 +244,8 @@ impl Greeter {
             let state = self.directory.state();
             state.moves.get(&primary).filter(|_| primary != state.member).map(|at| at.address)
         };
-        let (Some(address), now) = (moved_to, Instant::now()) else { return false };
-        {
-            let mut next = self.next_inquiry.lock();
-            if now < *next {
-                return false;
-            }
-            *next = now + INQUIRY_GAP;
-        }
+        let is_due = || self.inquiries.lock().admit(key, primary, Instant::now());
+        let Some(address) = moved_to.filter(|_| is_due()) else { return false };
         let reply = self.answers(primary, address, Speech::Inquiry(key)).await;
         reply.and_then(|it| it.postscript).is_some_and(|it| it.spares.is_empty())
     }
@@ -221,18 +261,25 @@ impl Greeter {
         // Only if the answer names another address than the one probed must this node greet back.
         let own_ip = self.directory.state().membership.advertised_ip.unwrap_or(ends.local);
         let greets_back = is_probe && call.sees_you_at != own_ip;
-        let is_news = self.directory.update(|state| {
+        let Credentials { nonce, had_votes, .. } = call.credentials.clone().unwrap_or_default();
+        let (is_news, has_won) = self.directory.update(|state| {
             if call.role == Role::Spare && call.member == state.member.0 && !is_probe {
                 state.renew_lease(peer, address);
             }
-            matches!(call.role, Role::Member { .. }) && state.is_news(peer, address)
+            let is_member = peer == state.identity() && state.role != Role::Spare;
+            let is_claim = matches!(call.role, Role::Member { .. });
+            (is_claim && state.is_news(peer, address), is_member && !is_claim)
         });
+        if has_won && had_votes {
+            self.announce();
+        }
         let claimed = Location { address, takeover: call.role.takeover() };
         if (is_news || greets_back) && self.claims.lock().admit(peer, claimed, Instant::now()) {
             let (this, permit) = (self.clone(), self.checks.lock().take(peer, 1));
             tokio::spawn(async move {
                 tokio::select! {
-                    holds = this.check_claim(peer, claimed) => if holds && is_news {
+                    biased;
+                    holds = this.check_claim(peer, claimed, nonce) => if holds && is_news {
                         this.claims.lock().note_move(&peer);
                     },
                     _ = permit => {}
@@ -241,7 +288,7 @@ impl Greeter {
         }
     }
 
-    /// Keeps what any greeting tells of the peer at `address`.
+    /// Keeps what any greeting tells of the peer at `address`, and gives way if that outranks this node.
     fn note(&self, peer: PublicKey, address: SocketAddr, theirs: &Greeting) {
         self.directory.update(|state| {
             let Some(known) = state.location(&peer) else { return };
@@ -251,9 +298,10 @@ impl Greeter {
                 }
                 if peer == state.identity()
                     && state.role != Role::Spare
-                    && takeover > state.takeover()
+                    && theirs.rank().outranks(state.rank())
                 {
-                    state.step_down();
+                    state.step_down(takeover);
+                    state.membership.last_seen.insert(peer, address);
                     self.directory.role_changed.notify_one();
                 }
                 if let Some(postscript) = &theirs.postscript
@@ -261,6 +309,9 @@ impl Greeter {
                 {
                     state.fellow_spares =
                         postscript.spares.iter().map(|it| PublicKey(*it)).collect();
+                }
+                if let Some(credentials) = &theirs.credentials {
+                    self.inquiries.lock().note_spares(peer, &credentials.spare_prefixes);
                 }
             }
             let (list, slot) = (&state.membership.list, theirs.slot);
@@ -281,22 +332,22 @@ impl Greeter {
         member: PublicKey,
         slot: u64,
     ) -> Greeting {
-        let (state, rng) = (self.directory.state(), &mut rand::rng());
+        let state = &mut *self.directory.state();
         let mut moves = Vec::new();
         if matches!(speech, Speech::Answer(_)) {
-            moves = state
-                .moves
-                .iter()
-                .filter(|it| *it.0 != member)
-                .choose_multiple(rng, MOST_MOVES_TOLD - 1);
-            moves.shuffle(rng);
-            moves.extend(state.moves.get_key_value(&member));
+            let State { moves: known, rng, .. } = state;
+            let others = known.iter().filter(|it| *it.0 != member);
+            let mut told = others.choose_multiple(rng, MOST_MOVES_TOLD - 1);
+            told.shuffle(rng);
+            told.extend(known.get_key_value(&member));
+            moves.extend(told.into_iter().map(|(key, at)| (key.0, at.address, at.takeover)));
         }
-        let is_call = matches!(speech, Speech::Call | Speech::Inquiry(_));
+        let is_probe = matches!(speech, Speech::Probe | Speech::Glance);
+        let is_call = !is_probe && !matches!(speech, Speech::Answer(_));
         let postscript = Some(Postscript {
             // A source can be trusted only if this node knows who took its call.
             ip: state.membership.advertised_ip.or((!is_call).then_some(ends.local)),
-            is_probe: speech == Speech::Probe,
+            is_probe,
             spares: match speech {
                 Speech::Inquiry(key) => vec![key.0],
                 _ if state.has_spare(&peer) => {
@@ -306,12 +357,20 @@ impl Greeter {
                 _ => Vec::new(),
             },
         });
+        let rank = state.rank();
+        let credentials = Some(Credentials {
+            since: rank.since,
+            had_votes: state.tenure.had_votes,
+            nonce: if let Speech::Canvass(nonce) = speech { Some(nonce) } else { None },
+            rivals_nonce: if let Speech::Challenge(nonce) = speech { nonce } else { None },
+            proof: None,
+            spare_prefixes: state.spares().take(MOST_SPARES_TOLD).map(prefix).collect(),
+        });
         Greeting {
-            instance: self.directory.instance,
-            role: if state.role == Role::Joining {
-                Role::Member { takeover: 0 }
-            } else {
-                state.role
+            instance: rank.instance,
+            role: match state.role {
+                Role::Spare => Role::Spare,
+                _ => Role::Member { takeover: rank.takeover },
             },
             member: state.member.0,
             port: self.directory.address.port(),
@@ -319,8 +378,9 @@ impl Greeter {
             stakes: state.membership.list.fingerprint(slot..=slot),
             sees_you_at: ends.remote,
             knows_you_at: state.location(&member).map(|at| at.address),
-            moves: moves.into_iter().map(|(key, at)| (key.0, at.address, at.takeover)).collect(),
+            moves,
             postscript,
+            credentials,
         }
     }
 }

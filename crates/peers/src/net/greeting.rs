@@ -1,10 +1,12 @@
 //! What the two ends of a greeting tell each other.
 
+use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Role;
+use super::rank::{NOT_ELECTED, Rank, RankProof};
 use crate::message::Message;
 
 pub(super) const MOST_MOVES_TOLD: usize = 32;
@@ -18,7 +20,7 @@ pub(super) type Move = ([u8; 32], SocketAddr, u64);
 pub struct Greeting {
     /// Random for each run.
     pub instance: u64,
-    /// The speaker's role. A node that is joining claims to be the member, with no takeover.
+    /// The speaker's role. A node that is joining claims to be the member.
     pub role: Role,
     /// The listed identity that the speaker has or follows.
     pub member: [u8; 32],
@@ -37,9 +39,12 @@ pub struct Greeting {
     pub moves: Vec<Move>,
     /// A greeting without one is refused.
     pub postscript: Option<Postscript>,
+    /// Left out between this node and one of release 0.5.0 or earlier.
+    #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
+    pub credentials: Option<Credentials>,
 }
 
-/// The end of a [`Greeting`].
+/// The second part of a [`Greeting`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Postscript {
     /// The IP address that the speaker names as its own. `None` names the source of the call.
@@ -51,7 +56,56 @@ pub struct Postscript {
     pub spares: Vec<[u8; 32]>,
 }
 
+/// The end of a [`Greeting`], which settles who is the member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credentials {
+    /// The speaker's [`Rank::since`].
+    pub since: u64,
+    /// Peers have looked for the member at the speaker, so a node that outranks it must greet them.
+    pub had_votes: bool,
+    /// In a call: asks for a proof from the node that the callee follows in the caller's place.
+    pub nonce: Option<u64>,
+    /// In a call: the nonce of a node that claims the callee's place. It asks for the callee's own proof.
+    pub rivals_nonce: Option<u64>,
+    /// In an answer: the proof that the call asked for.
+    pub proof: Option<RankProof>,
+    /// How the keys of the speaker's spares begin.
+    pub spare_prefixes: Vec<KeyPrefix>,
+}
+
+/// Too long for a stranger to find a key that begins with it.
+pub(super) type KeyPrefix = [u8; 8];
+
+fn write_if_any(credentials: &Option<Credentials>, out: &mut impl Write) -> io::Result<()> {
+    credentials.iter().try_for_each(|it| it.serialize(out))
+}
+
+fn read_if_any(from: &mut impl Read) -> io::Result<Option<Credentials>> {
+    let mut rest = Vec::new();
+    from.read_to_end(&mut rest)?;
+    (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
+}
+
 impl Greeting {
+    /// The speaker's claim to its key.
+    pub(super) fn rank(&self) -> Rank {
+        let since = self.credentials.as_ref().map_or(NOT_ELECTED, |it| it.since);
+        Rank { takeover: self.role.takeover(), since, instance: self.instance }
+    }
+
+    /// Whether the speaker must give way to `other`. Without credentials only its takeover is known.
+    pub(super) fn yields_to(&self, other: Rank) -> bool {
+        match self.credentials {
+            Some(_) => other.outranks(self.rank()),
+            None => other.takeover > self.role.takeover(),
+        }
+    }
+
+    /// The greeting as its receiver can read it.
+    pub(super) fn for_peer(self, takes_credentials: bool) -> Self {
+        Self { credentials: self.credentials.filter(|_| takes_credentials), ..self }
+    }
+
     /// The address that the speaker names, given the IP address that the connection shows.
     pub(super) fn address(&self, shown: IpAddr) -> SocketAddr {
         (self.postscript.as_ref().and_then(|it| it.ip).unwrap_or(shown), self.port).into()
@@ -62,6 +116,8 @@ impl Message for Greeting {
     const MAX_BYTES: usize = 4 << 10;
 
     fn is_valid(&self) -> bool {
-        self.moves.len() <= MOST_MOVES_TOLD && self.postscript.is_some()
+        self.moves.len() <= MOST_MOVES_TOLD
+            && self.postscript.is_some()
+            && self.credentials.iter().all(|it| it.spare_prefixes.len() <= MOST_SPARES_TOLD)
     }
 }

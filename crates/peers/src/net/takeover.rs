@@ -41,9 +41,14 @@ impl Takeover {
         (keypair.public() == self.identity).then_some(keypair)
     }
 
-    /// Drops the sealed key, and returns whether there was one.
-    pub fn forget_key(&mut self) -> bool {
-        self.sealed_seed.take().is_some()
+    /// Whether it holds a sealed key.
+    pub fn has_key(&self) -> bool {
+        self.sealed_seed.is_some()
+    }
+
+    /// The same without the sealed key.
+    pub fn without_key(self) -> Self {
+        Self { sealed_seed: None, ..self }
     }
 
     /// The identity, the number and, if the config names another key, the identity's sealed secret.

@@ -35,6 +35,8 @@ const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x
 /// How everything that TLS 1.3 signs begins (RFC 8446, 4.4.3).
 const SIGNED_PREFIX: [u8; 64] = [b' '; 64];
 const GREETING_SUFFIX: &str = "/postscript/greeting";
+/// For greetings that end in [`Credentials`](super::Credentials), which 0.5.0 would refuse.
+const RANKED_GREETING_SUFFIX: &str = "/rank/postscript/greeting";
 const TRANSFER_SUFFIX: &str = "/transfer";
 /// TLS by itself reads a few kB with each system call.
 const TRANSFER_READ_BYTES: usize = 32 << 10;
@@ -85,6 +87,7 @@ pub struct Connection {
     /// The newest version of the protocol that both ends speak.
     pub version: u16,
     pub(super) ends: Ends,
+    pub(super) takes_credentials: bool,
     pub(super) tie: Option<Tie>,
     stream: Stream,
 }
@@ -111,7 +114,8 @@ impl Connection {
             local: socket.local_addr()?.ip().to_canonical(),
             remote: socket.peer_addr()?.ip().to_canonical(),
         };
-        Ok(Self { key, protocol, version, ends, tie: None, stream })
+        let takes_credentials = name.ends_with(RANKED_GREETING_SUFFIX);
+        Ok(Self { key, protocol, version, ends, takes_credentials, tie: None, stream })
     }
 
     /// Its two halves.
@@ -126,6 +130,7 @@ impl Connection {
 #[derive(Clone)]
 pub struct Endpoint {
     pub(super) signer: Arc<dyn Signer>,
+    pub(super) chain_version: u16,
     source: Option<IpAddr>,
     /// One for each [`Protocol`].
     connectors: [TlsConnector; 3],
@@ -151,7 +156,7 @@ impl Endpoint {
         // Newest first, since a server takes the first of its own names that it is offered.
         let repair = Vec::from_iter((oldest..=version).rev().map(|it| name(it, "")));
         let transfer = Vec::from_iter((version > oldest).then(|| name(version, TRANSFER_SUFFIX)));
-        let greeting = vec![name(oldest, GREETING_SUFFIX)];
+        let greeting = vec![name(oldest, RANKED_GREETING_SUFFIX), name(oldest, GREETING_SUFFIX)];
         #[allow(deprecated, reason = "it lacks post-quantum secrecy, and blocks are public")]
         let mut provider = rustls::crypto::ring::default_provider();
         // If P-384 is offered at all, it takes most of a handshake's time.
@@ -188,7 +193,7 @@ impl Endpoint {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Self { signer, source: None, connectors, acceptor: Arc::new(server).into() }
+        Self { signer, chain_version, source: None, connectors, acceptor: Arc::new(server).into() }
     }
 
     /// Makes outgoing connections come from `ip`, if it is a specific address.

@@ -103,7 +103,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
     let list = lists.borrow_and_update().clone();
     let mut driver = Driver {
         service: service.clone(),
-        repairer: Repairer::new(directory.identity(), list, rand::random(), service.now()),
+        repairer: Repairer::new(directory.repair_name(), list, rand::random(), service.now()),
         actions: Vec::new(),
         links: HashMap::new(),
         link_tasks: JoinSet::new(),
@@ -165,7 +165,7 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
                 Ok(()) = commits.changed(), if soon < due => due = soon,
                 Ok(()) = lists.changed() => {
                     let list = lists.borrow().clone();
-                    driver.repairer.set_identity(directory.identity(), &mut driver.actions);
+                    driver.repairer.set_identity(directory.repair_name(), &mut driver.actions);
                     driver.repairer.set_list(list, &mut driver.actions);
                     driver.act(None);
                     break;

@@ -145,7 +145,7 @@ impl<H: Host> Service<H> {
     /// Every other peer: partners, then the `preferred` one, then the rest in random order.
     pub fn peers_to_ask(&self, preferred: Option<PublicKey>) -> Vec<PublicKey> {
         let mut peers: Vec<_> = self.list().peers().iter().map(|peer| peer.identity).collect();
-        peers.retain(|peer| *peer != self.parts.directory.identity());
+        peers.retain(|peer| *peer != self.parts.directory.repair_name());
         peers.shuffle(&mut rand::rng());
         let partners = self.partners.lock();
         peers.sort_by_key(|peer| (!partners.contains(peer), Some(*peer) != preferred));

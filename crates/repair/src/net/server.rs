@@ -108,7 +108,8 @@ pub(super) async fn accept_peers<H: Host>(service: Arc<Service<H>>, listener: Tc
         };
         while tasks.try_join_next().is_some() {}
         let list = placement.borrow().list.clone();
-        let Some(permit) = admission.permit_for(from.ip(), list).await else {
+        let has_spare = server.service.parts.directory.has_spare_at(from.ip());
+        let Some(permit) = admission.permit_for(from.ip(), list, has_spare).await else {
             server.service.count(Counter::RefusedConnections, 1);
             continue;
         };

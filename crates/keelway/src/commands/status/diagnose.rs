@@ -48,6 +48,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         super::duty::finding(interval),
         reload_refused(status),
         other_stakes(status),
+        stands_in(status),
     ];
     let general = [Some(schedule), traffic(interval)].into_iter().chain(troubles).flatten();
     general.chain(super::validator::findings(status)).collect()
@@ -149,6 +150,13 @@ fn other_stakes(status: &NodeStatus) -> Option<Finding> {
     let detail = format!("{} peers have other stakes or uploads, such as {named}", peers.len());
     let fix = "compare `stakes` with theirs, and import the same epoch; `--json` names them all";
     (!peers.is_empty()).then(|| Finding::warn("other_stakes", detail, fix))
+}
+
+fn stands_in(status: &NodeStatus) -> Option<Finding> {
+    let detail =
+        "a peer reports that another node took this key over; that one wins if it runs again";
+    let fix = "start that node, or run `keelway set-identity` here to keep the place";
+    status.member.as_ref()?.stands_in.then(|| Finding::warn("stands_in", detail, fix))
 }
 
 fn traffic(interval: &Interval) -> Option<Finding> {

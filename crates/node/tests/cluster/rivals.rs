@@ -1,0 +1,131 @@
+//! Of the running nodes that have one key, one ends up as the member, and the right one.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use keelway_node::Settings;
+use keelway_peers::net::{Greeting, Protocol};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::cuttable::{Cuttable, PRIMARY, SPARE, TWIN, proxy};
+use crate::moves::greeting;
+use crate::rig::{PATIENCE, Rig, TIP, endpoint, key, until};
+
+#[tokio::test]
+async fn a_takeover_that_no_peer_has_heard_of_outlasts_a_restart() {
+    let mut net = Cuttable::new().await;
+    net.cut(&[SPARE], &[0, 1, PRIMARY]);
+    net.rig.nodes[&SPARE].set_identity(Arc::new(key(PRIMARY))).unwrap();
+    net.restart_with_the_members_key(SPARE);
+    net.cut(&[], &[]);
+    net.until_roles(["spare", "member"]).await;
+    net.rig.until_moved(&[0, 1], 1).await;
+}
+
+#[tokio::test]
+async fn two_members_that_each_have_a_peer_settle_on_one() {
+    let mut net = Cuttable::new().await;
+    net.cut(&[PRIMARY, 1], &[0, TWIN]);
+    net.start_as(TWIN, PRIMARY);
+    net.rig.until_role(TWIN, "member").await;
+    net.cut(&[], &[]);
+    let says = |role: &str| [PRIMARY, TWIN].iter().any(|&it| net.rig.member(it).role == role);
+    until("one has given way", || says("spare") && says("member")).await;
+    net.rig.until_moved(&[0, 1], (net.rig.member(TWIN).role == "member").into()).await;
+}
+
+#[tokio::test]
+async fn a_second_node_out_of_the_members_reach_becomes_its_spare() {
+    let mut net = Cuttable::new().await;
+    net.cut_primary_from(&[TWIN]);
+    net.start_as(TWIN, PRIMARY);
+    net.rig.until_role(TWIN, "spare").await;
+    assert_eq!(net.rig.member(PRIMARY).role, "member");
+}
+
+#[tokio::test]
+async fn an_old_primary_only_stands_in_while_a_later_takeover_is_down() {
+    let mut net = Cuttable::new().await;
+    net.rig.stop(PRIMARY);
+    net.fail_over().await;
+    net.rig.stop(SPARE);
+    net.start_as(PRIMARY, PRIMARY);
+    net.rig.until_role(PRIMARY, "member").await;
+    net.start_as(SPARE, PRIMARY);
+    net.until_roles(["spare", "member"]).await;
+    net.rig.until_moved(&[0, 1], 1).await;
+}
+
+#[tokio::test]
+async fn a_node_on_a_new_folder_replaces_a_dead_takeover_for_good() {
+    let mut net = Cuttable::new().await;
+    net.rig.stop(PRIMARY);
+    net.fail_over().await;
+    net.rig.stop(SPARE);
+    net.start_as(TWIN, PRIMARY);
+    net.rig.until_role(TWIN, "member").await;
+    let file = net.rig.folder.path().join(format!("{TWIN}/takeover"));
+    let name = key(PRIMARY).public().to_string();
+    let is_stored = || std::fs::read_to_string(&file).is_ok_and(|it| it.starts_with(&name));
+    until("it has stored its place", is_stored).await;
+    net.restart_with_the_members_key(TWIN);
+    net.rig.until_role(TWIN, "member").await;
+    net.start_as(SPARE, PRIMARY);
+    net.rig.until_role(SPARE, "spare").await;
+    assert_eq!(net.rig.member(TWIN).role, "member");
+}
+
+#[tokio::test]
+async fn a_moved_node_whose_port_opens_late_becomes_the_member() {
+    let mut rig = Rig::with_spare().await;
+    rig.stop(2);
+    rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
+    rig.until_moved(&[0, 1], 1).await;
+    rig.stop(3);
+    let (address, cuts) = (rig.address(5), watch::Sender::default());
+    let hidden = SocketAddr::new(address.ip(), address.port() + 1000);
+    let closed = TcpListener::bind(address).await.unwrap();
+    rig.start_as(5, 2, Settings { peer_listen: Some(hidden), ..rig.settings.clone() });
+    // Each peer calls back in one round of greetings after another.
+    for _ in 0..6 {
+        timeout(PATIENCE, closed.accept()).await.unwrap().unwrap();
+        assert_eq!(rig.member(5).role, "joining");
+    }
+    tokio::spawn(proxy(closed, hidden, cuts.subscribe()));
+    rig.until_role(5, "member").await;
+    rig.relays_to_all(0, TIP).await;
+}
+
+/// Node 1 says that node 0's key was taken over at an address where nothing runs. With four members,
+/// one is down, so the liar is half of those that answer.
+#[tokio::test]
+async fn a_liar_neither_demotes_a_member_nor_keeps_it_joining() {
+    for members in [2, 4] {
+        let mut rig = Rig::new(members);
+        let (liar, truth, nowhere) = (rig.address(1), rig.address(0), rig.address(8));
+        let listener = TcpListener::bind(liar).await.unwrap();
+        tokio::spawn(async move {
+            let mut answers = 0;
+            while let Ok((stream, _)) = listener.accept().await {
+                let Ok(connection) = endpoint(1).answer(stream).await else { continue };
+                if connection.protocol != Protocol::Greeting || connection.key != key(0).public() {
+                    continue;
+                }
+                // The only peer stops after several rounds, or the node could never know.
+                answers += 1;
+                let lies = members == 4 || answers < 30;
+                let answer = Greeting {
+                    knows_you_at: Some(if lies { nowhere } else { truth }),
+                    moves: Vec::from_iter(lies.then_some((key(0).public().0, nowhere, 1))),
+                    ..greeting(1, liar, 0)
+                };
+                let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
+                _ = (receiver.receive().await, sender.send(&answer).await);
+            }
+        });
+        (2..members.min(3)).chain([0]).for_each(|node| rig.start(node));
+        rig.until_role(0, "member").await;
+    }
+}

@@ -1,0 +1,257 @@
+//! Seeded tests of who is the member. `KEELWAY_SEEDS=5000..9000` runs other seeds.
+
+mod world;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use self::world::{LISTED, Machine, SPARE, World, address, key};
+use super::tls::Ends;
+use super::{Greeting, Postscript, Role};
+
+const FAULTS: usize = 25;
+/// What is in flight when the faults end has landed by then.
+const DRAIN: Duration = Duration::from_secs(4);
+const SETTLING: Duration = Duration::from_secs(60);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+struct Run {
+    world: World,
+    members: u8,
+    /// The faults so far, for the report of a failure.
+    story: Vec<String>,
+}
+
+impl Run {
+    /// Member 0 of a cluster has one machine, at which the others can always find each other.
+    /// Most faults hit the last two members, so that they meet.
+    fn draw_machine(&mut self) -> Machine {
+        let (rng, last) = (&mut self.world.rng, self.members - 1);
+        let first = if rng.random_bool(0.7) { last.saturating_sub(1) } else { 0 };
+        let member = rng.random_range(first..=last);
+        (member, if member == 0 && last > 0 { LISTED } else { rng.random_range(LISTED..=SPARE) })
+    }
+
+    fn fault(&mut self) {
+        let (machine, other) = (self.draw_machine(), self.draw_machine());
+        let kinds =
+            ["start", "start", "stop", "wipe", "move", "take over", "split", "cut", "hang", "heal"];
+        let (kind, world) = (*kinds.choose(&mut self.world.rng).unwrap(), &mut self.world);
+        match kind {
+            "start" => world.start(machine),
+            "stop" => world.stop(machine),
+            "wipe" => {
+                world.stop(machine);
+                world.folders.remove(&machine);
+            }
+            "move" => {
+                (LISTED..SPARE).for_each(|number| world.stop((machine.0, number)));
+                world.start(machine);
+            }
+            "take over" => world.take_over(machine),
+            "split" => {
+                let all = (0..self.members).flat_map(|it| (LISTED..=SPARE).map(move |at| (it, at)));
+                let side = all.filter(|_| world.rng.random_bool(0.4)).map(address).collect();
+                world.network.lock().far_side = side;
+            }
+            "cut" => _ = world.network.lock().cut_pairs.insert([machine, other].map(address)),
+            "hang" => _ = world.network.lock().hung.insert(address(machine)),
+            _ => self.heal(),
+        }
+        self.story.push(format!("{kind} {machine:?} {other:?}"));
+    }
+
+    fn heal(&self) {
+        let network = &mut *self.world.network.lock();
+        (network.far_side, network.cut_pairs, network.hung) = Default::default();
+    }
+
+    fn with_role(&self, member: u8, suits: impl Fn(Role) -> bool) -> Vec<Machine> {
+        self.world.roles(member).into_iter().filter(|it| suits(it.1)).map(|it| it.0).collect()
+    }
+
+    fn spares(&self) -> BTreeSet<Machine> {
+        (0..self.members).flat_map(|it| self.with_role(it, |role| role == Role::Spare)).collect()
+    }
+
+    /// Lets time pass, in which no spare may promote itself, and no node without a rival may give way.
+    async fn pass(&mut self, time: Duration) -> Result<(), String> {
+        let before = self.spares();
+        sleep(time).await;
+        let after = self.spares();
+        self.story.push(format!("  after {time:?}, the spares are {after:?}"));
+        if !before.is_subset(&after) {
+            return Err("a spare has promoted itself".into());
+        } else if self.members > 1 && after.contains(&(0, LISTED)) {
+            return Err("a member has given way to nobody".into());
+        }
+        Ok(())
+    }
+
+    async fn play(&mut self) -> Result<(), String> {
+        let lies = self.world.rng.random_bool(0.5);
+        let liar = self.world.rng.random_range(0..self.members);
+        self.world.network.lock().liar = lies.then(|| key(liar));
+        for _ in 0..FAULTS {
+            let pause = self.world.rng.random_range(0..8000) >> self.world.rng.random_range(0..6);
+            self.pass(ms(pause)).await?;
+            self.fault();
+        }
+        self.heal();
+        self.world.network.lock().liar = None;
+        self.pass(DRAIN).await?;
+        for member in 0..self.members {
+            // The nodes of a list of one can meet only at the listed address.
+            let is_needed = self.members == 1 && self.world.directory((0, LISTED)).is_none();
+            if is_needed || self.with_role(member, |role| role != Role::Spare).is_empty() {
+                self.world.start((member, LISTED));
+            }
+        }
+        let latest = Vec::from_iter((0..self.members).map(|member| {
+            let rivals = self.with_role(member, |role| role != Role::Spare).into_iter();
+            rivals.filter_map(|it| self.world.directory(it)?.takeover()).max().unwrap_or(0)
+        }));
+        self.pass(SETTLING).await?;
+        self.check_settled(&latest)
+    }
+
+    /// Each key has one member, with the latest takeover, and its peers and its spares look there.
+    fn check_settled(&self, latest: &[u64]) -> Result<(), String> {
+        let mut winners = Vec::new();
+        for member in 0..self.members {
+            let roles = self.world.roles(member);
+            match Vec::from_iter(roles.iter().filter(|it| it.1 != Role::Spare))[..] {
+                [&(winner, Role::Member { takeover })]
+                    if takeover >= latest[usize::from(member)] =>
+                {
+                    winners.push(winner)
+                }
+                _ => {
+                    return Err(format!("the roles are {roles:?}, after the takeovers {latest:?}"));
+                }
+            }
+        }
+        for &winner @ (member, _) in &winners {
+            let spares = self.with_role(member, |role| role == Role::Spare);
+            for looker in spares.into_iter().chain(winners.iter().copied()) {
+                let at = self.world.looks_at(looker, member);
+                if at != address(winner) {
+                    return Err(format!("{looker:?} looks for {winner:?} at {at}"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn once_faults_end_each_key_has_one_member_and_all_look_there() {
+    let seeds = std::env::var("KEELWAY_SEEDS").unwrap_or("0..600".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let fails = |&seed: &u64| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
+            let (mut rng, members) = (StdRng::seed_from_u64(seed), 1 + (seed % 12) as u8);
+            let round_trip_ms = *[2, 40, 300].choose(&mut rng).unwrap();
+            let mut run =
+                Run { world: World::new(members, round_trip_ms, rng), members, story: Vec::new() };
+            let outcome = run.play().await;
+            let report = |why: &_| println!("{}\nseed {seed}: {why}", run.story.join("\n"));
+            outcome.inspect_err(report).is_err()
+        })
+    };
+    let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails));
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+}
+
+async fn settled(members: u8) -> World {
+    let world = World::new(members, 20, StdRng::seed_from_u64(0));
+    sleep(DRAIN).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_leave_a_node_that_hangs_within_two_seconds() {
+    let mut world = settled(16).await;
+    world.network.lock().hung.insert(address((1, LISTED)));
+    world.start((1, 1));
+    sleep(ms(2000)).await;
+    for peer in (0..16).filter(|peer| *peer != 1) {
+        assert_eq!(world.looks_at((peer, LISTED), 1), address((1, 1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_node_takes_nothing_from_a_member_that_stalls_for_a_moment() {
+    let mut world = settled(40).await;
+    world.network.lock().hung.insert(address((1, LISTED)));
+    world.start((1, 1));
+    sleep(ms(2500)).await;
+    world.network.lock().hung.clear();
+    sleep(ms(2000)).await;
+    assert_eq!(
+        world.roles(1),
+        [((1, LISTED), Role::Member { takeover: 0 }), ((1, 1), Role::Spare)]
+    );
+    for peer in 0..40 {
+        assert_eq!(world.looks_at((peer, LISTED), 1), address((1, LISTED)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_says_that_it_only_stands_in_until_it_takes_over() {
+    let mut world = settled(3).await;
+    world.stop((1, LISTED));
+    world.start((1, SPARE));
+    world.take_over((1, SPARE));
+    sleep(DRAIN).await;
+    world.stop((1, SPARE));
+    world.start((1, LISTED));
+    sleep(DRAIN).await;
+    let primary = world.directory((1, LISTED)).unwrap();
+    assert!(primary.summary().stands_in);
+    world.take_over((1, LISTED));
+    assert!(!primary.summary().stands_in);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_poses_as_a_spare_does_not_keep_the_real_one_from_its_primary() {
+    let mut world = settled(2).await;
+    world.start((1, SPARE));
+    let (guide, ip) = (world.greeter((0, LISTED)).unwrap(), address((9, 9)).ip());
+    let call = Greeting {
+        instance: 0,
+        role: Role::Spare,
+        member: key(1).0,
+        port: 1,
+        slot: 0,
+        stakes: 0,
+        sees_you_at: ip,
+        knows_you_at: None,
+        moves: Vec::new(),
+        postscript: Some(Postscript { ip: None, is_probe: false, spares: Vec::new() }),
+        credentials: None,
+    };
+    tokio::spawn(async move {
+        loop {
+            let (guide, call, ends) = (guide.clone(), call.clone(), Ends { local: ip, remote: ip });
+            tokio::spawn(async move { guide.answer(PublicKey([9; 32]), ends, call).await });
+            sleep(ms(1)).await;
+        }
+    });
+    for (old, new) in [(LISTED, 1), (1, 2)] {
+        world.stop((1, old));
+        world.start((1, new));
+        sleep(ms(2000)).await;
+        assert_eq!(world.looks_at((1, SPARE), 1), address((1, new)));
+    }
+}

@@ -1,0 +1,347 @@
+//! What a [`Directory`](super::Directory) knows, and the rules that keep it consistent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use keelway_signature::PublicKey;
+use rand::Rng;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+
+use super::directory::{Membership, Placement, Role};
+use super::followers::{Followers, Holder};
+use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank};
+use super::tls::Tie;
+use crate::list::{Peer, PeerList, PeerListError};
+
+/// Where a member has proved its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Location {
+    pub address: SocketAddr,
+    pub takeover: u64,
+}
+
+/// An open connection for repair or transfers.
+struct Link {
+    purpose: Purpose,
+    own_key: PublicKey,
+    /// Dropping it cuts the connection's [`Tie`].
+    end: watch::Sender<()>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Asking { name: PublicKey, node: Holder },
+    Serving { as_spare: bool },
+}
+
+/// What a node has learnt about its present key.
+#[derive(Default)]
+pub(super) struct Tenure {
+    /// See [`Rank::since`].
+    pub since: u64,
+    /// False while peers look elsewhere for a node that claims to be the member.
+    pub is_followed: bool,
+    /// A peer has voted for this node, and may still look for the member here.
+    pub had_votes: bool,
+    /// Where the member was before this node took its place.
+    pub displaced: Option<SocketAddr>,
+    /// The latest takeover that a peer has reported, which may be a lie.
+    pub reported_takeover: u64,
+    /// The takeover of the node to which this one gave way.
+    winners_takeover: u64,
+}
+
+pub(super) struct State {
+    pub membership: Membership,
+    /// See [`Membership::member`].
+    pub member: PublicKey,
+    pub role: Role,
+    pub tenure: Tenure,
+    /// Tells this run from another node with the same key.
+    pub instance: u64,
+    /// The spares of the member that this node followed. They may follow this node in turn.
+    pub fellow_spares: Vec<PublicKey>,
+    /// Only listed members, and only those that differ from the list.
+    pub moves: BTreeMap<PublicKey, Location>,
+    /// Peers whose last greeting had another fingerprint of the stakes.
+    pub differing: BTreeSet<PublicKey>,
+    pub rng: StdRng,
+    followers: Followers,
+    links: Vec<Link>,
+    pub is_changed: bool,
+}
+
+impl State {
+    pub fn new(membership: Membership, mut rng: StdRng) -> Result<Self, PeerListError> {
+        let member = membership.member()?;
+        let is_listed = member == membership.endpoint.identity();
+        let mut state = Self {
+            membership,
+            member,
+            role: if is_listed { Role::Joining } else { Role::Spare },
+            tenure: Tenure::default(),
+            instance: rng.random(),
+            fellow_spares: Vec::new(),
+            moves: BTreeMap::new(),
+            differing: BTreeSet::new(),
+            rng,
+            followers: Followers::default(),
+            links: Vec::new(),
+            is_changed: false,
+        };
+        state.membership.is_new &= is_listed;
+        state.forget_strangers();
+        Ok(state)
+    }
+
+    /// Takes a new list, or a new key with which the node takes over at the time `takes_over_at`.
+    pub fn replace(
+        &mut self,
+        new: Membership,
+        takes_over_at: Option<u64>,
+    ) -> Result<(), PeerListError> {
+        let (member, was_listed) = (new.member()?, self.member == self.identity());
+        if new.spares != self.membership.spares || member != self.member {
+            self.fellow_spares.clear();
+        }
+        let latest_known = self.rank().takeover.max(self.tenure.winners_takeover);
+        let old = std::mem::replace(&mut self.membership, new).list;
+        let new = &self.membership.list;
+        let address_in = |list: &PeerList, key| list.find(&key).map(|peer| peer.address);
+        self.moves.retain(|key, _| address_in(&old, *key) == address_in(new, *key));
+        self.member = member;
+        if member != self.identity() {
+            (self.role, self.tenure) = (Role::Spare, Tenure::default());
+        } else if let Some(now) = takes_over_at {
+            // The clock orders takeovers by nodes that have not heard of each other.
+            let known = self.location(&member);
+            let next = known.map_or(0, |at| at.takeover).max(latest_known).saturating_add(1);
+            self.membership.takeover = now.max(next);
+            self.role = Role::Member { takeover: self.membership.takeover };
+            let displaced = known.map(|at| at.address);
+            self.tenure = Tenure { since: now, is_followed: true, displaced, ..Tenure::default() };
+        } else if !was_listed {
+            self.role = Role::Joining;
+        }
+        self.differing.clear();
+        self.forget_strangers();
+        self.is_changed = true;
+        Ok(())
+    }
+
+    fn forget_strangers(&mut self) {
+        let mut known = std::mem::take(&mut self.membership.last_seen);
+        known.retain(|key, _| self.admits(key));
+        self.membership.last_seen = known;
+    }
+
+    pub fn identity(&self) -> PublicKey {
+        self.membership.endpoint.identity()
+    }
+
+    pub fn listed_address(&self, member: &PublicKey) -> Option<SocketAddr> {
+        self.membership.list.find(member).map(|peer| peer.address)
+    }
+
+    pub fn location(&self, member: &PublicKey) -> Option<Location> {
+        let listed = || Some(Location { address: self.listed_address(member)?, takeover: 0 });
+        self.moves.get(member).copied().or_else(listed)
+    }
+
+    /// Where else to try a member that is not at its location.
+    pub fn former_addresses(&self, member: &PublicKey) -> BTreeSet<SocketAddr> {
+        let tried = [self.location(member).map(|at| at.address), Some(Peer::UNKNOWN)];
+        let former = [self.listed_address(member), self.membership.last_seen.get(member).copied()];
+        former.into_iter().filter(|at| !tried.contains(at)).flatten().collect()
+    }
+
+    /// Whether `address` would be a move. Only a spare follows another node with its own key.
+    pub fn is_news(&self, member: PublicKey, address: SocketAddr) -> bool {
+        (member != self.identity() || self.role == Role::Spare)
+            && self.location(&member).is_some_and(|at| at.address != address)
+    }
+
+    /// The other members. There are none if all lines have one address: those are one node's keys.
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        let home = self.listed_address(&self.member).filter(|at| *at != Peer::UNKNOWN);
+        let is_other = |key| key != self.member && self.location(&key).map(|at| at.address) != home;
+        let all = self.membership.list.peers().iter();
+        let has_others = all.clone().any(|peer| is_other(peer.identity));
+        all.filter(move |peer| has_others && peer.identity != self.member)
+    }
+
+    fn is_demoted(&self) -> bool {
+        self.role == Role::Spare && self.member == self.identity()
+    }
+
+    /// The other nodes of this member: its followers, and the member itself if this node has its key.
+    pub fn relatives(&self) -> impl Iterator<Item = Holder> {
+        let member = self.location(&self.member).filter(|_| self.is_demoted());
+        let member = member.map(|at| Holder { key: self.member, address: at.address });
+        self.followers.all().chain(member)
+    }
+
+    /// The node that a listed key or an [alias](Holder::alias) stands for now.
+    pub fn node_named(&self, name: &PublicKey) -> Option<Holder> {
+        let member = self.location(name).map(|at| Holder { key: *name, address: at.address });
+        member.or_else(|| self.relatives().find(|it| it.alias() == *name))
+    }
+
+    pub fn tie(&mut self, purpose: Purpose) -> Tie {
+        let (end, tie) = watch::channel(());
+        self.links.retain(|link| !link.end.is_closed());
+        self.links.push(Link { purpose, own_key: self.identity(), end });
+        Tie(tie)
+    }
+
+    /// A node that has been replaced still proves the key and answers, so no error would end these.
+    pub fn cut_stale_links(&mut self) {
+        let mut links = std::mem::take(&mut self.links);
+        links.retain(|link| {
+            link.own_key == self.identity()
+                && match link.purpose {
+                    Purpose::Asking { name, node } => self.node_named(&name) == Some(node),
+                    Purpose::Serving { as_spare } => as_spare || self.role != Role::Spare,
+                }
+        });
+        self.links = links;
+    }
+
+    /// Where another node may still believe that it is the member.
+    pub fn addresses_left(&self) -> BTreeSet<SocketAddr> {
+        let mut left = self.former_addresses(&self.member);
+        left.extend(self.tenure.displaced);
+        // Only a vote shows that the node's location is its own.
+        let location = self.location(&self.member).map(|at| at.address);
+        match self.tenure.had_votes {
+            true => left.retain(|at| Some(*at) != location),
+            false => left.extend(location),
+        }
+        left.retain(|at| {
+            self.role != Role::Spare && self.followers.all().all(|it| it.address != *at)
+        });
+        left
+    }
+
+    pub fn set_location(&mut self, member: PublicKey, new: Location) {
+        let Some(old) = self.location(&member).filter(|old| *old != new) else { return };
+        if old.address != new.address {
+            tracing::info!(%member, from = %old.address, to = %new.address, "a member has moved");
+            self.membership.last_seen.insert(member, new.address);
+            self.is_changed = true;
+        }
+        self.moves.insert(member, new);
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank {
+            takeover: self.membership.takeover,
+            since: self.tenure.since,
+            instance: self.instance,
+        }
+    }
+
+    /// Makes the node the member. `majority_at` is the time, if most of its peers follow it.
+    pub fn elect(&mut self, majority_at: Option<u64>) {
+        self.tenure.since = match (self.tenure.since, majority_at) {
+            (NOT_ELECTED | BY_A_MINORITY, Some(now)) => now,
+            (since, _) => since.max(BY_A_MINORITY),
+        };
+        self.set_role(Role::Member { takeover: self.membership.takeover });
+    }
+
+    /// A node on a new folder was started to replace the member. It takes over that one's takeover
+    /// too, or the replaced node would win the key back if it ever ran again.
+    pub fn inherit_takeover(&mut self) {
+        if std::mem::take(&mut self.membership.is_new) {
+            self.membership.takeover = self.tenure.reported_takeover;
+            self.is_changed = true;
+        }
+    }
+
+    pub fn set_role(&mut self, role: Role) {
+        self.is_changed |= std::mem::replace(&mut self.role, role) != role;
+    }
+
+    /// Gives way for good, to a node with this key and this takeover.
+    pub fn step_down(&mut self, winners_takeover: u64) {
+        tracing::warn!("another node is the member with this key; following it as a spare");
+        (self.membership.is_new, self.tenure.winners_takeover) = (false, winners_takeover);
+        self.set_role(Role::Spare);
+    }
+
+    /// The role that the host and the operator are told.
+    pub fn shown_role(&self) -> Role {
+        if self.tenure.is_followed || self.role == Role::Spare { self.role } else { Role::Joining }
+    }
+
+    /// Whether the node is the member only until a later takeover answers again.
+    pub fn stands_in(&self) -> bool {
+        matches!(self.role, Role::Member { takeover } if takeover < self.tenure.reported_takeover)
+            && !self.membership.is_new
+    }
+
+    /// The other keys that may follow this node.
+    pub fn spares(&self) -> impl Iterator<Item = &PublicKey> {
+        let own = &self.membership.spares;
+        let is_inherited = |key: &&_| self.role != Role::Spare && !own.contains(key);
+        own.iter().chain(self.fellow_spares.iter().filter(is_inherited))
+    }
+
+    /// Whether `key` may follow this node.
+    pub fn has_spare(&self, key: &PublicKey) -> bool {
+        *key == self.identity() || self.spares().any(|spare| spare == key)
+    }
+
+    pub fn admits(&self, key: &PublicKey) -> bool {
+        self.membership.list.find(key).is_some() || self.has_spare(key)
+    }
+
+    /// Whether a spare is at `ip`, or was when it last followed.
+    pub fn has_spare_at(&self, ip: IpAddr) -> bool {
+        let last_seen = self.spares().filter_map(|key| self.membership.last_seen.get(key).copied());
+        last_seen.chain(self.followers.all().map(|it| it.address)).any(|at| at.ip() == ip)
+    }
+
+    pub fn renew_lease(&mut self, key: PublicKey, address: SocketAddr) {
+        if self.has_spare(&key) && self.followers.renew(Holder { key, address }) {
+            if key != self.identity() {
+                self.membership.last_seen.insert(key, address);
+            }
+            self.is_changed = true;
+        }
+    }
+
+    pub fn end_lapsed_leases(&mut self) {
+        self.is_changed |= self.followers.end_lapsed();
+    }
+
+    pub fn placement(&self) -> Placement {
+        let moved = self.moves.iter().map(|(member, at)| (*member, at.address)).collect();
+        let list = match self.moves.is_empty() {
+            true => self.membership.list.clone(),
+            false => Arc::new(self.membership.list.with_addresses(&moved)),
+        };
+        let spares = self.followers.fed().collect();
+        Placement { list, signer: self.membership.endpoint.signer.clone(), role: self.role, spares }
+    }
+
+    /// The name under which the node repairs, and whether it has no source but its own member. Other
+    /// members serve only listed keys. A demoted primary that has no peers repairs as any spare does.
+    pub fn repair_role(&self) -> (PublicKey, bool) {
+        let (key, is_alone) = (self.identity(), self.peers().next().is_none());
+        match is_alone && self.is_demoted() {
+            true => (Holder { key, address: Peer::UNKNOWN }.alias(), true),
+            false => (key, is_alone || key != self.member),
+        }
+    }
+
+    pub fn sources(&self) -> Arc<PeerList> {
+        let list = &self.membership.list;
+        let member = list.find(&self.member).filter(|_| self.repair_role().1);
+        let only_member = member.and_then(|member| PeerList::new(vec![member.clone()]).ok());
+        only_member.map_or_else(|| list.clone(), Arc::new)
+    }
+}

@@ -12,7 +12,7 @@ use keelway_fragment::{MAX_SHARDS, SignedSet, WholeSet, peek_key};
 use keelway_reassembly::CheckedProof;
 use keelway_signature::PublicKey;
 
-use crate::message::{Answer, Call, Holding, Proof, Reply, Request};
+use crate::message::{Answer, Call, Holding, MAX_ANSWER_RANGES, Proof, Reply, Request};
 
 /// Beside the polled slots, a peer names its newest block, its newest proof, and an old proof.
 /// An asker that needs the first two can do without the third.
@@ -124,6 +124,13 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
             let (mut offers, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
                 held.into_iter().partition(|(slot, _)| polled.contains(slot));
             offers.extend(others.into_iter().rev().take(MOST_UNPOLLED));
+            let mut left = MAX_ANSWER_RANGES;
+            for held in offers.values_mut() {
+                // A whole block is one range.
+                held.ranges.truncate(if held.id.is_some() { 1 } else { 1 + left });
+                held.ranges.shrink_to_fit();
+                left -= held.ranges.len().saturating_sub(1);
+            }
             CheckedAnswer::Holdings(Offers(offers))
         }
         (Request::Blocks { slots }, answer) => CheckedAnswer::Blocks(Page::check(slots, answer)?),

@@ -25,6 +25,8 @@ pub const MAX_REPLY_BYTES: usize = 1536 << 10;
 pub const MAX_REQUEST_INDICES: u32 = 512;
 /// The most slots that one poll may cover.
 pub const MAX_POLL_SLOTS: usize = 16_384;
+/// The most ranges in the answer to one poll, beside one for each slot: 64 kB. The rest is offered at later polls.
+pub const MAX_ANSWER_RANGES: usize = 8192;
 /// The most stretches of slots that one [`Request::Blocks`] may name.
 pub const MAX_SURVEY_RANGES: usize = 2048;
 /// The most slots in one [`Answer::Blocks`].
@@ -168,6 +170,17 @@ pub enum Request {
 }
 
 impl Request {
+    /// The slot whose sets or proofs it asks for.
+    pub fn slot(&self) -> Option<u64> {
+        match *self {
+            Self::Sets { slot, .. }
+            | Self::Proofs { slot, .. }
+            | Self::Chain { slot, .. }
+            | Self::Images { slot, .. } => Some(slot),
+            _ => None,
+        }
+    }
+
     /// The first version of the protocol that has it. An older peer must not be sent it.
     pub fn first_version(&self) -> u16 {
         match self {

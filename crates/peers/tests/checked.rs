@@ -72,3 +72,16 @@ fn an_answer_of_another_kind_or_to_no_open_call_is_refused() {
         |id| open.check(Reply { id, answer: Answer::CatchingUp }, &Unscheduled).is_some();
     assert_eq!([9, 2, 1, 1, 3, 2].map(is_taken), [false, false, true, false, false, true]);
 }
+
+#[test]
+fn a_poll_keeps_no_more_ranges_than_an_honest_answer_has() {
+    let request = Request::Holdings { first_slot: 0, salt: 0, fingerprints: vec![0; 5] };
+    let ranges = Vec::from_iter((0..32_768).map(|at| 2 * at..2 * at + 1));
+    let offer = |slot| {
+        let id = (slot == 0).then_some([1; 32]);
+        (slot, Holding { ranges: ranges.clone(), id, proof_kinds: 0 })
+    };
+    let answer = check(&request, Answer::Holdings((0..5).map(offer).collect()));
+    let CheckedAnswer::Holdings(offers) = answer else { panic!() };
+    assert_eq!(Vec::from_iter(offers.values().map(|it| it.ranges.capacity())), [1, 8193, 1, 1, 1]);
+}

@@ -80,6 +80,8 @@ pub struct Window {
     pub abandon_below: u64,
     /// The clock of the slots' timers: monotonic time, less that in which a member reached no peer.
     pub waited: Duration,
+    /// The timers stand still, because this member reaches no peer.
+    pub is_cut_off: bool,
     /// How long a slot's timer runs: a window's length.
     pub patience: Duration,
     /// To be logged. `None` until the host has set something in this run.
@@ -106,6 +108,7 @@ impl Window {
         owed_below: 0,
         abandon_below: 0,
         waited: Duration::ZERO,
+        is_cut_off: false,
         patience: Duration::ZERO,
         host: None,
         host_tip_age: Duration::ZERO,
@@ -394,6 +397,7 @@ impl WindowTracker {
                 0
             },
             waited: self.waited,
+            is_cut_off: now.monotonic > self.timers_stop,
             patience,
             host: self.host_to_log(),
             host_tip_age,

@@ -13,6 +13,7 @@ mod queue;
 mod round;
 mod route;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicU64;
@@ -122,6 +123,7 @@ impl Shared {
 struct Handle {
     shared: Arc<Shared>,
     answers: Mutex<Outlet>,
+    led: Mutex<BTreeSet<u64>>,
 }
 
 impl Drop for Handle {
@@ -158,7 +160,11 @@ impl Relay {
             started: Instant::now(),
             counters: counters.clone(),
         });
-        let handle = Handle { shared: shared.clone(), answers: Mutex::new(new_outlet()?) };
+        let handle = Handle {
+            shared: shared.clone(),
+            answers: Mutex::new(new_outlet()?),
+            led: Mutex::default(),
+        };
         let thread = |number| std::thread::Builder::new().name(format!("kw-relay-{number}"));
         let mut helpers = Vec::new();
         for number in 1..threads {
@@ -241,7 +247,18 @@ impl Relay {
     /// Call before the host's fragments of `slot` are fed. Each goes to its relay once it is
     /// verified or recovered.
     pub fn lead(&self, slot: u64) {
-        self.0.shared.own_slot(slot).store(slot, Relaxed);
+        if self.0.shared.own_slot(slot).swap(slot, Relaxed) != slot {
+            let mut led = self.0.led.lock();
+            led.insert(slot);
+            if led.len() > keelway_peers::MAX_POLL_SLOTS {
+                led.pop_first();
+            }
+        }
+    }
+
+    /// Whether [`Self::lead`] was called for this slot, if a poll can still reach it.
+    pub fn has_led(&self, slot: u64) -> bool {
+        self.0.led.lock().contains(&slot)
     }
 
     /// Whether the host should wait before it submits more.

@@ -139,7 +139,17 @@ impl Repairer {
                 false if slot < view.tip.saturating_sub(FRESH_SLOTS) => partner.need_of_old(),
                 false => Need::Fragments,
             };
-            if !partner.offers.contains_key(&slot) || partner.room(need).is_none() {
+            if !partner.offers.contains_key(&slot)
+                || partner.room(need).is_none()
+                || now < partner.asked_from
+            {
+                continue;
+            }
+            // One that has since delivered in time was cut off, and is not slow.
+            if need == Need::Images
+                && self.late.is_slow_holder(&partner.identity)
+                && (partner.believed_from.is_none() || self.late.was_slow(&partner.identity))
+            {
                 continue;
             }
             // What it has failed to give goes last, or a damaged record would cost all that follows.

@@ -12,9 +12,11 @@ use rangemap::RangeSet;
 use super::View;
 
 /// About what the log takes for each data index.
-const BYTES_PER_INDEX: u64 = 1000;
+pub(crate) const BYTES_PER_INDEX: u64 = 1000;
 /// An outage is over once nothing of it has been fetched for this long.
 const PAUSE: Duration = Duration::from_secs(10);
+/// A window that falls back by more than this was in the wrong place.
+const MOST_TAIL_DOUBT: u64 = 16;
 /// Consumers are let in once this run has logged so many quarters of an outage's half of the log.
 const QUARTERS_UNREAD: u64 = 5;
 /// With that much unread, fetching waits until consumers have had this long to connect.
@@ -22,7 +24,7 @@ const CONSUMERS_HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Outage {
-    /// Later slots were still in the window when the fill began, and are not limited.
+    /// Later slots were still in the window when the fill began. They are another outage's.
     end: u64,
     filled_bytes_before: u64,
     /// What came while the tip was stale, and so is missing from [`View::filled_bytes`].
@@ -44,8 +46,9 @@ pub(super) enum Admission {
 
 #[derive(Debug, Default)]
 pub(super) struct FillBudget {
-    outage: Option<Outage>,
-    /// The slots that did not fit. This run no longer looks for them.
+    /// Oldest first.
+    outages: Vec<Outage>,
+    /// The slots that did not fit. The node no longer looks for them.
     left_to_history: RangeSet<u64>,
     /// While the node is catching up, the data indices of its window that are held, and those that
     /// are owed. Consumers can't read yet, so those and the old slots together must fit.
@@ -104,19 +107,21 @@ impl FillBudget {
         now: Duration,
     ) -> Option<&mut Outage> {
         (slot < window_from).then_some(())?;
-        self.outage.take_if(|outage| now >= outage.fetched_at + PAUSE);
-        let outage = self.outage.get_or_insert_with(|| Outage {
-            end: window_from,
-            filled_bytes_before: view.filled_bytes,
-            early_bytes: 0,
-            delivered: RangeSet::new(),
-            fetched_at: now,
-        });
+        self.outages.retain(|outage| now < outage.fetched_at + PAUSE);
         // A node that is catching up may only now have learned where its window is.
-        if self.window_indices.is_some() {
-            outage.end = outage.end.max(window_from);
+        if let Some(last) = self.outages.last_mut().filter(|_| self.window_indices.is_some()) {
+            last.end = last.end.max(window_from);
         }
-        (slot < outage.end).then_some(outage)
+        if self.outages.last().is_none_or(|last| slot >= last.end) {
+            self.outages.push(Outage {
+                end: window_from,
+                filled_bytes_before: view.filled_bytes,
+                early_bytes: 0,
+                delivered: RangeSet::new(),
+                fetched_at: now,
+            });
+        }
+        self.outages.iter_mut().find(|outage| slot < outage.end)
     }
 
     /// The log has taken these indices since the last step.
@@ -137,13 +142,28 @@ impl FillBudget {
 
     /// The log has taken some or all of this slot.
     pub fn note_block(&mut self, slot: u64) {
-        let outage = self.outage.iter_mut().filter(|it| slot < it.end);
-        outage.for_each(|it| it.delivered.insert(slot..slot + 1));
+        let outage = self.outages.iter_mut().find(|it| slot < it.end);
+        outage.into_iter().for_each(|it| it.delivered.insert(slot..slot + 1));
     }
 
-    /// Call after the deliveries of each step.
-    pub fn note_window(&mut self, view: &View) {
+    /// Call after the deliveries of each step. Slots that were left to History are looked for again,
+    /// with a new budget, once the window or the host's root has come to them.
+    pub fn note_window(&mut self, window_from: u64, view: &View) {
         self.regular_from = view.polled.start;
+        let after_root = view.root.map(|root| root.saturating_add(1));
+        let by_root = after_root.and_then(|slot| Some(slot..self.left_to_history.get(&slot)?.end));
+        let by_window = || {
+            let wrong_from = window_from.saturating_add(MOST_TAIL_DOUBT);
+            self.left_to_history.overlapping(wrong_from..u64::MAX).next().cloned()
+        };
+        if let Some(slots) = by_root.or_else(by_window) {
+            self.outages.retain(|outage| outage.end <= slots.start);
+            self.left_to_history.remove(slots);
+        }
+        if window_from < u64::MAX {
+            self.left_to_history.remove(window_from..u64::MAX);
+        }
+        self.outages.iter_mut().for_each(|outage| outage.end = outage.end.min(window_from));
     }
 
     /// Lets consumers in if the node has caught up, or if they must not wait for that.
@@ -170,7 +190,8 @@ impl FillBudget {
 
     /// The fill is still at work on `slot`, however long that takes.
     pub fn note_fetching(&mut self, slot: u64, now: Duration) {
-        self.outage.iter_mut().filter(|it| slot < it.end).for_each(|it| it.fetched_at = now);
+        let outage = self.outages.iter_mut().find(|it| slot < it.end);
+        outage.into_iter().for_each(|it| it.fetched_at = now);
     }
 
     pub fn has_left(&self, slot: u64) -> bool {

@@ -1,6 +1,6 @@
 //! Decides when a node that has just started may answer consumers and peers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use keelway_signature::PublicKey;
 
 use super::partner::{OpenPoll, Partner, Want};
 use super::roster::Roster;
-use super::{Action, Repairer, View};
+use super::{Action, LateBlock, Repairer, View};
 
 /// A node is ready once it has all that this many peers held.
 const PEERS_NEEDED: usize = 3;
@@ -74,6 +74,8 @@ pub(super) struct CatchUp {
     answered: BTreeSet<PublicKey>,
     /// The window at the first poll that was answered, or since the tip jumped.
     owed: Option<Range<u64>>,
+    /// The most data indices that a fetch from a slow holder has checked of each slot.
+    fetched: BTreeMap<u64, u32>,
     /// The tip at the last step.
     tip: u64,
     /// The lowest slot that was polled.
@@ -85,7 +87,8 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn new(started_at: Duration) -> Self {
-        let (matched, failed, answered, owed, tip, polled_from, gives_up_at) = Default::default();
+        let (matched, failed, answered, owed, fetched, tip, polled_from, gives_up_at) =
+            Default::default();
         let readiness = Readiness::NoPeerReached { last_error: None };
         Self {
             readiness,
@@ -93,6 +96,7 @@ impl CatchUp {
             failed,
             answered,
             owed,
+            fetched,
             tip,
             polled_from,
             gives_up_at,
@@ -150,6 +154,22 @@ impl CatchUp {
             false => WAIT_PER_INDEX * indices,
         };
         self.gives_up_at = self.gives_up_at.map(|at| (at + earned).min(now + WAIT));
+    }
+
+    /// A block that is fetched whole reaches the log only at the end, so its checked sets count.
+    /// Those of a second try count only past where the first one got.
+    pub fn note_progress(
+        &mut self,
+        block: &LateBlock,
+        indices: u32,
+        roster: &Roster,
+        now: Duration,
+    ) {
+        let most = self.fetched.entry(block.slot).or_default();
+        let gain = indices.saturating_sub(std::mem::replace(most, indices.max(*most)));
+        if let Some(holder) = block.holders.first().filter(|_| gain > 0) {
+            self.note_delivery(holder, (block.slot, Some(block.leader)), gain, roster, now);
+        }
     }
 
     /// Liars could trickle blocks that they have signed and shown to nobody else. So a block is in
@@ -268,8 +288,11 @@ impl Repairer {
             // What a survey has offered counts too once the window has moved over it, as no debt names it yet.
             let may_give_more = !partner.survey.is_finished()
                 || partner.offers.range(view.polled.start..).next().is_some();
+            // A chain may also have run faster than a silent host's window allows for.
+            let is_host_silent = view.lacking.slots.end > view.polled.end;
             let is_ahead = partner.beyond_poll.is_some_and(|newest| {
-                newest < view.polled.end || (newest < view.lacking.slots.end && may_give_more)
+                let is_admitted = newest < view.lacking.slots.end;
+                newest < view.polled.end || (is_host_silent && (may_give_more || !is_admitted))
             });
             if is_ahead || partner.below_poll.is_some() {
                 continue;

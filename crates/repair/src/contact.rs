@@ -17,7 +17,7 @@ pub(super) struct Contact {
     /// When a member last answered.
     pub answered_at: Option<Duration>,
     /// When answers last began again after a silence.
-    resumed_at: Duration,
+    pub resumed_at: Duration,
     /// In a spare, how many more polls its primary must serve.
     polls_in_doubt: u8,
 }

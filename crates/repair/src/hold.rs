@@ -1,7 +1,8 @@
 //! Which slots must not end yet, because a partner that delivers has offered them.
 //!
 //! An offer is only a partner's word. It counts while the partner has given checked bytes of
-//! slots that are as old, and has failed no offer since. So giving live sets holds no old slot open.
+//! slots that are as old, goes on giving, and has failed no offer since. So giving live sets holds
+//! no old slot open.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,8 @@ use super::{Repairer, View};
 
 /// A partner that has run out of offers has this long to list more, before slots may end.
 const LISTING_TIME: Duration = Duration::from_secs(4);
+/// A partner counts as delivering for this long after its last checked bytes.
+pub(super) const DELIVERY_LASTS: Duration = Duration::from_secs(4);
 /// When a partner stops delivering, others have this long to take over. Time in which no peer
 /// answers does not count, so a node that is cut off in mid-fetch ends none of those slots.
 const HAND_OVER_TIME: Duration = Duration::from_secs(4);
@@ -49,8 +52,13 @@ impl Repairer {
     pub(super) fn renew_holds(&mut self, view: &View, now: Duration) {
         let holds = &mut self.holds.0;
         holds.retain(|_, hold| self.contact.lasted_since(hold.renewed_at) < HAND_OVER_TIME);
-        for partner in &self.partners {
-            let Some(from) = partner.believed_from else { continue };
+        for partner in &mut self.partners {
+            // It can't deliver what this node does not ask for.
+            if self.catch_up.is_some() || view.congested {
+                partner.delivered_at = now;
+            }
+            let is_delivering = now < partner.delivered_at.max(partner.held_up_at) + DELIVERY_LASTS;
+            let Some(from) = partner.believed_from.filter(|_| is_delivering) else { continue };
             if holds.get(&partner.identity).is_none_or(|hold| from <= hold.from) {
                 let slots = partner.coming(from, view, &self.budget, now);
                 holds.insert(partner.identity, Hold { from, slots, renewed_at: now });

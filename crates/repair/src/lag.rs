@@ -3,13 +3,13 @@
 //! No signature can show that the chain has left a node behind, since a leader may sign early. So
 //! partners only raise the question, and it takes more members than can be liars to settle it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use rand::seq::IteratorRandom;
 
-use super::partner::Kind;
+use super::partner::{Kind, Partner};
 use super::roster::Roster;
 use super::{Action, Repairer, View};
 
@@ -20,6 +20,12 @@ const BEHIND_AFTER: Duration = Duration::from_secs(1);
 const MOST_WITNESSES: usize = 96;
 /// If a third of the members lie, one draw in millions has more liars than this.
 const MOST_LYING_WITNESSES: usize = 55;
+/// A partner's word outlasts it by this long, which is more than any time on the bench.
+const WORD_LASTS: Duration = Duration::from_secs(30);
+/// After a cut, the node takes at most this long to find out what it has missed.
+const REJOINING_TIME: Duration = Duration::from_secs(4);
+/// Of that time, it waits this long for partners that have yet to answer.
+const STRAGGLERS_TIME: Duration = Duration::from_secs(1);
 const VISIT_PERIOD: Duration = Duration::from_millis(200);
 
 /// Why a node that serves is not up to date.
@@ -28,6 +34,9 @@ pub enum Lag {
     /// Holds the latest failure, with the peer's address.
     #[error("cut off: no peer has answered for 4 s (last try: {})", .0.as_deref().unwrap_or("none"))]
     CutOff(Option<String>),
+    /// Peers answer again, and the status does not yet count what is left to fill.
+    #[error("finding out what it missed while it was cut off")]
+    Rejoining,
     /// Holds the number of slots.
     #[error("{0} slots behind its peers; check the clock, the schedule and the UDP port")]
     Behind(u64),
@@ -40,6 +49,10 @@ pub(super) struct Witnesses {
     all: Vec<PublicKey>,
     /// Those that were far ahead at their last answer.
     ahead: BTreeSet<PublicKey>,
+    /// The newest block of each peer that was far ahead as a partner, and when it last was one.
+    claims: BTreeMap<PublicKey, (u64, Duration)>,
+    /// While the node has no block, the first one that each peer has named.
+    first_named: BTreeMap<PublicKey, u64>,
     /// Since when partners have said that the node is behind.
     suspected_since: Option<Duration>,
     visits: usize,
@@ -69,17 +82,51 @@ impl Repairer {
         let behind = self.slots_behind(view, now, out);
         let is_cut_off = now >= self.contact.cut_off_at();
         let cut_off = is_cut_off.then(|| Lag::CutOff(self.roster.last_error.clone()));
-        self.lag = cut_off.or(behind.map(Lag::Behind));
+        let was_cut_off = matches!(self.lag, Some(Lag::CutOff(_) | Lag::Rejoining));
+        let is_rejoining = was_cut_off && self.catch_up.is_none() && !self.knows_outage(view, now);
+        let rejoining = is_rejoining.then_some(Lag::Rejoining);
+        self.lag = cut_off.or(behind.map(Lag::Behind)).or(rejoining);
+    }
+
+    /// Whether all that partners offer of the past is [coming](Self::coming), and so is counted.
+    fn knows_outage(&self, view: &View, now: Duration) -> bool {
+        let (waited, coming) = (now.saturating_sub(self.contact.resumed_at), self.coming(view));
+        let is_counted = |partner: &Partner| {
+            let is_counted = |slot| coming.contains(slot) || !view.lacking.contains(slot);
+            let mut past = partner.offered().filter(|&slot| slot < view.past_below());
+            let has_listed = partner.survey.is_finished()
+                || partner.offered().any(|slot| slot < partner.survey.tail());
+            match partner.is_serving {
+                true => has_listed && past.all(is_counted),
+                false => partner.has_answered() || waited >= STRAGGLERS_TIME,
+            }
+        };
+        waited >= REJOINING_TIME || self.partners.iter().all(is_counted)
+    }
+
+    /// How far ahead the partners are, and the peers that were ahead when they were dropped.
+    fn leads(&mut self, view: &View, now: Duration) -> Vec<(u64, PublicKey)> {
+        let Witnesses { claims, first_named, .. } = &mut self.witnesses;
+        let serving = self.partners.iter().filter(|partner| partner.is_serving);
+        claims.extend(serving.map(|it| (it.identity, (it.newest_block, now))));
+        let mut leads = Vec::new();
+        claims.retain(|&peer, &mut (theirs, heard_at)| {
+            let closed = view.lacking.last_closed_below(theirs.saturating_add(1));
+            // The log begins at the node's own tip, which may be wrong. So a node without a block is
+            // also behind by as much as the peer has moved on.
+            let mine = view.newest_block().max(closed).unwrap_or_else(|| {
+                let first = if theirs > 0 { *first_named.entry(peer).or_insert(theirs) } else { 0 };
+                view.lacking.slots.start.min(first)
+            });
+            let lead = theirs.saturating_sub(mine);
+            leads.push((lead, peer));
+            lead > MOST_SLOTS_BEHIND && now < heard_at + WORD_LASTS
+        });
+        leads
     }
 
     fn slots_behind(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) -> Option<u64> {
-        let lead_of = |theirs: u64| {
-            let closed = view.lacking.last_closed_below(theirs.saturating_add(1));
-            let mine = view.newest_block().max(closed).unwrap_or(view.lacking.slots.start);
-            theirs.saturating_sub(mine)
-        };
-        let serving = self.partners.iter().filter(|partner| partner.is_serving);
-        let mut leads: Vec<_> = serving.map(|it| (lead_of(it.newest_block), it.identity)).collect();
+        let mut leads = self.leads(view, now);
         leads.sort_unstable_by(|a, b| b.cmp(a));
         let (behind, witnesses) = (leads.get(1).or(leads.first()), &mut self.witnesses);
         let Some(&(behind, _)) = behind.filter(|(lead, _)| *lead > MOST_SLOTS_BEHIND) else {
@@ -100,6 +147,8 @@ impl Repairer {
             witnesses.next_visit = now + VISIT_PERIOD;
             if let Some(peer) = witnesses.next().filter(|peer| self.position(peer).is_none()) {
                 self.visit(peer, Kind::Visitor, view, now, out);
+                let asked_from = self.roster.benched_until(&peer);
+                self.position(&peer).inspect(|&at| self.partners[at].asked_from = asked_from);
             }
         }
         (has_lasted && is_shown).then_some(behind)

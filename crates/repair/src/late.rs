@@ -17,7 +17,7 @@ use keelway_signature::PublicKey;
 
 use super::budget::Admission;
 use super::partner::Partner;
-use super::{Action, Fault, Leaders, REQUEST_INDICES, Repairer, View};
+use super::{Action, Fault, Leaders, PATIENCE, REQUEST_INDICES, Repairer, SlotView, View};
 use keelway_peers::Holding;
 use keelway_transfer::{Limit, MOST_BACKGROUND_BLOCKS, Plan, Scope};
 
@@ -32,6 +32,9 @@ const SMALL_INDICES: usize = 128;
 /// A holder earns so many extra fetches with each block that is logged within this time.
 const EXTRA_EARNED: usize = 3;
 const QUICK: Duration = Duration::from_secs(3);
+
+/// A holder that was too slow for repair is taken to be so for this long after a slow fetch.
+const SLOW_FOR: Duration = Duration::from_secs(10);
 
 /// A block to fetch whole and to log.
 #[derive(Clone, Debug)]
@@ -82,6 +85,8 @@ pub(super) struct LateFetches {
     timed_out: Vec<(PublicKey, u64, Holding)>,
     /// Those of the running fetches' slots that have not ended.
     open_slots: BTreeSet<u64>,
+    /// Until when each such holder's further blocks are fetched whole too.
+    slow_until: BTreeMap<PublicKey, Duration>,
 }
 
 impl LateFetches {
@@ -93,6 +98,18 @@ impl LateFetches {
     /// The slots whose sets will go to the owner.
     pub fn open_slots(&self) -> impl Iterator<Item = u64> {
         self.open_slots.iter().copied()
+    }
+
+    /// Whether a block comes whole from this peer because it was too slow for repair. Requests for
+    /// images would then only crowd its link, since their answers are sent even after a timeout.
+    pub fn is_slow_holder(&self, peer: &PublicKey) -> bool {
+        let mut open = self.placed().filter(|(block, _)| self.open_slots.contains(&block.slot));
+        open.any(|(block, _)| block.holders.contains(peer))
+    }
+
+    /// Whether its last such block has just taken long.
+    pub fn was_slow(&self, peer: &PublicKey) -> bool {
+        self.slow_until.contains_key(peer)
     }
 
     /// The partner is being replaced for its silence, and may only be on a slow link.
@@ -258,12 +275,34 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
-        for (peer, slot, offer) in std::mem::take(&mut self.late.timed_out) {
+        let busy = Vec::from_iter(self.late.placed().flat_map(|(it, _)| it.holders.clone()));
+        self.late.slow_until.retain(|peer, until| now < *until || busy.contains(peer));
+        let is_alone = |partners: &[Partner], peer, slot| {
+            partners.iter().all(|it| it.identity == peer || !it.offers.contains_key(&slot))
+        };
+        let slow =
+            self.partners.iter().filter(|it| self.late.slow_until.contains_key(&it.identity));
+        let next = slow.filter_map(|holder| {
+            let (&slot, offer) = holder.offers.iter().find(|&(&slot, offer)| {
+                offer.id.is_some()
+                    && view.is_open(slot)
+                    && is_alone(&self.partners, holder.identity, slot)
+            })?;
+            Some((holder.identity, slot, offer.clone()))
+        });
+        let next = Vec::from_iter(next);
+        let window_from = self.window_from(view);
+        for (peer, slot, offer) in std::mem::take(&mut self.late.timed_out).into_iter().chain(next)
+        {
             if view.is_open(slot)
                 && !self.late.is_full()
                 && !self.late.is_busy(&peer)
-                && self.partners.iter().all(|it| !it.offers.contains_key(&slot))
+                && is_alone(&self.partners, peer, slot)
                 && let Some((id, leader)) = offer.id.zip(leaders.leader(slot))
+                && (self.is_owed(slot)
+                    || view.slot(slot).is_some_and(SlotView::is_seen)
+                    || self.budget.admit((slot, offer.indices()), 0, window_from, view, now)
+                        == Admission::Now)
             {
                 let (number, holders) = (self.late.last_number + 1, vec![peer]);
                 self.late.start(
@@ -287,6 +326,14 @@ impl Repairer {
         self.late.open_slots = open().map(|block| block.slot).collect();
     }
 
+    /// The fetch with this number has checked so many data indices so far.
+    pub fn on_late_progress(&mut self, number: u64, indices: u32, now: Duration) {
+        let running = self.late.running.iter().find(|(block, _)| block.number == number);
+        if let Some((catch_up, (block, _))) = self.catch_up.as_mut().zip(running) {
+            catch_up.note_progress(block, indices, &self.roster, now);
+        }
+    }
+
     /// The fetch of a [`LateBlock`] has ended. If it failed, a later survey offers the block again.
     pub fn on_late_done(&mut self, end: LateEnd, now: Duration, out: &mut Vec<Action>) {
         let Some(at) = self.late.running.iter().position(|(it, _)| it.number == end.number) else {
@@ -296,9 +343,14 @@ impl Repairer {
         if end.is_logged {
             self.budget.note_block(slot);
         }
+        let was_open = self.late.open_slots.contains(&slot);
         for holder in holders {
+            self.late.slow_until.remove(&holder);
+            let is_slow = was_open && end.is_logged && now >= began + 2 * PATIENCE;
+            self.late.slow_until.extend(is_slow.then_some((holder, now + SLOW_FOR)));
             let Some(at) = self.position(&holder) else { continue };
             self.partners[at].late_offers.remove(&slot);
+            self.partners[at].offers.retain(|&offered, _| offered != slot || !is_slow);
             let has_delivered = end.is_logged && end.givers.contains(&holder);
             let extra = &mut self.partners[at].extra_late;
             *extra = match has_delivered && now < began + QUICK {

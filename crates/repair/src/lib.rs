@@ -479,7 +479,7 @@ impl Repairer {
             }
             partner.lowest_slot().inspect(|&slot| self.budget.note_fetching(slot, now));
         }
-        self.budget.note_window(view);
+        self.budget.note_window(window_from.max(view.polled.start), view);
     }
 
     fn judge_partners(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) {

@@ -8,11 +8,14 @@ use keelway_signature::PublicKey;
 use rangemap::RangeSet;
 
 use super::allowance::{self, Allowance, MAX_OPEN_REQUESTS, MAX_OPEN_TRANSFERS};
+use super::hold::DELIVERY_LASTS;
 use super::survey::Survey;
 use super::view::View;
 use super::{Action, Leaders};
 use keelway_peers::checked::Offers;
-use keelway_peers::{Call, Holding, OLDEST_PROTOCOL_VERSION, Request};
+use keelway_peers::{
+    Call, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, OLDEST_PROTOCOL_VERSION, Request,
+};
 
 /// A partner that is silent for this long, or whose answer has come to nothing, is replaced.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -24,6 +27,9 @@ pub(super) const RESERVATION: Duration = Duration::from_secs(1);
 const SHORT_RESERVATION: Duration = Duration::from_millis(30);
 /// Slots behind the window leave this many of them to live ones.
 const REQUESTS_KEPT_FREE: usize = 2;
+/// The most slots, and ranges in them, that are kept of one partner's offers: four full answers.
+const MOST_OFFERS: usize = MAX_POLL_SLOTS + 1024;
+const MOST_RANGES: usize = 4 * MAX_ANSWER_RANGES;
 /// A log is trimmed while it is read, so a partner may lack this many old slots that it offered.
 const MOST_FAILED_OFFERS: usize = 64;
 
@@ -130,6 +136,8 @@ pub(super) struct Partner {
     pub waiting_since: Duration,
     /// When this node last had no room for its answers.
     pub held_up_at: Duration,
+    /// It was called only as a witness while it was on the bench, and is asked for nothing before this.
+    pub asked_from: Duration,
     /// When it was last polled for the whole window.
     pub polled_at: Option<Duration>,
     /// Each slot below this one has been in a poll or a survey.
@@ -142,6 +150,8 @@ pub(super) struct Partner {
     /// Its offers hold slots open from this one on, because of what it has delivered since it last
     /// failed one: the window's if that was in the window, and all if it was older.
     pub believed_from: Option<u64>,
+    /// When it last bore that out.
+    pub delivered_at: Duration,
     /// A slot behind the window that it has delivered since the last step.
     pub old_delivery: Option<u64>,
     /// A slot behind the poll of which it has named a proof since the last step.
@@ -180,11 +190,13 @@ impl Partner {
             since: now,
             waiting_since: now,
             held_up_at: now,
+            asked_from: now,
             polled_at: None,
             open_poll: None,
             round_trip: PATIENCE,
             is_serving: false,
             believed_from: None,
+            delivered_at: now,
             old_delivery: None,
             old_proof: None,
             failed_offers: 0,
@@ -225,7 +237,12 @@ impl Partner {
             (from, self.failed_offers) = (0, 0);
             (self.survey.delivered_at, self.old_delivery) = (Some(now), Some(slot));
         }
-        self.believed_from = Some(self.believed_from.map_or(from, |before| before.min(from)));
+        // Live sets don't keep up the credit for old ones.
+        let has_lapsed = now >= self.delivered_at + DELIVERY_LASTS;
+        if has_lapsed || self.believed_from.is_none_or(|before| from == 0 || before > 0) {
+            let before = self.believed_from.filter(|_| !has_lapsed);
+            (self.believed_from, self.delivered_at) = (Some(before.unwrap_or(from).min(from)), now);
+        }
     }
 
     /// Counts an old slot that it offered and did not give. Returns whether it may stay.
@@ -356,6 +373,22 @@ impl Partner {
         // A whole block that has left its window is offered in surveys alone.
         self.offers.retain(|slot, offer| !polled.contains(slot) || offer.id.is_some());
         self.offers.extend(offers);
+        self.limit_offers(polled);
+    }
+
+    /// Bounds the memory of what it has offered. The `newest` offers stay as they are.
+    pub fn limit_offers(&mut self, newest: &Range<u64>) {
+        for offers in self.debt.iter_mut().chain([&mut self.offers, &mut self.late_offers]) {
+            while offers.len() > MOST_OFFERS {
+                offers.pop_first();
+            }
+            if offers.values().map(|it| it.ranges.capacity()).sum::<usize>() > MOST_RANGES {
+                for (_, offer) in offers.iter_mut().filter(|(slot, _)| !newest.contains(slot)) {
+                    offer.ranges.truncate(1);
+                    offer.ranges.shrink_to_fit();
+                }
+            }
+        }
     }
 
     /// Stops asking it for these kinds of proof in `slot`.
@@ -386,6 +419,19 @@ mod tests {
     use keelway_reassembly::{ConflictKind, Lacking, SlotSet};
 
     use super::*;
+
+    #[test]
+    fn what_is_kept_of_a_partners_offers_is_bounded() {
+        let identity = keelway_signature::Keypair::from_seed([1; 32]).public();
+        let mut partner = Partner::new(identity, Kind::Standing, Duration::ZERO);
+        let ranges = Vec::from_iter((0..8192).map(|at| 2 * at..2 * at + 1));
+        for slot in 0..100 {
+            partner.offers.insert(slot, Holding { ranges: ranges.clone(), ..Holding::default() });
+            partner.limit_offers(&(slot..slot + 1));
+            assert_eq!(partner.offers[&slot].ranges, ranges);
+        }
+        assert!(partner.offers.values().map(|it| it.ranges.capacity()).sum::<usize>() < 50_000);
+    }
 
     /// Only a proof that abandons is asked for once its slot has ended.
     #[test]

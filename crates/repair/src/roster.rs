@@ -87,6 +87,10 @@ impl Roster {
         *peer != self.me && self.records.get(peer).is_none_or(|record| record.benched_until <= now)
     }
 
+    pub fn benched_until(&self, peer: &PublicKey) -> Duration {
+        self.records.get(peer).map_or(Duration::ZERO, |record| record.benched_until)
+    }
+
     pub fn bench(&mut self, peer: PublicKey, fault: Fault, now: Duration) {
         let record = self.records.entry(peer).or_default();
         record.benched_until = now + fault.bench_time(record.faults);

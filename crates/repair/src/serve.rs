@@ -7,10 +7,9 @@ use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
 use keelway_reassembly::{ConflictKind, FarLink, LeakyBucket};
 
-use keelway_peers::{Answer, Holding, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload};
-
-/// The most ranges in the answer to one poll: 64 kB. The rest is offered at later polls.
-const MAX_ANSWER_RANGES: usize = 8192;
+use keelway_peers::{
+    Answer, Holding, MAX_ANSWER_RANGES, MAX_POLL_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request, Upload,
+};
 
 /// A node's durable records. What is trimmed or damaged is left out.
 pub trait Store {
@@ -82,6 +81,22 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
     }
 }
 
+/// The answer of a node that is catching up. It offers only what a poll lacks of the blocks that its
+/// own host has submitted, since no other node may have those. Must not wait for the disk.
+pub fn answer_unready(
+    request: &Request,
+    store: &(impl Store + ?Sized),
+    has_led: impl Fn(u64) -> bool,
+) -> Answer {
+    let Request::Holdings { first_slot, fingerprints, .. } = request else {
+        return Answer::CatchingUp;
+    };
+    let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
+    let Answer::Holdings(mut own) = answer(request, store) else { return Answer::CatchingUp };
+    own.retain(|(slot, _)| polled.contains(slot) && has_led(*slot));
+    if own.is_empty() { Answer::CatchingUp } else { Answer::Holdings(own) }
+}
+
 /// Cuts an answer to size, so that slots full of holes can't crowd out the others. A slot that
 /// loses ranges keeps other ones at each poll.
 fn share_ranges(holdings: &mut [(u64, Holding)], salt: u64) {
@@ -139,26 +154,30 @@ pub fn completing(set: &WholeSet, held: Positions) -> Vec<Bytes> {
 
 /// One peer's rate limit, as time: each answer uses some up, and the peer waits once it is ahead.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct RateLimit(LeakyBucket);
+pub struct RateLimit {
+    all: LeakyBucket,
+    /// One answer of a transfer can take seconds of a low rate, and repair must not wait for that.
+    repair: LeakyBucket,
+}
 
 impl RateLimit {
     /// How far ahead a peer may get.
     const BURST: Duration = Duration::from_millis(200);
 
-    /// When the peer's next request may be served. Transfers leave half of the burst to live repair.
+    /// When the peer's next request may be served. Transfers get what live repair leaves.
     pub fn opens_at(&self, is_transfer: bool) -> Duration {
-        self.0.due(if is_transfer { Self::BURST / 2 } else { Self::BURST })
+        if is_transfer { self.all.due(Self::BURST / 2) } else { self.repair.due(Self::BURST) }
     }
 
     /// Whether it is as good as new, and can be forgotten.
     pub fn is_paid(&self, now: Duration) -> bool {
-        self.0.debt(now).is_zero()
+        self.all.debt(now).is_zero()
     }
 
     /// Charges for `request`, whose answer took `bytes`, and a worker for the time `work`.
     pub fn charge(
         &mut self,
-        request: &Request,
+        (request, is_transfer): (&Request, bool),
         bytes: usize,
         work: Duration,
         bytes_per_s: u64,
@@ -177,7 +196,11 @@ impl RateLimit {
             _ => Duration::from_millis(1),
         };
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
-        self.0.charge(least.max(by_size).max(work), now);
+        let cost = least.max(by_size).max(work);
+        self.all.charge(cost, now);
+        if !is_transfer {
+            self.repair.charge(cost, now);
+        }
     }
 }
 

@@ -66,6 +66,7 @@ impl Partner {
         let is_wanted = |slot: &u64| listed.contains(slot) && leaders.leader(*slot).is_some();
         let wanted = held.into_iter().filter(|(slot, _)| is_wanted(slot));
         self.offers.extend(wanted.map(|(slot, held)| (slot, held.into_offer())));
+        self.limit_offers(&listed);
         !listed.is_empty()
     }
 

@@ -18,6 +18,8 @@ static ENDED: SlotView = SlotView::empty(true);
 pub struct View {
     /// The slot that the clock or the host says is current.
     pub tip: u64,
+    /// The host's last rooted slot, if the driver knows it.
+    pub root: Option<u64>,
     /// The regular window, which polls cover.
     pub polled: Range<u64>,
     /// While the host is silent, the true window may start this many slots lower.

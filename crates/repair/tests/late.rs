@@ -415,3 +415,41 @@ fn a_host_that_replays_far_behind_its_peers_waits_for_no_timer() {
         }
     }
 }
+
+/// A node that is catching up has begun a whole fetch from its only peer, which answers no request
+/// for sets in time.
+fn beside_slow_holder(held: &[u64]) -> Node {
+    let mut node = Node::new(0, list(2), 0, &[]);
+    node.view.slots.extend(held.iter().map(|&slot| (slot, SlotView::default())));
+    assert!(node.run_until(secs(5), |_, request| holding(held, request), Node::has_fetch));
+    node
+}
+
+#[test]
+fn a_node_that_catches_up_waits_for_a_slow_holder_while_new_sets_are_checked() {
+    let (mut node, held) = (beside_slow_holder(&[TIP - 5]), [TIP - 5]);
+    for round in 1..20 {
+        node.run(secs(5), |_, request| holding(&held, request));
+        node.repairer.on_late_progress(node.fetches[0].number, 32 * round.min(10), node.now);
+        let is_ready = *node.repairer.readiness() == Readiness::Ready;
+        assert!(is_ready == (round > 16) || round == 16, "round {round}");
+    }
+}
+
+#[test]
+fn a_slow_holder_is_asked_for_one_whole_block_after_another_and_for_no_images() {
+    let held = [TIP - 10, TIP - 9];
+    let mut node = beside_slow_holder(&held);
+    for slot in held {
+        for _ in 0..250 {
+            node.now += STEP;
+            node.step(|_, request| {
+                assert!(!matches!(request, Request::Images { .. }));
+                holding(&held, request)
+            });
+            node.repairer.note_version(key(1), keelway_peers::PROTOCOL_VERSION);
+        }
+        assert_eq!(node.end_fetch(true), slot);
+        node.view.slots.get_mut(&slot).unwrap().ended = true;
+    }
+}

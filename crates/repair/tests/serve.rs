@@ -74,3 +74,11 @@ fn transfers_get_half_of_what_relaying_leaves_of_the_upload() {
         assert!(expected.contains(&mb_per_s), "{mb_per_s} MB/s beside {relayed_mb_per_s}");
     }
 }
+
+#[test]
+fn a_transfer_that_overdraws_a_peers_rate_holds_up_no_poll() {
+    let (mut limit, now) = (keelway_repair::serve::RateLimit::default(), std::time::Duration::ZERO);
+    let request = Request::Images { slot: 0, indices: 0..256 };
+    limit.charge((&request, true), 320 << 10, now, 32 << 10, now);
+    assert_eq!((limit.opens_at(false), limit.opens_at(true).as_secs()), (now, 9));
+}

@@ -565,3 +565,122 @@ fn a_start_compares_the_whole_log_and_its_newest_blocks_first() {
     let recent = tip - 10 - 16_384;
     assert_eq!(node.compared, [(1, recent..tip - 10), (1, 900..recent)]);
 }
+
+/// Runs for 5 s beside a peer that holds these slots, and counts what is asked for as filled.
+fn fill(node: &mut Node, held: Range<u64>) {
+    for _ in 0..50 {
+        node.step(|_, request| serve(held.clone(), 32, request));
+        node.view.filled_bytes = 32_000 * node.asked.len() as u64;
+    }
+}
+
+/// Its log had room for ten blocks of an outage from slot 900 on.
+fn with_outage_left_to_history() -> Node {
+    let mut node = Node::new(0, 2, 0, 900).caught_up();
+    node.view.fill_limit_bytes = 10 * 32_000;
+    fill(&mut node, 900..TIP - 10);
+    assert_eq!(node.asked, Vec::from_iter(900..910));
+    node
+}
+
+#[test]
+fn slots_that_were_left_to_history_are_fetched_once_the_window_has_come_back_to_them() {
+    let mut node = with_outage_left_to_history();
+    node.set_tip(950);
+    fill(&mut node, 940..950);
+    assert!((940..950).all(|slot| node.asked.contains(&slot)), "{:?}", node.asked);
+}
+
+#[test]
+fn slots_that_were_left_to_history_get_a_new_budget_from_the_hosts_root_on() {
+    let mut node = with_outage_left_to_history();
+    node.view.root = Some(949);
+    (0..3).for_each(|_| fill(&mut node, 900..TIP - 10));
+    assert_eq!(node.asked[10..], Vec::from_iter(950..960));
+}
+
+#[test]
+fn an_outage_that_follows_closely_on_another_has_a_limit_too() {
+    let mut node = Node::new(0, 2, 0, 900).caught_up();
+    node.view.fill_limit_bytes = 10 * 32_000;
+    fill(&mut node, 900..901);
+    node.set_tip(TIP + 100);
+    fill(&mut node, TIP..TIP + 80);
+    assert_eq!(node.asked[1..], Vec::from_iter(TIP..TIP + 10));
+}
+
+#[test]
+fn a_partner_that_has_stopped_delivering_holds_no_slot_open() {
+    let mut node = Node::new(0, 2, 0, 900).caught_up();
+    node.view.lacking =
+        Lacking::new(900..TIP + 2, [901].into_iter().collect(), [901].into_iter().collect());
+    // It gives slot 900, offers the ended slot 901, and lists one slot a page from there on.
+    let liar = |_, request: &Request| match request {
+        Request::Blocks { slots } if slots[0].start > 900 => {
+            Some(Answer::Blocks { held: vec![], listed_below: slots[0].start + 1, reaches_from: 0 })
+        }
+        Request::Blocks { .. } => {
+            let held = vec![(900, block(32)), (901, block(32))];
+            Some(Answer::Blocks { held, listed_below: 902, reaches_from: 0 })
+        }
+        _ => hold_nothing(request),
+    };
+    while !node.holds_open(989) {
+        assert!(node.now.as_secs() < 10);
+        node.step(liar);
+    }
+    for _ in 0..20 {
+        node.step(liar);
+        node.now += 4 * STEP;
+    }
+    assert!(!node.holds_open(989));
+}
+
+#[test]
+fn a_node_that_drops_each_partner_as_fruitless_still_knows_that_it_is_behind() {
+    let mut node = Node::new(0, 4, 0, TIP - 10).caught_up();
+    node.view.slots.get_mut(&(TIP - 10)).unwrap().holding = block(1);
+    let peers = |_, request: &Request| match request {
+        Request::Sets { .. } => Some(Answer::Fragments(Vec::new())),
+        _ => serve(TIP + 1..TIP + 2, 32, request),
+    };
+    node.run(5, peers);
+    for _ in 0..400 {
+        node.step(peers);
+        assert_eq!(node.repairer.lag(), Some(&Lag::Behind(11)), "{:?}", node.now);
+    }
+}
+
+#[test]
+fn a_node_without_any_block_is_behind_peers_that_get_new_ones() {
+    let mut node = Node::new(0, 4, 0, TIP - 10).caught_up();
+    let mut run = |newest| {
+        node.run(10, |_, request| serve_with_newest(newest..newest + 1, 32, request));
+        node.repairer.lag().cloned()
+    };
+    assert_eq!((run(100), run(130)), (None, Some(Lag::Behind(30))));
+}
+
+#[test]
+fn a_node_whose_host_is_silent_waits_for_blocks_beyond_all_that_it_admits() {
+    let mut node = Node::new(0, 4, 0, TIP - 10);
+    node.view.lacking.slots.end = TIP + 20;
+    let peers = |_, request: &_| serve_with_newest(TIP + 30..TIP + 40, 32, request);
+    node.run(5, peers);
+    assert!(!node.is_ready());
+    node.set_tip(TIP + 40);
+    node.run(5, peers);
+    assert!(node.is_ready() && node.asked.contains(&(TIP + 30)));
+}
+
+#[test]
+fn after_a_cut_a_node_is_in_step_only_once_it_counts_what_is_left_to_fill() {
+    let mut node = Node::new(0, 4, 0, TIP - 10).caught_up();
+    node.run(10, |_, _| None);
+    node.set_tip(TIP + 100);
+    while node.repairer.lag().is_some() {
+        assert!(node.now.as_secs() < 14);
+        node.step(|_, request| serve(TIP..TIP + 90, 1024, request));
+    }
+    assert!(node.holds_open(TIP + 89));
+}

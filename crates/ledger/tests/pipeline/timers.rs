@@ -127,3 +127,20 @@ fn an_expired_slot_wants_a_late_block_once_it_is_closed_though_a_crash_cuts_its_
     rig.move_window(window);
     assert!(lacking(&rig).has_ended(1_000) && !lacking(&rig).takes_packets(1_000));
 }
+
+#[test]
+fn a_slot_whose_timer_ran_out_in_the_window_does_not_expire_during_a_cut() {
+    let mut rig = rig_at(1_000);
+    lead(&mut rig, 1_000..1_001);
+    rig.send(&child(&rig, 1_001, 1_000).data()[..1]);
+    let mut tracker = tracker(TipSource::AwaitingHost).with_peers(true);
+    // The chain runs at half of its pace, and the cut lasts from 200 to 400.
+    for time in 0..402 {
+        tracker.set_source(TipSource::Host { tip: 1_001 + u64::from(time / 2) });
+        if !(200..400).contains(&time) {
+            tracker.note_contact(after(time, 0).monotonic);
+        }
+        rig.move_window(tracker.window(after(time, 0)));
+        assert_eq!(rig.story(1_001) == "dA", time >= 400, "at {time}");
+    }
+}

@@ -158,6 +158,7 @@ impl Host for PeerHost {
             })
             .await?;
         view.congested = asked_at.elapsed() > CONGESTED_WAIT;
+        view.root = self.core.tip.lock().host().root;
         view.logged_bytes = Some(self.logged_bytes());
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
@@ -170,6 +171,10 @@ impl Host for PeerHost {
         }
         self.log.complete(&mut view);
         Some(view)
+    }
+
+    fn has_led(&self, slot: u64) -> bool {
+        self.relay.has_led(slot)
     }
 
     fn is_stalled(&self) -> bool {

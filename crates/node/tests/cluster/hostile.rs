@@ -161,7 +161,8 @@ async fn liars_neither_stall_catching_up_nor_spoil_a_fetch() {
         });
     }
     rig.start(2);
-    rig.until_ready().await;
+    // Half of the members say that they are 29 slots ahead, so it may also call itself behind.
+    until("it has caught up", || rig.nodes[&2].history(0, 0).is_ok()).await;
     assert_eq!(rig.blocks(2).await, 1);
     rig.all_deliver(&block).await;
     assert!(rig.counts(2).fruitless_partners >= 2);
@@ -255,4 +256,20 @@ async fn a_fetch_that_a_stop_cuts_short_does_not_deny_the_block() {
     let node = rig.nodes[&1].handle();
     let (fetched, ()) = tokio::join!(node.fetch_block(600, [1; 32]), async { rig.stop(1) });
     assert_eq!(fetched.err(), Some(keelway_node::Refusal::Stopping));
+}
+
+#[tokio::test]
+async fn a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted() {
+    let (mut rig, own) = (Rig::new(2), Block::new(TIP, 1, 0));
+    rig.preload(0, &[&Block::new(TIP - 1, 1, 0)]).await;
+    rig.start(0);
+    rig.nodes[&0].submit_fragments(own.fragments()).await.unwrap();
+    rig.nodes[&0].flush().await.unwrap();
+    let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
+    let Ok(Answer::Holdings(slots)) = ask(&mut connection, poll()).await else { panic!() };
+    assert!(matches!(slots[..], [(TIP, _)]));
+    let sets = |slot| Request::Sets { slot, indices: 0..32, held: Vec::new() };
+    let given = ask(&mut connection, sets(TIP)).await.unwrap();
+    assert!(matches!(given, Answer::Fragments(fragments) if fragments.len() == 32));
+    assert_eq!(ask(&mut connection, sets(TIP - 1)).await.unwrap(), Answer::CatchingUp);
 }

@@ -175,6 +175,8 @@ impl Sequencer {
         let mut owed: Vec<u64> = due.map(|(_, slot)| slot).collect();
 
         let behind = self.slots.range(..window.expire_below).map(|(&slot, _)| slot);
+        // On a slow chain, a timer runs out before its slot leaves the window. A cut may lie between.
+        let behind = behind.filter(|_| !window.is_cut_off);
         let behind: Vec<u64> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
         for &slot in behind.iter().chain(&owed) {
             match self.is_open(slot) && self.backlog.cost_of(slot) == 0 {

@@ -18,6 +18,7 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::sleep_until;
 
 use super::{Host, Parts, Service};
+use crate::budget::BYTES_PER_INDEX;
 use crate::serve::Store;
 use crate::{Action, LateBlock, LateEnd, MAX_OPEN_REQUESTS, REQUEST_INDICES, Readiness, Repairer};
 use keelway_peers::Counter;
@@ -27,6 +28,7 @@ use keelway_peers::{Call, MAX_REPLY_BYTES, Request};
 /// The least time between two steps that commits cause: while answers are being logged, and else.
 const FETCHING_STEP: Duration = Duration::from_millis(5);
 const QUIET_STEP: Duration = Duration::from_millis(15);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 /// Repair's own calls always fit; proofs to pass on may not, and are then left to polls.
 const CALLS_QUEUED: usize = 3 * MAX_OPEN_REQUESTS;
 const EVENTS_QUEUED: usize = 8;
@@ -79,16 +81,32 @@ struct Driver<H> {
 struct LateTasks {
     tasks: JoinSet<LateEnd>,
     by_number: HashMap<u64, AbortHandle>,
+    /// The data indices that each has checked, as far as that is news.
+    progress: Arc<parking_lot::Mutex<HashMap<u64, u32>>>,
 }
 
 impl LateTasks {
     fn start<H: Host>(&mut self, service: Arc<Service<H>>, block: LateBlock) {
         let LateBlock { number, slot, id, leader, .. } = block;
+        let progress = self.progress.clone();
         let task = self.tasks.spawn(async move {
             let drafts = service.parts.host.drafts();
             let draft = move || Arc::new(drafts.for_log((slot, id), leader));
             let draft = keelway_pool::run(keelway_pool::Queue::Host, draft).await;
-            let givers = service.clone().fetch(draft.clone(), block.plan()).await.givers;
+            let watch = async {
+                loop {
+                    tokio::time::sleep(PROGRESS_PERIOD).await;
+                    let draft = draft.clone();
+                    let size = move || draft.size();
+                    let (sets, bytes) = keelway_pool::run(keelway_pool::Queue::Host, size).await;
+                    let indices = (bytes / BYTES_PER_INDEX).max(sets as u64);
+                    progress.lock().insert(number, indices as u32);
+                }
+            };
+            let givers = tokio::select! {
+                report = service.clone().fetch(draft.clone(), block.plan()) => report.givers,
+                never = watch => never,
+            };
             LateEnd { number, is_logged: service.parts.host.log_late(draft).await, givers }
         });
         self.by_number.retain(|_, task| !task.is_finished());
@@ -132,6 +150,9 @@ pub(super) async fn repair<H: Host>(service: Arc<Service<H>>) {
         }
         while let Some(ended) = driver.late.tasks.try_join_next() {
             driver.end_late(ended);
+        }
+        for (number, indices) in driver.late.progress.lock().drain() {
+            driver.repairer.on_late_progress(number, indices, service.now());
         }
         while driver.ingests.try_join_next().is_some() {}
         view.congested |= driver.ingests.len() >= ANSWERS_QUEUED;

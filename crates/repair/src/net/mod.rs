@@ -38,6 +38,10 @@ pub trait Host: Send + Sync + 'static {
     fn chain(&self) -> Chain;
     /// Holds the `coming` slots open, and gives the window as it is now. `None` once the node has stopped.
     fn view(&self, coming: SlotSet) -> impl Future<Output = Option<View>> + Send;
+    /// Whether its validator has submitted fragments of the slot in this run.
+    fn has_led(&self, _slot: u64) -> bool {
+        false
+    }
     /// Whether its disk takes nothing now.
     fn is_stalled(&self) -> bool {
         false

@@ -21,7 +21,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{Host, Service};
 use crate::Readiness;
-use crate::serve::{RateLimit, UploadShare, answer, join_sets, rebuild_sets};
+use crate::serve::{RateLimit, UploadShare, answer, answer_unready, join_sets, rebuild_sets};
 use keelway_peers::Counter;
 use keelway_peers::net::{Admission, Connection, Permits, Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Reply, Request};
@@ -259,7 +259,9 @@ impl<H: Host> Server<H> {
             if self.must_warn(&peer, &request, &answer) { Answer::CatchingUp } else { answer };
         let frame = keelway_peers::Message::encode(&Reply { id, answer });
         let (rate, now) = (self.service.parts.serve_bytes_per_s, self.service.now());
-        self.with_limit(&peer, |limit| limit.charge(&request, frame.len(), work, rate, now));
+        self.with_limit(&peer, |limit| {
+            limit.charge((&request, is_transfer), frame.len(), work, rate, now)
+        });
         if is_transfer {
             let (parts, list) = (&self.service.parts, self.service.list());
             let upload = list.find(&parts.directory.identity()).map(|me| me.upload);
@@ -303,8 +305,11 @@ impl<H: Host> Server<H> {
         if let Request::TakeProof(proof) = &**request {
             parts.host.ingest(proof.fragments.clone()).await;
         }
-        if *parts.readiness.borrow() != Readiness::Ready {
-            return (Answer::CatchingUp, Duration::ZERO);
+        if *parts.readiness.borrow() != Readiness::Ready
+            && !request.slot().is_some_and(|slot| parts.host.has_led(slot))
+        {
+            let has_led = |slot| parts.host.has_led(slot);
+            return (answer_unready(request, parts.host.log(), has_led), Duration::ZERO);
         }
         if matches!(**request, Request::Holdings { .. } | Request::TakeProof(_)) {
             return (answer(request, parts.host.log()), Duration::ZERO);

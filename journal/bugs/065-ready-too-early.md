@@ -1,0 +1,28 @@
+# 65: a node says ready, or nothing left to fill, too early
+
+Status: open
+
+Found by a model that checked a record of clients' requests (`ready_with_stale_tip.py`, `filled_too_early.py`). The slow holder was a known limit.
+
+## Cause
+
+1. On a chain of 200 ms slots, the peers' newest block lay beyond all that a silent host's window admits, and was then not believed. The first guess, an off-by-one between the poll and the survey, was not needed to explain it.
+2. The first answer after a cut ended "cut off", before anything was offered or counted.
+3. A block from a slow holder is fetched whole and reaches the log at the end, so it earned no wait.
+
+## The fix
+
+1. While the host is silent, a peer that names such a block is not matched. The 30 s bound that.
+2. After a cut the node stays unready until all that its partners offer of the past is counted in `slots_to_fill`, for 4 s at most. Counting bare offers instead would let one liar keep a host from leading.
+3. The checked sets of such a fetch renew the wait as logged ones do. A second try counts only past where the first got.
+
+Two leaders who sign early can still move a silent host's tip. That was not changed or tried, and is all that keeps this bug open.
+
+## Tests and runs
+
+`a_node_whose_host_is_silent_waits_for_blocks_beyond_all_that_it_admits`, `after_a_cut_a_node_is_in_step_only_once_it_counts_what_is_left_to_fill` and
+`a_node_that_catches_up_waits_for_a_slow_holder_while_new_sets_are_checked`. The last shows the third cause in virtual time only. Both scripts pass.
+
+## Cost
+
+Readiness comes a few round trips later after a cut, and a second later if a partner is dead. With a silent host, one liar among four can delay a start by 30 s, as it could already by withholding.

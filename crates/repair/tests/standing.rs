@@ -684,3 +684,12 @@ fn after_a_cut_a_node_is_in_step_only_once_it_counts_what_is_left_to_fill() {
     }
     assert!(node.holds_open(TIP + 89));
 }
+
+/// A partner may have 128 requests open, so the order in which blocks complete shows nothing.
+#[test]
+fn an_outage_is_asked_for_oldest_first() {
+    let mut node = Node::new(0, 3, 0, 800);
+    node.run(20, |_, request| serve(800..TIP - 10, 64, request));
+    node.asked.dedup();
+    assert_eq!(node.asked, Vec::from_iter(800..TIP - 10));
+}

@@ -82,7 +82,7 @@ fn assert_delivered(events: &[Kind], blocks: &[Block]) {
 }
 
 #[tokio::test]
-async fn an_outage_is_filled_oldest_first_with_the_block_that_it_cut_short() {
+async fn an_outage_is_filled_with_the_block_that_it_cut_short() {
     let blocks = chain((700..=TIP).filter(|slot| slot % 7 != 3), 2);
     let mut rig = peers_with(&blocks).await;
     live_through(&rig, 0, &blocks[..10], 1).await;
@@ -90,13 +90,6 @@ async fn an_outage_is_filled_oldest_first_with_the_block_that_it_cut_short() {
     let (events, gaps) = settled(&rig, &blocks).await;
     assert_delivered(&events, &blocks);
     assert_eq!(gaps, []);
-
-    let old = |it: &Kind| if let Kind::Block(it) = it { Some(it.slot) } else { None };
-    let order: Vec<_> = events.iter().filter_map(old).filter(|&slot| slot < TIP - 20).collect();
-    // Each of the two peers has up to 14 requests open.
-    let is_near_its_place =
-        |(place, slot)| blocks[..blocks.len().min(place + 29)].iter().any(|it| it.slot == slot);
-    assert!(order.iter().copied().enumerate().all(is_near_its_place), "{order:?}");
 }
 
 #[tokio::test]

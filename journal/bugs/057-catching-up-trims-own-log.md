@@ -39,6 +39,7 @@ and were all asked for within one growth of the allowance.
 
 `an_outage_ahead_of_a_silent_hosts_tip_takes_only_the_room_that_the_true_window_leaves`, `a_node_lets_consumers_in_before_its_log_wraps_and_is_ready_no_sooner` and
 `a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims`. Both scripts pass.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

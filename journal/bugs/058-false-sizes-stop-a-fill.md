@@ -26,7 +26,8 @@ Never ending an outage, and only dropping offers, was considered. Each survey th
 ## Tests and runs
 
 `a_false_size_costs_an_outage_none_of_its_blocks` and `a_partner_that_leaves_one_call_open_is_replaced_whatever_else_it_answers`. A test of `OpenCalls` asserted that a reply may skip calls, and now asserts that it may not.
-Both scripts pass.
+The first version of the test of sizes passed without the fix, because all true blocks were asked for before the false one was judged. Both scripts pass.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

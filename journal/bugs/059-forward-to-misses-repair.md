@@ -20,6 +20,7 @@ A late block of a slot that has left the window is still not forwarded: the node
 ## Tests and runs
 
 `a_block_that_comes_by_transfer_is_forwarded`. The script passes.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

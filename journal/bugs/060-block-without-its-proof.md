@@ -24,7 +24,8 @@ Found by three models: one checking a record of clients' requests, one testing p
 
 `a_proof_that_came_after_its_block_is_listed_for_as_long_as_the_log_has_the_slot`, `a_whole_version_that_is_shorter_than_the_sets_held_is_reported_by_all`,
 `a_start_compares_the_whole_log_and_its_newest_blocks_first`, `a_proof_that_one_node_finds_behind_the_window_reaches_the_others`, `a_history_gives_the_proof_that_a_peer_has_with_the_block` and
-`the_conflict_that_comes_with_a_block_is_given_before_its_ranges`. All five scripts pass.
+`the_conflict_that_comes_with_a_block_is_given_before_its_ranges`. All five cases pass.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -23,6 +23,7 @@ The node waits, since that peer does all that an honest one would, and says how 
 
 `a_peer_that_gives_live_slots_and_names_the_next_keeps_no_node_unready` and `a_lone_holder_that_trickles_slower_than_any_honest_link_keeps_no_node_unready`, which also reproduces the trickle, in virtual time.
 The script passes: the node is ready after about 33 s.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

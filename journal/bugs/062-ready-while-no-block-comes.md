@@ -22,6 +22,7 @@ Such a witness is now polled, which also keeps the node from saying that it is c
 `a_node_that_drops_each_partner_as_fruitless_still_knows_that_it_is_behind` and `a_node_without_any_block_is_behind_peers_that_get_new_ones`. Both scripts pass.
 
 `liars_neither_stall_catching_up_nor_spoil_a_fetch` had passed only through this bug. Three of its six members claim to be 29 slots ahead, which is enough to make a node behind. It now waits until the node has caught up, and not for `/ready`.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -16,6 +16,7 @@ A peer that goes on giving true old sets still holds what it offers, as the prom
 ## Tests and runs
 
 `a_partner_that_has_stopped_delivering_holds_no_slot_open`. The script passes.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -22,6 +22,7 @@ Two leaders who sign early can still move a silent host's tip. That was not chan
 
 `a_node_whose_host_is_silent_waits_for_blocks_beyond_all_that_it_admits`, `after_a_cut_a_node_is_in_step_only_once_it_counts_what_is_left_to_fill` and
 `a_node_that_catches_up_waits_for_a_slow_holder_while_new_sets_are_checked`. The last shows the third cause in virtual time only. Both scripts pass.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -15,6 +15,7 @@ The window says whether the timers stand still, and no slot expires for having l
 ## Tests and runs
 
 `a_slot_whose_timer_ran_out_in_the_window_does_not_expire_during_a_cut`. The script passes.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

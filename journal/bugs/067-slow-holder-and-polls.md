@@ -17,6 +17,7 @@ Found by a model testing peers on slow links (`outage_slow_holder.py`, `transfer
 ## Tests and runs
 
 `a_slow_holder_is_asked_for_one_whole_block_after_another_and_for_no_images` and `a_transfer_that_overdraws_a_peers_rate_holds_up_no_poll`. Both scripts pass.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -15,6 +15,7 @@ A slot above every running outage that has left the window begins another. Each 
 ## Tests and runs
 
 `an_outage_that_follows_closely_on_another_has_a_limit_too`. The script passes, with 1.9 MiB.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

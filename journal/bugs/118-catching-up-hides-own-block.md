@@ -16,6 +16,7 @@ The asker counts such a peer as holding nothing either way, so the offer can onl
 ## Tests and runs
 
 `a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted`. The script passes.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -15,6 +15,7 @@ No slot from the window's tail on is ever left to History. If the tail falls bac
 ## Tests and runs
 
 `slots_that_were_left_to_history_are_fetched_once_the_window_has_come_back_to_them`. The script passes, and the blocks of the wrong time come too.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

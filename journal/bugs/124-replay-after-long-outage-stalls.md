@@ -15,6 +15,7 @@ Once the slot after the root is one that was left, the rest of that stretch is l
 ## Tests and runs
 
 `slots_that_were_left_to_history_get_a_new_budget_from_the_hosts_root_on`. The script passes.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
 
 ## Cost
 

@@ -482,16 +482,17 @@ fn a_node_lets_consumers_in_before_its_log_wraps_and_is_ready_no_sooner() {
 fn a_false_size_costs_an_outage_none_of_its_blocks() {
     let mut node = Node::new(0, 4, 0, 900).caught_up();
     node.view.fill_limit_bytes = 60 * 32_000;
-    let honest = |peer, request: &_| {
-        let mut answer = serve(900..951, 32, request)?;
+    let peers = |peer, request: &_, held_below| {
+        let mut answer = serve(900..held_below, 32, request)?;
         if let Answer::Blocks { held, .. } = &mut answer {
             held.retain(|(slot, _)| (*slot == 940) == (peer == 3));
             held.iter_mut().filter(|_| peer == 3).for_each(|(_, held)| *held = block(65_536));
         }
         Some(answer)
     };
-    for _ in 0..300 {
-        node.step(honest);
+    // The blocks above the false one are offered last.
+    for step in 0..300 {
+        node.step(|peer, request| peers(peer, request, if step < 100 { 941 } else { 951 }));
         node.view.filled_bytes = 32_000 * node.asked.len() as u64;
     }
     assert_eq!(BTreeSet::from_iter(node.asked), (900..951).filter(|&it| it != 940).collect());
@@ -520,16 +521,17 @@ fn a_peer_that_gives_live_slots_and_names_the_next_keeps_no_node_unready() {
         (0..4).for_each(|_| {
             node.step(|peer, request| match request {
                 _ if peer != 3 => hold_nothing(request),
-                Request::Sets { slot, .. } if *slot > tip => None,
+                // It withholds every fifth slot, so that the node never has all that it offers.
+                Request::Sets { slot, .. } if slot % 5 == 0 => None,
                 Request::Holdings { .. } => {
-                    let offers = [(tip, 256), (tip + 1, 65_536), (tip + 2, 1)];
-                    Some(Answer::Holdings(offers.map(|(slot, size)| (slot, block(size))).into()))
+                    let withheld = (tip - 9..=tip).filter(|slot| slot % 5 == 0);
+                    let given = [tip, tip + 2].map(|slot| (slot, block(128))).into_iter();
+                    let offers = given.chain(withheld.map(|slot| (slot, block(65_536))));
+                    Some(Answer::Holdings(offers.collect()))
                 }
                 _ => serve(0..0, 1, request),
             })
         });
-        // The relay brings each block in the end.
-        node.view.slots.get_mut(&tip).unwrap().ended = true;
     }
     assert!(node.is_ready());
 }

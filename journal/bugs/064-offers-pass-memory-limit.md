@@ -17,7 +17,7 @@ Refusing such answers would have been as safe, but cutting them can't misjudge a
 ## Tests and runs
 
 `a_poll_keeps_no_more_ranges_than_an_honest_answer_has` and `what_is_kept_of_a_partners_offers_is_bounded`. The script passes.
-Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has that fault.
+Each new test was seen to fail with its defence taken out, and `testing/planted/faults.toml` has the first fault.
 
 ## Cost
 

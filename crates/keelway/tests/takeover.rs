@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::path::Path;
+
 use keelway_fragment::{Keypair, Schedule};
 use keelway_peers::{Peer, PeerList};
 use support::member::{Node, own_address, until};
@@ -11,6 +13,12 @@ const SPARE: u8 = 3;
 
 fn key(number: u8) -> Keypair {
     Keypair::from_seed([number; 32])
+}
+
+/// The words of the takeover in this file.
+fn words_in(file: &Path) -> Vec<String> {
+    let text = std::fs::read_to_string(file).unwrap();
+    text.lines().next().unwrap().split_whitespace().map(String::from).collect()
 }
 
 async fn until_role(node: &Node, role: &str) {
@@ -32,21 +40,31 @@ async fn a_spare_that_took_over_restarts_as_the_member_until_it_has_given_way() 
             format!("--peers peers --identity {number}.json --primary {primary} --spares {spare}");
         Node::start(folder, &number.to_string(), own_address(number), 100, &flags).await
     };
-    let stored = || std::fs::read_to_string(folder.join("3/takeover")).unwrap_or_default();
+    let file = folder.join("3/takeover");
     let (_other, primary, spare) = (start(1).await, start(PRIMARY).await, start(SPARE).await);
     until_role(&primary, "member").await;
 
     spare.client.force_identity(key(PRIMARY).seed()).await.unwrap();
     until_role(&primary, "spare").await;
-    until(async || !stored().trim().is_empty()).await;
-    assert!(!stored().contains(&hex::encode(key(PRIMARY).seed())));
+    assert_eq!(words_in(&file).len(), 3);
+    assert!(!std::fs::read_to_string(&file).unwrap().contains(&hex::encode(key(PRIMARY).seed())));
     drop(spare);
+    let verify =
+        || support::keelway(folder, ["log", "verify", "--data-dir", "3"]).output().unwrap();
+    let mut bytes = std::fs::read(&file).unwrap();
+    std::fs::write(&file, &bytes[..90]).unwrap();
+    let cut_short = verify();
+    assert!(!cut_short.status.success());
+    assert!(String::from_utf8(cut_short.stdout).unwrap().contains("takeover is damaged"));
+    // One flipped bit in the sealed key costs nothing.
+    bytes[90] ^= 1;
+    std::fs::write(&file, bytes).unwrap();
     let spare = start(SPARE).await;
     assert_eq!(spare.client.status().await.unwrap().identity, key(PRIMARY).public().to_string());
     until_role(&spare, "member").await;
 
     primary.client.force_identity(key(PRIMARY).seed()).await.unwrap();
-    until(async || stored().split_whitespace().count() == 2).await;
+    until(async || words_in(&file).len() == 2).await;
     drop(spare);
     let spare = start(SPARE).await;
     assert_eq!(spare.client.status().await.unwrap().identity, key(SPARE).public().to_string());
@@ -72,12 +90,12 @@ async fn after_a_rotation_the_retired_key_and_the_folder_do_not_give_the_new_key
         let flags = "--peers peers --identity key.json";
         let start = async || Node::start(folder, "node", at, 100, flags).await;
         let identity = async |node: &Node| node.client.status().await.unwrap().identity;
-        let stored = || std::fs::read_to_string(folder.join("node/takeover")).unwrap();
+        let stored = || words_in(&folder.join("node/takeover"));
 
         configure(OLD);
         let node = start().await;
         node.client.force_identity(key(NEW).seed()).await.unwrap();
-        until(async || stored().split_whitespace().count() == 3).await;
+        assert_eq!(stored().len(), 3);
         drop(node);
         let mut node = start().await;
         assert_eq!(identity(&node).await, new.to_string());
@@ -88,7 +106,7 @@ async fn after_a_rotation_the_retired_key_and_the_folder_do_not_give_the_new_key
         } else {
             configure(NEW);
         }
-        until(async || stored().split_whitespace().count() == 2).await;
+        until(async || stored().len() == 2).await;
         drop(node);
         configure(OLD);
         assert_eq!(identity(&start().await).await, old.to_string());

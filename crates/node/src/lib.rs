@@ -74,6 +74,7 @@ mod udp;
 mod wake;
 mod worker_thread;
 
+pub use cluster::takeover_fault;
 pub use error::NodeError;
 pub use footprint::Footprint;
 pub use handle::NodeHandle;

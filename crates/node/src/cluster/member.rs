@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelway_api::proto::{MemberStatus, PeerReport, PeerStatus};
 use keelway_fragment::{Keypair, Signer};
-use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role};
+use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role, Takeover};
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
 use keelway_pool::Queue;
 use keelway_repair::net::{Parts, Service};
@@ -53,6 +53,12 @@ impl Member {
         let (list, record) = (read_list(settings)?, Record::read(&*core.folder.disk));
         let stored = record.takeover();
         let taken = stored.and_then(|it| it.keypair(&*configured));
+        let is_shut = |it: Takeover| it.has_key() && it.identity != configured.public();
+        if taken.is_none() && stored.is_some_and(is_shut) {
+            tracing::error!(
+                "the key in the file `takeover` is damaged, or was sealed under another `identity`"
+            );
+        }
         let signer = match taken.filter(|it| list.find(&it.public()).is_some()) {
             Some(taken) => {
                 tracing::info!(identity = %taken.public(), "keeping the key that it took over");
@@ -126,6 +132,7 @@ impl Member {
     }
 
     pub fn stop(&self) {
+        self.note_placement();
         self.stop.notify_one();
     }
 

@@ -28,6 +28,7 @@ pub use self::ahead::Ahead;
 pub use self::member::listen_on;
 use self::member::{Member, Run};
 use self::takeover::Receipt;
+pub use self::takeover::takeover_fault;
 use crate::core::Core;
 use crate::{NodeError, Settings, SettingsSource};
 

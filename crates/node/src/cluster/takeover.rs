@@ -25,6 +25,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
+/// What is wrong with a data folder's record of its last takeover, if anything.
+pub fn takeover_fault(data_folder: &dyn Disk) -> Option<String> {
+    Record::try_read(data_folder).err()
+}
+
 /// What the file says.
 #[derive(Clone, Copy)]
 pub enum Record {
@@ -32,22 +37,39 @@ pub enum Record {
     NewFolder,
     NoTakeover,
     Takeover(Takeover),
-    /// The file can't be read, so it is left alone until there is a takeover to store.
+    /// The file is damaged or can't be read, so it is left alone until there is a takeover to store.
     Unreadable,
 }
 
 impl Record {
+    /// A node without its takeover can still serve, and says truthfully what it then is.
     pub fn read(folder: &dyn Disk) -> Self {
-        match folder.open(FILE_NAME).and_then(|file| file.read(0, BLOCK_BYTES)) {
-            Ok(block) => match String::from_utf8_lossy(&block).trim() {
-                NEW_FOLDER => Self::NewFolder,
-                line => Takeover::parse(line).map_or(Self::NoTakeover, Self::Takeover),
-            },
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::NewFolder,
-            Err(error) => {
-                tracing::warn!(%error, "can't read the last takeover, so going on without it");
-                Self::Unreadable
-            }
+        let warn = |fault: &String| tracing::error!("{fault}");
+        Self::try_read(folder).inspect_err(warn).unwrap_or(Self::Unreadable)
+    }
+
+    fn try_read(folder: &dyn Disk) -> Result<Self, String> {
+        let fault = |what: &str| {
+            let path = folder.folder().join(FILE_NAME);
+            format!(
+                "{} {what}, so the node starts without its last takeover; \
+                 run `keelway set-identity` if it should be the member, or else delete that file",
+                path.display()
+            )
+        };
+        let file = match folder.open(FILE_NAME).and_then(|file| file.read(0, BLOCK_BYTES)) {
+            Ok(file) => file,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::NewFolder),
+            Err(error) => return Err(fault(&format!("can't be read ({error})"))),
+        };
+        // A full disk lets a file be made, but not written.
+        match if file.is_empty() { Some("") } else { Takeover::line_in(&file) } {
+            Some("") => Ok(Self::NoTakeover),
+            Some(NEW_FOLDER) => Ok(Self::NewFolder),
+            line => line
+                .and_then(Takeover::parse)
+                .map(Self::Takeover)
+                .ok_or_else(|| fault("is damaged")),
         }
     }
 
@@ -243,7 +265,7 @@ impl Writer {
     }
 
     fn write(&self, name: &str, line: &str) -> io::Result<()> {
-        let block = format!("{line:width$}\n", width = BLOCK_BYTES - 1);
+        let block = Takeover::file_with(line);
         self.folder.open_for_overwriting(name)?.write_durably(0, &Blocks::holding(block.as_bytes()))
     }
 }

@@ -401,3 +401,17 @@ async fn the_last_member_to_move_finds_the_others_where_they_were() {
     rig.until_moved(&[5, 6], 2).await;
     rig.relays_to_all(5, TIP).await;
 }
+
+#[tokio::test]
+async fn a_spare_can_not_aim_its_primarys_stream_at_a_third_party() {
+    let mut rig = Rig::new(2);
+    (rig.settings.spares, rig.settings.primary) = (vec![key(3).public()], Some(key(1).public()));
+    (0..2).for_each(|node| rig.start(node));
+    let calls = TcpListener::bind(rig.address(8)).await.unwrap();
+    rig.start_as(3, 3, Settings { advertise: Some(rig.address(8)), ..rig.settings.clone() });
+    // The second call shows that the first has failed.
+    for _ in 0..2 {
+        timeout(PATIENCE, calls.accept()).await.unwrap().unwrap();
+    }
+    assert!(rig.member(1).spares.is_empty());
+}

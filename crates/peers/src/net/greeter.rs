@@ -263,13 +263,13 @@ impl Greeter {
         let greets_back = is_probe && call.sees_you_at != own_ip;
         let Credentials { nonce, had_votes, .. } = call.credentials.clone().unwrap_or_default();
         let (is_news, has_won) = self.directory.update(|state| {
-            if call.role == Role::Spare && call.member == state.member.0 && !is_probe {
-                state.renew_lease(peer, address);
-            }
             let is_member = peer == state.identity() && state.role != Role::Spare;
             let is_claim = matches!(call.role, Role::Member { .. });
             (is_claim && state.is_news(peer, address), is_member && !is_claim)
         });
+        if call.role == Role::Spare && !is_probe {
+            self.take_follower(Holder { key: peer, address }, call);
+        }
         if has_won && had_votes {
             self.announce();
         }
@@ -283,6 +283,37 @@ impl Greeter {
                         this.claims.lock().note_move(&peer);
                     },
                     _ = permit => {}
+                }
+            });
+        }
+    }
+
+    /// A spare is sent the whole stream, so a new address must first show that the caller is there.
+    fn take_follower(
+        self: &Arc<Self>,
+        follower @ Holder { key, address }: Holder,
+        call: &Greeting,
+    ) {
+        let is_new = self.directory.update(|state| {
+            let may_follow = call.member == state.member.0 && state.has_spare(&key);
+            let is_known = state.has_follower(follower);
+            if may_follow && is_known {
+                state.renew_lease(follower);
+            }
+            may_follow && !is_known
+        });
+        if is_new
+            && self.claims.lock().admit(key, Location { address, takeover: 0 }, Instant::now())
+        {
+            let (this, instance) = (self.clone(), call.instance);
+            tokio::spawn(async move {
+                if this
+                    .greet(key, address, Speech::Probe)
+                    .await
+                    .is_ok_and(|it| it.instance == instance)
+                {
+                    this.directory.update(|state| state.renew_lease(follower));
+                    this.claims.lock().note_move(&key);
                 }
             });
         }

@@ -243,7 +243,8 @@ impl Greeter {
                 if tally.unranked > 0 {
                     state.step_down(0);
                 }
-            } else if tally.is_majority() {
+            } else if tally.is_majority() || state.tenure.reported_takeover == 0 {
+                // A minority could be one liar, so it can settle only that there is nothing to inherit.
                 state.inherit_takeover();
             }
             is_won

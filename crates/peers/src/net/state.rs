@@ -305,8 +305,12 @@ impl State {
         last_seen.chain(self.followers.all().map(|it| it.address)).any(|at| at.ip() == ip)
     }
 
-    pub fn renew_lease(&mut self, key: PublicKey, address: SocketAddr) {
-        if self.has_spare(&key) && self.followers.renew(Holder { key, address }) {
+    pub fn has_follower(&self, node: Holder) -> bool {
+        self.followers.all().any(|it| it == node)
+    }
+
+    pub fn renew_lease(&mut self, follower @ Holder { key, address }: Holder) {
+        if self.has_spare(&key) && self.followers.renew(follower) {
             if key != self.identity() {
                 self.membership.last_seen.insert(key, address);
             }

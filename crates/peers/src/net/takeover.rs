@@ -5,6 +5,9 @@ use sha2::{Digest, Sha256};
 
 const SEAL_PREFIX: &[u8] = b"keelway sealed identity 1";
 
+/// The file is one block of two such halves.
+const COPY_BYTES: usize = 2048;
+
 /// A node's last takeover.
 #[derive(Clone, Copy)]
 pub struct Takeover {
@@ -31,8 +34,8 @@ impl Takeover {
     pub fn parse(line: &str) -> Option<Self> {
         let mut words = line.split_whitespace();
         let (identity, number) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-        let sealed_seed = words.next().and_then(|word| hex::FromHex::from_hex(word).ok());
-        Some(Self { identity, number, sealed_seed })
+        let sealed_seed = words.next().map(hex::FromHex::from_hex).transpose().ok()?;
+        words.next().is_none().then_some(Self { identity, number, sealed_seed })
     }
 
     /// The key that was taken over, if the config still has the key that sealed it.
@@ -56,6 +59,26 @@ impl Takeover {
         let sealed = self.sealed_seed.map(hex::encode).unwrap_or_default();
         format!("{} {} {sealed}", self.identity, self.number)
     }
+
+    /// A file that holds `line` twice, each time with a checksum. So neither damage in one place nor
+    /// a torn write loses it.
+    pub fn file_with(line: &str) -> String {
+        format!("{:width$}\n", with_checksum(line), width = COPY_BYTES - 1).repeat(2)
+    }
+
+    /// The line in such a file, or in one of 0.5.0 or earlier, which has only the line. `None` if it is damaged.
+    pub fn line_in(file: &[u8]) -> Option<&str> {
+        let sound = file.chunks(COPY_BYTES).find_map(|copy| {
+            let line = str::from_utf8(copy.split(|byte| *byte == b'\n').next()?).ok()?;
+            copy.starts_with(with_checksum(line).as_bytes()).then_some(line)
+        });
+        let only = str::from_utf8(file).ok().and_then(|text| text.strip_suffix('\n'));
+        sound.or(only.filter(|line| !line.contains('\n')).map(str::trim))
+    }
+}
+
+fn with_checksum(line: &str) -> String {
+    format!("{line}\nchecksum {}", hex::encode(&Sha256::digest(line)[..8]))
 }
 
 /// Seals a seed, or opens a sealed one, so that a copy of the data folder gives no key away. The pad
@@ -63,4 +86,36 @@ impl Takeover {
 fn seal(seed: [u8; 32], identity: PublicKey, configured: &dyn Signer) -> [u8; 32] {
     let pad = Sha256::digest(configured.sign(&[SEAL_PREFIX, &identity.0].concat()));
     std::array::from_fn(|byte| seed[byte] ^ pad[byte])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_outlasts_any_flipped_bit_and_a_cut_one_never_reads_as_another() {
+        let [taken, own] = [1, 2].map(|it| Keypair::from_seed([it; 32]));
+        let line = Takeover::new(taken.public(), 1234, Some(taken.seed()), &own).line();
+        let file = Takeover::file_with(&line).into_bytes();
+        for bit in 0..8 * file.len() {
+            let mut damaged = file.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Takeover::line_in(&damaged), Some(&*line));
+        }
+        assert!(
+            (0..file.len()).all(|cut| Takeover::line_in(&file[..cut]).is_none_or(|it| it == line))
+        );
+    }
+
+    #[test]
+    fn the_files_of_earlier_releases_are_read() {
+        let line = format!("{} 1234", Keypair::from_seed([1; 32]).public());
+        for (file, line) in [
+            (format!("{line}\n"), &*line),
+            (format!("{line:4095}\n"), &line),
+            (format!("{:4095}\n", ""), ""),
+        ] {
+            assert_eq!(Takeover::line_in(file.as_bytes()), Some(line));
+        }
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError};
-use keelway_log::{LogError, LogReader};
+use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_stream::archive::{Audit, SUMMARY_FOLDER, audit_checksums, audit_segment};
 
 use super::folder::Folder;
@@ -49,14 +49,17 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
             "{unscheduled} more have only had their checksums checked: give their leaders with --schedule."
         )?;
     }
+    let takeover = keelway_node::takeover_fault(&RealDisk::open_read_only(&folder.data_dir)?);
+    takeover.iter().try_for_each(|fault| writeln!(out, "{fault}"))?;
     match faults.len() {
+        0 if takeover.is_some() => writeln!(out, "The log itself is sound.")?,
         0 => writeln!(out, "No damage found.")?,
         count => writeln!(
             out,
             "Faults found: {count}. To start again with an empty log, run `keelway log reset`."
         )?,
     }
-    Ok(verdict(faults.is_empty()))
+    Ok(verdict(faults.is_empty() && takeover.is_none()))
 }
 
 /// Checks all segments, several at a time.

@@ -2,14 +2,14 @@
 
 mod world;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use self::world::{LISTED, Machine, SPARE, World, address, key};
 use super::tls::Ends;
@@ -27,6 +27,8 @@ fn ms(count: u64) -> Duration {
 struct Run {
     world: World,
     members: u8,
+    /// When a node of each member last stopped. Its greetings may arrive for a while.
+    stopped_at: BTreeMap<u8, Instant>,
     /// The faults so far, for the report of a failure.
     story: Vec<String>,
 }
@@ -67,6 +69,11 @@ impl Run {
             "hang" => _ = world.network.lock().hung.insert(address(machine)),
             _ => self.heal(),
         }
+        let flattery = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.world.rng).unwrap();
+        self.world.network.lock().flattery = flattery;
+        if matches!(kind, "start" | "stop" | "wipe" | "move") {
+            self.stopped_at.insert(machine.0, Instant::now());
+        }
         self.story.push(format!("{kind} {machine:?} {other:?}"));
     }
 
@@ -83,15 +90,20 @@ impl Run {
         (0..self.members).flat_map(|it| self.with_role(it, |role| role == Role::Spare)).collect()
     }
 
-    /// Lets time pass, in which no spare may promote itself, and no node without a rival may give way.
+    /// Lets time pass, in which no spare may promote itself, and no key's last other node may give way.
     async fn pass(&mut self, time: Duration) -> Result<(), String> {
         let before = self.spares();
+        let has_candidate =
+            |run: &Self, member| !run.with_role(member, |it| it != Role::Spare).is_empty();
+        let is_quiet = |member| self.stopped_at.get(&member).is_none_or(|at| at.elapsed() >= DRAIN);
+        let held =
+            Vec::from_iter((0..self.members).filter(|&it| is_quiet(it) && has_candidate(self, it)));
         sleep(time).await;
         let after = self.spares();
         self.story.push(format!("  after {time:?}, the spares are {after:?}"));
         if !before.is_subset(&after) {
             return Err("a spare has promoted itself".into());
-        } else if self.members > 1 && after.contains(&(0, LISTED)) {
+        } else if !held.into_iter().all(|member| has_candidate(self, member)) {
             return Err("a member has given way to nobody".into());
         }
         Ok(())
@@ -162,8 +174,12 @@ fn once_faults_end_each_key_has_one_member_and_all_look_there() {
         runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
             let (mut rng, members) = (StdRng::seed_from_u64(seed), 1 + (seed % 12) as u8);
             let round_trip_ms = *[2, 40, 300].choose(&mut rng).unwrap();
-            let mut run =
-                Run { world: World::new(members, round_trip_ms, rng), members, story: Vec::new() };
+            let mut run = Run {
+                world: World::new(members, round_trip_ms, rng),
+                members,
+                stopped_at: BTreeMap::new(),
+                story: Vec::new(),
+            };
             let outcome = run.play().await;
             let report = |why: &_| println!("{}\nseed {seed}: {why}", run.story.join("\n"));
             outcome.inspect_err(report).is_err()
@@ -253,5 +269,19 @@ async fn a_stranger_that_poses_as_a_spare_does_not_keep_the_real_one_from_its_pr
         world.start((1, new));
         sleep(ms(2000)).await;
         assert_eq!(world.looks_at((1, SPARE), 1), address((1, new)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_nodes_that_start_together_one_becomes_the_member() {
+    for seed in 0..100 {
+        let mut world = World::new(3 + seed as u8 % 3, 20, StdRng::seed_from_u64(seed));
+        world.stop((1, LISTED));
+        [1, 2].into_iter().for_each(|machine| world.start((1, machine)));
+        sleep(2 * DRAIN).await;
+        let mut roles = Vec::from_iter(world.roles(1).iter().map(|it| it.1.to_string()));
+        roles.sort();
+        assert_eq!(roles, ["member", "spare"], "seed {seed}");
+        (0..5).flat_map(|it| [(it, LISTED), (it, 1), (it, 2)]).for_each(|it| world.stop(it));
     }
 }

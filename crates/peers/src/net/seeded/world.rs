@@ -59,6 +59,8 @@ pub struct Network {
     /// Their kernels take connections, and nothing else happens.
     pub hung: BTreeSet<SocketAddr>,
     pub liar: Option<PublicKey>,
+    /// How often the liar says that its caller is the member.
+    pub flattery: f64,
     /// The last proof that the liar saw.
     overheard: Option<RankProof>,
     longest_round_trip_ms: u64,
@@ -75,7 +77,7 @@ impl Network {
     fn twist(&mut self, answer: &mut Greeting, caller: Holder) {
         let mut elsewhere = caller.address;
         elsewhere.set_ip([10, 0, self.rng.random_range(0..12), self.rng.random_range(0..5)].into());
-        let at = if self.rng.random() { caller.address } else { elsewhere };
+        let at = if self.rng.random_bool(self.flattery) { caller.address } else { elsewhere };
         answer.knows_you_at = Some(at);
         answer.moves =
             vec![(caller.key.0, at, self.rng.random::<u64>() >> self.rng.random_range(0..64))];
@@ -174,6 +176,7 @@ impl World {
             cut_pairs,
             hung,
             liar,
+            flattery: 0.0,
             overheard,
             longest_round_trip_ms,
             rng: StdRng::from_rng(&mut rng),

@@ -134,6 +134,9 @@ impl Ledger {
     ) -> Result<Self, LedgerError> {
         let log = Log::open(disk, settings.log)?;
         let (sequencer, marks, last_record) = restore(&log.reader(), settings.memory)?;
+        // A segment starts as soon as the last is full, so the newest may have no record yet.
+        let was_unclean =
+            !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
             journal: Journal { log, appended: Vec::new() },
@@ -147,7 +150,7 @@ impl Ledger {
         ledger.start_segment_if_due();
         ledger.marks.push(Mark { mark: settings.mark, first_seq: ledger.sequencer.next_seq() });
         ledger.journal.append(Record::Started { mark: settings.mark }, Bytes::new());
-        if last_record.is_some_and(|record| record != Record::Stopped) {
+        if was_unclean {
             ledger.sequencer.announce(Event::Restart, now, &mut ledger.journal);
         }
         let reader = ledger.log().reader();

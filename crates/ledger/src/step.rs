@@ -266,14 +266,23 @@ impl Ledger {
         self.pace.reports_due.is_none() && !self.is_retrying
     }
 
+    /// The monotonic time from which the losses that no `overload` event has told of may be reported.
+    pub fn overload_due(&self, shared: &Shared) -> Option<Duration> {
+        (losses(shared) != self.pace.reported_losses).then_some(self.pace.next_overload_event)
+    }
+
     /// Logs an `overload` event for the packets lost since the last, at most once a second.
     pub fn report_overload(&mut self, shared: &Shared, now: Now) {
-        let counters = shared.owner().counters;
-        let losses = [counters[Outcome::SocketDrop], counters[Outcome::TurnedAway]];
+        let losses = losses(shared);
         if losses != self.pace.reported_losses && now.monotonic >= self.pace.next_overload_event {
             let [dropped, turned_away] = std::mem::replace(&mut self.pace.reported_losses, losses);
             self.note_overload(losses[0] - dropped, losses[1] - turned_away, now);
             self.pace.next_overload_event = now.monotonic + OVERLOAD_EVENT_GAP;
         }
     }
+}
+
+fn losses(shared: &Shared) -> [u64; 2] {
+    let counters = shared.owner().counters;
+    [counters[Outcome::SocketDrop], counters[Outcome::TurnedAway]]
 }

@@ -111,6 +111,10 @@ impl LedgerThread {
         self.commit()?;
         jobs.into_iter().for_each(|job| self.run_job(job));
         self.core.counters();
+        // No `restart` will tell of the last losses, so their event is waited for.
+        if let Some(due) = self.ledger.overload_due(&self.core.shared) {
+            std::thread::sleep(due.saturating_sub(self.core.now().monotonic));
+        }
         self.ledger.report_overload(&self.core.shared, self.core.now());
         self.step()?;
         while !self.ledger.is_idle() {
@@ -220,24 +224,49 @@ impl Drop for LedgerThread {
 
 #[cfg(test)]
 mod tests {
+    use keelway_reassembly::Outcome;
+
     use crate::proto::Kind;
     use crate::{Host, Node, NodeError, Schedule, Settings, Start};
+
+    fn start(folder: &std::path::Path) -> Node {
+        let (listen, data_dir) = ("127.0.0.1:0".parse().unwrap(), folder.into());
+        let host = Host { schedule: Some(Schedule::from_leaders([])), ..Host::default() };
+        Node::start_with(Settings { listen, data_dir, ..Settings::default() }, host).unwrap()
+    }
 
     #[tokio::test]
     async fn the_start_after_any_threads_failure_logs_a_restart() {
         let folder = tempfile::tempdir().unwrap();
-        let start = || {
-            let (listen, data_dir) = ("127.0.0.1:0".parse().unwrap(), folder.path().into());
-            let host = Host { schedule: Some(Schedule::from_leaders([])), ..Host::default() };
-            Node::start_with(Settings { listen, data_dir, ..Settings::default() }, host).unwrap()
-        };
-        let node = start();
+        let node = start(folder.path());
         node.core.request_stop(Some(NodeError::Panic("kw-api".into())));
         assert!(node.wait().is_err());
-        let node = start();
+        let node = start(folder.path());
         let mut events = node.subscribe(Start::Oldest).await.unwrap();
         node.stop().unwrap();
         let first = events.next_batch().await.unwrap().events.remove(0);
         assert!(matches!(first.kind, Some(Kind::Restart(_))));
+    }
+
+    #[tokio::test]
+    async fn a_clean_stop_reports_the_losses_since_the_last_overload_event() {
+        let folder = tempfile::tempdir().unwrap();
+        let node = start(folder.path());
+        let mut events = node.subscribe(Start::Oldest).await.unwrap();
+        node.core.shared.owner().counters[Outcome::TurnedAway] += 3;
+        while events.next_batch().await.unwrap().events.is_empty() {}
+        node.core.shared.owner().counters[Outcome::TurnedAway] += 4;
+        node.stop().unwrap();
+        drop(events);
+
+        let node = start(folder.path());
+        let mut events = node.subscribe(Start::Oldest).await.unwrap();
+        node.stop().unwrap();
+        let batch = events.next_batch().await.unwrap();
+        let counts = batch.events.iter().map(|event| match &event.kind {
+            Some(Kind::Overload(overload)) => overload.turned_away,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(Vec::from_iter(counts), [3, 4]);
     }
 }

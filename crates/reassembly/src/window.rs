@@ -211,6 +211,8 @@ pub struct WindowTracker {
     most_leaders_reached: u64,
     /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
     chain_pace: Option<(u64, Duration)>,
+    /// The clock's tip and the monotonic time when the chain last bore the clock out.
+    clock_confirmed: Option<(u64, Duration)>,
     /// The newest slot that any leader has signed.
     newest_signed: u64,
     /// The tip, the monotonic time and [`Window::waited`] when the tip last jumped.
@@ -240,6 +242,7 @@ impl WindowTracker {
             chain_tip: 0,
             most_leaders_reached: 0,
             chain_pace: None,
+            clock_confirmed: None,
             newest_signed: 0,
             steady_since: (0, now.monotonic, Duration::ZERO),
             repair_from: None,
@@ -330,6 +333,30 @@ impl WindowTracker {
         }
         let near = signed().find(|&(slot, _)| slot <= self.chain_reached + LEADER_RUN_SLOTS);
         self.chain_tip = near.map_or(0, |(slot, _)| slot);
+        self.confirm_clock(reached.map(|(slot, _)| slot), now);
+    }
+
+    /// Two leaders who have `reached` the clock's window bear it out at first. After that it takes
+    /// most leaders, since two could also sign for the time that a fast clock shows.
+    fn confirm_clock(&mut self, reached: Option<u64>, now: Now) {
+        let TipSource::Clock { .. } = self.source else { return };
+        let (tip, _) = self.possible_tips(now);
+        let witness = match self.clock_confirmed {
+            None => reached,
+            Some(_) => Some(self.most_leaders_reached),
+        };
+        let ahead = u64::from(self.settings.ahead);
+        if witness.is_some_and(|slot| (tip.saturating_sub(ahead)..=tip + ahead).contains(&slot)) {
+            self.clock_confirmed = Some((tip, now.monotonic));
+        }
+    }
+
+    /// The clock's `tip`, or where it would be without a jump of a window or more since it was borne out.
+    /// A smaller jump does no harm, because a slot's timer runs for a window from the slot's own time.
+    fn without_jump(&self, tip: u64, now: Now) -> u64 {
+        let Some((slot, at)) = self.clock_confirmed else { return tip };
+        let expected = slot + slots_in(now.monotonic.saturating_sub(at)) + 1;
+        if self.tail_of(tip) + 2 > expected { tip.min(expected) } else { tip }
     }
 
     /// [Follows](Self::follow) the log, and gives what a tick at `now` goes by.
@@ -364,7 +391,7 @@ impl WindowTracker {
             (Some(_), _) => (passed, passed.max(least)),
             (None, None) => (passed, 0),
             (None, Some(_)) => {
-                let reached = tip.min(self.surely_reached(now));
+                let reached = self.without_jump(tip, now).min(self.surely_reached(now));
                 (self.tail_of(reached), reached)
             }
         };

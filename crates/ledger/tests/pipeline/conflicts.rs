@@ -206,3 +206,18 @@ fn evidence_that_came_in_pieces_outlasts_any_order_of_drops() {
         }
     }
 }
+
+#[test]
+fn a_set_past_the_end_of_the_largest_block_is_a_conflict_and_hides_no_other() {
+    let sets = block(9, &[Shape { k: 1, m: 1 }; 16_384]);
+    let last = &sets[16_383];
+    let extra = last.edited(|plan| {
+        (plan.key.index, plan.coding.first_parity, plan.chained_root) = (16_384, 16_384, last.root);
+    });
+    let mut rig = Rig::new();
+    rig.send(&sets.iter().map(|set| set.parity()[0].clone()).collect::<Vec<_>>());
+    assert!(rig.story(9).ends_with('B'));
+    rig.send(&extra.fragments);
+    rig.send(&sets[0].edited(|_| {}).fragments);
+    assert_eq!(rig.proven_conflicts(), [ConflictKind::PastEnd, ConflictKind::Equivocation]);
+}

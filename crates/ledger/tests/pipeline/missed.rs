@@ -671,3 +671,44 @@ fn a_checkpoint_of_version_0_4_0_still_owes_its_missing_parent() {
     rig.crash_and_start();
     assert_eq!(gaps(&rig), [(1_001, 1_005)]);
 }
+
+#[test]
+fn a_far_parent_among_thousands_of_trimmed_holes_is_a_gap() {
+    let window = Window::around(1_000);
+    let mut rig = Rig::with(Setup { window, log_bytes: 8 << 20, ..Setup::default() });
+    let mut parent = (999, [0; 32]);
+    for slot in (1_000..11_000).step_by(2) {
+        rig.move_window(Window::around(slot));
+        let set = block_on(slot, &[SMALL], parent.1, 0)[0]
+            .edited(|plan| plan.parent_offset = (slot - parent.0) as u16);
+        rig.send(&set.fragments);
+        parent = (slot, set.root);
+    }
+    assert_eq!(gaps(&rig), []);
+    send_child(&mut rig, 11_000, 1_001);
+    rig.move_window(Window::around(11_200));
+    assert_eq!(gaps(&rig), [(1_001, 1_002)]);
+}
+
+/// The clock jumps 8,000 slots ahead of a chain that has borne it out.
+#[test]
+fn after_a_jump_of_the_clock_a_gap_takes_more_than_two_leaders() {
+    for is_chain_there in [false, true] {
+        let mut rig = rig_at(1_000);
+        lead(&mut rig, 1_000..1_008);
+        let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+        let mut tick = |rig: &mut Rig, now| {
+            tracker.follow(rig.pipeline.books.sequencer(), &rotation(), now);
+            rig.move_window(tracker.window(now));
+        };
+        tick(&mut rig, after(0, 1_007));
+        for elapsed in 1..160 {
+            tick(&mut rig, after(elapsed, 9_000 + elapsed));
+            let slot = 9_000 + u64::from(elapsed);
+            if is_chain_there || elapsed < 8 {
+                send_child(&mut rig, slot, slot - 1);
+            }
+        }
+        assert_eq!(gaps(&rig), if is_chain_there { vec![(1_008, 9_001)] } else { vec![] });
+    }
+}

@@ -147,3 +147,16 @@ fn a_crash_while_a_full_disk_is_trimmed_repeats_nothing_and_ends_each_slot_once(
     }
     assert!(crashes_after_the_trim > 0);
 }
+
+#[test]
+fn a_crash_is_announced_though_the_newest_segment_holds_only_its_checkpoint() {
+    let mut rig = Rig::new();
+    rig.disk = keelway_log::SimDisk::new(2);
+    let options = keelway_log::Options::new(CHAIN, rig.setup.log_bytes);
+    let mut log = keelway_log::Log::open(std::sync::Arc::new(rig.disk.clone()), options).unwrap();
+    log.start_segment(borsh::to_vec(&keelway_ledger::Checkpoint::default()).unwrap().into());
+    log.commit().unwrap();
+    drop(log);
+    rig.crash_and_start();
+    assert_eq!(rig.events(), [Event::Restart]);
+}

@@ -203,3 +203,19 @@ fn overlapping_sets_relay_each_index_once() {
     let indices: HashSet<_> = fragments.map(|one| (one.is_data(), one.index())).collect();
     assert_eq!((relayed.len(), indices.len()), (100 + 166, 100 + 166));
 }
+
+#[test]
+fn a_restart_lets_no_leader_open_sets_whose_drops_would_go_unreported() {
+    let mut rig = rig_with(|limits| limits.set_bytes = 2 << 20);
+    let (flood, mut opened) = (first_parity(&block(20, &[SMALL; 1_000])), 0);
+    for _ in 0..2 {
+        for part in flood.chunks(250).cycle().take(100) {
+            rig.feed(part, Load::Normal);
+            rig.pass(Duration::from_millis(200));
+        }
+        opened += rig.pipeline.counters()[Outcome::Accepted] as usize;
+        rig.stop_and_start();
+    }
+    assert!(opened >= 2 * MAX_SETS_PER_SLOT, "only {opened} sets were opened");
+    assert_eq!(rig.story(20).len(), opened);
+}

@@ -178,7 +178,7 @@ impl Owner {
                 self.closed.runs().for_each(|run| slots.insert_slots(run));
                 self.closed = slots;
             }
-            Command::RestoreSets { slot, sets } => self.sets.restore(slot, &sets),
+            Command::RestoreSets { slot, sets, drops } => self.sets.restore(slot, &sets, drops),
         }
     }
 

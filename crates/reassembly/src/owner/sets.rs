@@ -242,8 +242,10 @@ impl Sets {
         self.incomplete.get_mut(&key).map(Box::as_mut)
     }
 
-    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>) {
-        let rows = &mut self.slots.entry(slot).or_default().rows;
+    pub fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize) {
+        let Slot { rows, openings, .. } = self.slots.entry(slot).or_default();
+        // The limit on a slot's `drop` events spans restarts, so the one on its openings must too.
+        *openings = drops;
         for (index, &KnownSet { root, signature, finished }) in sets.from(0) {
             let state = if finished { State::Finished } else { State::Unfinished };
             rows.insert(index, Row { root, signature, state, rival_reported: false });

@@ -327,8 +327,10 @@ impl Sequencer {
             .map(|slots| slots.start_of_newest_runs(MOST_HOLES));
         self.begins_at = crowded.into_iter().fold(trimmed_below.max(self.begins_at), u64::max);
         self.late.forget_before(self.begins_at, segment);
-        let closed = self.closed.fill_holes_below(self.begins_at);
-        if self.missed.gaps.fill_holes_below(self.begins_at) || closed {
+        // A filled hole counts as ended, so it would get no gap. No coming block can name these as its parent.
+        let out_of_reach = self.begins_at.saturating_sub(u16::MAX.into());
+        let closed = self.closed.fill_holes_below(out_of_reach);
+        if self.missed.gaps.fill_holes_below(out_of_reach) || closed {
             let filled = self.closed.runs().chain(self.missed.gaps.runs());
             filled.for_each(|run| self.ancestry.note_ended(run));
             self.commands.push(Command::RestoreClosed(self.closed.clone()));

@@ -234,10 +234,8 @@ impl Sequencer {
         if self.is_logged_whole(&claim) {
             return;
         }
-        let (key, is_one_too_many) = (claim.key, self.is_one_too_many(claim.key));
-        if is_one_too_many {
-            self.settle(turn.now, turn.store);
-        } else if !self.admit(&claim, || Claim::witnesses_of(set), turn) {
+        let (key, is_one_too_many) = (claim.key, self.is_one_too_many(claim.key, turn));
+        if !is_one_too_many && !self.admit(&claim, || Claim::witnesses_of(set), turn) {
             return;
         }
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
@@ -302,8 +300,7 @@ impl Sequencer {
             }
             return false;
         }
-        if self.is_one_too_many(key) {
-            self.settle(turn.now, turn.store);
+        if self.is_one_too_many(key, turn) {
             self.close(key.slot, AbandonReason::TooManySets, turn);
             return false;
         }
@@ -332,10 +329,17 @@ impl Sequencer {
         row.is_some_and(|row| row.logged == Logged::Whole && row.root == Tag::of(&claim.root))
     }
 
-    fn is_one_too_many(&self, key: SetKey) -> bool {
-        self.slots.get(&key.slot).is_some_and(|slot| {
-            slot.rows.len() >= MAX_SETS_PER_SLOT && slot.rows.get(key.index).is_none()
-        })
+    /// Whether a set would take its slot past the limit, once the earlier ones are settled. A complete
+    /// slot has room for one more, which can only be a conflict and must be reported as one.
+    fn is_one_too_many(&mut self, key: SetKey, turn: &mut Turn<'_>) -> bool {
+        let is_full = |slot: &Slot| {
+            let most = MAX_SETS_PER_SLOT + usize::from(slot.ending == Ending::Complete);
+            slot.rows.len() >= most && slot.rows.get(key.index).is_none()
+        };
+        self.slots.get(&key.slot).is_some_and(is_full) && {
+            self.settle(turn.now, turn.store);
+            self.slots.get(&key.slot).is_some_and(is_full)
+        }
     }
 
     fn track(&mut self, slot: u64) -> &mut Slot {

@@ -155,8 +155,11 @@ impl Sequencer {
         self.commands.push(Command::RestoreClosed(self.closed.clone()));
         let mut restored = std::mem::take(&mut self.restored);
         for (&slot, state) in &self.slots {
-            self.commands
-                .extend(restored.remove(&slot).map(|sets| Command::RestoreSets { slot, sets }));
+            self.commands.extend(restored.remove(&slot).map(|sets| Command::RestoreSets {
+                slot,
+                sets,
+                drops: state.drops,
+            }));
             // The sets of a parked slot were logged unchecked.
             if self.parked.contains(&slot) {
                 self.unsettled.extend(state.claims_from(state.next_index).map(|claim| claim.key));

@@ -85,9 +85,9 @@ pub(crate) fn locate(
             let place = match start {
                 Start::Oldest => at_oldest(log, now),
                 Start::Live => at_live(log, &head, now),
-                Start::Slot(slot) => at_slot(log, *slot, if_too_old),
+                Start::Slot(slot) => at_slot(log, *slot, if_too_old, now),
                 Start::Cursor(text) => {
-                    at_cursor(log, &head, text.parse().map_err(Fault::Refused)?, if_too_old)
+                    at_cursor(log, &head, text.parse().map_err(Fault::Refused)?, if_too_old, now)
                 }
             };
             let mut place = place?;
@@ -140,14 +140,15 @@ pub(crate) fn past_trim(
     mut cursor: Cursor,
     least_seq: u64,
     if_too_old: IfTooOld,
+    tip: Option<u64>,
 ) -> Result<Place, Fault> {
     if if_too_old == IfTooOld::Refuse {
         return Err(Fault::Trimmed { seq: 0 });
     }
     let (_, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
-    cursor.skip_slots_before(&trimmed);
+    cursor.skip_slots_before(&trimmed, tip);
     if cursor.lacks_slots_before(&trimmed) {
-        cursor.skip_slots_before(&oldest_lasting(log)?.1);
+        cursor.skip_slots_before(&oldest_lasting(log)?.1, tip);
     }
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
 }
@@ -182,13 +183,13 @@ fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
     seek(log, segment, 0, cursor)
 }
 
-fn at_slot(log: &LogReader, slot: u64, if_too_old: IfTooOld) -> Result<Place, Fault> {
+fn at_slot(log: &LogReader, slot: u64, if_too_old: IfTooOld, now: Present) -> Result<Place, Fault> {
     let mut cursor = Cursor::new(log.chain_version());
     cursor.from_slot = slot;
     cursor.owe_from(slot);
     let (oldest, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
     if trimmed.highest_begun() >= Some(slot) {
-        return past_trim(log, cursor, 0, if_too_old);
+        return past_trim(log, cursor, 0, if_too_old, now.tip);
     }
     let all_ahead = |before: &SequencerSnapshot| {
         before.highest_begun() < Some(slot) && before.gaps_reported_below <= slot
@@ -207,6 +208,7 @@ fn at_cursor(
     head: &Head,
     mut cursor: Cursor,
     if_too_old: IfTooOld,
+    now: Present,
 ) -> Result<Place, Fault> {
     if cursor.chain_version != log.chain_version() {
         let (theirs, ours) = (cursor.chain_version, log.chain_version());
@@ -222,7 +224,7 @@ fn at_cursor(
             recall_gaps(log, oldest, &mut cursor)?;
         }
         if cursor.next_seq < trimmed.sequencer.next_seq && !cursor.step_over_trim(&trimmed) {
-            return past_trim(log, cursor, 0, if_too_old);
+            return past_trim(log, cursor, 0, if_too_old, now.tip);
         }
         return seek_seq(log, cursor.next_seq, cursor);
     }
@@ -236,7 +238,7 @@ fn at_cursor(
     });
     let from_seq = shared_until_seq.unwrap_or(0).max(trimmed.sequencer.next_seq);
     let place = match cursor.lacks_slots_before(&trimmed.sequencer) {
-        true => past_trim(log, cursor, from_seq, if_too_old),
+        true => past_trim(log, cursor, from_seq, if_too_old, now.tip),
         false => seek_seq(log, from_seq, cursor),
     };
     Ok(Place { log_changed: true, ..place? })

@@ -69,6 +69,8 @@ pub struct Subscription {
     /// The next batch is the first of a live start. It has only the cursor, however much was logged before.
     is_starting_live: bool,
     if_too_old: IfTooOld,
+    /// The latest slot that the chain is known to have reached.
+    tip: Option<u64>,
     /// `None` if cursors are left empty.
     writer: Option<CursorWriter>,
 }
@@ -163,6 +165,7 @@ impl Subscription {
             unread,
             is_starting_live: *start == Start::Live,
             if_too_old,
+            tip: now.tip,
             writer: Some(CursorWriter::default()),
         })
     }
@@ -193,6 +196,7 @@ impl Subscription {
     /// Ends the parents that only the cursor knows to be missing, after a window's length. A host that
     /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
     pub fn run_parent_timer(&mut self, now: ParentTimer) {
+        self.tip = self.tip.max(Some(now.owed_below).filter(|&slot| slot > 0));
         // The timer restarts with each subscription. So a resumed one also ends parents that have left
         // the window, or a consumer that subscribes often would wait for ever.
         if self.is_resumed && now.waited >= now.patience {
@@ -233,7 +237,8 @@ impl Subscription {
     }
 
     fn skip_what_was_trimmed(&mut self, log: &LogReader) -> Result<(), Fault> {
-        let place = past_trim(log, self.cursor.clone(), self.cursor.next_seq, self.if_too_old)?;
+        let place =
+            past_trim(log, self.cursor.clone(), self.cursor.next_seq, self.if_too_old, self.tip)?;
         self.unread = Unread::by(&place.cursor, log)?;
         (self.cursor, self.lookahead) = (place.cursor, Lookahead::starting_at(place.position));
         Ok(())

@@ -93,3 +93,8 @@ fn two_honest_members_do_not_wait_in_turn_for_a_withholder() {
 fn a_node_with_a_stale_tip_waits_for_blocks_that_only_a_survey_has_offered() {
     keelway_sim::run(95_154).unwrap();
 }
+
+#[test]
+fn an_overtaken_consumer_gets_no_gap_for_the_current_slot() {
+    keelway_sim::run(20_967).unwrap();
+}

@@ -17,6 +17,8 @@ use super::Cursor;
 pub(super) const MOST_DEBTS: usize = 128;
 /// A gap for trimmed slots leaves out this many runs of the newest unseen ones, so it has few pieces.
 const MOST_SPARED_HOLES: usize = 64;
+/// Four times the slots that a default window admits ahead of its tip.
+const MOST_CURRENT_SLOTS: usize = 64;
 /// If the log has given no block and no gap for the holes under a slot in two hours, they were skipped.
 const LONGEST_WAIT_SLOTS: u64 = 18_000;
 
@@ -139,8 +141,9 @@ impl Cursor {
         }
     }
 
-    /// Gives up what the consumer lacks of the slots that had begun before this point.
-    pub(crate) fn skip_slots_before(&mut self, before: &SequencerSnapshot) {
+    /// Gives up what the consumer lacks of the slots that had begun before this point. The chain
+    /// has not passed the slots from `tip` on, so no gap may name them.
+    pub(crate) fn skip_slots_before(&mut self, before: &SequencerSnapshot, tip: Option<u64>) {
         let begun = before.open.runs().chain(finished_runs(before));
         let open = self.open.keys().filter(|&&slot| before.has_begun(slot));
         let begun: Runs = begun.collect();
@@ -149,7 +152,13 @@ impl Cursor {
         let recent = before.missed.final_below..=u64::MAX;
         let unseen: Vec<_> = begun.gaps(&recent).collect();
         unseen.into_iter().rev().take(MOST_SPARED_HOLES).for_each(|hole| lacked.remove(hole));
+        let current = lacked.iter().rev().flat_map(|run| run.clone().rev());
+        let current = current.take_while(|&slot| tip.is_some_and(|tip| slot >= tip));
+        let current = current.take(MOST_CURRENT_SLOTS).filter(|&slot| before.has_begun(slot));
+        let current: Vec<_> = current.collect();
         let lost: Vec<_> = open.map(|&slot| slot..=slot).chain(lacked).collect();
+        // As open slots, each of them is abandoned instead.
+        current.into_iter().for_each(|slot| _ = self.open.entry(slot).or_default());
         lost.into_iter().for_each(|run| self.unavailable.insert_slots(run));
         // Other slots that are open at this checkpoint can't be given from index 0 either. They began
         // before the consumer's start, so they are closed without an event.

@@ -1,7 +1,7 @@
 //! A consumer that would sooner have a gap than `too_old`.
 
 use keelway_log::SimDisk;
-use keelway_stream::{IfTooOld, Start, Subscription};
+use keelway_stream::{IfTooOld, Present, Start, Subscription};
 
 use crate::gaps::{Chain, with_slots};
 use crate::rig::*;
@@ -103,4 +103,23 @@ fn a_stray_set_of_a_skipped_slot_makes_no_cursor_too_old_and_is_named_once_it_is
     other.send(&child_of((5, [7; 32]), 151, &[(1, 0)]).sets);
     consumer.catch_up(&other);
     assert_eq!(consumer.gaps, [5..=5]);
+}
+
+#[test]
+fn a_trimmed_slot_that_is_still_under_way_is_lost_and_in_no_gap() {
+    for is_subscribed in [false, true] {
+        let mut node = TestNode::new(6 * SEGMENT_BYTES);
+        let mut consumer = midway(&mut node);
+        let now = Present { tip: Some(60), ..Present::default() };
+        let open = |node: &TestNode| {
+            Subscription::open_at(node.log(), &consumer.start, IfTooOld::Gap, now).unwrap()
+        };
+        let earlier = is_subscribed.then(|| open(&node));
+        node.send(&block(60).sets[1..2]);
+        node.send_blocks(3..=40);
+        let mut subscription = earlier.unwrap_or_else(|| open(&node));
+        consumer.take_all(&mut subscription);
+        assert_eq!(consumer.ended.remove(&60), Some(Err("lost".into())), "{:?}", consumer.gaps);
+        assert_one_gap_between_its_blocks(consumer);
+    }
 }

@@ -13,7 +13,7 @@ Once the slot was closed, its reports were discarded. The same blindness closed 
 
 ## Fix
 
-Each tick asks the owner which slots have a report, a recovery or a search that is waiting or with a worker (`Ledger::tick_beside`). Those count as on their way, like slots that a partner is delivering: no timer ends or closes them, no gap names them, and they are not lost to a consumer from another log.
+Each tick asks the owner which slots have packets aside, or a report, a recovery or a search that is waiting or with a worker (`Ledger::tick_beside`). Those count as on their way, like slots that a partner is delivering: no timer ends or closes them, no gap names them, and they are not lost to a consumer from another log.
 Conflicts, memory and trims still end them.
 
 A leader can keep work waiting for as long as it likes, for example with withheld tails. So waiting work spares a slot for one slot's time, unless the ledger has gone 0.6 s without catching up with its reports. Then it spares it until 10 s after that has ended.
@@ -33,6 +33,7 @@ These failed with the sparing taken out:
 - `a_block_that_came_during_a_stall_is_delivered_though_its_slot_has_left_the_window`
 - `a_tick_for_the_host_right_after_a_stall_loses_the_slot_neither_to_the_log_nor_to_a_consumer`
 - `a_slot_that_only_the_owner_has_seen_is_in_no_gap`
+- `a_slot_whose_last_packets_were_only_put_aside_outlasts_a_stall`
 
 `a_leader_who_keeps_searches_waiting_does_not_hold_its_slot_open` holds the other side. The script `long_stall_expires_received_block` passed three times on real processes.
 

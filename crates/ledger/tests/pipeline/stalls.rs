@@ -111,3 +111,27 @@ fn a_slot_that_is_still_logging_its_drops_stays_closed_when_a_trim_renews_the_ow
     receive(&mut rig, &sets[0].parity()[..1]);
     assert_eq!((rig.pipeline.counters()[Outcome::SlotClosed], rig.pipeline.held_bytes()), (1, 0));
 }
+
+#[test]
+fn a_slot_whose_last_packets_were_only_put_aside_outlasts_a_stall() {
+    let mut setup = Setup { window: Window::around(1_000), ..Setup::default() };
+    setup.memory.set_bytes = 64 << 20;
+    let (mut rig, sets) = (Rig::with(setup), block(1_000, &[SMALL; 2]));
+    receive(&mut rig, &sets[0].fragments);
+    run(&mut rig, Window::around(1_000), 2 * SLOT_DURATION);
+    // Small blocks fill the memory until even a slot with nothing waiting has no room.
+    let others = (1_001..20_000).map(|slot| everything(&block(slot, &[EVEN])));
+    rig.pipeline.worker.window = Window::EVERYTHING;
+    for packets in others {
+        receive(&mut rig, &packets);
+        if rig.pipeline.shared.owner().packets_aside() > 0 {
+            break;
+        }
+    }
+    let before = rig.pipeline.shared.owner().packets_aside();
+    receive(&mut rig, &sets[1].fragments);
+    assert_eq!(rig.pipeline.shared.owner().packets_aside() - before, sets[1].fragments.len());
+    rig.now.monotonic += 300 * SLOT_DURATION;
+    run(&mut rig, Window::around(1_300), Duration::from_secs(3));
+    rig.assert_delivered(&sets);
+}

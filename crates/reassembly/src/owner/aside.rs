@@ -75,6 +75,10 @@ impl Aside {
         self.packets
     }
 
+    pub fn slots(&self) -> impl Iterator<Item = u64> {
+        self.lanes.keys().copied()
+    }
+
     /// Copies a packet of a slot whose packets have lately cost `price` each.
     pub fn push(&mut self, slot: u64, price: f32, leader: PublicKey, packet: Packet<'_>) {
         let lane = self.lanes.entry(slot).or_default();

@@ -196,7 +196,7 @@ impl Owner {
         self.reports.next().map(|(due, _)| due)
     }
 
-    /// The slots with a report, a recovery or a search that is waiting or under way, in no order and with repeats.
+    /// The slots with packets aside, or a report, a recovery or a search that is waiting or under way, in no order and with repeats.
     pub fn slots_with_work(&self) -> Vec<u64> {
         let has_work = |&(&slot, state): &(&u64, &sets::Slot)| {
             state.with_workers + self.recoverable.cost_of(slot) + self.reports.queue.cost_of(slot)
@@ -205,7 +205,8 @@ impl Owner {
         };
         // A set without parity starts its search only once it has gone quiet.
         let fresh = self.quiet_timers.iter().map(|(_, key)| key.slot);
-        self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot).chain(fresh).collect()
+        let working = self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot);
+        working.chain(fresh).chain(self.aside.slots()).collect()
     }
 
     /// Whether the slot's reports are within their share of the queue. If not, its sets wait to be

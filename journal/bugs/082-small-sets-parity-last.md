@@ -1,6 +1,8 @@
 # 82: honest 2:2 sets with parity last lose blocks, and 4:4 sets wait
 
-Status: fixed
+Status: open
+
+The loss is fixed. The latency is still open, and `small_sets_parity_last.py k=4` in testing/known-issues is its test.
 
 Found by a model testing full load. With 16,384 sets of 2:2 in a slot, all data and then all parity, a lone node got 0 and 8 of 12 blocks, at 122 to 152 MiB. The script is `small_sets_parity_last.py`.
 

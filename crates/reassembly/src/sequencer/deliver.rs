@@ -144,8 +144,8 @@ impl Sequencer {
                 Some(event @ Event::Range { bytes, set, .. }) => {
                     let is_in_memory = turn.store.is_in_memory(set);
                     // A consumer's reads join neighbours, also if sets from memory come between them.
-                    let before = last_read.filter(|_| !is_in_memory).or(last_set.replace(set));
-                    last_read = if is_in_memory { last_read } else { Some(set) };
+                    let before = if is_in_memory { last_set } else { last_read.replace(set) };
+                    last_set = Some(set);
                     let distance =
                         before.map_or(0, |last| u64::from(last).abs_diff(set.into()) as usize);
                     let is_apart = distance > bytes as usize + BLOCK_BYTES;

@@ -94,6 +94,12 @@ impl<T: Clone> Echoes<T> {
         set
     }
 
+    /// The fragment that left at this position if it is still kept, or else another of its set.
+    pub fn sent(&self, key: SetKey, position: u8) -> Option<&T> {
+        let kept = &self.sets.get(&key)?.kept;
+        kept.get(&position).or_else(|| kept.values().next())
+    }
+
     /// Notes that a fragment has come back.
     pub fn on_echo(&mut self, key: SetKey, position: u8, now: Duration) {
         let set = self.sets.get_mut(&key).filter(|set| set.handed_on.contains(position));

@@ -119,6 +119,15 @@ impl Shared {
     }
 }
 
+/// Echoes are seen before any check, so a forger must not be able to make one. If the leader has kept
+/// only another position of the set, the signature has to do.
+fn is_echo_of(sent: &Relayed, fragment: Fragment<'_>) -> bool {
+    match sent.position == fragment.position() {
+        true => sent.bytes == fragment.bytes(),
+        false => sent.bytes.starts_with(fragment.signature()),
+    }
+}
+
 /// Ends the threads when the last handle goes.
 struct Handle {
     shared: Arc<Shared>,
@@ -226,7 +235,12 @@ impl Relay {
             let now = shared.now();
             let fragments =
                 packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());
-            fragments.for_each(|fragment| echoes.on_echo(fragment.key(), fragment.position(), now));
+            for fragment in fragments {
+                let (key, position) = (fragment.key(), fragment.position());
+                if echoes.sent(key, position).is_none_or(|sent| is_echo_of(sent, fragment)) {
+                    echoes.on_echo(key, position, now);
+                }
+            }
         }
         before - packets.len()
     }

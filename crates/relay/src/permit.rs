@@ -24,7 +24,8 @@ impl Permits {
         once(&mut self.signed, message(id, to), |message| leader.sign(message))
     }
 
-    /// The first permit settles its run, so that junk costs at most one check for each.
+    /// Junk says nothing about another permit for the same run. Each check costs its sender an
+    /// authentic fragment that the node did not have.
     pub fn check(
         &mut self,
         id: FragmentId,
@@ -32,7 +33,9 @@ impl Permits {
         leader: &PublicKey,
         permit: &Signature,
     ) -> bool {
-        once(&mut self.checked, message(id, me), |message| verify_strict(leader, message, permit))
+        let message = message(id, me);
+        let signed = [&message[..], permit].concat();
+        once(&mut self.checked, signed, |_| verify_strict(leader, &message, permit))
     }
 }
 
@@ -50,4 +53,22 @@ fn once<T: Copy>(
         known.clear();
     }
     *known.entry(message).or_insert_with_key(|message| work(message))
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_signature::Keypair;
+
+    use super::*;
+
+    #[test]
+    fn a_junk_permit_does_not_void_the_real_one() {
+        let (leader, me) = (Keypair::from_seed([1; 32]), Keypair::from_seed([2; 32]).public());
+        let (id, mut permits) =
+            (FragmentId { slot: 7, set_index: 0, position: 3 }, Permits::default());
+        let real = permits.sign(id, &me, &leader);
+        let verdicts =
+            [[9; 64], real, [9; 64]].map(|it| permits.check(id, &me, &leader.public(), &it));
+        assert_eq!(verdicts, [false, true, false]);
+    }
 }

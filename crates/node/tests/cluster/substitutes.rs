@@ -73,7 +73,7 @@ async fn only_the_leaders_permit_for_that_position_and_node_makes_a_substitute()
 }
 
 /// Node 0 submits a set to 79 members that answer probes. Returns the positions that it sent, in order.
-async fn sent_by_leader(members_echo: bool) -> Vec<u8> {
+async fn sent_by_leader(echo: fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
     let mut rig = Rig::new(80);
     let bind =
         |node: usize| (key(node).public(), UdpSocket::bind(rig.peers[node].address).unwrap());
@@ -89,7 +89,7 @@ async fn sent_by_leader(members_echo: bool) -> Vec<u8> {
                 let reply = match Fragment::parse(datagram, CHAIN) {
                     Ok(fragment) => {
                         sent.push(fragment.position());
-                        members_echo.then(|| fragment.bytes().to_vec())
+                        echo(fragment.bytes())
                     }
                     Err(_) => Probe::parse(datagram).unwrap().answer(identity).map(Probe::to_bytes),
                 };
@@ -103,9 +103,17 @@ async fn sent_by_leader(members_echo: bool) -> Vec<u8> {
 
 #[tokio::test]
 async fn the_leader_sends_a_set_again_only_if_its_relays_withhold_it() {
-    let (withheld, relayed) = (sent_by_leader(false).await, sent_by_leader(true).await);
+    let (withheld, relayed) =
+        (sent_by_leader(|_| None).await, sent_by_leader(|it| Some(it.to_vec())).await);
     assert_eq!(relayed.len(), 64);
     assert_eq!(withheld[64..].iter().collect::<BTreeSet<_>>().len(), 20);
+}
+
+#[tokio::test]
+async fn a_forged_echo_does_not_hide_a_lost_set() {
+    let sent =
+        sent_by_leader(|real| Some([&real[..200], &[!real[200]], &real[201..]].concat())).await;
+    assert_eq!(sent[64..].iter().collect::<BTreeSet<_>>().len(), 20);
 }
 
 #[tokio::test]

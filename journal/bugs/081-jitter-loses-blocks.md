@@ -17,4 +17,12 @@ holds the lock. With 2, 3 and 6 workers, half of the load gave a p99 of 14, 14 a
 
 **Tests.** `a_set_whose_packets_come_far_apart_is_not_reported_for_each` and `workers_that_are_short_of_time_lose_no_packet_of_small_sets_with_jitter`. Each failed with its planted fault.
 
-RUNS81
+**Runs.** On an idle machine with AVX2, which has no crowded lock, 0.5.0 passes the script as it is. With 4:4 sets it showed the fault. Three runs of each, in turn, with the node on four cores:
+
+| Sets | 0.5.0 | Fixed |
+| --- | --- | --- |
+| 4:4, 8 blocks | 8, 5 and 8 blocks; p99 65 ms, lost, 22 ms; 2.8 to 3.3 cores | all blocks; p99 10, 16 and 29 ms; 2.6 to 2.9 cores |
+| 8:8, with only the first part of the fix | all blocks; 16, 11 and 10 ms | all blocks; 14, 6 and 6 ms |
+| 32:32, likewise | all blocks; 5, 5 and 5 ms | all blocks; 6, 4 and 5 ms |
+
+The machine on which it was found was never idle, so the script was not confirmed there. On its starved cores both versions lose blocks.

@@ -12,4 +12,6 @@ Found by a model testing full load. Honest 32:32 blocks, a liar's rule-abiding 1
 **Tests.** `a_liars_tiny_sets_cost_no_honest_block_in_a_slow_sync`, with and without parity, and `one_slots_lies_hold_back_no_other_slot_and_cost_no_packet_while_memory_is_free`. Each failed with its planted fault.
 `slots_that_send_just_k_of_each_set_leave_room_for_a_block_while_the_log_is_stalled` counted all packets that were turned away. The liars' now go while the honest block arrives, so it counts the honest ones that are taken instead.
 
-RUNS83
+**Runs.** Three of each, in turn, on an idle machine: 0.5.0 gave 14, 12 and 12 of 14 blocks and dropped 75,000 to 114,000 sets. With the first part of the fix it gave all blocks and dropped none.
+
+**Cost.** The liar's packets are now all worked on after the stall, so honest blocks of that time come later: a p99 of 2.6 to 3.7 s, against 2.0 s in the one run of 0.5.0 that lost nothing. Peak memory is 463 MiB against 438 to 455.

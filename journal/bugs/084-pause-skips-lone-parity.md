@@ -10,4 +10,4 @@ Found by a model testing full load. Sets that came a position at a time, parity 
 
 **Test.** `late_workers_put_off_only_lone_parity_that_finishes_no_set_and_is_no_duty`. Its last case used to send all four positions of each set, which hid the loss. It now sends only k, and failed with its planted fault.
 
-RUNS84
+**Runs.** Three of each, in turn, on an idle machine: 0.5.0 gave 5, 6 and 6 of 6 blocks, and the fix 6 each time. On a busy one, 0.5.0 gave 2 and the fix 6.

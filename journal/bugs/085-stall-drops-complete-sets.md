@@ -11,4 +11,4 @@ before they take 7/8 of the pool. See [putting packets aside](../putting-packets
 
 **Test.** `a_long_stall_turns_new_packets_away_and_drops_no_set_that_has_k_positions`, which failed with its planted fault.
 
-RUNS85
+**Runs.** The script passes.

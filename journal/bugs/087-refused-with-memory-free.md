@@ -10,4 +10,6 @@ Found by a model testing full load. Beside a liar's bad sets and one write of 1 
 
 **Test.** `one_slots_lies_hold_back_no_other_slot_and_cost_no_packet_while_memory_is_free`, which failed with its planted fault.
 
-RUNS87
+**Runs.** Three of each, in turn, on an idle machine: 0.5.0 turned 44,000 packets away at 231 to 243 MiB, and the fix none, at 275 to 286 MiB.
+
+**Cost.** The honest p99 around the stall is 3.3 to 3.4 s against 2.5 s, since the liar's packets are all checked.

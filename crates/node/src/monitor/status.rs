@@ -13,6 +13,7 @@ pub fn of(core: &Core) -> NodeStatus {
     let (now, counters, history) = (core.now(), core.counters(), core.history.lock().clone());
     let last_datagram = core.last_datagram_unix_ms.load(Relaxed);
     let incomplete_bytes = core.shared.owner().incomplete_bytes();
+    let packets_aside = core.shared.owner().packets_aside() as u64;
     let readiness = readiness(core);
     let stall = core.reader.stall();
     let (disk_stalled, write_hangs) = (stall.is_some(), matches!(stall, Some(Stall::Hung { .. })));
@@ -33,6 +34,7 @@ pub fn of(core: &Core) -> NodeStatus {
         chain: Some(super::chain::status(core, window.root)),
         schedule: Some(schedule(core)),
         outcomes: owned(counters.outcomes().map(|(outcome, count)| (outcome.name(), count))),
+        packets_aside,
         recoveries: counters.recoveries,
         repaired_sets: history.repaired_sets,
         blocks: history.blocks,

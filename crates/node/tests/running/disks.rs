@@ -47,9 +47,17 @@ async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itsel
     assert_eq!(node.status().recoveries as usize, block.sets.len());
     assert_eq!(node.readiness(), Ok(()));
 
-    let events = events_until(&node, |event| matches!(event, Kind::Overload(_))).await;
-    let reported = |event: &Kind| matches!(event, Kind::Overload(overload) if overload.turned_away == stalled.outcomes["turned_away"]);
-    assert!(events.iter().any(reported));
+    // Packets that were put aside may have been turned away since.
+    let settled = wait_for(&node, |status| status.packets_aside == 0);
+    let (turned_away, reported) = (settled.outcomes["turned_away"], std::cell::Cell::new(0));
+    events_until(&node, |event| {
+        if let Kind::Overload(overload) = event {
+            reported.update(|count| count + overload.turned_away);
+        }
+        reported.get() >= turned_away
+    })
+    .await;
+    assert_eq!(reported.get(), turned_away);
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl Rig {
 }
 
 pub fn counted(status: &NodeStatus) -> u64 {
-    status.outcomes.values().sum()
+    status.outcomes.values().sum::<u64>() + status.packets_aside
 }
 
 pub fn wait_for(node: &Node, condition: impl Fn(&NodeStatus) -> bool) -> NodeStatus {

@@ -26,9 +26,9 @@ fn ms(count: u64) -> Duration {
 
 struct Run {
     world: World,
-    members: u8,
+    members: u16,
     /// When a node of each member last stopped. Its greetings may arrive for a while.
-    stopped_at: BTreeMap<u8, Instant>,
+    stopped_at: BTreeMap<u16, Instant>,
     /// The faults so far, for the report of a failure.
     story: Vec<String>,
 }
@@ -82,7 +82,7 @@ impl Run {
         (network.far_side, network.cut_pairs, network.hung) = Default::default();
     }
 
-    fn with_role(&self, member: u8, suits: impl Fn(Role) -> bool) -> Vec<Machine> {
+    fn with_role(&self, member: u16, suits: impl Fn(Role) -> bool) -> Vec<Machine> {
         self.world.roles(member).into_iter().filter(|it| suits(it.1)).map(|it| it.0).collect()
     }
 
@@ -172,7 +172,7 @@ fn once_faults_end_each_key_has_one_member_and_all_look_there() {
     let fails = |&seed: &u64| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
-            let (mut rng, members) = (StdRng::seed_from_u64(seed), 1 + (seed % 12) as u8);
+            let (mut rng, members) = (StdRng::seed_from_u64(seed), 1 + (seed % 12) as u16);
             let round_trip_ms = *[2, 40, 300].choose(&mut rng).unwrap();
             let mut run = Run {
                 world: World::new(members, round_trip_ms, rng),
@@ -189,7 +189,7 @@ fn once_faults_end_each_key_has_one_member_and_all_look_there() {
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
-async fn settled(members: u8) -> World {
+async fn settled(members: u16) -> World {
     let world = World::new(members, 20, StdRng::seed_from_u64(0));
     sleep(DRAIN).await;
     world
@@ -275,7 +275,7 @@ async fn a_stranger_that_poses_as_a_spare_does_not_keep_the_real_one_from_its_pr
 #[tokio::test(start_paused = true)]
 async fn of_two_nodes_that_start_together_one_becomes_the_member() {
     for seed in 0..100 {
-        let mut world = World::new(3 + seed as u8 % 3, 20, StdRng::seed_from_u64(seed));
+        let mut world = World::new(3 + seed as u16 % 3, 20, StdRng::seed_from_u64(seed));
         world.stop((1, LISTED));
         [1, 2].into_iter().for_each(|machine| world.start((1, machine)));
         sleep(2 * DRAIN).await;
@@ -284,4 +284,19 @@ async fn of_two_nodes_that_start_together_one_becomes_the_member() {
         assert_eq!(roles, ["member", "spare"], "seed {seed}");
         (0..5).flat_map(|it| [(it, LISTED), (it, 1), (it, 2)]).for_each(|it| world.stop(it));
     }
+}
+
+/// A known fault: the moved node greets only so many peers at a time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "peers have not followed")]
+async fn all_peers_of_a_large_cluster_follow_a_move_within_two_seconds() {
+    const MEMBERS: u16 = 2500;
+    let mut world = World::new(MEMBERS, 200, StdRng::seed_from_u64(0));
+    sleep(DRAIN).await;
+    world.stop((0, LISTED));
+    world.start((0, 1));
+    sleep(ms(2000)).await;
+    let late =
+        (1..MEMBERS).filter(|&it| world.looks_at((it, LISTED), 0) != address((0, 1))).count();
+    assert!(late == 0, "{late} peers have not followed");
 }

@@ -22,25 +22,27 @@ use crate::net::{Directory, Endpoint, Greeter, Greeting, Membership, RankProof, 
 use crate::{Message, Peer, PeerList};
 
 /// A member's number, and which of its machines this is.
-pub type Machine = (u8, u8);
+pub type Machine = (u16, u16);
 
 /// The machine that the list names. The last one is configured as a spare, and the others have the member's key.
-pub const LISTED: u8 = 0;
-pub const SPARE: u8 = 3;
+pub const LISTED: u16 = 0;
+pub const SPARE: u16 = 3;
 
 pub fn address((member, machine): Machine) -> SocketAddr {
-    ([10, 0, member, machine], 1).into()
+    let [high, low] = member.to_be_bytes();
+    ([10, high, low, machine as u8], 1).into()
 }
 
-fn keypair(member: u8, is_spare: bool) -> Keypair {
-    Keypair::from_seed([2 * member + u8::from(is_spare); 32])
+fn keypair(member: u16, is_spare: bool) -> Keypair {
+    let number = (2 * member + u16::from(is_spare)).to_le_bytes();
+    Keypair::from_seed(std::array::from_fn(|byte| number[byte % 2]))
 }
 
-pub fn key(member: u8) -> PublicKey {
+pub fn key(member: u16) -> PublicKey {
     keypair(member, false).public()
 }
 
-fn endpoint(member: u8, is_spare: bool) -> Endpoint {
+fn endpoint(member: u16, is_spare: bool) -> Endpoint {
     Endpoint::new(Arc::new(keypair(member, is_spare)), 1)
 }
 
@@ -166,7 +168,7 @@ pub struct World {
 
 impl World {
     /// Each member runs at its listed address.
-    pub fn new(members: u8, longest_round_trip_ms: u64, mut rng: StdRng) -> Self {
+    pub fn new(members: u16, longest_round_trip_ms: u64, mut rng: StdRng) -> Self {
         let peer = |it| Peer::new(key(it), address((it, LISTED)), 1);
         let list = Arc::new(PeerList::new((0..members).map(peer).collect()).unwrap());
         let (running, far_side, cut_pairs, hung, liar, overheard) = Default::default();
@@ -196,7 +198,7 @@ impl World {
     }
 
     /// The running machines of a member, with the roles that they show.
-    pub fn roles(&self, member: u8) -> Vec<(Machine, Role)> {
+    pub fn roles(&self, member: u16) -> Vec<(Machine, Role)> {
         let role = |machine| Some((machine, self.directory(machine)?.summary().role));
         (LISTED..=SPARE).filter_map(|machine| role((member, machine))).collect()
     }
@@ -240,7 +242,7 @@ impl World {
     }
 
     /// Where the node on `machine` looks for `member`.
-    pub fn looks_at(&self, machine: Machine, member: u8) -> SocketAddr {
+    pub fn looks_at(&self, machine: Machine, member: u16) -> SocketAddr {
         self.directory(machine).unwrap().resolve(&key(member)).unwrap().1
     }
 }

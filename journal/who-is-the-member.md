@@ -1,5 +1,7 @@
 # Who is the member
 
+Superseded in part by [The rank of a node](the-rank-of-a-node.md): when a node becomes a spare.
+
 This changes how [moves and spares](moves-and-spares.md) settle a role and an address.
 
 ## The problem

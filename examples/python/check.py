@@ -4,7 +4,7 @@ Both are killed in the middle of a block, twice, and the second time the node's 
 a wiped node gives up a third block, and a later one has it, so that it comes as `late`. The example
 must then hold the blocks that `keelway replay` makes of the same packets. Last, it is given a `gap`
 for all three, on the folder of that replay, and must get them from History. So it must for a slot
-that is `lost`.
+that is `lost`, and for one that History could not give at first.
 """
 
 import json
@@ -20,7 +20,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
-from read_blocks import SCHEMA, apply, connect, messages, services
+from read_blocks import SCHEMA, apply, ask_again, connect, messages, services
 
 PATIENCE_SECONDS = 120
 FRAGMENTS_PER_CALL = 1000
@@ -126,6 +126,21 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
             lost = messages.Event(abandoned=messages.Abandoned(slot=second, reason="lost"))
             apply(db, services.KeelwayStub(channel), lost)
+            assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
+            db.execute("DELETE FROM missing")
+            db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
+    with running(keelway, "run", *chain, *settings, "--data-dir", folder / "empty"):
+        submit(folder / "empty", third, [])
+        with connect(folder / "empty") as channel:
+            with db:
+                apply(db, services.KeelwayStub(channel), lost)
+            submit(folder / "empty", third, [f for f in fragments if slot_of(f) == second])
+
+            def has_come() -> bool:
+                ask_again(db, services.KeelwayStub(channel))
+                return len(db.execute("SELECT slot FROM blocks").fetchall()) == len(blocks)
+
+            wait_until("History gives the missing block", has_come)
     assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
 
 

@@ -4,7 +4,8 @@
 Kill this program or the node at any moment and start it again: no block is lost, doubled or mixed.
 That takes one thing: the cursor is saved in the same transaction as the events that it follows.
 For the slots of a `gap`, and for a slot that is abandoned through no fault of its leader, it asks
-History, which also has what the node's peers keep.
+History, which also has what the node's peers keep. What History can't give is asked for again
+later, since a trim or a wipe can take the `late` that would announce it.
 """
 
 import argparse
@@ -30,12 +31,14 @@ PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS ranges (slot INT, start INT, data BLOB, PRIMARY KEY (slot, start));
 CREATE TABLE IF NOT EXISTS blocks
     (slot INT PRIMARY KEY, id BLOB, parent_slot INT, parent_id BLOB, data BLOB);
+CREATE TABLE IF NOT EXISTS missing (first_slot INT PRIMARY KEY, last_slot INT);
 CREATE TABLE IF NOT EXISTS resume (only_row INT PRIMARY KEY, cursor TEXT);
 """
 TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
 # No `late` comes for a block that the log has trimmed, or that is older than the log.
 REASONS_TO_ASK_HISTORY = {"lost", "diverged", "expired"}
 RETRY_SECONDS = 0.2
+ASK_AGAIN_SECONDS = 20
 
 
 def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
@@ -47,7 +50,9 @@ def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
                 (event.range.slot, event.range.start, event.range.data),
             )
         case "block":
-            return store(db, event.block, take_ranges(db, event.block.slot))
+            data = take_ranges(db, event.block.slot)
+            # History may have given it first, while it was asked for the slots around it.
+            return None if has_block(db, event.block.slot) else store(db, event.block, data)
         case "abandoned":
             slot, reason = event.abandoned.slot, event.abandoned.reason
             take_ranges(db, slot)
@@ -72,6 +77,29 @@ def has_block(db: sqlite3.Connection, slot: int) -> bool:
     return db.execute("SELECT 1 FROM blocks WHERE slot = ?", (slot,)).fetchone() is not None
 
 
+def note_missing(db: sqlite3.Connection, first_slot: int, last_slot: int) -> None:
+    db.execute(
+        "INSERT INTO missing VALUES (?, ?) ON CONFLICT (first_slot)"
+        " DO UPDATE SET last_slot = max(last_slot, excluded.last_slot)",
+        (first_slot, last_slot),
+    )
+
+
+def ask_again(db: sqlite3.Connection, node: Node) -> None:
+    """Asks History for the slots that it has named in a gap. Those that it names again stay missing."""
+    for first_slot, last_slot in db.execute("SELECT * FROM missing").fetchall():
+        try:
+            with db:
+                db.execute("DELETE FROM missing WHERE first_slot = ?", (first_slot,))
+                lines = fetch_history(db, node, first_slot, last_slot).splitlines()
+        except grpc.RpcError:
+            # The slots stay missing. If the node is gone, the subscription says so.
+            return
+        for line in lines:
+            if line.startswith("block"):
+                print(line, flush=True)
+
+
 def fetch_history(db: sqlite3.Connection, node: Node, first_slot: int, last_slot: int) -> str:
     """Stores the blocks of these slots that can be had. Of two versions it keeps the first."""
     lines = [f"history {first_slot} to {last_slot}"]
@@ -80,6 +108,7 @@ def fetch_history(db: sqlite3.Connection, node: Node, first_slot: int, last_slot
         match item.WhichOneof("kind"):
             case "gap":
                 lines.append(f"gap {item.gap.first_slot} to {item.gap.last_slot}")
+                note_missing(db, item.gap.first_slot, item.gap.last_slot)
             case "part":
                 if item.part.HasField("block"):
                     block, data = item.part.block, bytearray()
@@ -99,6 +128,7 @@ def fetch_late(db: sqlite3.Connection, node: Node, late: Late) -> str | None:
         # Any other error undoes the batch, which then comes again.
         if refusal_of(error) != "not_found":
             raise
+        note_missing(db, late.slot, late.slot)
         return f"late {late.slot}: the node has trimmed it, and no peer has it"
     return store(db, parts[0].block, b"".join(part.data for part in parts))
 
@@ -125,15 +155,19 @@ def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     """Reads from the saved cursor until the connection ends."""
     saved = db.execute("SELECT cursor FROM resume").fetchone()
     start = {"cursor": saved[0]} if saved else {}
-    request = messages.SubscribeRequest(gap_if_too_old=True, **start)
+    request = messages.SubscribeRequest(gap_if_too_old=True, heartbeats=True, **start)
     with connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
+        ask_again_at = time.monotonic()
         for batch in node.Subscribe(request):
             with db:
                 lines = [apply(db, node, event) for event in batch.events]
                 db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
             for line in filter(None, lines):
                 print(line, flush=True)
+            if time.monotonic() >= ask_again_at:
+                ask_again(db, node)
+                ask_again_at = time.monotonic() + ASK_AGAIN_SECONDS
 
 
 def main() -> None:

@@ -59,6 +59,9 @@ impl Backend for NoHost {
     fn status(&self) -> NodeStatus {
         NodeStatus::default()
     }
+    fn is_ready(&self) -> bool {
+        true
+    }
     fn history(&self, _: u64, _: u64) -> Result<keelway_api::WaitingHistory, Refusal> {
         Err(Refusal::Stopping)
     }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited, StreamBody};
-use hyper::body::Incoming;
 use hyper::{Request, Response};
 use keelway_proto::{LARGEST_MESSAGE_BYTES, PREFIX_BYTES, Refusal, keelway_server};
 use tonic::body::Body;
@@ -19,6 +18,7 @@ use crate::client::Caller;
 use crate::connection::holding;
 use crate::memory::{BULK_BYTE, CALL, method_bytes};
 use crate::quota::{Permit, Quota};
+use crate::request_body::RequestBody;
 use crate::subscriber::Opened;
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
@@ -29,7 +29,7 @@ const MOST_REQUEST_BYTES: usize = 16 << 20;
 /// Not charged, so that large requests can't crowd out `SetTip`. It is all that the stock services get.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// A request that never ends would hold its bytes for ever.
-const REQUEST_TIME: Duration = Duration::from_secs(10);
+pub(crate) const REQUEST_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Admission {
     routes: Routes,
@@ -56,7 +56,7 @@ impl Admission {
     pub fn admit(
         self: &Arc<Self>,
         caller: Caller,
-        request: Request<Incoming>,
+        request: Request<RequestBody>,
     ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
         let (call, admission) = (self.calls.take(&caller.client, 1)?, self.clone());
         Ok(Box::pin(async move { admission.call(caller, call, request).await }))
@@ -66,7 +66,7 @@ impl Admission {
         &self,
         caller: Caller,
         call: Permit,
-        request: Request<Incoming>,
+        request: Request<RequestBody>,
     ) -> Result<Response<Body>, Refusal> {
         let client = caller.client.clone();
         let mut bytes = self.request_bytes.take(&client, 0)?;
@@ -102,7 +102,7 @@ impl Admission {
 }
 
 /// Reads on after a refusal, since a client that is cut off while it sends may never see the answer.
-async fn read_whole(body: Incoming, permit: &mut Permit) -> Result<Bytes, Refusal> {
+async fn read_whole(body: RequestBody, permit: &mut Permit) -> Result<Bytes, Refusal> {
     let (mut body, mut whole) = (pin!(body), Ok(BytesMut::new()));
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| Refusal::Invalid(error.to_string()))?;

@@ -11,6 +11,7 @@ mod latency;
 mod memory;
 mod progress;
 mod quota;
+mod request_body;
 mod seats;
 mod server;
 mod service;
@@ -54,6 +55,9 @@ pub type WaitingHistory = BoxStream<'static, Result<HistoryItem<WaitingBlock>, R
 pub trait Backend: Send + Sync + 'static {
     /// The node's state. The server fills in `subscribers`.
     fn status(&self) -> NodeStatus;
+
+    /// The status's `ready`, which the health service follows. It is asked ten times a second.
+    fn is_ready(&self) -> bool;
 
     /// Finds a block in the log or at peers. Not called while the node is catching up.
     fn fetch_block(

@@ -24,6 +24,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 use crate::client::{Caller, Client};
 use crate::connection::{Connection, LARGEST_READ_BYTES};
 use crate::memory::{self, MOST_MEMORY_BYTES, RECEIVE_WINDOW_BYTES, STREAM_BUFFER_BYTES};
+use crate::request_body::RequestBody;
 use crate::seats::Seats;
 use crate::tasks::Tasks;
 use crate::{Backend, Feed, Threads, admission::Admission, quota::Quota, service::Service};
@@ -101,17 +102,19 @@ impl Server {
                 .register_encoded_file_descriptor_set(keelway_proto::DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
-        let routes =
-            Routes::new(keelway_server::KeelwayServer::new(Service::new(backend, feed.clone())))
-                .add_service(health_service)
-                .add_service(reflection().build_v1().map_err(io::Error::other)?)
-                // The only version that some stock clients speak.
-                .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
+        let routes = Routes::new(keelway_server::KeelwayServer::new(Service::new(
+            backend.clone(),
+            feed.clone(),
+        )))
+        .add_service(health_service)
+        .add_service(reflection().build_v1().map_err(io::Error::other)?)
+        // The only version that some stock clients speak.
+        .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
         let open = GracefulShutdown::new();
         tokio::select! {
             // Health is set before the first call is taken.
             biased;
-            () = report_health_until_stop(&feed, health) => {}
+            () = report_health_until_stop(&*backend, &feed, health) => {}
             () = serve_connections(listener, routes, self.memory_bytes, &threads, &open) => {}
         }
         _ = timeout(GRACE, open.shutdown()).await;
@@ -142,7 +145,10 @@ async fn serve_connections(
         let socket = stream.unread();
         let seat = seats.ask(client);
         let (admission, seats, own_seat) = (admission.clone(), seats.clone(), seat.clone());
+        let tasks = Tasks::new(number, runtime);
+        let own_tasks = tasks.clone();
         let answer = service_fn(move |request: Request<Incoming>| {
+            let request = request.map(|body| RequestBody::new(body, own_tasks.clone()));
             let client = seats.client_of_call(&own_seat, request.headers());
             let admitted = client.and_then(|client| {
                 admission.admit(Caller::new(client, request.headers(), socket.clone()), request)
@@ -157,7 +163,6 @@ async fn serve_connections(
         } else {
             memory::calls_per_connection(most_calls)
         };
-        let tasks = Tasks::new(number, runtime);
         let connection = http2::Builder::new(tasks.clone())
             .max_pending_accept_reset_streams(MOST_CANCELLED_CALLS)
             .max_concurrent_streams(calls as u32)
@@ -235,18 +240,25 @@ async fn accept(listener: &tokio::net::UnixListener) -> tokio::net::UnixStream {
     }
 }
 
-async fn report_health_until_stop(feed: &Feed, health: HealthReporter) {
-    let mut changes = feed.watch_serving();
+/// A hung write announces nothing, so readiness is polled.
+async fn report_health_until_stop(backend: &impl Backend, feed: &Feed, health: HealthReporter) {
+    const POLL: Duration = Duration::from_millis(100);
+    let (mut changes, mut reported) = (feed.watch_serving(), None);
     loop {
         let serving = changes.borrow_and_update().clone();
-        let status =
-            if serving.is_ok() { ServingStatus::Serving } else { ServingStatus::NotServing };
-        for service in ["", keelway_server::SERVICE_NAME] {
-            health.set_service_status(service, status).await;
+        let status = match serving.is_ok() && backend.is_ready() {
+            true => ServingStatus::Serving,
+            false => ServingStatus::NotServing,
+        };
+        if reported.replace(status) != Some(status) {
+            for service in ["", keelway_server::SERVICE_NAME] {
+                health.set_service_status(service, status).await;
+            }
         }
-        if serving == Err(Refusal::Stopping) || changes.changed().await.is_err() {
+        if serving == Err(Refusal::Stopping) {
             return;
         }
+        _ = timeout(POLL, changes.changed()).await;
     }
 }
 

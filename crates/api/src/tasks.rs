@@ -61,6 +61,11 @@ impl Tasks {
         self.task(connection.boxed(), true).spawn();
     }
 
+    /// Unlike a call, it never starts on the caller's thread.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.task(work.boxed(), false).spawn();
+    }
+
     fn task(&self, future: BoxFuture<'static, ()>, is_connection: bool) -> Arc<Task> {
         let (shared, future) = (self.0.clone(), Mutex::new(Some(future)));
         Arc::new(Task { shared, is_connection, future, home: AtomicWaker::new() })

@@ -43,6 +43,7 @@ struct FakeHost {
     submitted: Mutex<Vec<Bytes>>,
     /// `set_tip` meets the test here twice if it is given [`FREEZING_SLOT`].
     freeze: Freeze,
+    is_cut_off: Mutex<bool>,
 }
 
 fn big_block() -> FetchedBlock {
@@ -58,7 +59,11 @@ fn big_block() -> FetchedBlock {
 
 impl Backend for FakeHost {
     fn status(&self) -> NodeStatus {
-        NodeStatus { recoveries: 3, ..NodeStatus::default() }
+        NodeStatus { recoveries: 3, ready: self.is_ready(), ..NodeStatus::default() }
+    }
+
+    fn is_ready(&self) -> bool {
+        !*self.is_cut_off.lock().unwrap()
     }
 
     fn history(&self, _: u64, _: u64) -> Result<keelway_api::WaitingHistory, Refusal> {
@@ -288,6 +293,84 @@ async fn calls_that_time_out_during_a_pause_do_not_end_the_subscription_beside_t
 }
 
 #[tokio::test]
+async fn calls_that_are_answered_before_their_message_do_not_end_the_subscription_beside_them() {
+    let (_folder, socket, _) = socket();
+    let mut node = TestNode::new(ROOMY_BYTES);
+    let running = Running::ready(&socket, &node);
+    let stream = tokio::net::UnixStream::connect(&socket).await.unwrap();
+    let (mut calls, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    let mut call = |path: &str| {
+        let head = hyper::Request::post(format!("http://localhost/{path}"));
+        calls.send_request(head.body(()).unwrap(), false).unwrap()
+    };
+    let message = Bytes::from_static(&[0; 5]);
+    let (answer, mut body) = call("keelway.v1.Keelway/Subscribe");
+    body.send_data(message.clone(), true).unwrap();
+    let mut batches = answer.await.unwrap().into_body();
+    batches.data().await.unwrap().unwrap();
+    for _ in 0..2000 {
+        let (answer, mut body) = call("no.such.Service/Call");
+        // In two frames, since the last of a call is free.
+        body.send_data(message.clone(), false).unwrap();
+        body.send_data(message.clone(), true).unwrap();
+        answer.await.unwrap();
+        let (answer, mut body) = call("no.such.Service/Call");
+        answer.await.unwrap();
+        body.send_data(message.clone(), false).unwrap();
+        body.send_data(message.clone(), true).unwrap();
+    }
+    node.send_blocks([1]);
+    running.feed.committed();
+    batches.data().await.unwrap().unwrap();
+}
+
+/// A node that has blocks `1..=last`, with marks of its own.
+fn node_with_blocks(folder: &Path, last: u64) -> (Running, Client) {
+    let mut node = TestNode::new(ROOMY_BYTES);
+    (0..last).for_each(|_| node.restart(SimDisk::wipe));
+    node.send_blocks(1..=last);
+    let socket = folder.join(format!("{last}.sock"));
+    (Running::ready(&socket, &node), Client::new(socket))
+}
+
+async fn read_through_block(events: &mut Events, slot: u64) {
+    let is_last = |kind| matches!(kind, Some(proto::Kind::Block(block)) if block.slot == slot);
+    let reading = async { while !is_last(events.next().await.unwrap().kind) {} };
+    tokio::time::timeout(PATIENCE, reading).await.expect("the block");
+}
+
+#[tokio::test]
+async fn the_client_leaves_a_node_that_is_cut_off_for_one_that_is_ready() {
+    let folder = tempfile::tempdir().unwrap();
+    let [(first, client), (_second, other)] = [1, 2].map(|it| node_with_blocks(folder.path(), it));
+    *first.host.is_cut_off.lock().unwrap() = true;
+    let mut events = client.or(other).subscribe(Start::Oldest);
+    let beating = async {
+        loop {
+            first.feed.heartbeat();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! { () = read_through_block(&mut events, 2) => {}, _ = beating => {} }
+}
+
+#[tokio::test]
+async fn the_client_leaves_a_hung_node_however_long_it_has_waited_for_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let hung = folder.path().join("hung.sock");
+    let _accepts_nothing = std::os::unix::net::UnixListener::bind(&hung).unwrap();
+    let client = Client::new(hung).or(Client::new(folder.path().join("1.sock")));
+    let mut events = client.subscribe(Start::Oldest);
+    // After 2 + 2 + 4 + 4 + ... + 32 + 32 s, it gives the hung node 64 s.
+    tokio::time::pause();
+    tokio::time::timeout(Duration::from_secs(130), events.next()).await.unwrap_err();
+    tokio::time::resume();
+    let _running = node_with_blocks(folder.path(), 1);
+    read_through_block(&mut events, 1).await;
+}
+
+#[tokio::test]
 async fn heartbeats_go_only_to_those_who_ask() {
     let (_folder, socket, client) = socket();
     let mut node = TestNode::new(ROOMY_BYTES);
@@ -440,6 +523,12 @@ async fn health_follows_readiness_and_reflection_lists_the_service() {
     assert_eq!(health.message().await.unwrap().unwrap().status(), ServingStatus::NotServing);
     running.feed.set_readiness(Ok(()));
     assert_eq!(health.message().await.unwrap().unwrap().status(), ServingStatus::Serving);
+    for (is_cut_off, status) in [(true, ServingStatus::NotServing), (false, ServingStatus::Serving)]
+    {
+        *running.host.is_cut_off.lock().unwrap() = is_cut_off;
+        let change = tokio::time::timeout(PATIENCE, health.message()).await.expect("a change");
+        assert_eq!(change.unwrap().unwrap().status(), status);
+    }
 
     let list = reflection::server_reflection_request::MessageRequest::ListServices(String::new());
     let request =

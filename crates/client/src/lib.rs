@@ -18,6 +18,7 @@
 
 mod batches;
 mod events;
+mod failover;
 pub mod fill;
 mod history;
 mod node_stream;
@@ -111,7 +112,7 @@ impl Client {
     }
 
     /// Lets subscriptions fail over to `other`, and back. They move when their node is down, refuses
-    /// them, or has sent no heartbeat for 2 s. All other calls still go to the first node.
+    /// them, has sent no heartbeat for 2 s, or is not ready while another is. All other calls still go to the first node.
     pub fn or(mut self, other: Self) -> Self {
         self.fallbacks.push(other.socket);
         self.fallbacks.extend(other.fallbacks);

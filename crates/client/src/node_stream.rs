@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture, Shared};
 use keelway_proto::{EventBatch, FilledBlock, Start, SubscribeRequest};
 use tokio::time::{Instant, timeout_at};
 
 use crate::batches::Batches;
+use crate::failover::better_node;
 use crate::{Client, Error};
 
 const FIRST_RETRY: Duration = Duration::from_millis(5);
@@ -31,6 +33,8 @@ pub(crate) struct NodeStream {
     is_new_connection: bool,
     /// When the present wait counts as silence.
     silent_at: Option<Instant>,
+    /// Runs from the last event, if there are several nodes.
+    better_node: Option<Shared<BoxFuture<'static, (usize, String)>>>,
     trouble: Trouble,
 }
 
@@ -60,6 +64,7 @@ impl NodeStream {
             batches,
             is_new_connection,
             silent_at,
+            better_node: None,
             trouble,
         }
     }
@@ -71,8 +76,22 @@ impl NodeStream {
 
     pub async fn next(&mut self) -> Result<EventBatch, Error> {
         loop {
-            match self.receive_in_time().await {
+            if self.better_node.is_none() && !self.client.fallbacks.is_empty() {
+                self.better_node = Some(better_node(self.client.clone()).boxed().shared());
+            }
+            let better_node = OptionFuture::from(self.better_node.clone());
+            let received = tokio::select! {
+                biased;
+                received = self.receive_in_time() => received,
+                Some((place, why)) = better_node => {
+                    self.tell(&Error::Disconnected(why));
+                    (0..=place).for_each(|_| self.move_on());
+                    continue;
+                }
+            };
+            match received {
                 Some(Ok(batch)) => {
+                    self.better_node.take_if(|_| !batch.events.is_empty());
                     let resume = Start::Cursor(batch.cursor.clone());
                     let is_first = std::mem::take(&mut self.is_new_connection);
                     let is_heartbeat =
@@ -107,7 +126,7 @@ impl NodeStream {
     }
 
     fn move_on(&mut self) {
-        (self.opening, self.batches) = (None, None);
+        (self.opening, self.batches, self.silent_at, self.better_node) = (None, None, None, None);
         self.client.rotate();
         self.trouble.pause = (self.trouble.pause * 2).clamp(FIRST_RETRY, SLOWEST_RETRY);
     }

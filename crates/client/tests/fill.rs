@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_client::fill::Fill;
-use keelway_client::proto::{Abandoned, Block, Gap, HistoryGap, Late, SetEnd};
+use keelway_client::proto::{Abandoned, Block, Conflict, Gap, HistoryGap, Late, SetEnd};
 use keelway_client::{Event, EventBatch, FetchedBlock, HistoryItem, Kind, Refusal, Start};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -154,6 +154,8 @@ fn story(events: &[(Duration, Event)]) -> Vec<String> {
         Kind::Gap(gap) => format!("gap {}-{}", gap.first_slot, gap.last_slot),
         Kind::Late(late) if late.maybe_had => format!("maybe {}", late.slot),
         Kind::Late(late) => format!("late {}", late.slot),
+        Kind::Conflict(conflict) => format!("{} {}", conflict.kind, conflict.slot),
+        Kind::Drop(drop) => format!("{} {}.{}", drop.reason, drop.slot, drop.set),
         other => panic!("{other}"),
     };
     events.iter().map(words).collect()
@@ -191,6 +193,16 @@ fn a_block_whose_late_is_left_to_the_consumer_is_not_given_too() {
         Vec::from_iter(story[1..].iter().map(|it| it.split_once(' ').unwrap().1.parse().unwrap()));
     slots.sort();
     assert_eq!(slots, Vec::from_iter(1..=100u64));
+}
+
+#[test]
+fn a_slot_is_not_filled_after_its_conflict() {
+    let conflict = |slot, kind: &str| {
+        Kind::Conflict(Conflict { slot, kind: kind.into(), ..Conflict::default() })
+    };
+    let stream = [gap(1, 2), conflict(1, "equivocation"), conflict(2, "parent_root")];
+    let story = without_ranges(Node::with_chain(1..=2, (1..).zip(stream).collect()).story(""));
+    assert_eq!(story, ["gap 1-2", "equivocation 1", "parent_root 2", "block 2"]);
 }
 
 #[test]
@@ -441,4 +453,45 @@ fn the_conflict_that_comes_with_a_block_is_given_before_its_ranges() {
     fill.on_history(Ok(Some(HistoryItem::Block(FetchedBlock { conflict, ..block(5, 4) }))), TICK);
     let kinds = Vec::from_iter(fill.poll(TICK).unwrap().events.into_iter().flat_map(|it| it.kind));
     assert!(matches!(kinds[..], [Kind::Conflict(_), Kind::Range(_), _, Kind::Block(_)]));
+}
+
+#[test]
+fn a_half_given_block_that_nobody_has_any_more_is_told_of_and_goes_on_if_it_turns_up() {
+    let node = Node::with_chain([1], vec![(1, gap(1, 1))]);
+    let half = node.fill_from("")[1].1.cursor.clone();
+    let told = Node::with_chain([], node.stream.clone()).fill_from(&half);
+    assert_eq!(story(&told), ["unavailable 1.1"]);
+    assert_eq!(node.story(&told[0].1.cursor), ["range 1.1", "block 1"]);
+}
+
+#[test]
+fn a_running_fill_forgets_no_missing_block_and_its_cursor_stays_small() {
+    let slots = (1..=300).map(|run| 2 * run);
+    let mut node = Node::with_chain(slots.clone(), slots.map(|it| (0, gap(it, it))).collect());
+    node.partitioned_until = Duration::from_secs(8);
+    let events = node.fill_from("");
+    assert_eq!(story(&events).iter().filter(|it| it.starts_with("block")).count(), 300);
+    assert!(events.last().unwrap().1.cursor.len() < 1000);
+}
+
+#[test]
+fn slots_that_history_named_while_their_holder_was_down_are_seldom_asked_for_once_it_passes_over_them()
+ {
+    let (mut fill, _) = Fill::new(Start::Live).unwrap();
+    let event = |kind| Event { seq: 1, kind: Some(kind), ..Event::default() };
+    let child = Kind::Block(Block { slot: 9, parent_slot: 3, ..Block::default() });
+    let events = [gap(1, 1), gap(3, 3), child].map(event).into();
+    fill.on_batch(EventBatch { events, ..EventBatch::default() });
+    let mut calls = BTreeMap::<u64, u32>::new();
+    for now in (0..6000).map(|tick| tick * TICK) {
+        while fill.poll(now).is_some() {}
+        let Some(slot) = fill.history().map(|slots| *slots.start()) else { continue };
+        *calls.entry(slot).or_default() += 1;
+        if calls[&slot] == 1 {
+            let gap = HistoryGap { first_slot: slot, last_slot: slot, ..Default::default() };
+            fill.on_history(Ok(Some(HistoryItem::Gap(gap))), now);
+        }
+        fill.on_history(Ok(None), now);
+    }
+    assert!(calls[&1] <= 6 && calls[&3] > 20, "{calls:?}");
 }

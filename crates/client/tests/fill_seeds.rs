@@ -262,6 +262,10 @@ impl Consumer {
                 self.lates.insert(slot);
                 self.parents.insert(parent_slot);
             }
+            Kind::Drop(drop) => {
+                assert!(self.ended.contains(&drop.slot), "{drop:?} comes before its ending");
+                assert_eq!(self.open[&drop.slot].0, drop.set, "{drop:?} is not where it stopped");
+            }
             other => panic!("{other}"),
         }
     }

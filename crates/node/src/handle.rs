@@ -212,6 +212,10 @@ impl Backend for ApiBackend {
         self.0.status()
     }
 
+    fn is_ready(&self) -> bool {
+        self.0.readiness().is_ok()
+    }
+
     async fn fetch_block(&self, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
         fetch::find(&self.0, slot, id).await
     }

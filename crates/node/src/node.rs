@@ -14,6 +14,7 @@ use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
 use keelway_log::Disk;
 use keelway_reassembly::{Owner, Shared, WindowTracker, Worker};
+use keelway_stream::Present;
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -368,8 +369,10 @@ fn open(
     let core = Arc::new(core);
     let node = Arc::downgrade(&core);
     core.feed.follow_chain(move || {
-        let present =
-            |core: Arc<Core>| keelway_stream::Present::of(&core.window(), core.now().unix);
+        let present = |core: Arc<Core>| {
+            let log_bytes = core.history.lock().log.bytes;
+            Present { log_bytes, ..Present::of(&core.window(), core.now().unix) }
+        };
         node.upgrade().map(present).unwrap_or_default()
     });
     Ok((core, ledger))

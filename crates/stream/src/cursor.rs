@@ -18,10 +18,12 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use keelway_ancestry::{Ancestry, SlotSet};
 use keelway_ledger::Checkpoint;
+use keelway_reassembly::ConflictKind;
 use serde::{Deserialize, Serialize};
 
 use self::blockless::Blockless;
 use self::moves::Moves;
+pub(crate) use self::moves::Wait;
 pub(crate) use self::owed::{Loss, finished_runs};
 use self::watched::Watched;
 pub(crate) use self::writer::CursorWriter;
@@ -91,6 +93,10 @@ pub(crate) struct OpenSlot {
 struct ConflictKinds {
     from_this_log: u16,
     from_earlier_logs: u16,
+}
+
+fn bit_of(kind: u8) -> u16 {
+    1 << (kind % 16)
 }
 
 /// How a range of the log fits a consumer's position in its slot.
@@ -238,18 +244,26 @@ impl Cursor {
             || self.conflicts.range(..=slot).next().is_some()
     }
 
-    /// Notes a conflict, and says whether an earlier log already proved one like it.
-    pub(crate) fn repeats_conflict(&mut self, slot: u64, kind: u8, has_proof: bool) -> bool {
-        let bit = 1 << (kind % 16);
-        let repeats =
-            self.conflicts.get(&slot).is_some_and(|kinds| kinds.from_earlier_logs & bit != 0);
-        if has_proof {
-            self.conflicts.entry(slot).or_default().from_this_log |= bit;
-            if self.conflicts.len() > MOST_CONFLICTED_SLOTS {
-                self.conflicts.pop_first();
-            }
+    /// Whether an earlier log has proved a conflict of this kind in the slot.
+    pub(crate) fn has_had_conflict(&self, slot: u64, kind: u8) -> bool {
+        self.conflicts.get(&slot).is_some_and(|kinds| kinds.from_earlier_logs & bit_of(kind) != 0)
+    }
+
+    /// Notes that the consumer was given the proof of a conflict.
+    pub(crate) fn note_conflict(&mut self, slot: u64, kind: u8) {
+        self.conflicts.entry(slot).or_default().from_this_log |= bit_of(kind);
+        if self.conflicts.len() > MOST_CONFLICTED_SLOTS {
+            self.conflicts.pop_first();
         }
-        repeats
+    }
+
+    /// A slot that an earlier log has proved a conflict of, and had yet to abandon. This log may hold only one version.
+    pub(crate) fn next_condemned(&self) -> Option<u64> {
+        let harmless = bit_of(ConflictKind::ParentRoot as u8);
+        let proved = self.conflicts.iter().filter(|(_, it)| it.from_earlier_logs & !harmless != 0);
+        proved
+            .map(|(&slot, _)| slot)
+            .find(|&slot| !self.is_over(slot) && !self.is_below_start(slot))
     }
 
     /// Stops relying on the log for "at most once": all that the consumer has had becomes a filter.

@@ -113,6 +113,12 @@ pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
     }
 }
 
+/// Ends the next slot that an earlier log has proved a conflict of, if there is one.
+pub(crate) fn end_condemned(cursor: &mut Cursor) -> Option<proto::Event> {
+    let slot = cursor.next_condemned()?;
+    Some(abandon(cursor, slot, AbandonReason::Conflict.into()))
+}
+
 fn abandon(cursor: &mut Cursor, slot: u64, reason: &str) -> proto::Event {
     let at = cursor.open.get(&slot).copied().unwrap_or_default();
     let (end, root_prefix) = (at.next_index, Bytes::copy_from_slice(&at.last_root));
@@ -262,14 +268,17 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             ..Default::default()
         }),
         Event::Conflict { slot, set, kind } => {
+            if cursor.has_had_conflict(slot, kind as u8) {
+                return Ok(Choice::Skip);
+            }
             let proof = decode_fragments(&log.blob(logged.position)?)
                 .map_err(|_| log.damaged(logged.position))?;
             if kind != ConflictKind::ParentRoot {
                 cursor.rule_out_late(slot);
             }
             let maybe_had = cursor.doubts_conflicts_of(slot);
-            if cursor.repeats_conflict(slot, kind as u8, !proof.is_empty()) {
-                return Ok(Choice::Skip);
+            if !proof.is_empty() {
+                cursor.note_conflict(slot, kind as u8);
             }
             let proof = proof.into_iter().map(Bytes::from).collect();
             Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had })

@@ -21,6 +21,8 @@ use crate::{
 /// In a full log the oldest segment can go at any moment, so [`Start::Oldest`] leaves this share of the
 /// segments as a head start: 5 s of the default log at full load.
 const HEAD_START_ONE_IN: u64 = 32;
+/// A log that has yet to trim counts as full once less than this share of it is free.
+const NEARLY_FULL_ONE_IN: u64 = 16;
 /// A shorter log has none to spare.
 const LEAST_SEGMENTS_FOR_HEAD_START: u64 = 8;
 
@@ -48,6 +50,8 @@ pub struct Present {
     pub tip: Option<u64>,
     /// The node's clock.
     pub unix_us: u64,
+    /// What the log's files take, which tells whether its first trim is near.
+    pub log_bytes: u64,
 }
 
 impl Present {
@@ -55,7 +59,7 @@ impl Present {
     pub fn of(window: &Window, unix: Duration) -> Self {
         // A tip of 0 is one that the host has yet to set.
         let tip = Some(window.tip - window.tip_doubt).filter(|&tip| tip > 0);
-        Self { tip, unix_us: unix.as_micros() as u64 }
+        Self { tip, unix_us: unix.as_micros() as u64, log_bytes: 0 }
     }
 
     fn last_passed(self) -> u64 {
@@ -101,16 +105,20 @@ pub(crate) fn locate(
 }
 
 /// The oldest segment that is not about to go, and the state before it.
-fn oldest_lasting(log: &LogReader) -> Result<(u64, SequencerSnapshot), Fault> {
+fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnapshot), Fault> {
     let kept = log.segments();
     let count = kept.end - kept.start;
-    let is_full = kept.start > 0 && count >= LEAST_SEGMENTS_FOR_HEAD_START;
-    let segment = kept.start + if is_full { count.div_ceil(HEAD_START_ONE_IN) } else { 0 };
+    let capacity = log.room().capacity_bytes();
+    let will_trim = kept.start > 0 || log_bytes > capacity - capacity / NEARLY_FULL_ONE_IN;
+    let is_full = will_trim && count >= LEAST_SEGMENTS_FOR_HEAD_START;
+    // Segment 0 is short, so the first trim may take the next one with it.
+    let segment =
+        if is_full { kept.start.max(1) + count.div_ceil(HEAD_START_ONE_IN) } else { kept.start };
     Ok((segment, Checkpoint::read(log, segment)?.sequencer))
 }
 
 fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
-    let (segment, before) = oldest_lasting(log)?;
+    let (segment, before) = oldest_lasting(log, now.log_bytes)?;
     let mut cursor = Cursor::new(log.chain_version());
     before.open.runs().for_each(|run| cursor.close_slots(run));
     cursor.note_ended(finished_runs(&before).filter_map(|run| now.passed_of(run)));
@@ -148,7 +156,7 @@ pub(crate) fn past_trim(
     let (_, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
     cursor.skip_slots_before(&trimmed, tip);
     if cursor.lacks_slots_before(&trimmed) {
-        cursor.skip_slots_before(&oldest_lasting(log)?.1, tip);
+        cursor.skip_slots_before(&oldest_lasting(log, 0)?.1, tip);
     }
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
 }

@@ -9,11 +9,11 @@ use keelway_reassembly::{Record, SLOT_DURATION, SequencerSnapshot};
 use prost::Message;
 
 use crate::{
-    cursor::{Cursor, CursorWriter, Loss, finished_runs},
+    cursor::{Cursor, CursorWriter, Loss, Wait, finished_runs},
     fault::{Fault, oldest_checkpoint},
     head::Head,
     lookahead::Lookahead,
-    select::{Logged, leave_out_the_past, precede, select, tell_loss},
+    select::{Logged, end_condemned, leave_out_the_past, precede, select, tell_loss},
     start::{IfTooOld, Place, Present, locate, past_trim},
 };
 
@@ -56,12 +56,11 @@ pub struct Subscription {
     greeting: Option<EventBatch>,
     expired_below_slot: u64,
     abandoned_below_slot: u64,
-    /// As it stood when the running wait began.
-    parent_timer: Option<ParentTimer>,
-    /// It goes on from an earlier subscription to this log, whose wait it knows nothing of.
+    /// The mark of the node's present run.
+    run: u64,
+    parent_wait: Option<Wait>,
+    /// It goes on from an earlier subscription to this log, whose wait may not be in the cursor that was saved.
     is_resumed: bool,
-    /// Missing parents below this slot have been waited for long enough.
-    overdue_below_slot: u64,
     /// The log will give no slot below this. Records before `floor_as_of` are out of date.
     floor: u64,
     floor_as_of: Position,
@@ -149,6 +148,8 @@ impl Subscription {
         let (Place { cursor, position, log_changed }, head) =
             locate(&log, start, if_too_old, now).map_err(|fault| fault.into_refusal(&log))?;
         let unread = Unread::by(&cursor, &log).map_err(|fault| fault.into_refusal(&log))?;
+        let run = head.run().mark;
+        let parent_wait = cursor.wait().filter(|wait| wait.mark == run);
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
@@ -157,9 +158,9 @@ impl Subscription {
             greeting,
             expired_below_slot: 0,
             abandoned_below_slot: 0,
-            parent_timer: None,
+            run,
+            parent_wait,
             is_resumed: matches!(start, Start::Cursor(_)) && !log_changed,
-            overdue_below_slot: 0,
             floor: head.final_below,
             floor_as_of,
             unread,
@@ -197,21 +198,23 @@ impl Subscription {
     /// lacks such a parent keeps its root below it, and so [`expire_below`](Self::expire_below) stands still.
     pub fn run_parent_timer(&mut self, now: ParentTimer) {
         self.tip = self.tip.max(Some(now.owed_below).filter(|&slot| slot > 0));
-        // The timer restarts with each subscription. So a resumed one also ends parents that have left
-        // the window, or a consumer that subscribes often would wait for ever.
+        let (mark, began, owed_below) = (self.run, now.waited, now.owed_below);
+        let fresh = |overdue_below| Wait { mark, began, owed_below, overdue_below };
+        // A wait counts only for the slots that the chain had passed when it began.
+        let mut wait = self.parent_wait.filter(|it| it.owed_below > 0).unwrap_or(fresh(0));
+        if now.waited >= wait.began.saturating_add(now.patience) {
+            wait = fresh(wait.owed_below);
+        }
+        // The consumer may save no cursor between events. So a resumed subscription also ends
+        // parents that have left the window.
         if self.is_resumed && now.waited >= now.patience {
             let window_slots = now.patience.div_duration_f64(SLOT_DURATION) as u64;
-            self.overdue_below_slot =
-                self.overdue_below_slot.max(now.owed_below.saturating_sub(window_slots));
+            wait.overdue_below =
+                wait.overdue_below.max(now.owed_below.saturating_sub(window_slots));
         }
-        // A wait counts only for the slots that the chain had passed when it began.
-        let began = self.parent_timer.filter(|it| it.owed_below > 0).unwrap_or(now);
-        self.parent_timer = Some(began);
-        if now.waited >= began.waited + now.patience {
-            self.overdue_below_slot = began.owed_below;
-            self.parent_timer = Some(now);
-        }
-        self.overdue_below_slot = self.overdue_below_slot.min(now.owed_below);
+        wait.overdue_below = wait.overdue_below.min(now.owed_below);
+        self.parent_wait = Some(wait);
+        self.cursor.note_wait(self.parent_wait);
     }
 
     /// Makes the next poll give a batch, even if it has no events.
@@ -299,7 +302,14 @@ impl Subscription {
                     return Ok(false);
                 }
             }
-            let given_up_below = self.expired_below_slot.max(self.overdue_below_slot);
+            while let Some(event) = end_condemned(&mut self.cursor) {
+                batch.push(event, self.cursor_text());
+                if batch.is_full() {
+                    return Ok(false);
+                }
+            }
+            let overdue_below = self.parent_wait.map_or(0, |wait| wait.overdue_below);
+            let given_up_below = self.expired_below_slot.max(overdue_below);
             match self.lookahead.refill(log, &self.cursor) {
                 Ok(true) => {}
                 Ok(false) if self.cursor.expire_orphaned_parents(given_up_below) => {}

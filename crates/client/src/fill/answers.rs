@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_proto::{Block, FetchedBlock, HistoryItem, Kind, Late, Range, SetEnd};
+use keelway_proto::{Block, DroppedSet, FetchedBlock, HistoryItem, Kind, Late, Range, SetEnd};
 
 use super::progress::{Fetch, OpenSlot, Progress};
 use super::wanted::{Prospect, RETRY, Search};
@@ -19,6 +19,7 @@ impl Fill {
         let Some(search) = self.search.clone() else { return };
         let (first, last) = search.slots.clone().into_inner();
         let is_over = !matches!(item, Ok(Some(_)));
+        self.note_passed(&item);
         match item {
             Ok(Some(HistoryItem::Block(fetched))) => self.on_history_block(fetched, &search, now),
             Ok(Some(HistoryItem::Gap(gap))) => {
@@ -39,6 +40,21 @@ impl Fill {
             self.turns.end(&search, &self.progress.wanted, now);
             self.search = None;
         }
+    }
+
+    /// Notes the slots that the running call has passed over to give this answer.
+    fn note_passed(&mut self, item: &Result<Option<HistoryItem>, Error>) {
+        let (Some(search), Ok(item)) = (&mut self.search, item) else { return };
+        let end = search.slots.end().saturating_add(1);
+        let (first, last) = match item {
+            Some(HistoryItem::Block(fetched)) => (fetched.block.slot, fetched.block.slot),
+            Some(HistoryItem::Gap(gap)) => (gap.first_slot, gap.last_slot),
+            None => (end, end),
+        };
+        if search.next_slot < first.min(end) {
+            self.progress.wanted.doubt(search.next_slot..=first.min(end) - 1, &self.named);
+        }
+        search.next_slot = search.next_slot.max(last.saturating_add(1));
     }
 
     fn on_history_block(&mut self, fetched: FetchedBlock, search: &Search, now: Duration) {
@@ -97,6 +113,7 @@ impl Fill {
                     self.tell(slot..=slot);
                 }
                 self.progress.fetches.pop_front();
+                self.named.insert(slot..=slot);
                 if !self.progress.wanted.unasked.contains(&slot) {
                     self.progress.wanted.insert(slot..=slot, Prospect::Missing);
                 }
@@ -109,10 +126,21 @@ impl Fill {
                         parent_id,
                         maybe_had: false,
                     }));
+                } else {
+                    self.tell_of_stop(slot);
                 }
             }
         }
         self.forget_excess();
+    }
+
+    /// Tells the consumer that a half-given block stops here for now. Its slot has had its ending already.
+    fn tell_of_stop(&mut self, slot: u64) {
+        let Progress { open, untold, .. } = &self.progress;
+        if let Some(at) = open.get(&slot).filter(|_| !untold.contains(&slot)) {
+            let (set, reason) = (at.next_index, "unavailable".into());
+            self.push_own(Kind::Drop(DroppedSet { slot, set, reason, held: 0, needed: None }));
+        }
     }
 
     /// If History has passed over the block's parent, has that fetched by its id, and returns true.
@@ -205,6 +233,7 @@ impl Fill {
         untold.remove(slot..=slot);
         open.remove(&slot);
         fetches.retain(|fetch| fetch.slot != slot);
+        self.named.remove(slot..=slot);
         self.note_parent(block.parent_slot);
     }
 }

@@ -26,6 +26,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_proto::runs::Runs;
 use keelway_proto::{Abandoned, Event, EventBatch, FilledBlock, Gap, Kind, Late, Refusal, Start};
 
 use self::progress::{Fetch, OpenSlot, Progress};
@@ -65,6 +66,8 @@ pub struct Fill {
     /// The History call that is running.
     search: Option<Search>,
     turns: Turns,
+    /// Wanted slots that surely have a block. The cursor does not say which, so a resumed fill takes all missing ones.
+    named: Runs,
     fetch_retry_at: Option<Duration>,
     /// The slot of the running fetch, and when that will count as slow.
     slow_at: Option<(u64, Duration)>,
@@ -83,7 +86,8 @@ impl Fill {
     pub fn new(start: Start) -> Result<(Self, Start), Refusal> {
         let Start::Cursor(cursor) = &start else { return Ok((Self::default(), start)) };
         let (progress, node_cursor) = Progress::from_cursor(cursor)?;
-        let fill = Self { progress, node_cursor: node_cursor.into(), ..Self::default() };
+        let named = progress.wanted.missing.clone();
+        let fill = Self { progress, named, node_cursor: node_cursor.into(), ..Self::default() };
         Ok((fill, Start::Cursor(node_cursor.into())))
     }
 
@@ -231,6 +235,10 @@ impl Fill {
         let is_passed_on = match (ended, &mut event.kind) {
             (Some(slots), Some(kind)) => !self.take_ending(slots, kind, event.seq == 0),
             (_, Some(Kind::Late(late))) => !self.take_late(late),
+            (_, Some(Kind::Conflict(conflict))) if conflict.kind != "parent_root" => {
+                self.give_up(conflict.slot);
+                true
+            }
             (_, Some(Kind::Block(block))) => {
                 self.newest_block = self.newest_block.max(block.slot);
                 self.note_parent(block.parent_slot);
@@ -282,15 +290,30 @@ impl Fill {
             fetches.push_back(Fetch::new(slot, late.id.to_vec(), Some(parent)));
         } else {
             // The consumer fetches this block itself, so the fill must not give it too.
-            self.tell(slot..=slot);
-            self.progress.wanted.remove(slot..=slot);
-            self.progress.open.remove(&slot);
+            self.leave_alone(slot);
         }
         is_taken
     }
 
+    /// Stops looking for the block of a slot whose leader has broken a rule. One that is under way is finished.
+    fn give_up(&mut self, slot: u64) {
+        if !self.progress.fetches.iter().any(|fetch| fetch.slot == slot) {
+            self.leave_alone(slot);
+        }
+    }
+
+    fn leave_alone(&mut self, slot: u64) {
+        self.tell(slot..=slot);
+        self.progress.wanted.remove(slot..=slot);
+        self.progress.open.remove(&slot);
+        self.named.remove(slot..=slot);
+    }
+
     /// A slot that a block names was not skipped after all.
     fn note_parent(&mut self, slot: u64) {
+        if self.progress.wanted.overlaps(&(slot..=slot)) {
+            self.named.insert(slot..=slot);
+        }
         if self.progress.wanted.unlikely.contains(&slot) {
             self.progress.wanted.note_missing(slot..=slot);
         }
@@ -323,7 +346,14 @@ impl Fill {
     fn forget_excess(&mut self) {
         while let Some(run) = self.progress.wanted.excess() {
             self.tell(run.clone());
+            self.named.remove(run.clone());
             self.progress.wanted.remove(run);
+        }
+        // An ending may be held back only while the cursor knows of its slot.
+        if let Some(last) = self.progress.wanted.unsaved_through() {
+            let held = within(&self.progress.untold, 0..=last).into_iter();
+            let unsaved = held.flat_map(|run| within(&self.progress.wanted.missing, run));
+            Vec::from_iter(unsaved).into_iter().for_each(|run| self.tell(run));
         }
         let Progress { given, doubted_below, .. } = &mut self.progress;
         while let Some(run) = keelway_proto::runs::pop_excess(given) {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use keelway_proto::runs::{self, Runs};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// The pause after a call that failed for a passing reason.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
@@ -13,6 +13,11 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 const MISSING_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(60);
 /// The pause between two calls for unlikely slots. It doubles with each call that finds nothing.
 const UNLIKELY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(256);
+
+/// Each event carries the cursor, so that holds only the highest runs of missing slots.
+const MISSING_RUNS_IN_CURSOR: usize = 128;
+/// A running fill keeps this many, which is as many as 65,536 slots can have.
+const MOST_MISSING_RUNS: usize = 1 << 15;
 
 /// What History has said of a wanted slot. It decides only how soon the slot is asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,13 +34,23 @@ pub(super) enum Prospect {
 pub(super) struct Wanted {
     #[serde(with = "runs")]
     pub unasked: Runs,
-    #[serde(with = "runs")]
+    #[serde(serialize_with = "serialize_highest", deserialize_with = "runs::deserialize")]
     pub missing: Runs,
     #[serde(with = "runs")]
     pub unlikely: Runs,
 }
 
+fn serialize_highest<S: Serializer>(missing: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
+    let highest = Vec::from_iter(missing.iter().rev().take(MISSING_RUNS_IN_CURSOR).cloned());
+    runs::serialize_runs(highest.into_iter().rev(), serializer)
+}
+
 impl Wanted {
+    /// The highest missing slot that the cursor has no room for.
+    pub fn unsaved_through(&self) -> Option<u64> {
+        self.missing.iter().nth_back(MISSING_RUNS_IN_CURSOR).map(|run| *run.end())
+    }
+
     fn all(&self) -> [&Runs; 3] {
         [&self.unasked, &self.missing, &self.unlikely]
     }
@@ -66,6 +81,14 @@ impl Wanted {
         }
     }
 
+    /// Notes that History, asked again, has passed over these slots. So its gap had named them
+    /// only because it could not tell, as when their holder was down. The `named` ones stay missing.
+    pub fn doubt(&mut self, slots: RangeInclusive<u64>, named: &Runs) {
+        for run in within(&self.missing, slots) {
+            named.gaps(&run).for_each(|run| self.insert(run, Prospect::Unlikely));
+        }
+    }
+
     /// Notes that the wanted ones of these slots may well have blocks.
     pub fn note_missing(&mut self, slots: RangeInclusive<u64>) {
         for run in [&self.unasked, &self.unlikely].map(|it| within(it, slots.clone())).concat() {
@@ -73,10 +96,10 @@ impl Wanted {
         }
     }
 
-    /// A run that the cursor has no room for. Each prospect has its own room, so that skipped
+    /// A run that there is no room for. Each prospect has its own room, so that skipped
     /// slots push out no missing one.
     pub fn excess(&self) -> Option<RangeInclusive<u64>> {
-        let mut with_room = self.all().into_iter().zip([512, 128, 96]);
+        let mut with_room = self.all().into_iter().zip([512, MOST_MISSING_RUNS, 96]);
         with_room.find(|(runs, most)| runs.len() > *most)?.0.first().cloned()
     }
 }
@@ -93,6 +116,8 @@ pub(super) fn within(runs: &Runs, slots: RangeInclusive<u64>) -> Vec<RangeInclus
 pub(super) struct Search {
     pub slots: RangeInclusive<u64>,
     pub prospect: Prospect,
+    /// It has answered for the slots below this one.
+    pub next_slot: u64,
 }
 
 /// Takes the wanted runs in turn, one call at a time. It is not in the cursor, so a resumed fill
@@ -144,8 +169,13 @@ impl Turns {
         }
 
         let is_due = |at: Option<Duration>| at.is_some_and(|at| at <= now);
-        let search =
-            |prospect| move |slots: &RangeInclusive<u64>| Search { slots: slots.clone(), prospect };
+        let search = |prospect| {
+            move |slots: &RangeInclusive<u64>| Search {
+                slots: slots.clone(),
+                prospect,
+                next_slot: *slots.start(),
+            }
+        };
         let mut unasked = wanted.unasked.iter().filter(|_| self.unasked_at <= now);
         let first_awaited = wanted.unasked.iter().find(|run| awaited.overlaps(run));
         let unasked = unasked.next().map(|lowest| first_awaited.unwrap_or(lowest));

@@ -4,6 +4,7 @@
 //! of slots that the consumer has had, or that ended before it began, and losing those to a trim costs nothing.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,19 @@ pub(super) struct Moves {
     pub arrived_at_seq: u64,
     /// The mark and next sequence number at which it left other logs, latest first.
     logs_left: Vec<(u64, u64)>,
+    /// The wait for a parent that only the cursor knows to be missing.
+    pub wait: Option<Wait>,
+}
+
+/// A subscription's [`ParentTimer`](crate::ParentTimer), so that the next one need not start it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// The run of the node on whose clock it began.
+    pub mark: u64,
+    pub began: Duration,
+    pub owed_below: u64,
+    /// The waits before this one have given up on the slots below this.
+    pub overdue_below: u64,
 }
 
 impl Cursor {
@@ -81,6 +95,18 @@ impl Cursor {
         logs_left.truncate(MOST_LOGS_LEFT);
         (*arrived_at_seq, *live_tip) = (end_seq, None);
         read_until_seq
+    }
+
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        self.moves.wait
+    }
+
+    /// Keeps the wait only while there is a parent to wait for, so that other cursors do not change with time.
+    pub(crate) fn note_wait(&mut self, wait: Option<Wait>) {
+        let wait = wait.filter(|_| self.has_orphaned_parent());
+        if wait != self.moves.wait {
+            self.moves.wait = wait;
+        }
     }
 
     /// Whether the events before `seq` were all logged before the consumer came to this log from another.

@@ -113,6 +113,11 @@ impl Cursor {
         self.next_loss().is_some()
     }
 
+    /// Whether a parent is missing that the log does not know to be owed.
+    pub(crate) fn has_orphaned_parent(&self) -> bool {
+        self.ancestry.last_missing_below(u64::MAX, |since| since.is_some()).is_some()
+    }
+
     /// Notes that the log will give no slot below `floor`. If the consumer's chain is whole across
     /// that line, its holes below it were skipped. If not, unseen blocks may descend from any of them.
     pub(crate) fn note_floor(&mut self, floor: u64) {
@@ -303,7 +308,7 @@ impl Cursor {
         holes
     }
 
-    fn is_over(&self, slot: u64) -> bool {
+    pub(super) fn is_over(&self, slot: u64) -> bool {
         slot < self.from_slot
             || (self.ancestry.ended().contains(slot) && !self.open.contains_key(&slot))
     }

@@ -226,7 +226,7 @@ mod tests {
         for slot in (400_000_000..400_000_000 + slots).step_by(2) {
             cursor.close_slots(slot..=slot);
             cursor.note_told(slot..=slot, slot % 4 == 0);
-            cursor.repeats_conflict(slot, 0, true);
+            cursor.note_conflict(slot, 0);
             cursor.stay_small();
             if slot % 1000 == 0 {
                 cursor.leave_log();

@@ -130,7 +130,7 @@ mod tests {
                 let slot = rng.random_range(110..150);
                 match rng.random_range(0..30) {
                     0 => cursor.close_slots(slot..=slot),
-                    1 => _ = cursor.repeats_conflict(slot, rng.random(), true),
+                    1 => cursor.note_conflict(slot, rng.random()),
                     2 => cursor.note_told(slot..=slot, rng.random()),
                     3 => cursor.owe_from(slot),
                     4 => cursor.leave_log(),

@@ -334,3 +334,20 @@ fn such_a_parent_is_a_gap_also_for_a_consumer_that_subscribes_again_and_again() 
     }
     assert_eq!(consumer.gaps, [5..=6]);
 }
+
+#[test]
+fn subscribing_again_does_not_put_that_gap_off_while_the_tip_stands_still() {
+    let chain = Chain::of(1..20);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=4, 7..=7]);
+    chain.after_a_wipe(&mut node, 3..=4);
+    for step in 0..=6 {
+        assert_eq!(consumer.gaps, []);
+        let mut subscription = Subscription::open(node.log(), &consumer.start).unwrap();
+        let [waited, patience] = [100 + 10 * step, 60].map(std::time::Duration::from_secs);
+        let owed_below = 8;
+        subscription.run_parent_timer(keelway_stream::ParentTimer { owed_below, waited, patience });
+        consumer.take_all(&mut subscription);
+        consumer.start = Start::Cursor(subscription.cursor());
+    }
+    assert_eq!(consumer.gaps, [5..=6]);
+}

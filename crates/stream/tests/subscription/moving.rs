@@ -178,3 +178,17 @@ fn a_cursor_of_version_0_2_0_gets_no_second_gap_before_a_late() {
     consumer.catch_up(&node);
     assert_eq!((consumer.gaps, consumer.late), (vec![5..=5], vec![5]));
 }
+
+#[test]
+fn a_slot_whose_conflict_was_the_last_event_is_abandoned_on_a_log_that_has_one_version() {
+    let (mut first, mut consumer) = (TestNode::new(ROOMY_BYTES), Consumer::default());
+    first.send([&block(1).sets[0], &block_of(1, &[(4, 1)]).sets[0]]);
+    first.read(&Start::Oldest).unwrap()[..2].iter().for_each(|event| consumer.take(event));
+    assert_eq!((consumer.conflicts.len(), consumer.ended.len()), (1, 0));
+    let mut second = younger_than(&first);
+    second.send_blocks(1..=2);
+    step_through(&mut consumer, &second);
+    assert_eq!(consumer.ended.remove(&1), Some(Err("conflict".into())));
+    consumer.assert_has_blocks([2]);
+    assert!(consumer.late.is_empty());
+}

@@ -127,6 +127,7 @@ impl<'a> Reader<'a, '_> {
             let cut_short = self.log_changed || self.life.role.accepts_trims();
             let own = match (&got.kind, &self.life.start) {
                 (Some(Kind::Abandoned(it)), Start::Live(_)) if it.reason == "lost" => true,
+                (Some(Kind::Abandoned(it)), _) if it.reason == "conflict" => self.log_changed,
                 (Some(Kind::Abandoned(it)), _) => is_own(&it.reason) && cut_short,
                 (Some(Kind::Gap(_)), _) => cut_short || self.life.role != Role::Prompt,
                 _ => false,
@@ -217,7 +218,9 @@ impl<'a> Reader<'a, '_> {
             ("diverged", Some(Conduct::Lie(kind))) => kind == "equivocation",
             _ => false,
         };
-        let kept = earned && is_own(&abandoned.reason) == (got.seq == 0);
+        // An earlier log may have given the conflict, and not its `abandoned`.
+        let is_carried = abandoned.reason == "conflict" && self.log_changed;
+        let kept = earned && (is_carried || is_own(&abandoned.reason) == (got.seq == 0));
         hold!(self.findings, "no-accusation", kept, "{} got {got}", self.who);
         self.end(got, abandoned.slot);
     }

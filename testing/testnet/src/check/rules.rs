@@ -280,6 +280,10 @@ impl StreamRules {
                 }
                 self.check_late(late).map(|()| None)
             }
+            Kind::Drop(_) if is_filled => {
+                require(self.open.contains_key(&slot), "a fill stops a block that it has not begun")
+                    .map(|()| None)
+            }
             Kind::Drop(drop) => {
                 let was_signed = plan.sets.iter().any(|set| set.index == drop.set);
                 require(was_signed, "a drop of a set that no leader signed").map(|()| None)

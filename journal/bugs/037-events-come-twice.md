@@ -18,6 +18,8 @@ They also come again, unmarked, on a log that was left five or more logs ago, or
 
 **Tests.** `coming_back_to_a_node_repeats_none_of_its_events_and_hides_none` and `a_conflict_that_may_be_a_repeat_says_so`. Each was seen to fail with its fix taken out.
 
+The simulator and the audit compare one event across consumers, and now leave a conflict's `maybe_had` out of that, as they do a `late`'s. Seed 975 showed the need.
+
 **Scripts.** Both failback_repeats_events pass. failover_repeats_conflict counts a marked conflict as a repeat. A copy that excuses only those passes, and fails on 0.5.0.
 
 **Cost.** About 18 characters of the cursor for each log left. A failback no longer reads the log from its start.

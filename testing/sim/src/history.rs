@@ -240,6 +240,11 @@ impl History {
             | Some(Kind::Late(Late { slot, id, parent_slot, parent_id, .. })) => {
                 Some(Kind::Block(Block { slot, id, parent_slot, parent_id, bytes: 0 }))
             }
+            // Whether it may be a repeat depends on the cursor.
+            Some(Kind::Conflict(mut conflict)) => {
+                conflict.maybe_had = false;
+                Some(Kind::Conflict(conflict))
+            }
             kind => kind,
         };
         let first = self.given.entry(event.seq).or_insert_with(|| kind.clone());

@@ -15,7 +15,7 @@ const MOST_LOGS_LEFT: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Moves {
-    /// When the consumer began. It is 0 for one that began at a slot.
+    /// When the consumer began. It is 0 if no log is to leave anything out by time.
     pub began_unix_us: u64,
     /// The tip when the consumer began, if its log had no slot to begin from. That log ends the slots
     /// from here on by itself, and may yet correct its first tip. So they are owed only on another log.
@@ -86,6 +86,10 @@ impl Cursor {
         end_of_run: impl Fn(u64) -> Option<u64>,
     ) -> Option<u64> {
         self.leave_log();
+        // No block has borne out its start, so a fast clock may have put that in the future.
+        if self.owed_from.is_none() {
+            self.moves.began_unix_us = 0;
+        }
         self.moves.first_tip.take().inspect(|&tip| self.owe_from(tip));
         let Moves { logs_left, arrived_at_seq, live_tip, .. } = &mut *self.moves;
         logs_left.insert(0, (self.mark, self.next_seq));

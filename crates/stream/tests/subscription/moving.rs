@@ -192,3 +192,13 @@ fn a_slot_whose_conflict_was_the_last_event_is_abandoned_on_a_log_that_has_one_v
     consumer.assert_has_blocks([2]);
     assert!(consumer.late.is_empty());
 }
+
+#[test]
+fn a_fast_clock_at_a_start_on_an_empty_log_hides_no_block_of_another() {
+    let mut other = TestNode::new(ROOMY_BYTES);
+    let fast = younger_than(&other);
+    let mut consumer = Consumer::starting(&fast, Start::Live, 900);
+    other.send_blocks([3, 1]);
+    step_through(&mut consumer, &other);
+    consumer.assert_has_blocks([1, 3]);
+}

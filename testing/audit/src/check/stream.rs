@@ -166,6 +166,11 @@ impl<'a> Reader<'a, '_> {
                 | (Some(Kind::Block(proto::Block { id, .. })), Some(Kind::Late(late))) => {
                     (&late.id, got.unix_us) == (id, other.unix_us)
                 }
+                // Whether it may be a repeat depends on the cursor.
+                (Some(Kind::Conflict(one)), Some(Kind::Conflict(two))) => {
+                    let one = proto::Conflict { maybe_had: two.maybe_had, ..one.clone() };
+                    (&one, got.unix_us) == (two, other.unix_us)
+                }
                 _ => other == got,
             };
             hold!(self.findings, "same-seq", same, "{who} got {got}, another {other}");

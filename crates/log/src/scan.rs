@@ -37,13 +37,13 @@ impl<'a> Scan<'a> {
     /// A damaged blob before the tail is left for whoever reads it to find.
     pub fn of_newest(file: &'a SegmentFile) -> Result<Self, LogError> {
         let mut scan = Self::new(file)?;
-        while scan.walk_commit()? {}
-        scan.find_heads()?;
-        if scan.durable_end > scan.end {
-            // Beside a running writer, the faulty commit may have been finished in the meantime.
-            (scan.size, scan.chunk) = (file.size()?, Bytes::new());
-            if !scan.walk_commit()? {
-                return Err(file.folder.damaged(file.at(scan.end)));
+        scan.walk_to_fault()?;
+        // Beside a running writer, the faulty commit may have been finished in the meantime.
+        while scan.durable_end > scan.end {
+            let fault = scan.end;
+            scan.walk_to_fault()?;
+            if scan.end == fault {
+                return Err(file.folder.damaged(file.at(fault)));
             }
         }
         if let Some(&start) = scan.with_bad_blob.iter().find(|&&start| start >= scan.durable_end) {
@@ -97,28 +97,40 @@ impl<'a> Scan<'a> {
         Ok(head)
     }
 
-    /// Takes in the commit at `end`, if all its heads and metas are sound.
+    /// Walks on to the first faulty commit, and finds the heads from there on.
+    fn walk_to_fault(&mut self) -> Result<(), LogError> {
+        while self.walk_commit()? {}
+        self.find_heads()
+    }
+
+    /// Takes in the commit at `end`, if all its heads and metas are sound. A drive can misread what it
+    /// holds intact, so a fault counts only if a second read shows one too.
     fn walk_commit(&mut self) -> Result<bool, LogError> {
         let start = self.end;
-        let Some(head) = self.head(start)? else { return Ok(false) };
-        let bytes = self.bytes(start, head.len as usize)?;
-        let next = head
-            .len
-            .checked_next_multiple_of(BLOCK_BYTES as u32)
-            .and_then(|len| len.checked_add(start));
-        match next.and_then(|next| {
-            Some((next, self.walk_records(&head, bytes.get(..head.len as usize)?)?))
-        }) {
-            Some((next, blobs_match)) if next > start => {
-                self.with_bad_blob.extend((!blobs_match).then_some(start));
-                self.end = next;
-                Ok(true)
-            }
-            _ => {
-                self.index.truncate(start);
-                Ok(false)
-            }
+        let mut read = self.read_commit()?;
+        if read.is_none_or(|(_, blobs_match)| !blobs_match) {
+            self.index.truncate(start);
+            (self.size, self.chunk) = (self.file.size()?, Bytes::new());
+            read = self.read_commit()?;
         }
+        let Some((next, blobs_match)) = read else {
+            self.index.truncate(start);
+            return Ok(false);
+        };
+        self.with_bad_blob.extend((!blobs_match).then_some(start));
+        self.end = next;
+        Ok(true)
+    }
+
+    /// Indexes the commit at `end`. Returns where the next one starts, and whether its blobs are sound.
+    fn read_commit(&mut self) -> Result<Option<(u32, bool)>, LogError> {
+        let start = self.end;
+        let Some(head) = self.head(start)? else { return Ok(None) };
+        let bytes = self.bytes(start, head.len as usize)?;
+        let padded = head.len.checked_next_multiple_of(BLOCK_BYTES as u32);
+        let next = padded.and_then(|len| len.checked_add(start)).filter(|&next| next > start);
+        let commit = bytes.get(..head.len as usize);
+        Ok(next.zip(commit.and_then(|commit| self.walk_records(&head, commit))))
     }
 
     /// Indexes a commit's records, and returns whether its blobs are sound too.

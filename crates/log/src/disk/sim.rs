@@ -145,6 +145,8 @@ struct State {
     refuses_name_changes: bool,
     refuses_opens: bool,
     hangs: bool,
+    /// A byte of a file, and how many more reads get it wrong.
+    misread: Option<(FileId, u64, u32)>,
     allows_threads: bool,
     clock: Option<Box<dyn FnMut() -> Duration + Send>>,
 }
@@ -223,6 +225,7 @@ impl SimDisk {
             refuses_name_changes: false,
             refuses_opens: false,
             hangs: false,
+            misread: None,
             allows_threads: false,
             clock: None,
         })))
@@ -367,6 +370,12 @@ impl SimDisk {
         Some((name, offset))
     }
 
+    /// Has the next `times` reads of this byte give a wrong bit. What is stored stays intact.
+    pub fn misread(&self, name: &str, offset: u64, times: u32) {
+        let mut state = self.0.lock();
+        state.misread = state.held.names.get(name).map(|&file| (file, offset, times));
+    }
+
     /// Flips a bit of the given byte, if there is such a byte.
     pub fn rot_at(&self, name: &str, offset: u64) {
         let state = &mut *self.0.lock();
@@ -500,10 +509,17 @@ impl DiskFile for SimFile {
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut state = self.disk.0.lock();
         let rest = self.contents(&mut state)?.bytes.get(offset as usize..).unwrap_or_default();
-        let bytes = Bytes::copy_from_slice(&rest[..len.min(rest.len())]);
+        let mut bytes = rest[..len.min(rest.len())].to_vec();
+        if let Some((file, at, times @ 1..)) = &mut state.misread
+            && *file == self.file
+            && let Some(byte) = at.checked_sub(offset).and_then(|at| bytes.get_mut(at as usize))
+        {
+            *byte ^= 1;
+            *times -= 1;
+        }
         state.reads += 1;
         state.read_bytes += bytes.len() as u64;
-        Ok(bytes)
+        Ok(bytes.into())
     }
 
     fn write(&self, offset: u64, blocks: &Blocks) -> io::Result<()> {

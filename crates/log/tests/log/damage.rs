@@ -1,6 +1,8 @@
 use std::sync::Arc;
 
-use keelway_log::{Blocks, Disk, Log, LogError, LogReader, Options, Position, SimDisk};
+use keelway_log::{
+    BLOCK_BYTES, Blocks, Disk, Log, LogError, LogReader, Options, Position, SimDisk,
+};
 
 use crate::model::{Model, Records, TINY, open, read_all, segment_name};
 
@@ -155,6 +157,29 @@ fn a_reader_refuses_what_a_start_refuses_and_an_overwritten_segment_is_damage() 
             let read = LogReader::open(Arc::new(disk.clone())).err().map(|it| it.to_string());
             assert_eq!(read, open(&disk).err().map(|it| it.to_string()), "{overwritten:?}");
             assert_eq!(read.is_some(), overwritten[0] == newest, "{overwritten:?}");
+        }
+    }
+}
+
+#[test]
+fn a_misread_at_a_start_erases_nothing() {
+    let (disk, records, last_commit) = written(7);
+    let name = segment_name(last_commit.segment());
+    let end = open(&disk).unwrap().reader().end();
+    let unsealed = disk.snapshot();
+    open(&disk).unwrap().seal().unwrap();
+    // Only a seal tells a last commit that is misread again and again from a torn one.
+    for (intact, most_times) in [(unsealed, 1), (disk.snapshot(), 4)] {
+        for offset in (0..end.offset()).step_by(BLOCK_BYTES).flat_map(|at| [at, at + 40, at + 400])
+        {
+            for times in 1..=most_times {
+                disk.rollback(&intact);
+                disk.misread(&name, offset.into(), times);
+                assert!(open(&disk).is_ok() || times > 1, "one misread at {offset} stops a start");
+                disk.misread(&name, 0, 0);
+                let found = open(&disk).and_then(|log| read_all(&log.reader()));
+                assert!(found.is_ok_and(|it| it == records), "{times} misreads at {offset}");
+            }
         }
     }
 }

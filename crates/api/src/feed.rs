@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use keelway_log::LogReader;
 use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
-use keelway_stream::{IfTooOld, Present, Subscription};
+use keelway_stream::{IfTooOld, Present, Signers, Subscription};
 use tokio::sync::watch;
 
 use crate::client::Caller;
@@ -30,6 +30,7 @@ pub(crate) struct EndedBelow {
 #[derive(Clone)]
 pub struct Feed {
     log: LogReader,
+    signers: Signers,
     /// Also what wakes subscribers: any send means "look at the log again".
     ended_below: watch::Sender<EndedBelow>,
     /// Kept apart, so that those who only wait for this are not woken by each commit.
@@ -47,6 +48,7 @@ impl Feed {
     pub fn new(log: LogReader) -> Self {
         Self {
             log,
+            signers: Signers::default(),
             ended_below: watch::Sender::default(),
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
@@ -61,6 +63,11 @@ impl Feed {
     /// Says how to find the tip and the time, which each new subscription asks for. Only the first call counts.
     pub fn follow_chain(&self, present: impl Fn() -> Present + Send + Sync + 'static) {
         self.present.get_or_init(|| Box::new(present));
+    }
+
+    /// See [`Subscription::checked_by`].
+    pub fn checked_by(self, signers: Signers) -> Self {
+        Self { signers, ..self }
     }
 
     /// Wakes subscribers. Call it after each commit that holds an event.
@@ -174,9 +181,11 @@ impl Feed {
         let consumer = self.consumers.admit(caller)?;
         self.wait_out_delays().await?;
         let (log, present) = (self.log.clone(), self.present.clone());
+        let signers = self.signers.clone();
         let opening = keelway_pool::run(Queue::Host, move || {
             let now = present.get().map(|present| present()).unwrap_or_default();
-            let mut subscription = Subscription::open_at(log, &start, if_too_old, now)?;
+            let mut subscription =
+                Subscription::open_at(log, &start, if_too_old, now)?.checked_by(signers);
             filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
             Ok::<_, Refusal>(subscription)
         });

@@ -218,6 +218,11 @@ impl WholeSet {
         crate::signed::count_signed(std::slice::from_ref(self), leader) == 1
     }
 
+    /// Whether `leader` signed the root. It is for a set whose bytes are known to give that root.
+    pub fn root_is_signed_by(&self, leader: &crate::PublicKey) -> bool {
+        keelway_signature::verify_strict(leader, self.root(), self.signature())
+    }
+
     pub(crate) fn plan(&self) -> SetPlan {
         let Header { chained_root, key, coding, chain_version, parent_offset, resigned, .. } =
             self.header;

@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::Schedule;
+use keelway_fragment::{Schedule, WholeSet};
 use keelway_log::{Disk, Log, LogError, LogReader, Options, Position};
 use keelway_reassembly::{
     Event, LateBlocks, LatePart, MemoryLimits, Now, Record, Sequencer, SlotSet, Store, Window,
-    WindowState, WindowTracker,
+    WindowState, WindowTracker, decode_fragments,
 };
 
 use crate::step::Pace;
-use crate::{Checkpoint, Mark, decode_record};
+use crate::{Checkpoint, Mark, Signers, decode_record};
 
 /// No range is released from the oldest quarter of a full log.
 const OPEN_SLOT_MARGIN_ONE_IN: u64 = 4;
@@ -64,6 +64,7 @@ pub struct Logged {
 pub(crate) struct Journal {
     pub log: Log,
     pub appended: Vec<Logged>,
+    signers: Signers,
 }
 
 impl Store for Journal {
@@ -75,6 +76,19 @@ impl Store for Journal {
 
     fn blob(&self, position: Position) -> Option<Bytes> {
         self.log.blob(position).ok()
+    }
+
+    fn is_signed(&self, position: Position, is_whole: bool) -> bool {
+        let signers = &self.signers;
+        let blob = signers.needs_check(position).then(|| self.blob(position)).flatten();
+        blob.is_none_or(|blob| match is_whole {
+            true => {
+                WholeSet::from_image(blob).ok().is_none_or(|it| signers.admits_set(position, &it))
+            }
+            false => {
+                signers.admits_fragments(position, &decode_fragments(&blob).unwrap_or_default())
+            }
+        })
     }
 
     fn is_in_memory(&self, position: Position) -> bool {
@@ -113,7 +127,13 @@ impl Ledger {
         schedule: &Schedule,
         now: Now,
     ) -> Result<Self, LedgerError> {
-        Self::open_by(disk, settings, |log| tracker.for_tick(log, schedule, now), now)
+        Self::open_by(
+            disk,
+            settings,
+            Some(schedule),
+            |log| tracker.for_tick(log, schedule, now),
+            now,
+        )
     }
 
     /// Like [`Ledger::start`], for a caller whose window owes nothing to the log, such as a replay.
@@ -123,12 +143,13 @@ impl Ledger {
         window: Window,
         now: Now,
     ) -> Result<Self, LedgerError> {
-        Self::open_by(disk, settings, |_| window.into(), now)
+        Self::open_by(disk, settings, None, |_| window.into(), now)
     }
 
     fn open_by(
         disk: Arc<dyn Disk>,
         settings: LedgerSettings,
+        schedule: Option<&Schedule>,
         window: impl FnOnce(&Sequencer) -> WindowState,
         now: Now,
     ) -> Result<Self, LedgerError> {
@@ -139,7 +160,7 @@ impl Ledger {
             !log.reader().segments().is_empty() && last_record != Some(Record::Stopped);
         let mut ledger = Self {
             sequencer,
-            journal: Journal { log, appended: Vec::new() },
+            journal: Journal { log, appended: Vec::new(), signers: Signers::default() },
             marks,
             commit_bytes: largest_commit_bytes(settings.log),
             is_retrying: false,
@@ -158,11 +179,25 @@ impl Ledger {
             ledger.sequencer.close_trimmed(&oldest.sequencer, now, &mut ledger.journal);
         }
         ledger.read_old_segments(OLD_RECORDS_AT_START);
+        if let Some(schedule) = schedule.cloned().map(Arc::new) {
+            ledger.follow_schedule(move || schedule.clone());
+            ledger.sequencer.disown_unsigned(now, &mut ledger.journal);
+        }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger.sequencer.restore_owners();
         ledger.tick(window(&ledger.sequencer), now);
         ledger.note_oldest();
         Ok(ledger)
+    }
+
+    /// Has logged sets held against this schedule, in place of the one of the start. Give the result to
+    /// whatever serves the log.
+    pub fn follow_schedule(
+        &mut self,
+        schedule: impl Fn() -> Arc<Schedule> + Send + Sync + 'static,
+    ) -> Signers {
+        self.journal.signers = Signers::new(self.log().reader(), schedule);
+        self.journal.signers.clone()
     }
 
     /// Reads what [`Ledger::open`] reads of a log, and fails where it would. It changes nothing.

@@ -8,12 +8,14 @@ mod commit;
 mod ledger;
 mod overlap;
 mod pipeline;
+mod signers;
 mod step;
 mod waiting;
 
 pub use checkpoint::{Checkpoint, Mark, decode_record};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 pub use pipeline::{Pipeline, PipelineSettings, Unlogged};
+pub use signers::Signers;
 pub use step::{Begun, Books, Durable, Stepped};
 
 /// The log's folder within a node's data folder.

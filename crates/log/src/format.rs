@@ -19,7 +19,7 @@ use crate::{Blocks, Position};
 pub const MAX_META_BYTES: usize = u8::MAX as usize;
 
 /// It covers the caller's records too. Every earlier version is read as it is, and raised by the first commit.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
 pub const MAGIC: [u8; 8] = *b"KEELWLOG";
 pub const SUM_BYTES: usize = 8;
 pub const COMMIT_HEAD_BYTES: usize = SUM_BYTES + 28;

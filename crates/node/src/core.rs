@@ -40,7 +40,7 @@ pub struct Core {
     pub identity: Option<PublicKey>,
     pub clock: Clock,
     pub tip: Mutex<WindowTracker>,
-    pub schedule: Mutex<Arc<Schedule>>,
+    pub schedule: Arc<Mutex<Arc<Schedule>>>,
     /// Held while the next schedule is worked out, so that two changes can't undo each other.
     pub schedule_files: Mutex<ScheduleFiles>,
     /// Set once the files that the start left are read, or the node stops.

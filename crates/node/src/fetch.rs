@@ -56,7 +56,7 @@ pub async fn find_within(
         found.map_err(|unfound| match unfound {
             _ if core.is_stopping() => Refusal::Stopping,
             Unfound::Missing if leader.is_none() => Refusal::NotFound(format!(
-                "slot {slot} is unscheduled: the log lacks that block, and a peer's copy can't be \
+                "slot {slot} is unscheduled: the log has no checked copy of that block, and none can be \
                  checked without the leader's key. Add that epoch's schedule, and run `keelway reload`"
             )),
             Unfound::Missing => {

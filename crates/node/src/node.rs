@@ -325,8 +325,13 @@ fn open(
     let mut log = keelway_log::Options::new(settings.chain_version, log_limit);
     log.cache_bytes = log.cache_bytes.min(plan.log_cache_bytes);
     let ledger_settings = LedgerSettings { log, memory: plan.sets, mark: rand::random() };
-    let ledger = Ledger::start(disk, ledger_settings, &mut tracker, &schedule, now)?;
+    let mut ledger = Ledger::start(disk, ledger_settings, &mut tracker, &schedule, now)?;
     let reader = ledger.log().reader();
+    let schedule = Arc::new(Mutex::new(Arc::new(schedule)));
+    let signers = ledger.follow_schedule({
+        let schedule = schedule.clone();
+        move || schedule.lock().clone()
+    });
 
     let room = Room::new(plan, settings.memory_limit.0);
     room.note_rows(ledger.sequencer().rows_in_use());
@@ -339,7 +344,7 @@ fn open(
         identity,
         clock,
         tip: Mutex::new(tracker),
-        schedule: Mutex::new(Arc::new(schedule)),
+        schedule,
         schedule_files: Mutex::new(schedule_files),
         has_read_schedules: Default::default(),
         port,
@@ -353,8 +358,8 @@ fn open(
         jobs: Channel::new(Semaphore::MAX_PERMITS),
         history: Mutex::new(History::new(limit)),
         commits: watch::Sender::new(()),
-        feed: Feed::new(reader.clone()),
-        archive: Archive::new(reader.clone()),
+        feed: Feed::new(reader.clone()).checked_by(signers.clone()),
+        archive: Archive::new(reader.clone()).checked_by(signers),
         reader,
         readiness: Mutex::new(Readiness {
             mark_is_logged: false,

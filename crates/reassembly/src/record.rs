@@ -175,6 +175,9 @@ pub enum AbandonReason {
     Expired,
     /// It has more than [`MAX_SETS_PER_SLOT`](crate::MAX_SETS_PER_SLOT) sets.
     TooManySets,
+    /// Its logged sets are not by the leader that the schedule names now. Its earlier records are void,
+    /// its ending among them.
+    Diverged,
 }
 
 /// Why an incomplete set was let go.
@@ -217,6 +220,17 @@ impl Record {
     /// Reads the stored form.
     pub fn decode(meta: &[u8]) -> std::io::Result<Self> {
         borsh::from_slice(meta)
+    }
+
+    /// The slot whose earlier records this one makes void, if any.
+    pub fn disowned_slot(&self) -> Option<u64> {
+        match *self {
+            Self::Event {
+                event: Event::Abandoned { slot, reason: AbandonReason::Diverged },
+                ..
+            } => Some(slot),
+            _ => None,
+        }
     }
 
     /// The one slot that the record is about, if any.

@@ -20,7 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keelway_fragment::{Root, WholeSet};
-use keelway_ledger::{Checkpoint, LedgerError, decode_record};
+use keelway_ledger::{Checkpoint, LedgerError, Signers, decode_record};
 use keelway_log::{LogError, LogReader, Position};
 use keelway_reassembly::{ConflictKind, SlotSet, decode_fragments};
 use parking_lot::Mutex;
@@ -69,6 +69,7 @@ pub struct Proof {
 #[derive(Clone)]
 pub struct Archive {
     reader: LogReader,
+    signers: Signers,
     /// `None` until the first refresh.
     slots: Arc<Mutex<Option<Slots>>>,
 }
@@ -76,7 +77,12 @@ pub struct Archive {
 impl Archive {
     /// Reads nothing, and takes no memory, until it is first used.
     pub fn new(reader: LogReader) -> Self {
-        Self { reader, slots: Arc::default() }
+        Self { reader, signers: Signers::default(), slots: Arc::default() }
+    }
+
+    /// Gives no set or proof that `signers` refuse, and lists no slot once they have refused it.
+    pub fn checked_by(self, signers: Signers) -> Self {
+        Self { signers, ..self }
     }
 
     /// The log that it reads.
@@ -141,7 +147,9 @@ impl Archive {
     /// perhaps if the slot is closed.
     pub fn holdings(&self, slot: u64) -> Option<Holdings> {
         let oldest = self.oldest();
-        let holdings = |index: &SlotIndex| match index.first >= oldest {
+        let holdings = |index: &SlotIndex| match index.first >= oldest
+            && !self.signers.has_refused(slot, index.first)
+        {
             true => index.holdings(),
             false => Holdings { ending: index.ending(), ..Holdings::default() },
         };
@@ -165,13 +173,13 @@ impl Archive {
                 for slot in begun {
                     let is_whole = |it: &&SlotIndex| it.first >= oldest && !it.lacks_late_conflicts;
                     match slots.get(slot).filter(is_whole) {
-                        Some(index) => _ = held.slots.insert(slot, index.holdings()),
+                        Some(index) => _ = held.slots.insert(slot, self.usable(slot, index)),
                         None => _ = on_disk.insert(slot),
                     }
                 }
             });
             for (slot, index) in self.read_indexes(on_disk, Need::Everything)? {
-                held.slots.insert(slot, index.holdings());
+                held.slots.insert(slot, self.usable(slot, &index));
                 self.with_slots(|slots| slots.cache(slot, index));
             }
             if held.slots.is_empty() && next < u64::MAX {
@@ -180,6 +188,13 @@ impl Archive {
             }
             Ok(held)
         })
+    }
+
+    fn usable(&self, slot: u64, index: &SlotIndex) -> Holdings {
+        match self.signers.has_refused(slot, index.first) {
+            true => Holdings::default(),
+            false => index.holdings(),
+        }
     }
 
     /// The log holds nothing of any lower slot. `None` if it holds no slot at all.
@@ -192,7 +207,7 @@ impl Archive {
     pub fn check_late(&self, slot: u64) -> Result<LateCheck, LedgerError> {
         self.refresh()?;
         let tried_in = self.with_slots(|slots| slots.late.tried_in(slot));
-        LateCheck::new(&self.reader, slot, &tried_in.unwrap_or_default())
+        LateCheck::new(&self.reader, &self.signers, slot, &tried_in.unwrap_or_default())
     }
 
     /// The slots that a logged block names as its parent from far above, by the last refresh.
@@ -209,6 +224,8 @@ impl Archive {
         let late = self.with_slots(|slots| {
             wanted.iter().filter_map(|&slot| Some((slot, slots.late.segment_of(slot)?))).collect()
         });
+        let is_disowned = |slots: &mut Slots| wanted.iter().any(|&it| slots.late.is_disowned(it));
+        let need = if self.with_slots(is_disowned) == Some(true) { Need::Everything } else { need };
         let mut indexes = index_slots(&self.reader, wanted, need)?;
         read_late(&self.reader, late.unwrap_or_default(), |slot, late: SlotIndex| {
             let index = late.following(indexes.remove(&slot));
@@ -244,17 +261,24 @@ impl Archive {
         self.look_up(slot, Need::Sets, |index| index.sets_in(&indices))
     }
 
-    /// Reads these sets in this order, ahead of their use.
+    /// Reads these sets in this order, ahead of their use. Those that their leader did not sign are left out.
     pub fn read_sets(
         &self,
         sets: Vec<ArchivedSet>,
     ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> + use<> {
         let reader = self.reader.reading_ahead();
         reader.will_read(sets.iter().map(|set| (set.position, set.most_image_bytes())));
-        sets.into_iter().map(move |ArchivedSet { position, .. }| {
-            WholeSet::from_image(reader.blob(position)?)
-                .map_err(|_| LedgerError::Undecodable(position))
-        })
+        let signers = self.signers.clone();
+        let read = move |ArchivedSet { position, is_late, .. }| {
+            let set = WholeSet::from_image(reader.blob(position)?)
+                .map_err(|_| LedgerError::Undecodable(position))?;
+            let is_admitted = match is_late {
+                true => signers.admits_late_set(position, &set)?,
+                false => signers.admits_set(position, &set),
+            };
+            Ok(is_admitted.then_some(set))
+        };
+        sets.into_iter().map(read).filter_map(Result::transpose)
     }
 
     /// The first proof of each kind of conflict in a slot.
@@ -262,7 +286,10 @@ impl Archive {
         let mut proofs = Vec::new();
         let logged = |index: &SlotIndex| Some(index.proofs.clone());
         for (kind, position) in self.look_up(slot, Need::Everything, logged)? {
-            proofs.push(Proof { kind, fragments: read_fragments(&self.reader, position)? });
+            let fragments = read_fragments(&self.reader, position)?;
+            if self.signers.admits_fragments(position, &fragments) {
+                proofs.push(Proof { kind, fragments });
+            }
         }
         Ok(proofs)
     }

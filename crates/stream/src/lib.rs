@@ -14,6 +14,7 @@ mod subscription;
 mod walk;
 
 pub use cursor::Cursor;
+pub use keelway_ledger::Signers;
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
 pub use start::{IfTooOld, Present};
 pub use subscription::{ParentTimer, Polled, Subscription};

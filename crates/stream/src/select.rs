@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use keelway_fragment::{Root, WholeSet};
+use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
 use keelway_reassembly::{AbandonReason, ConflictKind, Event, decode_fragments};
@@ -19,7 +20,7 @@ use crate::{
     fault::{Fault, oldest_checkpoint},
 };
 
-/// The new log has another version of the slot.
+/// The new log has another version of the slot, or the slot's sets are not by its leader.
 const DIVERGED: &str = "diverged";
 /// The new log can't supply the rest of the slot.
 const LOST: &str = "lost";
@@ -41,12 +42,16 @@ enum Choice {
 /// Moves the cursor past `logged`, and returns what the consumer gets for it, without a cursor.
 pub(crate) fn select(
     log: &LogReader,
+    signers: &Signers,
     cursor: &mut Cursor,
     logged: &Logged,
 ) -> Result<Option<proto::Event>, Fault> {
     let Logged { seq, unix_us, .. } = *logged;
-    let choice =
-        if is_wanted(cursor, logged) { choose(log, cursor, logged)? } else { Choice::Skip };
+    let choice = if is_wanted(cursor, logged) {
+        choose(log, signers, cursor, logged)?
+    } else {
+        Choice::Skip
+    };
     cursor.pass(seq, unix_us);
     Ok(match choice {
         Choice::Skip => None,
@@ -203,8 +208,27 @@ fn cut_off(log: &LogReader, cursor: &Cursor, slot: u64, seq: u64) -> Result<Choi
     Err(Fault::Trimmed { seq })
 }
 
-fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choice, Fault> {
+fn choose(
+    log: &LogReader,
+    signers: &Signers,
+    cursor: &mut Cursor,
+    logged: &Logged,
+) -> Result<Choice, Fault> {
     Ok(Choice::Give(match logged.event {
+        // The consumer must discard even a whole block, and then wants the true one.
+        Event::Abandoned { slot, reason: AbandonReason::Diverged } if cursor.has_had(slot) => {
+            cursor.open.put(slot, OpenSlot::default());
+            Kind::Abandoned(proto::Abandoned {
+                slot,
+                reason: DIVERGED.into(),
+                ..Default::default()
+            })
+        }
+        Event::Block { slot, .. }
+            if cursor.is_closed(slot) && signers.has_refused(slot, Position::default()) =>
+        {
+            return Ok(Choice::Skip);
+        }
         Event::Range { slot, .. } | Event::Abandoned { slot, .. } if cursor.is_closed(slot) => {
             return Ok(Choice::Skip);
         }
@@ -249,6 +273,9 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             };
             let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
             let whole = whole.ok_or_else(|| log.damaged(set))?;
+            if !signers.admits_set(set, &whole) {
+                return Ok(Choice::Abandon { slot, reason: DIVERGED });
+            }
             cursor.open.put(slot, OpenSlot::after(end, &root));
             Kind::Range(proto::Range {
                 slot,
@@ -273,6 +300,9 @@ fn choose(log: &LogReader, cursor: &mut Cursor, logged: &Logged) -> Result<Choic
             }
             let proof = decode_fragments(&log.blob(logged.position)?)
                 .map_err(|_| log.damaged(logged.position))?;
+            if !signers.admits_fragments(logged.position, &proof) {
+                return Ok(Choice::Skip);
+            }
             if kind != ConflictKind::ParentRoot {
                 cursor.rule_out_late(slot);
             }

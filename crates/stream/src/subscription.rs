@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelway_ancestry::SlotSet;
+use keelway_ledger::Signers;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_reassembly::{Record, SLOT_DURATION, SequencerSnapshot};
@@ -50,6 +51,7 @@ pub struct ParentTimer {
 /// Opening one from any cursor that it gave out yields the events that followed that cursor.
 pub struct Subscription {
     log: LogReader,
+    signers: Signers,
     cursor: Cursor,
     lookahead: Lookahead,
     /// A batch that is given out even if it stays empty. The first is one, since it carries the first cursor.
@@ -153,6 +155,7 @@ impl Subscription {
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
+            signers: Signers::default(),
             cursor,
             lookahead: Lookahead::starting_at(position),
             greeting,
@@ -169,6 +172,11 @@ impl Subscription {
             tip: now.tip,
             writer: Some(CursorWriter::default()),
         })
+    }
+
+    /// Gives no range or proof that `signers` refuse. A slot with such a range ends as `diverged`.
+    pub fn checked_by(self, signers: Signers) -> Self {
+        Self { signers, ..self }
     }
 
     /// Leaves every cursor empty, for a reader that never resumes. A cursor grows with each open slot.
@@ -376,7 +384,7 @@ impl Subscription {
                         return Ok(false);
                     }
                 }
-                if let Some(event) = select(log, &mut self.cursor, &logged)? {
+                if let Some(event) = select(log, &self.signers, &mut self.cursor, &logged)? {
                     batch.push(event, self.cursor_text());
                 }
             }

@@ -6,6 +6,7 @@ mod disks;
 mod packets;
 mod rig;
 mod schedules;
+mod signers;
 #[path = "../support/slow_disk.rs"]
 mod slow_disk;
 #[path = "../support/mod.rs"]

@@ -120,6 +120,12 @@ impl Sequencer {
         mut fragments: Vec<FragmentBuf>,
         turn: &mut Turn<'_>,
     ) {
+        // A start can't check a slot whose schedule comes later. The owner then knows the void sets, so the
+        // slot is closed, and its block comes from a peer.
+        let is_first = self.slots.get(&key.slot).is_some_and(|it| !it.conflicts.contains(&kind));
+        if is_first && self.disown_if_unsigned(key.slot, turn) {
+            return self.close_now(key.slot, AbandonReason::Expired, turn);
+        }
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         self.counters.conflicts += 1;
         let first_of_its_kind = !slot.conflicts.contains(&kind);
@@ -190,9 +196,12 @@ impl Sequencer {
             .collect()
     }
 
-    /// The witnesses in the record of a whole set or of a remnant. None if it can't be read.
+    /// The witnesses in the record of a whole set or of a remnant. None if it can't be read, or is not
+    /// by its slot's leader.
     fn read_witnesses(&self, at: Position, is_whole: bool, store: &dyn Store) -> Vec<FragmentBuf> {
-        let Some(blob) = store.blob(at) else { return Vec::new() };
+        let Some(blob) = store.blob(at).filter(|_| store.is_signed(at, is_whole)) else {
+            return Vec::new();
+        };
         if is_whole {
             return WholeSet::from_image(blob)
                 .map(|set| Claim::witnesses_of(&set))

@@ -7,6 +7,8 @@
 //! An expired slot that is still collecting has rows. It takes the sets as if they had been recovered.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,6 +16,7 @@ use keelway_fragment::{FragmentBuf, Root, SetKey, SignedSet};
 use keelway_log::Position;
 
 use super::links::Links;
+use super::restore::read_unless_ended;
 use super::slot::Ending;
 use super::{SET_OVERHEAD_BYTES, Sequencer, SequencerSnapshot, Store, Turn};
 use crate::proof::pick_proof;
@@ -41,6 +44,29 @@ pub struct FarLink {
 impl FarLink {
     /// How many a log remembers.
     pub const MOST: usize = 1024;
+}
+
+/// The far links that a checkpoint lists. One of version 0.4.0 ends before them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct FarLinks {
+    links: BTreeSet<FarLink>,
+    #[borsh(skip)]
+    were_missing: bool,
+}
+
+impl BorshDeserialize for FarLinks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let links = read_unless_ended(reader)?;
+        Ok(Self { were_missing: links.is_none(), links: links.unwrap_or_default() })
+    }
+}
+
+impl Deref for FarLinks {
+    type Target = BTreeSet<FarLink>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.links
+    }
 }
 
 /// One step in logging a late block.
@@ -84,14 +110,17 @@ pub struct LateBlocks {
     pub unread_below: u64,
     /// Only the sequencer keeps these up.
     pub(super) links: Links,
-    /// The latest links behind `far_parents`. Empty if the checkpoint ends before this field.
-    #[borsh(deserialize_with = "super::restore::read_if_present")]
-    pub far_links: BTreeSet<FarLink>,
+    /// The latest links behind `far_parents`.
+    pub far_links: FarLinks,
     /// Each slot's first conflict of each kind that no `Closed` has followed. A search for a slot's
     /// records ends at its `Closed`, so later ones are found here. Empty if the checkpoint ends before
     /// this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     conflicts: BTreeMap<(u64, ConflictKind), Position>,
+    /// The slots whose earlier records are void, each with the segment of the record that says so. Empty if
+    /// the checkpoint ends before this field.
+    #[borsh(deserialize_with = "super::restore::read_if_present")]
+    disowned: BTreeMap<u64, u64>,
 }
 
 impl LateBlocks {
@@ -106,12 +135,19 @@ impl LateBlocks {
             self.far_parents.insert(parent_slot);
             let oldest = self.far_parents.start_of_newest_runs(MOST_FAR_PARENTS);
             self.far_parents.remove_run(0..oldest);
-            self.far_links.insert(FarLink { parent: (parent_slot, parent_id), child: (slot, id) });
+            self.far_links
+                .links
+                .insert(FarLink { parent: (parent_slot, parent_id), child: (slot, id) });
             if self.far_links.len() > FarLink::MOST {
-                self.far_links.pop_first();
+                self.far_links.links.pop_first();
             }
         }
         self.note_conflicts(record, position);
+        if let Some(slot) = record.disowned_slot() {
+            self.wanted.insert(slot);
+            self.disowned.insert(slot, position.segment());
+            self.conflicts.retain(|(of, _), at| *of != slot || *at > position);
+        }
         match *record {
             Record::GivenUp { start, end } => self.wanted.insert_run(start..end),
             Record::Event {
@@ -163,6 +199,16 @@ impl LateBlocks {
         kinds.filter_map(move |&kind| Some((kind, *self.conflicts.get(&(slot, kind))?)))
     }
 
+    /// Whether the slot's first records are void, so that a `block` among them is not its last word.
+    pub fn is_disowned(&self, slot: u64) -> bool {
+        self.disowned.contains_key(&slot)
+    }
+
+    /// For a checkpoint that was read: whether 0.5.0 or later wrote it. Those check every late block.
+    pub fn is_from_release_that_checks(&self) -> bool {
+        !self.far_links.were_missing
+    }
+
     /// The segment in which a slot's late block, or the conflict that it showed, starts.
     pub fn segment_of(&self, slot: u64) -> Option<u64> {
         self.by_segment.iter().find(|(_, slots)| slots.contains(slot)).map(|(&segment, _)| segment)
@@ -184,6 +230,7 @@ impl LateBlocks {
         self.by_segment = self.by_segment.split_off(&segment);
         self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
         self.conflicts.retain(|_, position| position.segment() >= segment);
+        self.disowned.retain(|_, at| *at >= segment);
         self.links.forget_before(segment);
     }
 }

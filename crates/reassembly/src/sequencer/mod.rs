@@ -11,6 +11,7 @@
 mod close;
 mod conflicts;
 mod deliver;
+mod disown;
 mod late;
 mod links;
 mod missed;
@@ -58,6 +59,11 @@ pub trait Store {
 
     /// An earlier record's blob. `None` if it can't be read.
     fn blob(&self, position: Position) -> Option<Bytes>;
+
+    /// False if another key than its slot's leader signed that record's whole set, or its fragments.
+    fn is_signed(&self, _position: Position, _is_whole: bool) -> bool {
+        true
+    }
 
     /// Whether a consumer gets that blob without a disk read.
     fn is_in_memory(&self, position: Position) -> bool;

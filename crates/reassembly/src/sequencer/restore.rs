@@ -45,10 +45,16 @@ pub struct SequencerSnapshot {
 pub(super) fn read_if_present<T: BorshDeserialize + Default>(
     reader: &mut impl Read,
 ) -> io::Result<T> {
+    Ok(read_unless_ended(reader)?.unwrap_or_default())
+}
+
+pub(super) fn read_unless_ended<T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Option<T>> {
     let mut first = [0];
     match reader.read(&mut first)? {
-        0 => Ok(T::default()),
-        _ => T::deserialize_reader(&mut first.chain(reader)),
+        0 => Ok(None),
+        _ => T::deserialize_reader(&mut first.chain(reader)).map(Some),
     }
 }
 
@@ -122,6 +128,9 @@ impl Sequencer {
             }
         }
         self.late.note(record, position);
+        if let Some(slot) = record.disowned_slot() {
+            self.forget_sets(slot);
+        }
         let closing =
             if let Record::Closed { slot } = record { self.slots.get(slot) } else { None };
         self.late.links.note(record, position, closing);

@@ -315,7 +315,9 @@ impl Slot {
                 self.last_delivered = Some((self.next_index, id));
                 self.end(Ending::Complete);
             }
-            Event::Abandoned { reason: AbandonReason::Expired, .. } => self.end(Ending::Expired),
+            Event::Abandoned {
+                reason: AbandonReason::Expired | AbandonReason::Diverged, ..
+            } => self.end(Ending::Expired),
             Event::Abandoned { .. } => self.end(Ending::Abandoned),
             Event::Conflict { set, kind, .. } => {
                 if !self.conflicts.contains(&kind) {

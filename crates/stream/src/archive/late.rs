@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
-use keelway_ledger::LedgerError;
+use keelway_ledger::{LedgerError, Signers};
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
 use keelway_reassembly::{Claim, Event, FarLink, LatePart, MAX_LOG_BYTES_PER_SLOT, Record, Tag};
 
@@ -25,6 +25,7 @@ impl super::Archive {
 /// Holds a late block's sets, in index order, against what the log has of their slot.
 pub struct LateCheck {
     reader: LogReader,
+    signers: Signers,
     /// The records that are yet to be compared, highest set index first.
     logged: Vec<LoggedClaim>,
     /// A copy of each set keeps the block whole for longest, but could take this slot past its limit.
@@ -42,6 +43,7 @@ impl LateCheck {
     /// Sets from earlier tries, which lie in the segments `tried_in`, count like any others.
     pub(super) fn new(
         reader: &LogReader,
+        signers: &Signers,
         slot: u64,
         tried_in: &BTreeSet<u64>,
     ) -> Result<Self, LedgerError> {
@@ -80,7 +82,7 @@ impl LateCheck {
             }
             logged.sort_unstable_by_key(|it| std::cmp::Reverse(it.index));
             let avoids_copies = slot_bytes > MAX_LOG_BYTES_PER_SLOT / 2;
-            Ok(Self { reader: reader.clone(), logged, avoids_copies })
+            Ok(Self { reader: reader.clone(), signers: signers.clone(), logged, avoids_copies })
         })
     }
 
@@ -92,7 +94,11 @@ impl LateCheck {
         while let Some(other) = self.logged.pop_if(|it| it.index < set.end() || set.ends_block()) {
             if (other.index, other.root) == own {
                 let is_kept = self.reader.segments().contains(&other.position.segment());
-                let is_reused = self.avoids_copies && other.is_whole && is_kept;
+                let is_reused = self.avoids_copies
+                    && other.is_whole
+                    && is_kept
+                    && (!self.signers.needs_check(other.position)
+                        || !self.witnesses(&other)?.is_empty());
                 logged_at = logged_at.max(is_reused.then_some(other.position));
             } else if let Some(conflict) = LatePart::conflict(&set, self.witnesses(&other)?) {
                 return Ok(conflict);
@@ -101,15 +107,21 @@ impl LateCheck {
         Ok(LatePart::Set { set, logged_at })
     }
 
-    /// None if a trim has taken them meanwhile.
+    /// None if a trim has taken them meanwhile, or if the slot's leader did not sign them.
     fn witnesses(&self, claim: &LoggedClaim) -> Result<Vec<FragmentBuf>, LedgerError> {
         let (reader, position) = (&self.reader, claim.position);
         let read = || {
             let fragments = match claim.is_whole {
-                true => WholeSet::from_image(reader.blob(position)?)
-                    .ok()
-                    .map(|set| Claim::witnesses_of(&set)),
-                false => (read_fragments(reader, position)?.iter())
+                true => WholeSet::from_image(reader.blob(position)?).ok().map(|set| {
+                    match self.signers.admits_set(position, &set) {
+                        true => Claim::witnesses_of(&set),
+                        false => Vec::new(),
+                    }
+                }),
+                false => Some(read_fragments(reader, position)?)
+                    .filter(|fragments| self.signers.admits_fragments(position, fragments))
+                    .iter()
+                    .flatten()
                     .map(|it| Some(Fragment::parse(it, reader.chain_version()).ok()?.to_buf()))
                     .collect(),
             };

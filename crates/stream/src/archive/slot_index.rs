@@ -66,6 +66,8 @@ pub struct Holdings {
 pub struct ArchivedSet {
     /// For [`Archive::read_sets`](super::Archive::read_sets).
     pub position: Position,
+    /// It is one of the sets of a late block that a peer gave whole.
+    pub(super) is_late: bool,
     row: SetRow,
 }
 
@@ -116,6 +118,7 @@ pub struct SlotIndex {
     pub lacks_late_conflicts: bool,
     /// It takes in the slot's late block, or the conflict that this showed.
     pub is_late: bool,
+    has_late_sets: bool,
 }
 
 impl SlotIndex {
@@ -128,6 +131,7 @@ impl SlotIndex {
             proofs: Vec::new(),
             lacks_late_conflicts: false,
             is_late: false,
+            has_late_sets: false,
         }
     }
 
@@ -138,6 +142,10 @@ impl SlotIndex {
 
     /// Takes in one of the slot's records.
     pub fn note(&mut self, position: Position, record: &Record) {
+        if record.disowned_slot().is_some() {
+            *self = Self { sets: self.sets.as_ref().map(|_| Vec::new()), ..Self::new(position) };
+        }
+        self.has_late_sets |= matches!(record, Record::LateSet { logged_at: None, .. });
         match record {
             Record::Set(LoggedSet { claim, bytes, .. })
             | Record::LateSet { set: LoggedSet { claim, bytes, .. }, .. } => {
@@ -259,7 +267,8 @@ impl SlotIndex {
     pub fn sets_in(&self, indices: &Range<u32>) -> Option<Vec<ArchivedSet>> {
         let unpack = |&row: &SetRow| {
             let segment = Position::start_of(self.first.segment() + u64::from(row.segment));
-            ArchivedSet { position: (u64::from(segment) + u64::from(row.offset)).into(), row }
+            let position = (u64::from(segment) + u64::from(row.offset)).into();
+            ArchivedSet { position, is_late: self.has_late_sets, row }
         };
         let sets = self.sets.as_ref()?.iter().map(unpack);
         Some(sets.filter(|set| set.start() < indices.end && indices.start < set.end()).collect())

@@ -170,6 +170,9 @@ impl Draft {
 
     /// Takes in one of the slot's records, and returns whether it is the last.
     pub fn note(&mut self, position: Position, record: &Record) -> bool {
+        if let Some(slot) = record.disowned_slot() {
+            *self = Self::new(slot, self.first_segment, false);
+        }
         let summary = &mut self.summary;
         match *record {
             Record::Set(set) | Record::LateSet { set, .. } => {

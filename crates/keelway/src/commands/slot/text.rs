@@ -61,6 +61,10 @@ fn verdict(report: &Report) -> String {
                 "was abandoned: it left the window, or the log, before all its sets had come."
                     .into()
             }
+            Some((Ending::Abandoned(AbandonReason::Diverged), _)) => {
+                "was abandoned: the schedule was changed, and another key had signed its sets."
+                    .into()
+            }
             Some((Ending::Abandoned(AbandonReason::TooManySets), _)) => {
                 format!("was abandoned: it has more than {MAX_SETS_PER_SLOT} sets.")
             }

@@ -1,0 +1,178 @@
+//! Logged sets that the slot's leader did not sign.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelway_log::{Log, LogReader, Options, RealDisk, SimDisk};
+use keelway_node::proto::Kind;
+use keelway_node::{Keypair, Node, Schedule, Start};
+use keelway_reassembly::{Event, Record};
+
+use crate::rig::*;
+
+fn stranger() -> Keypair {
+    Keypair::from_seed([2; 32])
+}
+
+/// The rig's leader has the slots from `first` on, but for those that `stranger` has.
+fn write_schedule(rig: &Rig, first: u64, of_stranger: Option<u64>) {
+    let (leader, stranger) = (rig.leader.public(), stranger().public());
+    let leaders = (first..=TIP + 1000)
+        .map(|slot| (slot, if Some(slot) == of_stranger { stranger } else { leader }));
+    Schedule::from_leaders(leaders).write_file(rig.settings.schedule[0].join("0.json")).unwrap();
+}
+
+fn start(rig: &Rig) -> Node {
+    let node = rig.start();
+    wait_for(&node, |status| status.ready);
+    node
+}
+
+/// The kinds of the slot's events, with the reasons of those that abandon it.
+fn story(events: &[Kind], slot: u64) -> Vec<&str> {
+    let told = events.iter().filter_map(|event| match event {
+        Kind::Range(it) if it.slot == slot => Some("range"),
+        Kind::Block(it) if it.slot == slot => Some("block"),
+        Kind::Late(it) if it.slot == slot => Some("late"),
+        Kind::Abandoned(it) if it.slot == slot => Some(&it.reason[..]),
+        Kind::Conflict(_) => Some("conflict"),
+        _ => None,
+    });
+    told.collect()
+}
+
+async fn fetched(node: &Node, block: &Block) -> Result<Vec<u8>, String> {
+    let found = node.fetch_block(block.slot, block.id()).await;
+    found.map(|it| it.pieces.concat()).map_err(|refusal| refusal.to_string())
+}
+
+#[tokio::test]
+async fn a_corrected_leader_is_not_accused_and_its_block_replaces_the_strangers() {
+    for (sets, had) in [(1, vec![]), (3, vec!["range", "range", "block"])] {
+        let rig = Rig::new(1);
+        let (wrong, right) = (Block::signed_by(&stranger(), TIP, 3, 5), rig.block(TIP, 3));
+        write_schedule(&rig, 0, Some(TIP));
+        let node = start(&rig);
+        let mut subscriber = node.subscribe(Start::Oldest).await.unwrap();
+        node.submit_fragments(wrong.fragments()[..64 * sets].to_vec()).await.unwrap();
+        let (mut events, mut cursor) = (Vec::new(), String::new());
+        while story(&events, TIP).len() <= had.len() {
+            let batch = subscriber.next_batch().await.unwrap();
+            events.extend(batch.events.into_iter().filter_map(|event| event.kind));
+            cursor = batch.cursor;
+        }
+        drop((subscriber, node));
+
+        write_schedule(&rig, 0, None);
+        // The second start reads the same back from the log.
+        for is_first in [true, false] {
+            let node = start(&rig);
+            if is_first {
+                rig.send(&node, &right.fragments());
+            }
+            for from in [Start::Cursor(cursor.clone()), Start::Oldest] {
+                let is_last = |it: &Kind| matches!(it, Kind::Late(_) | Kind::Conflict(_));
+                let mut subscriber = node.subscribe(from).await.unwrap();
+                let events = read_until(&mut subscriber, is_last).await.unwrap();
+                assert_eq!(story(&events, TIP), ["diverged", "late"]);
+                assert!(
+                    events.iter().any(|it| matches!(it, Kind::Late(it) if it.id[..] == right.id()))
+                );
+            }
+            assert!(fetched(&node, &wrong).await.is_err());
+            assert!(fetched(&node, &right).await.unwrap() == right.bytes);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_closed_slot_of_another_leader_is_neither_served_nor_held_against_its_child() {
+    let mut rig = Rig::new(1);
+    rig.settings.window_behind = 2;
+    let wrong = Block::signed_by(&stranger(), TIP, 1, 5);
+    write_schedule(&rig, 0, Some(TIP));
+    let node = start(&rig);
+    node.submit_fragments(wrong.fragments()).await.unwrap();
+    events_until(&node, is_block(TIP)).await;
+    node.set_tip(Some(TIP + 500));
+    wait_for(&node, |_| has_closed(&rig, TIP));
+    assert!(fetched(&node, &wrong).await.is_ok());
+
+    // A reload may change the leader of a slot that has left the window.
+    write_schedule(&rig, 0, None);
+    node.reload().unwrap();
+    // Its parent is slot `TIP`, under another id.
+    let child = rig.block(TIP + 500, 1);
+    node.submit_fragments(child.fragments()).await.unwrap();
+    let events = events_until(&node, is_block(child.slot)).await;
+    assert_eq!(story(&events, TIP), ["diverged"]);
+    assert!(fetched(&node, &wrong).await.is_err());
+}
+
+fn has_closed(rig: &Rig, slot: u64) -> bool {
+    let disk = RealDisk::open_read_only(rig.settings.data_dir.join("log")).unwrap();
+    let entries = LogReader::open(Arc::new(disk)).unwrap().entries_of(0).unwrap();
+    entries.iter().any(|it| Record::decode(&it.meta).unwrap() == Record::Closed { slot })
+}
+
+/// The log of a node that has delivered `block`.
+async fn log_of(block: &Block, signer: &Keypair) -> LogReader {
+    let rig = Rig { disk: Some(SimDisk::new(1)), ..Rig::new(1) };
+    write_schedule(&rig, 0, (signer.public() != rig.leader.public()).then_some(block.slot));
+    let node = start(&rig);
+    node.submit_fragments(block.fragments()).await.unwrap();
+    events_until(&node, is_block(block.slot)).await;
+    drop(node);
+    LogReader::open(Arc::new(rig.disk.unwrap())).unwrap()
+}
+
+/// A log that has the one set of `source` as a late block, in a segment that opens with `checkpoint`.
+fn as_late_block(source: &LogReader, checkpoint: Bytes) -> SimDisk {
+    let entries = source.entries_of(0).unwrap();
+    let logged = entries.iter().find_map(|it| match Record::decode(&it.meta).unwrap() {
+        Record::Set(set) => Some((set, source.blob(it.position).unwrap())),
+        _ => None,
+    });
+    let (set, image) = logged.unwrap();
+    let (slot, id, parent_id) = (set.claim.key.slot, set.claim.root, set.claim.chained_root);
+    let event = Event::Late { slot, id, parent_slot: set.claim.parent_slot().unwrap(), parent_id };
+
+    let disk = SimDisk::new(1);
+    let mut log = Log::open(Arc::new(disk.clone()), Options::new(CHAIN, 1 << 30)).unwrap();
+    log.start_segment(checkpoint);
+    log.append(&Record::LateSet { set, logged_at: None }.encode(), image);
+    for record in [
+        Record::Closed { slot },
+        Record::LateEnd { slot, first_segment: Some(0) },
+        Record::Event { seq: 1, unix_us: 0, event },
+    ] {
+        log.append(&record.encode(), Bytes::new());
+    }
+    log.commit().unwrap();
+    disk
+}
+
+#[tokio::test]
+async fn a_late_block_that_0_4_0_logged_is_served_only_under_its_leader() {
+    let released = concat!(env!("CARGO_MANIFEST_DIR"), "/../keelway/tests/released-0.4.0/data/log");
+    let released = LogReader::open(Arc::new(RealDisk::open_read_only(released).unwrap())).unwrap();
+    let (mut rig, slot) = (Rig::new(1), TIP);
+    for (is_by_0_4_0, is_forged, is_scheduled, refusal) in [
+        (true, true, true, Some("no block")),
+        (true, true, false, Some("schedule")),
+        (true, false, true, None),
+        (false, false, false, None),
+    ] {
+        let signer = if is_forged { &stranger() } else { &rig.leader };
+        let block = Block::signed_by(signer, slot, 1, 5);
+        let source = log_of(&block, signer).await;
+        let checkpoint = if is_by_0_4_0 { &released } else { &source }.checkpoint(0).unwrap();
+        rig.disk = Some(as_late_block(&source, checkpoint));
+        write_schedule(&rig, if is_scheduled { 0 } else { slot + 1 }, None);
+        match (fetched(&start(&rig), &block).await, refusal) {
+            (Ok(bytes), None) => assert_eq!(bytes, block.bytes),
+            (Err(why), Some(expected)) => assert!(why.contains(expected), "{why}"),
+            (got, _) => panic!("forged: {is_forged}, scheduled: {is_scheduled}, got {got:?}"),
+        }
+    }
+}

@@ -97,10 +97,11 @@ async fn a_closed_slot_of_another_leader_is_neither_served_nor_held_against_its_
     node.set_tip(Some(TIP + 500));
     wait_for(&node, |_| has_closed(&rig, TIP));
     assert!(fetched(&node, &wrong).await.is_ok());
+    drop(node);
 
-    // A reload may change the leader of a slot that has left the window.
     write_schedule(&rig, 0, None);
-    node.reload().unwrap();
+    let node = start(&rig);
+    node.set_tip(Some(TIP + 500));
     // Its parent is slot `TIP`, under another id.
     let child = rig.block(TIP + 500, 1);
     node.submit_fragments(child.fragments()).await.unwrap();
@@ -117,7 +118,8 @@ fn has_closed(rig: &Rig, slot: u64) -> bool {
 
 /// The log of a node that has delivered `block`.
 async fn log_of(block: &Block, signer: &Keypair) -> LogReader {
-    let rig = Rig { disk: Some(SimDisk::new(1)), ..Rig::new(1) };
+    let mut rig = Rig::new(1);
+    rig.disk = Some(SimDisk::new(1));
     write_schedule(&rig, 0, (signer.public() != rig.leader.public()).then_some(block.slot));
     let node = start(&rig);
     node.submit_fragments(block.fragments()).await.unwrap();

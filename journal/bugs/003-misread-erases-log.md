@@ -20,6 +20,6 @@ The test's first failure was of a third kind, a misread of the segment's very fi
 **Test.** `damage::a_misread_at_a_start_erases_nothing` in `crates/log` misreads three bytes of each block of the newest segment: once on an unsealed log, and one to four times on a sealed one.
 I saw it fail without the fix ("1 misreads at 0").
 
-**Script.** `misread_erases_log.py`: RUNS.
+**Script.** `misread_erases_log.py`: passed 3 of 3 times.
 
 **Cost.** A start reads up to 4 MiB more for each file that it scans, where the commits end. Nothing changes on the commit path or in the format.

@@ -136,13 +136,15 @@ impl LateCheck {
 
 /// Gathers late records into a `T` for each block. Tries that a crash cut short come to nothing.
 pub struct LateRecords<T> {
-    /// The slot of the latest try, and whether its next record is its last.
-    latest: Option<(u64, T, bool)>,
+    /// The latest try that has sets and no end yet, with its slot. Only one is logged at a time.
+    latest: Option<(u64, T)>,
+    /// The try whose next record is its last. A late proof may come between another block's sets.
+    ending: Option<(u64, T)>,
 }
 
 impl<T> Default for LateRecords<T> {
     fn default() -> Self {
-        Self { latest: None }
+        Self { latest: None, ending: None }
     }
 }
 
@@ -157,26 +159,24 @@ pub trait SlotRecords {
 impl<T: SlotRecords> LateRecords<T> {
     /// Takes in any record. `Break` says that it was a late one, with the result if it was the last.
     pub fn note(&mut self, position: Position, record: &Record) -> ControlFlow<Option<(u64, T)>> {
-        let (slot, starts, is_end) = match (*record, &self.latest) {
-            (Record::LateSet { set, .. }, _) => {
-                (set.claim.key.slot, set.claim.key.index == 0, false)
-            }
-            (Record::LateEnd { slot, first_segment }, _) => (slot, first_segment.is_none(), true),
-            (
-                Record::Event { event: Event::Late { .. } | Event::Conflict { .. }, .. },
-                Some((.., true)),
-            ) => {
-                return ControlFlow::Break(self.latest.take().map(|(slot, mut made, _)| {
+        let (slot, starts, is_end) = match *record {
+            Record::LateSet { set, .. } => (set.claim.key.slot, set.claim.key.index == 0, false),
+            Record::LateEnd { slot, first_segment } => (slot, first_segment.is_none(), true),
+            Record::Event { event: Event::Late { .. } | Event::Conflict { .. }, .. }
+                if self.ending.is_some() =>
+            {
+                return ControlFlow::Break(self.ending.take().map(|(slot, mut made)| {
                     made.note_late(position, record);
                     (slot, made)
                 }));
             }
             _ => return ControlFlow::Continue(()),
         };
-        let earlier = self.latest.take().filter(|(of, ..)| *of == slot && !starts);
+        let earlier = self.latest.take_if(|(of, _)| *of == slot).filter(|_| !starts);
         let mut made = earlier.map_or_else(|| T::for_late(slot, position, !starts), |it| it.1);
         made.note_late(position, record);
-        self.latest = Some((slot, made, is_end));
+        self.ending = None;
+        *(if is_end { &mut self.ending } else { &mut self.latest }) = Some((slot, made));
         ControlFlow::Break(None)
     }
 }

@@ -255,6 +255,23 @@ fn a_late_block_that_contradicts_the_log_is_a_conflict_with_a_proof() {
 }
 
 #[test]
+fn a_late_conflict_between_the_sets_of_a_late_block_does_not_hide_it() {
+    let blocks = chain(0..4);
+    let mut node = Node::with_endings(ROOMY, &blocks);
+    let (warm, sets) = (Archive::new(node.reader()), whole(2, &blocks[2]));
+    warm.refresh().unwrap();
+    assert!(log_late(&mut node.pipeline.books, &sets[..2]));
+    assert!(!node.log_late(1, &child(1, 0, blocks[0][4].root, 1)));
+    assert!(log_late(&mut node.pipeline.books, &sets[2..]));
+    node.send_blocks(4..40);
+    for archive in [warm, Archive::new(node.restart(ROOMY).reader())] {
+        let held = archive.held_in(1..3).unwrap().slots;
+        assert_eq!(held[&1].proof_kinds, [ConflictKind::Equivocation]);
+        assert_eq!((held[&2].ranges.first(), held[&2].end), (Some(&(0..20)), Some(20)));
+    }
+}
+
+#[test]
 fn a_late_set_that_contradicts_one_that_is_still_collecting_has_a_proof() {
     let (mut node, blocks) = (Node::new(ROOMY), chain(0..3));
     node.send_sets(blocks[0].iter().chain(&blocks[2]));

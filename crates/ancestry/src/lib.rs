@@ -279,18 +279,6 @@ impl Ancestry {
         self.holes_between(self.floor, slot)
     }
 
-    /// As [`Self::holes_under`], but they also end [`ANCHOR_SLOTS`] remembered blocks down.
-    pub fn near_holes_under(&self, slot: u64) -> impl Iterator<Item = Range<u64>> {
-        let anchor = self.versions.below(slot).nth_back(ANCHOR_SLOTS as usize - 1);
-        self.holes_between(anchor.map_or(self.floor, |block| block.slot), slot)
-    }
-
-    /// The unknown slots just below `end`. It is empty if the slot below `end` is known.
-    pub fn hole_below(&self, end: u64) -> Range<u64> {
-        let known = self.ended.last_below(end).max(self.begun.last_below(end));
-        known.map_or(0, |slot| slot + 1).max(self.floor)..end
-    }
-
     /// It counts holes under the floor too, since that may fall.
     fn has_holes_under(&self, slot: u64) -> bool {
         self.holes_between(0, slot).next().is_some()

@@ -1,15 +1,20 @@
 //! Whole blocks by slot and id.
 
+use std::iter::once;
 use std::sync::Arc;
 
 use keelway_api::{FetchedBlock, Refusal, WaitingBlock, proto};
 use keelway_fragment::Root;
+use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
 use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
 use keelway_transfer::{Limit, Plan, Report, Scope};
 
 use crate::NodeHandle;
 use crate::core::Core;
+
+/// How many peers are called to see whether the node is cut off. Its partners come first.
+const CONTACT_PEERS: usize = 32;
 
 /// What the node's fetches start from.
 pub fn drafts(core: &Core) -> Drafts {
@@ -20,7 +25,47 @@ pub fn drafts(core: &Core) -> Drafts {
 pub async fn find(node: &NodeHandle, slot: u64, id: Root) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
     let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
-    find_within(node, slot, id, plan, None, &mut Report::default()).await
+    let mut report = Report::default();
+    match find_within(node, slot, id, plan, None, &mut report).await {
+        Err(Refusal::NotFound(_)) if is_cut_off(node, slot, &report).await? => Err(cut_off()),
+        found => found,
+    }
+}
+
+/// Whether a search that found nothing reached no peer, or reaches none now that it is over.
+async fn is_cut_off(node: &NodeHandle, slot: u64, report: &Report) -> Result<bool, Refusal> {
+    let peers = node.cluster.peers_to_ask();
+    if peers.is_empty() || !report.has_asked {
+        return Ok(false);
+    } else if !report.is_answered {
+        return Ok(true);
+    }
+    for peer in peers.into_iter().take(CONTACT_PEERS).filter(|_| !report.stalled.is_empty()) {
+        let listing =
+            node.cluster.list_blocks(peer, once(slot..slot.saturating_add(1)).collect()).await;
+        if listing.map_err(cannot_ask)?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(!report.stalled.is_empty())
+}
+
+/// The refusal for what only a peer could tell, while none answers.
+pub fn cut_off() -> Refusal {
+    Refusal::CatchingUp("cut off: the log lacks what was asked for, and no peer answers".into())
+}
+
+/// The refusal for a request that this node could not send.
+pub fn cannot_ask(error: std::io::Error) -> Refusal {
+    Refusal::Busy(format!("the node can't call its peers just now: {error}"))
+}
+
+/// The refusal for a log that can't be read, for now or for good.
+pub fn unreadable(error: LedgerError) -> Refusal {
+    match error.is_disk_full() {
+        true => Refusal::Busy(error.to_string()),
+        false => Refusal::DamagedLog(error.to_string()),
+    }
 }
 
 /// Asks the log, and then peers for what it and a `begun` draft lack. What they did goes in `report`.
@@ -55,6 +100,9 @@ pub async fn find_within(
     let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } =
         found.map_err(|unfound| match unfound {
             _ if core.is_stopping() => Refusal::Stopping,
+            Unfound::Missing | Unfound::DamagedLog(_) if report.is_unfinished => Refusal::Busy(
+                format!("the node could not ask every peer for that block of slot {slot}"),
+            ),
             Unfound::Missing if leader.is_none() => Refusal::NotFound(format!(
                 "slot {slot} is unscheduled: the log has no checked copy of that block, and none can be \
                  checked without the leader's key. Add that epoch's schedule, and run `keelway reload`"
@@ -62,16 +110,16 @@ pub async fn find_within(
             Unfound::Missing => {
                 Refusal::NotFound(format!("no block of slot {slot} with that id was found"))
             }
-            Unfound::DamagedLog(error) => Refusal::DamagedLog(error.to_string()),
+            Unfound::DamagedLog(error) => unreadable(error),
             Unfound::Unwritable(error) => {
                 Refusal::Busy(format!("can't keep a fetched block in {folder}: {error}"))
             }
         })?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into() };
-    let unreadable =
+    let lost =
         move |error| Refusal::Busy(format!("can't read a fetched block back in {folder}: {error}"));
-    let pieces = Box::new(parts.map(move |part| part.map_err(&unreadable)));
+    let pieces = Box::new(parts.map(move |part| part.map_err(&lost)));
     Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })
 }
 

@@ -10,7 +10,7 @@ use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_pool::Queue;
 use keelway_reassembly::{FarLink, SlotSet};
-use keelway_transfer::history::{self, BlockName, Listing, Sources, Step};
+use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
 use keelway_transfer::{Plan, Report};
 use parking_lot::Mutex;
 
@@ -59,12 +59,12 @@ impl History {
         &mut self,
     ) -> Result<Option<HistoryItem<WaitingBlock>>, Refusal> {
         self.node.core.wait_for_schedule(None).await;
-        let step = self.steps.next().await?;
+        let step = self.steps.next().await;
         // A node that stops has no peers, and would call their blocks missing.
         if self.node.core.is_stopping() {
             return Err(Refusal::Stopping);
         }
-        Ok(step.map(|step| match step {
+        Ok(step?.map(|step| match step {
             Step::Block(block) => HistoryItem::Block(block),
             Step::Missing { slots, id } => HistoryItem::Gap(self.gap(slots, id)),
         }))
@@ -75,9 +75,13 @@ impl History {
         let schedule = self.node.core.schedule();
         let is_scheduled =
             [first_slot, last_slot].iter().all(|&slot| schedule.leader(slot).is_some());
-        let reason = if is_scheduled { "not_found" } else { "unscheduled" }.into();
+        let reason = match is_scheduled {
+            _ if self.steps.has_damage(slots) => "damaged_log",
+            true => "not_found",
+            false => "unscheduled",
+        };
         let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
-        proto::HistoryGap { first_slot, last_slot, id, reason }
+        proto::HistoryGap { first_slot, last_slot, id, reason: reason.into() }
     }
 }
 
@@ -99,10 +103,21 @@ impl Sources for LogAndPeers {
         self.node.core.now().monotonic
     }
 
+    fn tip(&self) -> u64 {
+        let window = self.node.core.window();
+        window.tip - window.tip_doubt
+    }
+
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        self.node.core.schedule().leader(slot).copied()
+    }
+
     fn cut_off(&self) -> Refusal {
-        Refusal::CatchingUp(
-            "cut off: the log lacks some of those slots, and no peer answers".into(),
-        )
+        fetch::cut_off()
+    }
+
+    async fn pace(&self) {
+        self.node.cluster.pace_search().await;
     }
 
     async fn logged_parent(&self, (slot, id): BlockName) -> Option<BlockName> {
@@ -112,10 +127,16 @@ impl Sources for LogAndPeers {
         held.parent_slot.zip(held.parent_id).filter(|_| held.last_root == Some(id))
     }
 
-    async fn far_links(&self, peer: Option<PublicKey>, first_slot: u64) -> Vec<FarLink> {
+    async fn far_links(
+        &self,
+        peer: Option<PublicKey>,
+        first_slot: u64,
+    ) -> Result<Option<Vec<FarLink>>, Refusal> {
         match peer {
-            Some(peer) => self.node.cluster.far_links(peer, first_slot).await,
-            None => self.node.core.archive.far_links(first_slot),
+            Some(peer) => {
+                self.node.cluster.far_links(peer, first_slot).await.map_err(fetch::cannot_ask)
+            }
+            None => Ok(Some(self.node.core.archive.far_links(first_slot))),
         }
     }
 
@@ -123,25 +144,36 @@ impl Sources for LogAndPeers {
         self.node.core.archive.far_parents()
     }
 
-    async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
-        let Some(peer) = peer else {
-            return list_log(&self.node, slots).await.inspect(|it| self.proofs.note(None, it));
-        };
+    async fn list_log(&self, slots: Range<u64>) -> Result<Listing, Refusal> {
+        let archive = self.node.core.archive.clone();
+        let listing = keelway_pool::run(Queue::Host, move || Listing::of_log(&archive, slots));
+        listing.await.map_err(fetch::unreadable).inspect(|it| self.proofs.note(None, it))
+    }
+
+    async fn list_peer(
+        &self,
+        peer: PublicKey,
+        runs: Vec<Range<u64>>,
+    ) -> Result<Option<Listing>, Refusal> {
         // A peer's block is of no use without the key that must have signed it.
         let schedule = self.node.core.schedule();
-        let first = slots.start.max(schedule.first_slot().unwrap_or(u64::MAX));
-        let end = slots.end.min(schedule.last_slot().unwrap_or(0).saturating_add(1));
-        let mut listing = Listing { next: end, ..Listing::default() };
-        if first < end {
-            listing = self.node.cluster.list_blocks(peer, first..end).await?;
-        }
-        listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
-        self.proofs.note(Some(peer), &listing);
-        Some(Listing { next: if listing.next < end { listing.next } else { slots.end }, ..listing })
+        let first = schedule.first_slot().unwrap_or(u64::MAX);
+        let end = schedule.last_slot().unwrap_or(0).saturating_add(1);
+        let scheduled = runs.into_iter().map(|run| run.start.max(first)..run.end.min(end));
+        let runs = Vec::from_iter(scheduled.filter(|run| !run.is_empty()));
+        let Some(end) = runs.last().map(|run| run.end) else {
+            return Ok(Some(Listing { next: u64::MAX, ..Listing::default() }));
+        };
+        let listing = self.node.cluster.list_blocks(peer, runs).await.map_err(fetch::cannot_ask)?;
+        Ok(listing.map(|mut listing| {
+            listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
+            self.proofs.note(Some(peer), &listing);
+            Listing { next: if listing.next < end { listing.next } else { u64::MAX }, ..listing }
+        }))
     }
 
     fn fetch_ahead(&self, block: BlockName, plan: Plan) {
-        let leader = self.node.core.schedule().leader(block.0).copied();
+        let leader = self.leader(block.0);
         let begun = leader.and_then(|leader| self.node.cluster.fetch_ahead(block, leader, plan));
         self.ahead.lock().extend(begun.map(|ahead| (block, ahead)));
     }
@@ -151,7 +183,7 @@ impl Sources for LogAndPeers {
         (slot, id): BlockName,
         plan: Plan,
         report: &mut Report,
-    ) -> Result<Option<(WaitingBlock, BlockName)>, Refusal> {
+    ) -> Result<Fetched<WaitingBlock>, Refusal> {
         let ahead = self.ahead.lock().extract_if(..=(slot, id), |_, _| true).last();
         let begun = match ahead.filter(|(block, _)| *block == (slot, id)) {
             Some((_, ahead)) => ahead.into_draft().await,
@@ -162,30 +194,14 @@ impl Sources for LogAndPeers {
                 waiting.conflict = self.proofs.fetch(&self.node, slot).await;
                 let parent_id = Root::try_from(&waiting.block.parent_id[..]).unwrap_or_default();
                 let parent = (waiting.block.parent_slot, parent_id);
-                Ok(Some((waiting, parent)))
+                Ok(Fetched::Block(waiting, parent))
             }
-            Err(Refusal::NotFound(_)) => Ok(None),
+            Err(Refusal::NotFound(_)) => Ok(Fetched::Missing),
             Err(Refusal::DamagedLog(error)) => {
                 tracing::warn!(%error, slot, "a block can't be read, and no peer made up for it");
-                Ok(None)
+                Ok(Fetched::Damaged)
             }
             Err(refusal) => Err(refusal),
         }
     }
-}
-
-/// Lists every block whose sets are all logged, whether or not it was delivered.
-async fn list_log(node: &NodeHandle, slots: Range<u64>) -> Option<Listing> {
-    let archive = node.core.archive.clone();
-    let held = keelway_pool::run(Queue::Host, move || archive.held_in(slots)).await;
-    let held = held.inspect_err(|error| tracing::warn!(%error, "the log can't be listed")).ok()?;
-    let proofs = held.slots.iter().filter_map(|(&slot, held)| {
-        Some((slot, *held.proof_kinds.iter().find(|kind| kind.abandons())?))
-    });
-    let proofs = proofs.collect();
-    let whole = held.slots.into_iter().filter_map(|(slot, held)| {
-        let (first, end) = (held.ranges.first()?, held.end?);
-        (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
-    });
-    Some(Listing { blocks: whole.collect(), proofs, next: held.next })
 }

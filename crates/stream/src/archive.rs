@@ -178,7 +178,12 @@ impl Archive {
                     }
                 }
             });
-            for (slot, index) in self.read_indexes(on_disk, Need::Everything)? {
+            // Damage between a block and its slot's closing may cost a later proof, but not the block.
+            let indexes = match self.read_indexes(on_disk.clone(), Need::Everything) {
+                Err(error) if !error.is_disk_full() => self.read_indexes(on_disk, Need::Sets)?,
+                indexes => indexes?,
+            };
+            for (slot, index) in indexes {
                 held.slots.insert(slot, self.usable(slot, &index));
                 self.with_slots(|slots| slots.cache(slot, index));
             }

@@ -76,6 +76,11 @@ impl BlockCheck {
         !self.is_broken
     }
 
+    /// Whether the id is known to be no valid block's.
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
     /// The slot and id of the block's parent, if the block is whole.
     pub fn parent(&self) -> Option<(u64, Root)> {
         let first = self.front.as_ref().filter(|front| front.index == 0)?;

@@ -86,12 +86,14 @@ pub enum Outcome {
     Interrupted,
     /// The peer was reached, and its answer stood still for longer than the patience.
     Stalled,
+    /// The node itself could not make the request, as when it has no descriptor left.
+    Unsent,
 }
 
 /// What one answer was worth.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gain {
-    /// The data indices of the sets that were asked for and that the leader signed.
+    /// The data indices of the sets that were asked for, that the leader signed and that fit the block.
     pub proven: u32,
     /// Those of them that no other peer gave first.
     pub added: u32,
@@ -108,6 +110,12 @@ pub struct Report {
     pub stalled: Vec<PublicKey>,
     /// Its [`Limit`] ended it.
     pub is_out_of_time: bool,
+    /// A request went out.
+    pub has_asked: bool,
+    /// A peer answered, with sets or without.
+    pub is_answered: bool,
+    /// It ended before each peer had been asked, so it does not show that they lack the block.
+    pub is_unfinished: bool,
 }
 
 /// All transfers of one node.
@@ -115,6 +123,16 @@ pub struct Report {
 pub struct Transfers(Mutex<Shared>);
 
 impl Transfers {
+    /// How many bytes of checked sets this peer has given lately. It grows while the peer is serving.
+    pub fn given_by(&self, peer: &PublicKey) -> u64 {
+        self.0.lock().given_by(peer)
+    }
+
+    /// Books a call to one more peer in a search of the whole cluster, and returns when to make it.
+    pub fn book_search_call(&self, now: Duration) -> Duration {
+        self.0.lock().book_search_call(now)
+    }
+
     /// Asks peers for sets until the route wants no more, none gives any, or the limit is reached.
     /// `everyone` lists the peers for [`Scope::Everyone`], in the order in which to ask them.
     pub async fn run(
@@ -140,6 +158,7 @@ impl Transfers {
                 race.on_outcome(peer, outcome, route.now());
             }
         }
-        race.finish()
+        let report = race.finish();
+        Report { is_unfinished: report.is_unfinished && route.wanted().is_some(), ..report }
     }
 }

@@ -37,6 +37,8 @@ const BUSY_BYTES: usize = 256 << 10;
 const LEAST_PROGRESS_BYTES: usize = 8 << 10;
 /// How often a connection looks whether its answer moves, and whether anyone still waits for one.
 const RECHECK: Duration = Duration::from_millis(250);
+/// Answers that nobody waits for hold up the others no longer than this. Those move to a new connection.
+const MOST_UNWANTED: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
 /// The peer may well have closed an older one.
 const LONGEST_IDLE: Duration = Duration::from_secs(5);
@@ -205,7 +207,10 @@ impl Carrier {
             Err(error) => {
                 queued.close();
                 while let Ok(job) = queued.try_recv() {
-                    let _ = job.done.send(Err(io::Error::new(error.kind(), error.to_string())));
+                    let copy = error.raw_os_error().map(io::Error::from_raw_os_error);
+                    let copy =
+                        copy.unwrap_or_else(|| io::Error::new(error.kind(), error.to_string()));
+                    let _ = job.done.send(Err(copy));
                 }
             }
         }
@@ -258,6 +263,7 @@ impl Carrier {
     /// Ends when the connection has failed or is no longer needed.
     async fn receive(&self, mut receiver: Receiver<Reply>, mut open: mpsc::UnboundedReceiver<Job>) {
         let (turns, mut has_answered) = (Arc::new(Semaphore::new(1)), false);
+        let mut unwanted_since = None;
         loop {
             let may_make_way = self.extra.is_none() && self.load.load(Relaxed) == 0;
             let job = tokio::select! {
@@ -266,6 +272,11 @@ impl Carrier {
                 () = sleep(LONGEST_IDLE) => return,
                 () = self.shared.crowded.notified(), if may_make_way => return,
             };
+            if !job.done.is_closed() {
+                unwanted_since = None;
+            } else if unwanted_since.get_or_insert_with(Instant::now).elapsed() > MOST_UNWANTED {
+                return;
+            }
             let Ok(_turn) = turns.clone().acquire_owned().await else { return };
             match self.read(&mut receiver, &job.query).await {
                 Ok((answer, _excess)) => self.finish(job, Ok((answer, Room { _turn, _excess }))),

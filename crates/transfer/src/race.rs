@@ -21,7 +21,7 @@ const PEERS_AT_ONCE: usize = 8;
 const MOST_PEERS_AT_ONCE: usize = 64;
 /// How long the first of a block's holders is asked alone.
 const HEAD_START: Duration = Duration::from_millis(250);
-/// How often a transfer without a deadline looks whether it must make way.
+/// How often a transfer looks at the time, and at what its peers have given to others.
 const RECHECK: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -34,6 +34,19 @@ struct Candidate {
     is_ahead: bool,
     /// A request got no answer, and it has given no set since.
     is_stalled: bool,
+    /// A request has gone out to it.
+    was_asked: bool,
+    /// Its last request failed on this node.
+    is_unsent: bool,
+}
+
+/// A request that has no outcome yet.
+struct Open {
+    candidate: Candidate,
+    ask: Ask,
+    asked_at: Duration,
+    /// What its peer had given to all transfers, and when that last grew.
+    given: (u64, Duration),
 }
 
 /// The transfer of one block.
@@ -43,12 +56,14 @@ pub(super) struct Race<'a> {
     limit: Limit,
     /// In the order in which they are asked.
     waiting: VecDeque<Candidate>,
-    asked: Vec<(Candidate, Ask, Duration)>,
+    asked: Vec<Open>,
     at_once: usize,
     /// Until then, only a peer that is ahead is asked.
     race_at: Duration,
     progress: Progress,
     stepped_at: Duration,
+    /// When the next step was to come at the latest.
+    due_at: Duration,
     report: Report,
 }
 
@@ -73,6 +88,8 @@ impl<'a> Race<'a> {
             rests_until: now,
             is_ahead: are_holders && place == 0,
             is_stalled: false,
+            was_asked: false,
+            is_unsent: false,
         };
         Self {
             shared,
@@ -82,7 +99,8 @@ impl<'a> Race<'a> {
             asked: Vec::new(),
             at_once: PEERS_AT_ONCE,
             race_at: if are_holders { now + HEAD_START } else { now },
-            progress: Progress { began: now, renewed_at: now, bytes: 0 },
+            progress: Progress::new(now),
+            due_at: now,
             stepped_at: now,
             report: Report::default(),
         }
@@ -97,8 +115,9 @@ impl<'a> Race<'a> {
         out: &mut Vec<Ask>,
     ) -> Option<Duration> {
         self.stepped_at = now;
-        let (root, deadline) = (wanted?, self.progress.deadline(self.limit));
-        let mut shared = self.shared.lock();
+        let (root, mut shared) = (wanted?, self.shared.lock());
+        self.excuse_waits(&shared, now);
+        let deadline = self.progress.deadline(self.limit);
         self.report.is_out_of_time = match deadline {
             Some(deadline) => now >= deadline,
             None => shared.is_crowded_out(self.number, self.progress, now),
@@ -111,24 +130,60 @@ impl<'a> Race<'a> {
             (may_ask && it.lacks != wanted)
                 .then(|| if it.is_ahead { now } else { race_at.max(it.rests_until) })
         };
-        while self.asked.len() < self.at_once
-            && let Some(next) =
-                self.waiting.iter().position(|it| due_at(it).is_some_and(|at| at <= now))
-            && let Some(candidate) = self.waiting.remove(next)
+        while let Some(next) =
+            self.waiting.iter().position(|it| due_at(it).is_some_and(|at| at <= now))
+            && (self.waiting[next].is_ahead || self.has_room(root, now))
+            && let Some(mut candidate) = self.waiting.remove(next)
         {
+            // Each peer gets its full time, however many were asked before it.
+            if !std::mem::replace(&mut candidate.was_asked, true) && self.is_awaited() {
+                self.progress.renewed_at = now;
+            }
             let ask = shared.open(candidate.peer, root, candidate.is_ahead, now);
             out.push(ask);
-            self.asked.push((candidate, ask, now));
+            let given = (shared.given_by(&ask.peer), now);
+            self.asked.push(Open { candidate, ask, asked_at: now, given });
         }
         let next = self.waiting.iter().filter_map(due_at).filter(|&at| at > now).min();
-        let latest = deadline.unwrap_or(now + RECHECK);
-        (next.is_some() || !self.asked.is_empty()).then(|| next.map_or(latest, |at| at.min(latest)))
+        self.due_at = [next, deadline].into_iter().flatten().fold(now + RECHECK, Duration::min);
+        (next.is_some() || !self.asked.is_empty()).then_some(self.due_at)
+    }
+
+    /// Stops the clock while the node was paused, and while a peer served its other transfers first.
+    fn excuse_waits(&mut self, shared: &Shared, now: Duration) {
+        if now > self.due_at + QUICK {
+            self.progress.excuse(now - self.due_at, now);
+        }
+        let mut most = (0, Duration::ZERO);
+        for Open { ask, given: (bytes, since), .. } in &mut self.asked {
+            let given = shared.given_by(&ask.peer);
+            if given > *bytes {
+                most = most.max((given - *bytes, now - *since));
+                (*bytes, *since) = (given, now);
+            }
+        }
+        if self.is_awaited() {
+            self.progress.excuse_queueing(most.0, most.1, now);
+        }
+    }
+
+    /// Whether a caller will take its failure to mean that the peers lack the block.
+    fn is_awaited(&self) -> bool {
+        matches!(self.limit, Limit::Needed | Limit::Listed)
+    }
+
+    /// Whether one more request may go out. Those that are slow, or that are for sets which have come
+    /// since, make room. Otherwise a few liars could keep every other peer from being asked.
+    fn has_room(&self, root: Root, now: Duration) -> bool {
+        let counts = |it: &&Open| it.ask.root == root && now < it.asked_at + FIRST_PATIENCE;
+        self.asked.len() < MOST_PEERS_AT_ONCE
+            && self.asked.iter().filter(counts).count() < self.at_once
     }
 
     /// Takes what came of the request to `peer`.
     pub fn on_outcome(&mut self, peer: PublicKey, outcome: Outcome, now: Duration) {
-        let Some(at) = self.asked.iter().position(|(it, ..)| it.peer == peer) else { return };
-        let (mut candidate, ask, asked_at) = self.asked.swap_remove(at);
+        let Some(at) = self.asked.iter().position(|it| it.ask.peer == peer) else { return };
+        let Open { mut candidate, ask, asked_at, .. } = self.asked.swap_remove(at);
         let has_more_patience = self.shared.lock().close(ask, outcome, now - asked_at, now);
         let (gain, lacks_root) = match outcome {
             Outcome::Gain(gain) => (gain, gain.proven == 0),
@@ -137,10 +192,12 @@ impl<'a> Race<'a> {
             Outcome::Refused => {
                 (Gain::default(), !self.report.givers.contains(&peer) || !candidate.is_ahead)
             }
-            Outcome::Interrupted | Outcome::Stalled => (Gain::default(), false),
+            Outcome::Interrupted | Outcome::Stalled | Outcome::Unsent => (Gain::default(), false),
         };
+        candidate.is_unsent = matches!(outcome, Outcome::Unsent);
+        self.report.is_answered |= matches!(outcome, Outcome::Gain(_));
         self.report.givers.extend((gain.proven > 0).then_some(peer));
-        self.progress.bytes += gain.added_bytes;
+        self.progress.add(gain.added_bytes, now);
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
             (self.progress.renewed_at, self.at_once) = (now, PEERS_AT_ONCE);
         }
@@ -162,13 +219,18 @@ impl<'a> Race<'a> {
     pub fn finish(mut self) -> Report {
         // The transfer may end before an open request times out, so a peer that has given nothing for
         // long is reported here.
-        for (candidate, _, asked_at) in &mut self.asked {
+        for Open { candidate, asked_at, .. } in &mut self.asked {
             candidate.is_stalled |= self.stepped_at >= *asked_at + FIRST_PATIENCE
                 && !self.report.givers.contains(&candidate.peer);
         }
-        let all = self.waiting.iter().chain(self.asked.iter().map(|(candidate, ..)| candidate));
-        let stalled = all.filter(|it| it.is_stalled).map(|it| it.peer).collect();
-        Report { stalled, ..std::mem::take(&mut self.report) }
+        let all = || self.waiting.iter().chain(self.asked.iter().map(|it| &it.candidate));
+        let stalled = all().filter(|it| it.is_stalled).map(|it| it.peer).collect();
+        // Other limits cut a transfer short on purpose, as does that on a holder who trickles.
+        let is_owed =
+            self.limit == Limit::Needed || (self.is_awaited() && self.progress.bytes == 0);
+        let is_unfinished = all().any(|it| it.is_unsent || (is_owed && !it.was_asked));
+        let has_asked = all().any(|it| it.was_asked);
+        Report { stalled, has_asked, is_unfinished, ..std::mem::take(&mut self.report) }
     }
 }
 
@@ -176,7 +238,7 @@ impl<'a> Race<'a> {
 impl Drop for Race<'_> {
     fn drop(&mut self) {
         let mut shared = self.shared.lock();
-        for &(_, ask, asked_at) in &self.asked {
+        for &Open { ask, asked_at, .. } in &self.asked {
             shared.abandon(ask, self.stepped_at >= asked_at + HEAD_START);
         }
         shared.end(self.number);

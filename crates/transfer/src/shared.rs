@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_fragment::Root;
+use keelway_reassembly::LeakyBucket;
 use keelway_signature::PublicKey;
 
 use super::limit::Progress;
-use super::{Ask, Outcome};
+use super::{Ask, Gain, Outcome};
 use keelway_peers::MAX_REQUEST_INDICES;
 
 /// An answer is quick if it comes within this time.
@@ -28,6 +29,9 @@ const SIZE_MEMORY: Duration = Duration::from_secs(5);
 /// Each has holders of its own, so liars who are under a third of 32 members can't take every place.
 pub const MOST_BACKGROUND_BLOCKS: usize = 12;
 const TURN: Duration = Duration::from_secs(10);
+/// Each call of a search may need a handshake, and all members may be searching at once.
+const SEARCH_CALL_GAP: Duration = Duration::from_millis(16);
+const SEARCH_BURST: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Standing {
@@ -37,6 +41,8 @@ struct Standing {
     open_requests: u32,
     /// Its last request brought nothing, or was overtaken.
     is_lagging: bool,
+    /// The size of the sets that it has added to any transfer.
+    given_bytes: u64,
     used_at: Duration,
 }
 
@@ -47,6 +53,7 @@ pub(super) struct Shared {
     last_number: u64,
     /// The transfers that nobody waits for, by number.
     background: BTreeMap<u64, Progress>,
+    search_calls: LeakyBucket,
 }
 
 impl Shared {
@@ -59,6 +66,15 @@ impl Shared {
 
     pub fn end(&mut self, number: u64) {
         self.background.remove(&number);
+    }
+
+    pub fn given_by(&self, peer: &PublicKey) -> u64 {
+        self.peers.get(peer).map_or(0, |it| it.given_bytes)
+    }
+
+    pub fn book_search_call(&mut self, now: Duration) -> Duration {
+        self.search_calls.charge(SEARCH_CALL_GAP, now);
+        self.search_calls.due(SEARCH_BURST)
     }
 
     /// Notes the progress of a background transfer, and returns whether it must make way.
@@ -84,6 +100,7 @@ impl Shared {
             patience: FIRST_PATIENCE,
             open_requests: 0,
             is_lagging: false,
+            given_bytes: 0,
             used_at: now,
         });
         if now >= standing.used_at + SIZE_MEMORY {
@@ -100,7 +117,9 @@ impl Shared {
     /// Learns from a request that took this long. Returns whether the peer now gets more patience.
     pub fn close(&mut self, ask: Ask, outcome: Outcome, took: Duration, now: Duration) -> bool {
         let Some(standing) = self.release(ask) else { return false };
-        let proven = if let Outcome::Gain(gain) = outcome { gain.proven } else { 0 };
+        let Gain { proven, added_bytes, .. } =
+            if let Outcome::Gain(gain) = outcome { gain } else { Gain::default() };
+        standing.given_bytes += added_bytes;
         let is_quick = took < QUICK;
         let indices =
             if is_quick && proven >= ask.indices { ask.indices * 2 } else { ask.indices / 2 };

@@ -7,9 +7,9 @@ use futures_util::future::join_all;
 use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 use keelway_transfer::{
-    Ask, Gain, Limit, MOST_BACKGROUND_BLOCKS, Outcome, Plan, Route, Scope, Transfers,
+    Ask, Gain, Limit, MOST_BACKGROUND_BLOCKS, Outcome, Plan, Report, Route, Scope, Transfers,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, advance, sleep, sleep_until};
 
 const SET_INDICES: u32 = 64;
 
@@ -25,7 +25,13 @@ enum Peer {
     Trickles,
     /// Lets its first answer stand still, and then says that it has nothing.
     Baits,
+    /// Gives one set every 5 s, to the requests in the order in which they came.
+    Queues,
+    /// Its junk keeps coming for 36 s.
+    Babbles,
     Dead,
+    /// The node has no descriptor to call it with.
+    Uncallable,
 }
 
 struct Node {
@@ -34,6 +40,8 @@ struct Node {
     started: Instant,
     /// The number of each peer that was asked, in order.
     asked: RefCell<Vec<u8>>,
+    /// When a peer that queues is through with its answers.
+    free_at: Cell<Duration>,
 }
 
 /// A block whose roots count down to its start.
@@ -72,6 +80,15 @@ impl Route for Block<'_> {
             }
             Peer::Baits => (0, 0, 0.0),
             Peer::Trickles => (1, 200, 1.5),
+            Peer::Queues => {
+                self.node.free_at.set(self.node.free_at.get().max(self.now()) + secs(5.0));
+                (1, 40_000, (self.node.free_at.get() - self.now()).as_secs_f64())
+            }
+            Peer::Babbles => {
+                sleep(secs(36.0)).await;
+                return Outcome::Refused;
+            }
+            Peer::Uncallable => return Outcome::Unsent,
             Peer::Dead => {
                 sleep(secs(2.0)).await;
                 return Outcome::Interrupted;
@@ -90,8 +107,17 @@ impl Route for Block<'_> {
 
 impl Node {
     fn new(peers: &[Peer]) -> Self {
-        let (transfers, asked) = Default::default();
-        Self { transfers, peers: peers.to_vec(), started: Instant::now(), asked }
+        let (transfers, asked, free_at) = Default::default();
+        Self { transfers, peers: peers.to_vec(), started: Instant::now(), asked, free_at }
+    }
+
+    /// Asks all peers in their order. Returns whether the block came.
+    async fn search(&self, sets: u8) -> (bool, Report) {
+        let block = Block { node: self, sets_left: sets.into() };
+        let everyone = || (0..self.peers.len()).map(|it| PublicKey([it as u8; 32])).collect();
+        let plan = Plan { scope: Scope::Everyone, limit: Limit::Needed };
+        let report = self.transfers.run(&block, plan, everyone).await;
+        (block.wanted().is_none(), report)
     }
 
     /// Whether the block came, and after how many seconds the transfer ended.
@@ -176,4 +202,45 @@ async fn trickling_peers_make_way_for_a_slow_honest_one() {
     let ends = join_all(holders.map(|holder| node.fetch(20, holder, Limit::Background))).await;
     assert!(ends[0].0);
     assert_eq!(ends.iter().filter(|(came, _)| !came).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_in_the_queue_behind_other_transfers_does_not_count() {
+    let node = Node::new(&[Peer::Queues]);
+    let ends = join_all((0..8).map(|_| node.fetch(3, &[0], Limit::Listed))).await;
+    assert!(ends.iter().all(|(came, _)| *came), "{ends:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_that_keep_answering_take_no_place_from_the_holder() {
+    for holder in [0, 8, 24] {
+        let mut peers = [Peer::Babbles; 25];
+        peers[holder] = Peer::Sends(1e5);
+        assert!(Node::new(&peers).search(20).await.0, "the holder is peer {holder}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_goes_on_until_every_peer_was_asked() {
+    let mut peers = [Peer::Babbles; 250];
+    peers[249] = Peer::Sends(1e8);
+    assert!(Node::new(&peers).search(1).await.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_could_not_ask_a_peer_says_so() {
+    assert!(Node::new(&[Peer::Baits, Peer::Uncallable]).search(1).await.1.is_unfinished);
+    let (_, report) = Node::new(&[Peer::Baits, Peer::Dead]).search(1).await;
+    assert!(report.is_answered && !report.is_unfinished);
+    assert!(!Node::new(&[Peer::Dead]).search(1).await.1.is_answered);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_the_node_ends_no_transfer() {
+    let node = Node::new(&[Peer::Sends(8000.0)]);
+    let pause = async {
+        sleep(secs(1.0)).await;
+        advance(secs(600.0)).await;
+    };
+    assert!(tokio::join!(node.fetch(3, &[0], Limit::Listed), pause).0.0);
 }

@@ -2,20 +2,23 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use keelway_fragment::{PublicKey, Root};
 use keelway_peers::checked::Page;
 use keelway_peers::{Answer, Request};
+use keelway_reassembly::FarLink;
 use keelway_stream::Refusal;
 use keelway_stream::archive::Archive;
 use keelway_stream::proto::{Block, FetchedBlock};
 use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
-use keelway_transfer::history::{BlockName, Listing, Sources};
+use keelway_transfer::history::{BlockName, Fetched, Listing, Sources};
 use keelway_transfer::{Ask, Outcome, Plan, Report, Route, Transfers};
 
 use crate::caller::Caller;
 use crate::epochs::Loaded;
+use crate::holders::Watched;
 use crate::scenario::CHAIN_VERSION;
 
 /// One running node's log and peers.
@@ -27,6 +30,9 @@ pub(crate) struct Fetcher {
     pub schedule: Loaded,
     /// The other members, in the order in which they are asked.
     pub peers: Vec<PublicKey>,
+    /// The chain's current slot, as of this step.
+    pub tip: Arc<AtomicU64>,
+    pub watched: Watched,
 }
 
 impl Fetcher {
@@ -113,21 +119,38 @@ impl Sources for Fetcher {
         Refusal::CatchingUp("cut off".into())
     }
 
-    async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
-        let Some(peer) = peer else {
-            let held = self.archive.held_in(slots).ok()?;
-            let whole = held.slots.into_iter().filter_map(|(slot, held)| {
-                let (first, end) = (held.ranges.first()?, held.end?);
-                (first.start == 0 && first.end >= end).then_some((slot, held.last_root?))
-            });
-            return Some(Listing {
-                blocks: whole.collect(),
-                next: held.next,
-                ..Listing::default()
-            });
-        };
-        let answer = self.caller.call(peer, Request::Blocks { slots: vec![slots.clone()] }).await;
-        Page::check(&[slots], answer.ok()?).map(Listing::from)
+    fn tip(&self) -> u64 {
+        self.tip.load(Relaxed)
+    }
+
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        self.schedule.get().leader(slot).copied()
+    }
+
+    async fn list_log(&self, slots: Range<u64>) -> Result<Listing, Refusal> {
+        Listing::of_log(&self.archive, slots)
+            .map_err(|error| Refusal::DamagedLog(error.to_string()))
+    }
+
+    async fn list_peer(
+        &self,
+        peer: PublicKey,
+        slots: Vec<Range<u64>>,
+    ) -> Result<Option<Listing>, Refusal> {
+        let answer = self.caller.call(peer, Request::Blocks { slots: slots.clone() }).await;
+        Ok(answer.ok().and_then(|answer| Page::check(&slots, answer)).map(Listing::from))
+    }
+
+    async fn far_links(
+        &self,
+        peer: Option<PublicKey>,
+        first_slot: u64,
+    ) -> Result<Option<Vec<FarLink>>, Refusal> {
+        let Some(peer) = peer else { return Ok(Some(self.archive.far_links(first_slot))) };
+        match self.caller.call(peer, Request::FarLinks { first_slot }).await {
+            Ok(Answer::FarLinks(links)) => Ok(Some(links)),
+            _ => Ok(None),
+        }
     }
 
     fn far_parents(&self) -> keelway_reassembly::SlotSet {
@@ -144,11 +167,15 @@ impl Sources for Fetcher {
         block: BlockName,
         plan: Plan,
         report: &mut Report,
-    ) -> Result<Option<(FetchedBlock, BlockName)>, Refusal> {
-        Ok(self.find(block, plan, report).await.map(|fetched| {
-            let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
-            let parent = (fetched.block.parent_slot, parent_id);
-            (fetched, parent)
-        }))
+    ) -> Result<Fetched<FetchedBlock>, Refusal> {
+        match self.find(block, plan, report).await {
+            Some(fetched) => {
+                let parent_id = Root::try_from(&fetched.block.parent_id[..]).unwrap_or_default();
+                let parent = (fetched.block.parent_slot, parent_id);
+                Ok(Fetched::Block(fetched, parent))
+            }
+            None if report.is_unfinished => Err(Refusal::Busy("not every peer was asked".into())),
+            None => Ok(Fetched::Missing),
+        }
     }
 }

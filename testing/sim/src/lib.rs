@@ -19,6 +19,7 @@ mod faults;
 mod fetch;
 mod filler;
 mod history;
+mod holders;
 mod host;
 mod late;
 mod member;

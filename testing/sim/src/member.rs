@@ -36,7 +36,7 @@ const CONGESTED_WAIT: Duration = Duration::from_millis(500);
 const TRANSFER_LINKS: u64 = 3;
 
 /// A quarter of the nodes speak only the oldest protocol.
-fn version_of(node: usize, at: &Moment<'_>) -> u16 {
+pub(crate) fn version_of(node: usize, at: &Moment<'_>) -> u16 {
     let is_old = at.scenario.seed.derive("protocol", node as u64)[0].is_multiple_of(4);
     if is_old { OLDEST_PROTOCOL_VERSION } else { PROTOCOL_VERSION }
 }

@@ -207,6 +207,14 @@ impl Network {
         self.in_flight.len() > 1 && (0..self.in_flight.len()).all(|it| it == node || is_apart(it))
     }
 
+    /// Whether `asker` knows where `server` is, and has a sound link to it.
+    pub fn is_clear(&self, asker: usize, server: usize, now: Duration) -> bool {
+        !self.separates(asker, server, now)
+            && !self.separates(server, asker, now)
+            && self.slow_link([asker, server], now).is_none()
+            && self.list_for(asker, now).is_some()
+    }
+
     fn separates(&self, from: usize, to: usize, now: Duration) -> bool {
         self.partitions.iter().filter(|partition| now < partition.until).any(|partition| {
             let [from, to] = [from, to].map(|node| partition.side >> node & 1 == 1);

@@ -326,6 +326,8 @@ impl Node {
             archive,
             schedule: schedule.clone(),
             peers,
+            tip: Default::default(),
+            watched: Default::default(),
         };
         self.api = Some((fetcher.clone(), Requests::default()));
         let join = |list| Member::new(self.index, list, fetcher, at);
@@ -481,6 +483,7 @@ impl Node {
         let (fetcher, requests) = self.api.as_mut().context("a running node has an API")?;
         let (log, tip) = (run.pipeline.books.log().reader(), at.scenario.tip(at.now));
         self.first_ready_at.get_or_insert(at.now);
+        fetcher.tip.store(tip, std::sync::atomic::Ordering::Relaxed);
         let mut surroundings = Surroundings {
             truth: at.truth,
             history: &mut self.history,

@@ -65,15 +65,8 @@ impl Probe {
         for block @ (slot, _) in served(honest, at).intersection(&self.held) {
             let is_fetched = requests.by_id.contains(block) || !self.fetched.contains(block);
             ensure!(is_fetched, "node {}: block {slot} was not found by its id", self.node);
-            // Of a slot with a conflict it gives the versions that are known, and it asks eight peers.
-            let is_known = at.scenario.chain.is_honest(*slot)
-                || at.scenario.conduct.len() <= 9
-                || node.history.block_id(*slot) == Some(block.1);
-            ensure!(
-                requests.from_history.contains(block) || !is_known,
-                "node {}: History lacks {slot}",
-                self.node
-            );
+            let is_given = requests.from_history.contains(block);
+            ensure!(is_given, "node {}: History lacks {slot}", self.node);
             ensure!(
                 consumer.has_block(*slot)
                     || !consumer.rules.is_settled(*slot)

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use keelway_stream::Refusal;
 use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem};
 use keelway_testnet::traffic::Lie;
-use keelway_transfer::history::{BlockName, History, Step};
+use keelway_transfer::history::{BlockName, History, Sources, Step};
 use keelway_transfer::{Limit, Plan, Report, Scope};
+use parking_lot::Mutex;
 
 use crate::caller::Task;
 use crate::consumer::Surroundings;
 use crate::fetch::Fetcher;
+use crate::holders::Holders;
 
 /// One fetch by id.
 pub(crate) type FetchCall = Task<Option<FetchedBlock>>;
@@ -25,6 +28,8 @@ pub(crate) struct HistoryCall {
     given: BTreeSet<BlockName>,
     gaps: Vec<RangeInclusive<u64>>,
     was_always_cut_off: bool,
+    holders: Arc<Mutex<Holders>>,
+    first_tip: u64,
 }
 
 fn next_of(mut history: History<Fetcher>) -> Task<Next> {
@@ -35,7 +40,9 @@ impl HistoryCall {
     pub fn new(fetcher: &Fetcher, slots: RangeInclusive<u64>) -> Self {
         let history = History::new(fetcher.clone(), *slots.start()..slots.end().saturating_add(1));
         let (given, gaps) = Default::default();
-        Self { slots, next: next_of(history), given, gaps, was_always_cut_off: true }
+        let (holders, first_tip) = (fetcher.watched.watch(slots.clone()), fetcher.tip());
+        let next = next_of(history);
+        Self { slots, next, given, gaps, was_always_cut_off: true, holders, first_tip }
     }
 
     /// What the API would send next, if that has come. The call is over after the end or a refusal.
@@ -50,7 +57,11 @@ impl HistoryCall {
             Ok(Some(step)) => Ok(Some(
                 self.take(step, at).with_context(|| format!("History of {:?}", self.slots))?,
             )),
-            Ok(None) => Ok(None),
+            Ok(None) => {
+                self.check_passed_over(at)
+                    .with_context(|| format!("History of {:?}", self.slots))?;
+                Ok(None)
+            }
             Err(refusal) => {
                 at.tally.note("History refused while cut off");
                 crate::trace(
@@ -84,6 +95,31 @@ impl HistoryCall {
                 Ok(HistoryItem::Gap(HistoryGap { first_slot, last_slot, ..HistoryGap::default() }))
             }
         }
+    }
+
+    /// To pass over a slot is to say that it is past, and that no peer within reach has a block of it.
+    fn check_passed_over(&self, at: &mut Surroundings<'_>) -> Result<()> {
+        let is_named = |slot| self.gaps.iter().any(|gap| gap.contains(&slot));
+        let is_given = |slot| self.given.iter().any(|(given, _)| *given == slot);
+        let run = &at.truth.chain.slots;
+        let slots = *self.slots.start().max(&run.start)..=*self.slots.end().min(&run.end);
+        for slot in slots.filter(|&slot| !is_named(slot) && !is_given(slot)) {
+            at.tally.note("slot passed over by History");
+            ensure!(slot < self.first_tip, "it passes over slot {slot}, which was yet to come");
+            ensure!(
+                !self.was_always_cut_off,
+                "it passes over slot {slot}, though it reaches no peer"
+            );
+        }
+        for &(holder, block @ (slot, _)) in self.holders.lock().blocks.iter().flatten() {
+            // The versions of a slot share 5 s, and then give way to a gap.
+            let gave_way = !at.truth.chain.is_honest(slot) && is_named(slot);
+            ensure!(
+                self.given.contains(&block) || gave_way,
+                "it lacks node {holder}'s block {slot}"
+            );
+        }
+        Ok(())
     }
 
     /// A block comes once, and after each of its ancestors in the range has been given or named.

@@ -202,9 +202,10 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
 }
 
 pub(crate) fn step(nodes: &mut [Node], at: &mut Moment<'_>, length: Duration) -> Result<()> {
-    for node in nodes {
+    for node in &mut *nodes {
         node.step(at).with_context(|| format!("node {} at {:?}", node.index, at.now))?;
     }
+    crate::holders::update(nodes, at);
     at.now += length;
     Ok(())
 }

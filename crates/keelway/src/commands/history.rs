@@ -82,8 +82,9 @@ fn describe_gap(
         "unscheduled" => {
             "the node's schedule lacks their leaders, so it can't check a peer's blocks"
         }
+        "damaged_log" => "the log is damaged there, and no peer made up for it",
         _ => "neither the log nor a peer has a block of them",
     };
-    let parent = id.map(|id| format!("; the next block's parent is slot {last_slot}, id {id}"));
+    let parent = id.map(|id| format!("; the block of slot {last_slot} has the id {id}"));
     format!("gap        slots {first_slot} to {last_slot}: {why}{}", parent.unwrap_or_default())
 }

@@ -155,9 +155,14 @@ impl Cluster {
         self.member.as_ref().map(Member::peers_to_ask).unwrap_or_default()
     }
 
-    /// The first blocks that a peer holds of these slots.
-    pub async fn list_blocks(&self, peer: PublicKey, slots: Range<u64>) -> Option<Listing> {
-        self.member.as_ref()?.run(|service| service.list_blocks(peer, slots)).await?
+    /// The first blocks that a peer holds of these runs of slots, if it answers.
+    pub async fn list_blocks(
+        &self,
+        peer: PublicKey,
+        slots: Vec<Range<u64>>,
+    ) -> std::io::Result<Option<Listing>> {
+        let Some(member) = &self.member else { return Ok(None) };
+        member.run(|service| service.list_blocks(peer, slots)).await.unwrap_or(Ok(None))
     }
 
     /// The peer's proof of this kind of conflict in a slot, if it gives one.
@@ -169,14 +174,21 @@ impl Cluster {
         self.member.as_ref()?.run(|service| service.fetch_proof(peer, conflict)).await?
     }
 
-    /// The far links that a peer claims to parents from this slot on.
+    /// The far links that a peer claims to parents from this slot on, if it answers.
     pub async fn far_links(
         &self,
         peer: PublicKey,
         first_slot: u64,
-    ) -> Vec<keelway_reassembly::FarLink> {
-        let Some(member) = &self.member else { return Vec::new() };
-        member.run(|service| service.far_links(peer, first_slot)).await.unwrap_or_default()
+    ) -> std::io::Result<Option<Vec<keelway_reassembly::FarLink>>> {
+        let Some(member) = &self.member else { return Ok(None) };
+        member.run(|service| service.far_links(peer, first_slot)).await.unwrap_or(Ok(None))
+    }
+
+    /// Waits until one more peer may be called in a search of the whole cluster.
+    pub async fn pace_search(&self) {
+        if let Some(member) = &self.member {
+            member.run(|service| service.pace_search()).await;
+        }
     }
 
     fn set_routes(&self) {

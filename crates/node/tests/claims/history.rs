@@ -11,7 +11,9 @@ use keelway_peers::{Answer, Request};
 
 use crate::rig::{Rig, key};
 
-use crate::mock::{NOW, SMALL, Served, Subject, honest_peer, mock, ms, page, schedule, serve};
+use crate::mock::{
+    NOW, SMALL, Served, Subject, honest_peer, mock, ms, page, schedule, serve, whole,
+};
 
 /// Peer 1 holds all twelve blocks. Peer 2 lists the second one so many times, and never gives it.
 async fn history_beside_repeats(repeats: usize) -> (usize, Vec<Range<u64>>) {
@@ -156,4 +158,31 @@ async fn history_asks_for_the_next_blocks_while_one_is_on_its_way() {
     subject.ready().await;
     let (blocks, gaps) = subject.history(500..512).await;
     assert_eq!((blocks.len(), gaps), (12, vec![]));
+}
+
+/// The liar lists, for the last slot, the root of a set that the same leader signed for another slot.
+/// It gives that set after the 5 s that a slot's versions share.
+#[tokio::test]
+async fn a_signed_set_of_another_block_spends_no_time_of_the_true_one() {
+    let (rig, others) = (Rig::new(3), Served::chain(400..440));
+    let bait = others.into_iter().min_by_key(|it| it.id).unwrap();
+    let versions = (0..=u8::MAX).map(|it| Served::honest(500, [0; 32], 3, &[it]));
+    let block = versions.into_iter().find(|it| it.id > bait.id).unwrap();
+    honest_peer(&rig, 1, &[block]).await;
+    let was_asked = AtomicBool::new(false);
+    mock(&rig, 2, move |request| match request {
+        Request::Blocks { slots } if slots.iter().any(|run| run.contains(&500)) => {
+            (NOW, page(vec![(500, whole(bait.id))], u64::MAX))
+        }
+        Request::Chain { .. } => {
+            let delay = if was_asked.swap(true, Relaxed) { 1000 } else { 60_000 };
+            (ms(delay), Answer::Chain(vec![bait.sets[0].1.clone()]))
+        }
+        _ => (NOW, serve(&[], request, 8)),
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    let (blocks, gaps) = subject.history(500..501).await;
+    assert_eq!((blocks.len(), gaps), (1, vec![]));
 }

@@ -154,7 +154,17 @@ async fn an_answer_that_a_fetch_has_no_room_for_is_not_taken_in() {
         }
     });
     let fetched = stage.rig.nodes[&1].fetch_block(SLOT, stage.block.id()).await;
-    assert!(answered.load(Relaxed) && matches!(fetched, Err(Refusal::NotFound(_))));
+    // No other peer is up, so nobody has said that it lacks the block.
+    assert!(answered.load(Relaxed) && matches!(fetched, Err(Refusal::CatchingUp(_))));
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_no_peer_does_not_say_that_a_block_is_not_found() {
+    let stage = Stage::new(1, 1).await;
+    let fetch = || stage.rig.nodes[&1].fetch_block(SLOT, stage.block.id());
+    assert!(matches!(fetch().await, Err(Refusal::CatchingUp(_))));
+    stage.play(2, Duration::ZERO, |_| false).await;
+    assert!(matches!(fetch().await, Err(Refusal::NotFound(_))));
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use keelway_reassembly::{CheckedProof, ConflictKind, FarLink};
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{Query, Room, Stalled, is_hang_up};
 use rand::seq::SliceRandom;
+use rustix::io::Errno;
 use tokio::sync::Semaphore;
+use tokio::time::{sleep_until, timeout};
 
 use super::{Host, Service};
 use crate::Leaders;
@@ -29,11 +32,19 @@ const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
 const EXCESS_INDICES: usize = 384;
 /// Twice what a full page takes.
 const LARGEST_LISTING_BYTES: usize = 32 << 10;
+/// A short answer is waited for this long, and as long again whenever its peer has served others meanwhile.
+const SHORT_ANSWER_TIME: Duration = Duration::from_secs(12);
 const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
 
 /// Even a set of one index is shorter, as an image, than a parity fragment.
 fn image_bytes(indices: usize) -> usize {
     indices * PARITY_BYTES
+}
+
+/// Whether a call failed for want of something on this node, which says nothing about the peer.
+fn is_own_trouble(error: &io::Error) -> bool {
+    let own = [Errno::MFILE, Errno::NFILE, Errno::NOBUFS, Errno::NOMEM, Errno::ADDRINUSE];
+    Errno::from_io_error(error).is_some_and(|errno| own.contains(&errno))
 }
 
 struct NetRoute<'a, H> {
@@ -48,7 +59,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
     }
 
     async fn sleep_until(&self, time: Duration) {
-        tokio::time::sleep_until(self.service.started + time).await;
+        sleep_until(self.service.started + time).await;
     }
 
     fn wanted(&self) -> Option<Root> {
@@ -73,6 +84,7 @@ impl<H: Host> Route for NetRoute<'_, H> {
             Err(error) if error.kind() == io::ErrorKind::TimedOut || is_hang_up(&error) => {
                 Outcome::Interrupted
             }
+            Err(error) if is_own_trouble(&error) => Outcome::Unsent,
             Err(_) => Outcome::Refused,
         }
     }
@@ -107,12 +119,18 @@ impl<H: Host> Service<H> {
         Ok(keelway_pool::run(Queue::Host, check).await)
     }
 
-    /// The links that the peer claims to parents from `first_slot` on. None if it does not say.
-    pub async fn far_links(self: Arc<Self>, peer: PublicKey, first_slot: u64) -> Vec<FarLink> {
+    /// The links that the peer claims to parents from `first_slot` on. `None` if it does not say.
+    pub async fn far_links(
+        self: Arc<Self>,
+        peer: PublicKey,
+        first_slot: u64,
+    ) -> io::Result<Option<Vec<FarLink>>> {
         let request = Request::FarLinks { first_slot };
-        match self.links.call_briefly(peer, request, LARGEST_FAR_LINKS_BYTES).await {
-            Some(Answer::FarLinks(links)) => links,
-            _ => Vec::new(),
+        match self.ask(peer, request, LARGEST_FAR_LINKS_BYTES).await {
+            Ok(Answer::FarLinks(links)) => Ok(Some(links)),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(Some(Vec::new())),
+            Err(error) if is_own_trouble(&error) => Err(error),
+            _ => Ok(None),
         }
     }
 
@@ -131,15 +149,43 @@ impl<H: Host> Service<H> {
         keelway_pool::run(Queue::Host, check).await
     }
 
-    /// The first blocks that a peer says that it holds of these slots. `None` if it does not say.
+    /// The first blocks that a peer says that it holds of these runs of slots. `None` if it does not
+    /// say, and an error if this node could not ask.
     pub async fn list_blocks(
         self: Arc<Self>,
         peer: PublicKey,
-        slots: Range<u64>,
-    ) -> Option<Listing> {
-        let request = Request::Blocks { slots: vec![slots.clone()] };
-        let answer = self.links.call_briefly(peer, request, LARGEST_LISTING_BYTES).await?;
-        Page::check(&[slots], answer).map(Listing::from)
+        slots: Vec<Range<u64>>,
+    ) -> io::Result<Option<Listing>> {
+        let request = Request::Blocks { slots: slots.clone() };
+        match self.ask(peer, request, LARGEST_LISTING_BYTES).await {
+            Ok(answer) => Ok(Page::check(&slots, answer).map(Listing::from)),
+            Err(error) if is_own_trouble(&error) => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Makes a request that has a short answer, which may have to wait behind this node's transfers.
+    async fn ask(
+        &self,
+        peer: PublicKey,
+        request: Request,
+        most_bytes: usize,
+    ) -> io::Result<Answer> {
+        let query = Query { request, patience: FIRST_PATIENCE, most_bytes, excess: None };
+        let mut call = pin!(self.links.call(peer, query));
+        loop {
+            let given = self.transfers.given_by(&peer);
+            match timeout(SHORT_ANSWER_TIME, &mut call).await {
+                Ok(answered) => return Ok(answered?.0),
+                Err(_) if self.transfers.given_by(&peer) > given => {}
+                Err(late) => return Err(late.into()),
+            }
+        }
+    }
+
+    /// Waits until one more peer may be called in a search of the whole cluster.
+    pub async fn pace_search(self: Arc<Self>) {
+        sleep_until(self.started + self.transfers.book_search_call(self.now())).await;
     }
 
     /// Every other peer: partners, then the `preferred` one, then the rest in random order.

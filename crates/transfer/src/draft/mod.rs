@@ -160,8 +160,7 @@ impl Draft {
     /// Checks and adds a peer's answer to a request for `root`. It waits for the disk.
     pub fn add_images(&self, images: Vec<Bytes>, root: Root) -> Gain {
         let sets: Vec<_> = proven_sets(images, root, self.leader).collect();
-        let proven = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
-        Gain { proven, ..if sets.is_empty() { Gain::default() } else { self.add(&sets) } }
+        if sets.is_empty() { Gain::default() } else { self.add(&sets) }
     }
 
     /// Adds the sets that nobody gave first, and returns what they added. Then it goes
@@ -173,6 +172,9 @@ impl Draft {
             gain.added += u32::from(set.coding().shape.k);
             gain.added_bytes += set.image().len() as u64;
         }
+        // The leader's signature alone earns nothing, since the set may be of any of its blocks.
+        let all = sets.iter().map(|set| u32::from(set.coding().shape.k)).sum();
+        gain.proven = if work.check.is_broken() { gain.added } else { all };
         work.log_error = work.add_from_log(&self.archive, self.slot).err();
         *self.wanted.lock() = work.wanted();
         gain

@@ -1,15 +1,15 @@
-//! Gives blocks in order, and asks an [`Ancestry`] of their parent links which slots are missing.
+//! Gives blocks in order, and decides which empty slots are gaps and which were skipped.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::iter::once;
 use std::ops::Range;
 
-use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block};
+use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, SlotSet};
 use keelway_fragment::Root;
-use rangemap::RangeSet;
 
 use super::far::FarLinks;
-use super::search::{Search, Wanted};
+use super::search::Search;
+use super::wanted::{Pace, Wanted};
+use super::witnesses::Witnesses;
 use super::{BlockName, Sources, Step};
 
 /// Bounds a walk back through blocks that nobody lists.
@@ -26,12 +26,18 @@ pub struct History<S: Sources> {
     pub(super) slots: Range<u64>,
     pub(super) search: Search,
     pub(super) wanted: BTreeMap<BlockName, Wanted>,
+    pub(super) pace: Pace,
     /// What the caller was told. A block that was named as missing counts as given.
     pub(super) ancestry: Ancestry,
-    /// Gaps that are yet to be given.
-    pub(super) gaps: VecDeque<Step<S::Block>>,
-    /// How many blocks past the range have had their links read.
-    blocks_past_end: u64,
+    witnesses: Witnesses,
+    /// The tip when the call began. Blocks of later slots may have come since they were listed.
+    tip: u64,
+    /// Every peer that could be reached was asked about the empty slots below this one.
+    pub(super) passed: u64,
+    /// A missing parent from this slot on puts no slot of the range in doubt. `None` until that is known.
+    doubts_end: Option<u64>,
+    /// What is yet to be given.
+    steps: VecDeque<Step<S::Block>>,
     /// The last block that had to wait for its parent, and that parent.
     pub(super) waiting: Option<(BlockName, Linked<S::Block>)>,
     /// `None` until the rest of the range is done.
@@ -42,131 +48,194 @@ pub struct History<S: Sources> {
 impl<S: Sources> History<S> {
     /// Asks nobody until [`Self::next`] is called.
     pub fn new(store: S, slots: Range<u64>) -> Self {
-        let search = Search::new(store.peers(), slots.start);
-        let ancestry = Ancestry::from_floor(slots.start);
-        let (wanted, gaps, blocks_past_end, waiting) = Default::default();
-        let is_done = slots.is_empty();
         Self {
+            search: Search::new(store.peers(), &slots),
+            wanted: BTreeMap::new(),
+            pace: Pace::default(),
+            ancestry: Ancestry::from_floor(slots.start),
+            witnesses: Witnesses::default(),
+            tip: store.tip(),
+            passed: slots.start,
+            doubts_end: None,
+            steps: VecDeque::new(),
+            waiting: None,
+            far_links: None,
+            is_done: slots.is_empty(),
             store,
             slots,
-            search,
-            wanted,
-            ancestry,
-            gaps,
-            blocks_past_end,
-            waiting,
-            far_links: None,
-            is_done,
         }
     }
 
     /// The next block or hole, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<Step<S::Block>>, S::Error> {
-        while self.gaps.is_empty() && !self.is_done {
-            let looks_on = self.blocks_past_end < ANCHOR_SLOTS
-                && self.ancestry.near_holes_under(self.slots.end - 1).next().is_some();
-            let end_of_use = if looks_on { u64::MAX } else { self.slots.end };
-            self.follow_listings(end_of_use).await;
-            let tail = self.ancestry.hole_below(self.slots.end);
-            let is_tail_unknown = !tail.is_empty() && self.blocks_past_end == 0;
-            match self.wanted.pop_first().filter(|((slot, _), _)| *slot < end_of_use) {
-                Some((name, wanted)) => {
-                    self.fetch_ahead();
-                    if let Some(block) = self.take(name, wanted).await? {
-                        return Ok(Some(Step::Block(block)));
-                    }
-                }
-                None if !is_tail_unknown => self.follow_far_link().await?,
-                None if self.find_holder(tail.start..u64::MAX).await => {}
-                None => {
-                    self.check_contact(tail.start).await?;
-                    self.gaps.push_back(Step::Missing { slots: tail.clone(), id: None });
-                    self.ancestry.note_ended(tail.start..=tail.end - 1);
-                }
+        while self.steps.is_empty() && !self.is_done {
+            let end_of_use = self.end_of_use();
+            self.list_on(end_of_use).await?;
+            let lowest = self.wanted.keys().next().map_or(u64::MAX, |(slot, _)| *slot);
+            if self.passed < self.slots.end && lowest >= self.slots.end {
+                self.pass_over(self.slots.end).await?;
+            } else if lowest < end_of_use
+                && let Some((name, wanted)) = self.wanted.pop_first()
+            {
+                self.fetch_ahead();
+                self.take(name, wanted).await?;
+            } else {
+                self.follow_far_link().await?;
             }
         }
-        Ok(self.gaps.pop_front())
+        Ok(self.steps.pop_front())
+    }
+
+    /// Whether the log is damaged at any of these slots, as far as the call has found.
+    pub fn has_damage(&self, slots: Range<u64>) -> bool {
+        self.search.damaged.within(slots).next().is_some()
+    }
+
+    /// The slot up to which blocks are read. The answer for a slot must not depend on where the range
+    /// ends, so that takes in every near child of a block that could bear on the range.
+    fn end_of_use(&mut self) -> u64 {
+        if self.passed < self.slots.end {
+            return self.slots.end;
+        }
+        if self.doubts_end.is_none() {
+            let (end, top) = (self.slots.end, self.witnesses.last().map_or(0, |slot| slot + 1));
+            let anchor = self.witnesses.anchor_under(top, |slot| self.store.leader(slot));
+            if self.holes(anchor.unwrap_or(0)..end).next().is_none() {
+                self.doubts_end = Some(if anchor.is_some() { top.max(end) } else { end });
+            }
+        }
+        self.doubts_end.map_or(u64::MAX, |end| end.saturating_add(ANCHOR_SLOTS))
     }
 
     /// Takes on the next parent that is named from far above the range, or else ends the call.
     async fn follow_far_link(&mut self) -> Result<(), S::Error> {
-        if let Some(parent) = self.next_far_parent().await? {
-            self.wanted.entry(parent).or_default().is_parent = true;
-            return Ok(());
+        let end = self.doubts_end.unwrap_or(u64::MAX);
+        if let Some(parent) = self.next_far_parent(end).await? {
+            return self.want_parent(parent).await;
         }
         // The log remembers a far parent's slot for longer than its child.
-        match self.untold_far_parent() {
-            Some(slot) if self.find_holder(slot..slot + 1).await => {}
-            Some(slot) => self.name_gap(slot, None).await?,
-            None => self.is_done = true,
+        let far_parents = self.store.far_parents();
+        let untold = far_parents.within(self.slots.clone()).find_map(|run| self.holes(run).next());
+        if let Some(hole) = untold {
+            return self.name_gap(hole.start, None).await;
         }
+        let unshown = Vec::from_iter(self.holes(self.skipped_below()..self.slots.end));
+        let last_hole = self.holes(self.slots.clone()).last();
+        if let Some(hole) = last_hole.filter(|_| self.search.doubts_contact || !unshown.is_empty())
+        {
+            self.check_contact(hole.start).await?;
+        }
+        unshown.into_iter().for_each(|hole| self.name_slots(hole, None));
+        self.is_done = true;
         Ok(())
     }
 
-    /// Fetches the lowest wanted block, and returns it if it is to be given. It is put back if its
-    /// parent has to come first.
-    async fn take(
-        &mut self,
-        name: BlockName,
-        wanted: Wanted,
-    ) -> Result<Option<S::Block>, S::Error> {
+    /// Fetches the lowest wanted block, and gives it. It is put back if its parent has to come first.
+    async fn take(&mut self, name: BlockName, wanted: Wanted) -> Result<(), S::Error> {
         let Some((block, parent)) = self.fetch(name, &wanted).await? else {
             if wanted.is_parent {
                 self.name_gap(name.0, Some(name.1)).await?;
             }
-            return Ok(None);
+            return Ok(());
         };
         let names_a_parent = (self.slots.start..name.0).contains(&parent.0) && parent.1 != [0; 32];
-        if !names_a_parent || self.is_told(parent) {
-            self.note_told(name);
-            self.blocks_past_end += u64::from(name.0 >= self.slots.end);
-            return Ok(block.filter(|_| name.0 < self.slots.end));
+        if names_a_parent && parent.0 < self.ancestry.floor() {
+            // The call has forgotten whether it gave that block. To give it now could repeat it for ever.
+            self.check_contact(parent.0).await?;
+            self.steps
+                .push_back(Step::Missing { slots: parent.0..parent.0 + 1, id: Some(parent.1) });
+        } else if names_a_parent && !self.is_told(parent) {
+            self.wanted.insert(name, wanted);
+            self.waiting = Some((name, (block, parent)));
+            // Past the range, only the followed peers have listed so far.
+            if parent.0 >= self.search.end {
+                self.search.end = parent.0 + 1;
+                return Ok(());
+            }
+            return self.want_parent(parent).await;
         }
-        self.wanted.insert(name, wanted);
-        self.waiting = Some((name, (block, parent)));
-        let hole = self.ancestry.hole_below(parent.0 + 1);
-        if hole.is_empty() || !self.find_holder(hole).await {
-            // A walk back by id from far past the range would fetch much, and give nothing.
-            let is_far = parent.0 >= self.slots.end.saturating_add(ANCHOR_SLOTS);
-            if !is_far && self.wanted.len() < MOST_WANTED {
-                self.wanted.entry(parent).or_default().is_parent = true;
-            } else {
-                self.name_gap(parent.0, Some(parent.1)).await?;
+        self.pass_over(name.0.min(self.slots.end)).await?;
+        self.steps.extend(block.filter(|_| name.0 < self.slots.end).map(Step::Block));
+        self.ancestry.note_block(Block::new(name.0, &name.1), None);
+        self.witnesses.insert(name.0);
+        self.forget_under(name.0.min(self.slots.end));
+        Ok(())
+    }
+
+    /// Has every peer asked for a parent that nobody lists.
+    async fn want_parent(&mut self, parent: BlockName) -> Result<(), S::Error> {
+        // A walk back by id from far past the range would fetch much, and give nothing.
+        let is_far = parent.0 >= self.slots.end.saturating_add(ANCHOR_SLOTS);
+        if is_far || self.wanted.len() >= MOST_WANTED {
+            return self.name_gap(parent.0, Some(parent.1)).await;
+        }
+        self.wanted.entry(parent).or_default().is_parent = true;
+        Ok(())
+    }
+
+    /// Moves on to `end`. That tells the caller that no peer has a block of the empty slots on the way,
+    /// so it fails while no peer answers. Those that are yet to come, or that the log can't read, are gaps.
+    async fn pass_over(&mut self, end: u64) -> Result<(), S::Error> {
+        let holes = Vec::from_iter(self.holes(self.passed..end));
+        let mut gaps = SlotSet::default();
+        for hole in &holes {
+            self.search.damaged.within(hole.clone()).for_each(|run| gaps.insert_run(run));
+            // Those at the end of the range are named last, together with the empty slots before them.
+            if end < self.slots.end {
+                gaps.insert_run(hole.start.max(self.tip)..hole.end);
             }
         }
-        Ok(None)
+        if let Some(hole) = holes.first().filter(|_| self.search.doubts_contact || !gaps.is_empty())
+        {
+            self.check_contact(hole.start).await?;
+        }
+        gaps.within(0..end).for_each(|run| self.name_slots(run, None));
+        self.passed = self.passed.max(end);
+        Ok(())
     }
 
     /// Names a parent that can't be had, and the holes in which its own ancestors may lie.
     async fn name_gap(&mut self, slot: u64, id: Option<Root>) -> Result<(), S::Error> {
-        // It looks no further back than it looks ahead, so a range's gaps don't depend on where it ends.
-        let holes: RangeSet<u64> =
-            self.ancestry.near_holes_under(slot).chain(once(slot..slot + 1)).collect();
-        if let Some(lowest) = holes.first().filter(|hole| hole.start < self.slots.end) {
-            self.check_contact(lowest.start).await?;
+        let anchor = self.witnesses.anchor_under(slot, |slot| self.store.leader(slot));
+        let mut holes = SlotSet::from_iter([slot]);
+        self.holes(anchor.unwrap_or(0)..slot).for_each(|hole| holes.insert_run(hole));
+        if let Some(lowest) = holes.first().filter(|&lowest| lowest < self.slots.end) {
+            self.check_contact(lowest).await?;
         }
-        for hole in holes {
+        for hole in holes.within(0..slot + 1) {
             let id = id.filter(|_| hole.end == slot + 1 && slot < self.slots.end);
-            let slots = hole.start..hole.end.min(self.slots.end);
-            self.gaps.extend((!slots.is_empty()).then_some(Step::Missing { slots, id }));
-            self.ancestry.note_ended(hole.start..=hole.end - 1);
+            self.name_slots(hole, id);
         }
-        id.inspect(|&id| self.note_told((slot, id)));
+        id.inspect(|id| self.ancestry.note_block(Block::new(slot, id), None));
         Ok(())
     }
 
-    /// A slot of the range that nothing was told of, though a block past those that were read names it.
-    fn untold_far_parent(&self) -> Option<u64> {
-        self.store
-            .far_parents()
-            .within(self.slots.clone())
-            .flatten()
-            .find(|&slot| !self.ancestry.hole_below(slot + 1).is_empty())
+    /// Gives a gap for those of these slots that are in the range.
+    pub(super) fn name_slots(&mut self, hole: Range<u64>, id: Option<Root>) {
+        let slots = hole.start..hole.end.min(self.slots.end);
+        self.steps.extend((!slots.is_empty()).then_some(Step::Missing { slots, id }));
+        self.ancestry.note_ended(hole.start..=hole.end - 1);
     }
 
-    fn note_told(&mut self, (slot, id): BlockName) {
-        self.ancestry.note_block(Block::new(slot, &id), None);
-        self.ancestry.raise_floor(slot.saturating_sub(FURTHEST_PARENT_SLOTS));
+    /// The runs among these slots that nothing was told of, as far as the call remembers.
+    fn holes(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_, S> {
+        let first = slots.start.max(self.ancestry.floor()).min(slots.end);
+        self.ancestry.ended().holes(first..slots.end)
+    }
+
+    /// An empty slot from this one on is not shown to have been skipped.
+    fn skipped_below(&self) -> u64 {
+        self.witnesses.reach(|slot| self.store.leader(slot)).min(self.tip)
+    }
+
+    /// Forgets the slots that no block from `slot` on can name, once they are shown to be skipped.
+    fn forget_under(&mut self, slot: u64) {
+        let floor = slot.saturating_sub(FURTHEST_PARENT_SLOTS);
+        if floor > self.ancestry.floor() {
+            let floor = floor.min(self.skipped_below());
+            self.ancestry.raise_floor(floor);
+            self.witnesses.forget_below(floor);
+        }
     }
 
     /// Whether the block was dealt with or named as missing.

@@ -1,8 +1,8 @@
 //! Whole blocks by slot range, oldest first, from this log and from peers.
 //!
-//! Sources list the blocks that they hold, and each listed block is fetched by its id. A listing is
-//! only a claim, so what is missing is told by the parent links of checked blocks alone. A few peers
-//! are asked at first, and the rest only where those links show a hole.
+//! Sources list the blocks that they hold, and each listed block is fetched by its id. To pass over
+//! a slot is an answer too, so every peer that can be reached is asked about it first. A listing is
+//! only a claim, so what is missing is told by the parent links of checked blocks alone.
 //!
 //! For example, slots 5 to 7 are asked for and nobody lists them. If block 8 names 4 as its parent
 //! they look skipped, but 8 may be a fork. So the links of the next blocks are read too, and if one
@@ -11,48 +11,27 @@
 
 mod far;
 mod holes;
+mod listing;
 mod search;
+mod source;
+mod wanted;
+mod witnesses;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use keelway_fragment::Root;
-use keelway_reassembly::{ConflictKind, FarLink, SlotSet};
+use keelway_reassembly::{FarLink, SlotSet};
 use keelway_signature::PublicKey;
 
 pub use self::holes::History;
+pub use self::listing::Listing;
 use crate::{Plan, Report};
-use keelway_peers::checked::Page;
 
 /// A block's slot and id.
 pub type BlockName = (u64, Root);
 
-/// The first blocks that a source holds of some slots.
-#[derive(Clone, Debug, Default)]
-pub struct Listing {
-    /// Each block's id, by slot.
-    pub blocks: BTreeMap<u64, Root>,
-    /// A kind of conflict that ends the slot, for each slot of which it has such a proof.
-    pub proofs: BTreeMap<u64, ConflictKind>,
-    /// Where to ask on from.
-    pub next: u64,
-}
-
-impl From<Page> for Listing {
-    fn from(Page { held, listed_below, .. }: Page) -> Self {
-        let proofs = held.iter().filter(|(_, held)| held.is_conflicted());
-        let proofs = proofs
-            .map(|(&slot, held)| {
-                (slot, ConflictKind::ALL[held.proof_kinds.trailing_zeros() as usize])
-            })
-            .collect();
-        let blocks = held.into_iter().filter_map(|(slot, held)| Some((slot, held.id?)));
-        Self { blocks: blocks.collect(), proofs, next: listed_below }
-    }
-}
-
-/// A node's log and its peers.
+/// A node's log and its peers. Trouble of the node's own is an error, never an empty answer.
 pub trait Sources {
     /// A checked block.
     type Block;
@@ -63,22 +42,34 @@ pub trait Sources {
     fn peers(&self) -> Vec<PublicKey>;
     /// The time on any monotonic clock.
     fn now(&self) -> Duration;
+    /// The chain's current slot.
+    fn tip(&self) -> u64;
+    /// The slot's scheduled leader.
+    fn leader(&self, slot: u64) -> Option<PublicKey>;
     /// The error for a hole that can't be judged, because no peer answers.
     fn cut_off(&self) -> Self::Error;
-    /// Asks a peer, or with `None` the log. It returns `None` if there is no answer.
-    fn list(
+    /// Lists the log.
+    fn list_log(
         &self,
-        peer: Option<PublicKey>,
         slots: Range<u64>,
-    ) -> impl Future<Output = Option<Listing>> + Send;
+    ) -> impl Future<Output = Result<Listing, Self::Error>> + Send;
+    /// Asks a peer about these runs of slots, which are in order. `None` if it does not answer.
+    fn list_peer(
+        &self,
+        peer: PublicKey,
+        slots: Vec<Range<u64>>,
+    ) -> impl Future<Output = Result<Option<Listing>, Self::Error>> + Send;
+    /// Waits until one more peer may be called in a search of the whole cluster.
+    fn pace(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
     /// The far links that a peer, or with `None` the log, claims to parents from `first_slot` on.
+    /// `None` if it does not answer.
     fn far_links(
         &self,
-        _peer: Option<PublicKey>,
-        _first_slot: u64,
-    ) -> impl Future<Output = Vec<FarLink>> + Send {
-        async { Vec::new() }
-    }
+        peer: Option<PublicKey>,
+        first_slot: u64,
+    ) -> impl Future<Output = Result<Option<Vec<FarLink>>, Self::Error>> + Send;
     /// The parent that a block of the log names, if that can be told without reading the block.
     fn logged_parent(&self, _: BlockName) -> impl Future<Output = Option<BlockName>> + Send {
         async { None }
@@ -87,14 +78,24 @@ pub trait Sources {
     fn far_parents(&self) -> SlotSet;
     /// Says that [`Self::fetch`] will soon be called for this block, which only peers list.
     fn fetch_ahead(&self, _block: BlockName, _plan: Plan) {}
-    /// The block and the parent that it names, from the log or else from peers. What those
-    /// did goes in `report`.
+    /// Gets the block from the log or else from peers. What those did goes in `report`.
     fn fetch(
         &self,
         block: BlockName,
         plan: Plan,
         report: &mut Report,
-    ) -> impl Future<Output = Result<Option<(Self::Block, BlockName)>, Self::Error>> + Send;
+    ) -> impl Future<Output = Result<Fetched<Self::Block>, Self::Error>> + Send;
+}
+
+/// What came of [`Sources::fetch`].
+#[derive(Debug)]
+pub enum Fetched<B> {
+    /// The block, and the parent that it names.
+    Block(B, BlockName),
+    /// No source gave it.
+    Missing,
+    /// The log can't be read where it has the block, and no peer made up for that.
+    Damaged,
 }
 
 /// One step of a [`History`].
@@ -106,7 +107,7 @@ pub enum Step<B> {
     Missing {
         /// Never empty.
         slots: Range<u64>,
-        /// The id that a child gives to the block in the last of them.
+        /// The id of the block in the last of them, if a child or a source names it.
         id: Option<Root>,
     },
 }

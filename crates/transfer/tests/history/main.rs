@@ -1,165 +1,15 @@
 //! History's choice of blocks and peers, against sources that only name their blocks.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+mod damage;
+mod rig;
+mod verdicts;
 
-use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
-use keelway_signature::PublicKey;
-use keelway_transfer::history::{BlockName, History, Listing, Sources, Step};
-use keelway_transfer::{Plan, Report, Scope};
+use std::sync::atomic::Ordering::Relaxed;
 
-const PAGE: usize = 32;
+use keelway_reassembly::FarLink;
+use keelway_transfer::history::{History, Step};
 
-/// Each block's parent.
-type Blocks = BTreeMap<BlockName, BlockName>;
-
-fn name(slot: u64, version: u8) -> BlockName {
-    (slot, [version + 1; 32])
-}
-
-/// Each names the one before it, and the first names the slot before its own.
-fn chain(slots: impl IntoIterator<Item = u64>) -> Blocks {
-    let mut parent = None;
-    let link = |slot| (name(slot, 0), name(parent.replace(slot).unwrap_or(slot - 1), 0));
-    slots.into_iter().map(link).collect()
-}
-
-fn part(blocks: &Blocks, slots: Range<u64>) -> Blocks {
-    blocks.clone().into_iter().filter(|((slot, _), _)| slots.contains(slot)).collect()
-}
-
-#[derive(Clone, Default)]
-enum Peer {
-    Holds(Blocks),
-    /// Gives these by id, and lists none.
-    Unlisted(Blocks),
-    /// Lists so many blocks a page that don't exist, for ever.
-    Invents(u64),
-    /// Answers listings, and lets each fetch wait for its timeout.
-    Stalls,
-    /// Each call waits for its timeout.
-    Mute,
-    #[default]
-    Dead,
-}
-
-#[derive(Default)]
-struct Cluster {
-    log: Blocks,
-    peers: Vec<Peer>,
-    /// Every peer lists these too.
-    false_links: Vec<FarLink>,
-    calls: AtomicUsize,
-    seconds: AtomicUsize,
-}
-
-impl Sources for &Cluster {
-    type Block = BlockName;
-    type Error = ();
-
-    fn peers(&self) -> Vec<PublicKey> {
-        (0..self.peers.len()).map(|number| PublicKey([number as u8; 32])).collect()
-    }
-
-    fn now(&self) -> Duration {
-        Duration::from_secs(self.seconds.load(Relaxed) as u64)
-    }
-
-    fn cut_off(&self) {}
-
-    async fn far_links(&self, peer: Option<PublicKey>, _: u64) -> Vec<FarLink> {
-        let Some(Peer::Holds(blocks)) = peer.map(|key| &self.peers[usize::from(key.0[0])]) else {
-            return Vec::new();
-        };
-        let far = blocks.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
-        far.map(|(&child, &parent)| FarLink { parent, child })
-            .chain(self.false_links.clone())
-            .collect()
-    }
-
-    fn far_parents(&self) -> SlotSet {
-        let far = self.log.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
-        far.map(|(_, parent)| parent.0).collect()
-    }
-
-    async fn list(&self, peer: Option<PublicKey>, slots: Range<u64>) -> Option<Listing> {
-        self.calls.fetch_add(1, Relaxed);
-        let blocks = match peer.map(|key| &self.peers[usize::from(key.0[0])]) {
-            None => &self.log,
-            Some(Peer::Holds(blocks)) => blocks,
-            Some(&Peer::Invents(count)) => {
-                let next = slots.start + count.max(1);
-                let blocks = (slots.start..slots.start + count).map(|slot| name(slot, 99));
-                return Some(Listing { blocks: blocks.collect(), next, ..Listing::default() });
-            }
-            Some(Peer::Unlisted(_) | Peer::Stalls) => {
-                return Some(Listing { next: u64::MAX, ..Listing::default() });
-            }
-            Some(Peer::Dead) => return None,
-            Some(Peer::Mute) => {
-                self.seconds.fetch_add(2, Relaxed);
-                return None;
-            }
-        };
-        let mut held = blocks.keys().copied().filter(|(slot, _)| slots.contains(slot));
-        let blocks = held.by_ref().take(PAGE).collect();
-        Some(Listing {
-            blocks,
-            next: held.next().map_or(u64::MAX, |(slot, _)| slot),
-            ..Listing::default()
-        })
-    }
-
-    async fn fetch(
-        &self,
-        block: BlockName,
-        Plan { scope, .. }: Plan,
-        Report { stalled, .. }: &mut Report,
-    ) -> Result<Option<(BlockName, BlockName)>, ()> {
-        self.calls.fetch_add(1, Relaxed);
-        let asked = match scope {
-            Scope::Everyone => self.peers(),
-            Scope::Holders(holders) => holders,
-        };
-        let held = asked.iter().filter_map(|key| match &self.peers[usize::from(key.0[0])] {
-            Peer::Holds(blocks) | Peer::Unlisted(blocks) => Some(blocks),
-            _ => None,
-        });
-        let found = held.chain([&self.log]).find_map(|blocks| Some((block, *blocks.get(&block)?)));
-        let stalls = |key: &PublicKey| {
-            matches!(self.peers[usize::from(key.0[0])], Peer::Mute | Peer::Stalls)
-        };
-        stalled.extend(asked.iter().copied().filter(stalls));
-        if found.is_none() && !stalled.is_empty() {
-            self.seconds.fetch_add(20, Relaxed);
-        }
-        Ok(found)
-    }
-}
-
-impl Cluster {
-    fn new(log: Blocks, peers: impl IntoIterator<Item = Peer>) -> Self {
-        Self { log, peers: peers.into_iter().collect(), ..Self::default() }
-    }
-
-    async fn history(&self, slots: Range<u64>) -> Vec<Step<BlockName>> {
-        let (mut history, mut steps) = (History::new(self, slots), Vec::new());
-        while let Some(step) = history.next().await.unwrap() {
-            steps.push(step);
-        }
-        steps
-    }
-}
-
-fn given(blocks: &Blocks, slots: Range<u64>) -> Vec<Step<BlockName>> {
-    part(blocks, slots).into_keys().map(Step::Block).collect()
-}
-
-fn missing(slots: Range<u64>, id: Option<BlockName>) -> Step<BlockName> {
-    Step::Missing { slots, id: id.map(|(_, id)| id) }
-}
+use self::rig::{Blocks, Cluster, Peer, chain, given, missing, name, part};
 
 #[tokio::test]
 async fn skipped_slots_are_no_gap_at_either_end_or_between() {
@@ -246,7 +96,8 @@ async fn a_fork_of_any_length_hides_no_parent_that_the_log_names() {
         let cluster = Cluster::new(log.clone(), []);
         for end in [13, 14, child] {
             let mut expected = given(&log, 5..end);
-            expected.push(missing(10..13, None));
+            // The id is known if the child is near enough to be read.
+            expected.push(missing(10..13, (fork_slots == 33 || end == child).then(|| name(12, 0))));
             assert_eq!(cluster.history(5..end).await, expected);
         }
         // Its only holder is not among the peers that are asked first.
@@ -296,7 +147,8 @@ async fn a_fork_between_two_lost_blocks_hides_neither() {
 async fn a_node_that_reaches_no_peer_gives_its_own_blocks_and_names_no_gap() {
     let log = chain((1..100).filter(|slot| slot % 10 > 0));
     let cluster = Cluster::new(part(&log, 20..100), [Peer::Dead, Peer::Mute]);
-    assert_eq!(cluster.history(21..51).await, given(&log, 21..51));
+    assert_eq!(cluster.history(21..30).await, given(&log, 21..30));
+    assert_eq!(cluster.try_history(21..51).await, (given(&log, 21..30), Err(())));
     for slots in [5..10, 5..30, 100..110] {
         assert_eq!(History::new(&cluster, slots).next().await, Err(()));
     }

@@ -1,0 +1,107 @@
+//! What one call of History knows of the log or of a peer.
+//!
+//! A peer's record decides only when it is asked. It is left out of an answer only while it counts
+//! as unreachable: it has failed to answer twice in a row, or has given no block for [`GIVEN_UP_AFTER`].
+
+use std::time::Duration;
+
+use keelway_signature::PublicKey;
+
+use crate::FIRST_PATIENCE;
+
+/// A peer that has cost this much time for nothing is asked only about slots that seem empty.
+const UNFOLLOWED_AFTER: Duration = Duration::from_secs(3);
+/// A peer that has cost this much time for nothing counts as unreachable.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(20);
+/// What a quick but useless answer counts as.
+const LEAST_WASTE: Duration = Duration::from_millis(100);
+/// Each block of the call pays this much of every peer's waste, since honest pages take time too.
+const PAID_PER_BLOCK: Duration = Duration::from_millis(10);
+/// An unreachable peer is tried again after this many times what it has cost, and twice that the next time.
+const REST_PER_WASTE: u32 = 4;
+const LEAST_RESTED_WASTE: Duration = Duration::from_secs(1);
+
+pub(super) struct Source {
+    /// `None` for the log.
+    pub peer: Option<PublicKey>,
+    /// It has listed all that is of use below this.
+    pub next: u64,
+    /// It lists every slot, and not only those that seem empty.
+    pub is_followed: bool,
+    /// It has given every block that it was asked for. So other peers need not list those slots.
+    pub is_trusted: bool,
+    /// It was spared the slots that trusted sources list.
+    pub has_skipped: bool,
+    /// The listed blocks that it has failed to give since it last gave one.
+    pub failures: u32,
+    /// It did not answer when it was last asked.
+    pub is_silent: bool,
+    waste: Duration,
+    rests: u32,
+    rests_until: Duration,
+}
+
+impl Source {
+    pub fn new(peer: Option<PublicKey>, first_slot: u64, is_followed: bool) -> Self {
+        Self {
+            peer,
+            next: first_slot,
+            is_followed,
+            is_trusted: true,
+            has_skipped: false,
+            failures: 0,
+            is_silent: false,
+            waste: Duration::ZERO,
+            rests: 0,
+            rests_until: Duration::ZERO,
+        }
+    }
+
+    pub fn is_reachable(&self, now: Duration) -> bool {
+        now >= self.rests_until
+    }
+
+    /// Whether the call may wait for it when it does not have to.
+    pub fn is_prompt(&self) -> bool {
+        !self.is_silent && self.waste < UNFOLLOWED_AFTER
+    }
+
+    pub fn note_silence(&mut self, took: Duration, now: Duration) {
+        self.is_followed = false;
+        self.note_slow_answer(took, now);
+        if std::mem::replace(&mut self.is_silent, true) && self.is_reachable(now) {
+            self.rest(now);
+        }
+    }
+
+    /// Notes an answer that gave no block. The node itself may have been paused meanwhile, so one
+    /// answer is never enough to give the peer up.
+    pub fn note_slow_answer(&mut self, took: Duration, now: Duration) {
+        self.charge(took.min(FIRST_PATIENCE), now);
+    }
+
+    /// Counts time that a peer cost for nothing.
+    pub fn charge(&mut self, time: Duration, now: Duration) {
+        if self.peer.is_some() {
+            self.waste += time.max(LEAST_WASTE);
+            self.is_followed &= self.waste < UNFOLLOWED_AFTER;
+            if self.waste >= GIVEN_UP_AFTER {
+                self.rest(now);
+            }
+        }
+    }
+
+    /// Notes that the call has got a block, which this peer may have helped to give.
+    pub fn note_block(&mut self, has_given: bool) {
+        self.waste = self.waste.saturating_sub(PAID_PER_BLOCK);
+        if has_given {
+            (self.waste, self.failures, self.is_silent) = (Duration::ZERO, 0, false);
+        }
+    }
+
+    fn rest(&mut self, now: Duration) {
+        let times = REST_PER_WASTE << self.rests.min(16);
+        self.rests_until = now + std::mem::take(&mut self.waste).max(LEAST_RESTED_WASTE) * times;
+        (self.rests, self.is_followed) = (self.rests + 1, false);
+    }
+}

@@ -1,0 +1,205 @@
+//! History passes over a slot, or names it as a gap, only when it knows that to be right.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+
+use keelway_reassembly::FarLink;
+use keelway_transfer::history::{BlockName, Step};
+
+use crate::rig::{Blocks, Cluster, Peer, chain, given, missing, name, part};
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_at_any_moment_passes_over_no_block_of_its_peers() {
+    let own = chain((4..200).step_by(4));
+    let mut all = chain((1..200).filter(|slot| slot % 4 > 0));
+    all.extend(own.clone());
+    all.insert(name(4, 0), name(0, 0));
+    for calls in 0..300 {
+        let peers = [Peer::Leaves(all.clone(), calls), Peer::Leaves(own.clone(), calls)];
+        let (steps, end) = Cluster::new(own.clone(), peers).try_history(1..101).await;
+        let expected = given(&all, 1..101);
+        assert_eq!(steps, expected[..steps.len()], "cut after {calls} calls");
+        assert!(end.is_err() || steps == expected, "cut after {calls} calls");
+    }
+}
+
+#[tokio::test]
+async fn a_fork_block_that_one_peer_keeps_comes_in_a_cluster_of_any_size() {
+    for (members, is_one_lost) in [(12, false), (12, true), (250, false), (250, true)] {
+        let mut log = chain((1..10).chain(20..100));
+        log.retain(|block, _| !(is_one_lost && block.0 == 23));
+        let mut peers = vec![Peer::Holds(log.clone()); members];
+        peers[members - 1] = Peer::Holds(chain([9, 12]));
+        let steps = Cluster::new(log, peers).history(10..30).await;
+        assert_eq!(steps[..2], [name(12, 0), name(20, 0)].map(Step::Block), "{members} members");
+    }
+}
+
+#[tokio::test]
+async fn a_second_version_that_any_peer_of_a_small_cluster_keeps_comes_too() {
+    let mut peers = vec![Peer::Holds(chain(1..100)); 31];
+    peers[30] = Peer::Holds(Blocks::from([(name(5, 1), name(4, 0))]));
+    let steps = Cluster::new(chain(1..100), peers).history(5..6).await;
+    assert_eq!(steps, [name(5, 0), name(5, 1)].map(Step::Block));
+}
+
+#[tokio::test]
+async fn a_false_list_hides_no_block_of_a_peer_that_is_asked_only_about_empty_slots() {
+    let log = chain((1..10).chain(20..100));
+    let mut peers = vec![Peer::Holds(log.clone()); 100];
+    (peers[0], peers[99]) = (Peer::Invents(4), Peer::Holds(chain([9, 15])));
+    peers[1] = Peer::Holds(chain([9, 10, 12]).into_iter().skip(2).collect());
+    let steps = Cluster::new(log, peers).history(10..20).await;
+    assert!(steps.contains(&Step::Block(name(15, 0))), "{steps:?}");
+}
+
+#[tokio::test]
+async fn a_large_cluster_is_searched_once_for_many_skipped_slots_and_at_a_pace() {
+    let log = chain((1..2000).filter(|slot| slot % 20 > 0));
+    let cluster = Cluster::new(log.clone(), vec![Peer::Holds(log.clone()); 208]);
+    assert_eq!(cluster.history(1..20).await, given(&log, 1..20));
+    assert_eq!(cluster.paced.load(Relaxed), 0, "no slot is passed over");
+    assert_eq!(cluster.history(1..1900).await, given(&log, 1..1900));
+    assert_eq!(cluster.paced.load(Relaxed), 200);
+}
+
+#[tokio::test]
+async fn peers_that_trim_what_they_have_listed_still_give_the_rest() {
+    let blocks = chain(1..400);
+    let mut cluster = Cluster::new(Blocks::new(), vec![Peer::Trims(blocks.clone(), 130); 2]);
+    cluster.seconds_per_fetch = 1;
+    let mut expected = vec![missing(1..130, Some(name(129, 0)))];
+    expected.extend(given(&blocks, 130..300));
+    assert_eq!(cluster.history(1..300).await, expected);
+}
+
+#[tokio::test]
+async fn a_peer_that_was_down_earlier_in_a_long_call_is_asked_again() {
+    let log = chain((1..200).filter(|slot| slot % 10 > 0));
+    let peers = [Peer::Holds(log.clone()), Peer::Returns(chain([149, 150]), 30)];
+    let mut cluster = Cluster::new(log, peers);
+    cluster.seconds_per_fetch = 1;
+    assert!(cluster.history(1..160).await.contains(&Step::Block(name(150, 0))));
+}
+
+#[tokio::test]
+async fn blocks_are_begun_ahead_only_while_they_come_quickly() {
+    for (seconds, most_ahead) in [(0, 16), (3, 1)] {
+        let mut cluster = Cluster::new(Blocks::new(), [Peer::Holds(chain(1..100))]);
+        cluster.seconds_per_fetch = seconds;
+        cluster.history(1..30).await;
+        assert_eq!(cluster.most_ahead.load(Relaxed).min(16), most_ahead);
+    }
+}
+
+#[tokio::test]
+async fn the_version_that_a_child_past_the_range_names_is_given_or_named() {
+    for child in [6, 37] {
+        let mut log = chain(1..100);
+        log.insert(name(child, 0), name(5, 1));
+        let other = Blocks::from([(name(5, 1), name(4, 0))]);
+        let steps = Cluster::new(log.clone(), [Peer::Unlisted(other)]).history(5..6).await;
+        assert_eq!(steps, [name(5, 0), name(5, 1)].map(Step::Block));
+        let steps = Cluster::new(log, []).history(5..6).await;
+        assert_eq!(steps, [Step::Block(name(5, 0)), missing(5..6, Some(name(5, 1)))]);
+    }
+}
+
+/// The blocks that are given, and the slots that are named.
+fn told(steps: Vec<Step<BlockName>>) -> (BTreeSet<BlockName>, BTreeSet<u64>) {
+    let (mut blocks, mut gaps) = (BTreeSet::new(), BTreeSet::new());
+    for step in steps {
+        match step {
+            Step::Block(block) => _ = blocks.insert(block),
+            Step::Missing { slots, .. } => gaps.extend(slots),
+        }
+    }
+    (blocks, gaps)
+}
+
+#[tokio::test]
+async fn a_caller_that_pages_is_told_the_same_as_one_that_does_not() {
+    for lost in [20..21, 50..53, 60..85, 70..110] {
+        let mut log = chain((1..200).filter(|slot| slot % 13 > 0));
+        log.retain(|block, _| !lost.contains(&block.0));
+        log.insert(name(141, 0), name(140, 1));
+        let mut cluster = Cluster::new(Blocks::new(), [Peer::Holds(log)]);
+        cluster.leaders = 4;
+        let whole = told(cluster.history(1..210).await);
+        for page in [1, 7, 40] {
+            let mut steps = Vec::new();
+            for first in (1..210).step_by(page) {
+                steps.extend(cluster.history(first..210.min(first + page as u64)).await);
+            }
+            assert_eq!(told(steps), whole, "{lost:?} is lost, {page} slots a page");
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_slot_from_the_tip_on_counts_as_skipped() {
+    let mut cluster = Cluster::new(chain((1..10).chain([23, 24])), []);
+    cluster.tip = Some(10);
+    assert_eq!(cluster.history(9..20).await, [Step::Block(name(9, 0)), missing(10..20, None)]);
+    assert_eq!(cluster.history(10..24).await, [missing(10..23, None), Step::Block(name(23, 0))]);
+}
+
+#[tokio::test]
+async fn one_leaders_blocks_show_no_slot_as_skipped_unless_it_leads_most() {
+    let forks = (111..2000).step_by(4).take(100).map(|slot| (name(slot, 0), name(99, 0)));
+    let forks = Blocks::from_iter(forks);
+    for log in [Blocks::new(), chain(3000..3100)] {
+        let mut cluster = Cluster::new(log, [Peer::Holds(forks.clone())]);
+        cluster.leaders = 4;
+        assert_eq!(cluster.history(100..111).await, [missing(100..111, None)]);
+        cluster.leaders = 1;
+        assert_eq!(cluster.history(100..111).await, []);
+    }
+    let mut cluster = Cluster::new(chain([99, 111, 112]), []);
+    cluster.leaders = 4;
+    assert_eq!(cluster.history(100..111).await, [], "two leaders pass over it");
+}
+
+#[tokio::test]
+async fn a_walk_back_past_what_the_call_remembers_repeats_no_block() {
+    let mut log = chain([1000, 1001, 1002, 5000, 35_000, 69_999]);
+    log.insert(name(70_000, 0), name(5000, 1));
+    let other = Blocks::from([(name(5000, 1), name(1002, 0))]);
+    let steps = Cluster::new(log.clone(), [Peer::Unlisted(other)]).history(1000..70_001).await;
+    let mut expected = given(&log, 1000..70_000);
+    expected.push(missing(1002..1003, Some(name(1002, 0))));
+    expected.extend([name(5000, 1), name(70_000, 0)].map(Step::Block));
+    assert_eq!(steps, expected);
+}
+
+#[tokio::test]
+async fn a_damaged_block_without_a_child_is_a_gap_unless_a_peer_has_it() {
+    let mut log = chain((1..100).filter(|&slot| slot != 6));
+    log.insert(name(6, 0), name(5, 0));
+    let mut cluster = Cluster::new(log.clone(), []);
+    cluster.damaged = vec![name(6, 0)];
+    assert_eq!(cluster.history(6..7).await, [missing(6..7, Some(name(6, 0)))]);
+    for members in [3, 100] {
+        cluster.peers = vec![Peer::Holds(Blocks::new()); members];
+        cluster.peers[members - 1] = Peer::Holds(log.clone());
+        assert_eq!(cluster.history(6..7).await, given(&log, 6..7));
+    }
+}
+
+#[tokio::test]
+async fn made_up_far_links_hold_a_call_up_only_until_their_lister_is_given_up() {
+    let log = chain(1..100);
+    let mut cluster = Cluster::new(part(&log, 1..10), [Peer::Trickles]);
+    let link = |version| FarLink { parent: name(2, version), child: name(50, 0) };
+    cluster.false_links = (1..250).map(link).collect();
+    assert_eq!(cluster.history(1..5).await, given(&log, 1..5));
+    assert_eq!(cluster.seconds.load(Relaxed), 25);
+}
+
+#[tokio::test]
+async fn a_slow_lister_is_not_waited_for_where_others_list_a_block() {
+    let log = chain(1..1000);
+    let cluster = Cluster::new(log.clone(), [Peer::Dawdles(log.clone())]);
+    assert_eq!(cluster.history(1..900).await, given(&log, 1..900));
+    assert_eq!(cluster.seconds.load(Relaxed), 4);
+}

@@ -17,7 +17,7 @@ A cursor of an older release has no such time, so the time of its last event sta
 
 **What failed.** Simulator seed 579 broke the first version. A consumer began on an empty log while the clock was 300 s fast, so its first slot and its time were both in the future, and the next log hid a block from it.
 A start that no block has borne out now hides nothing. Such a consumer, if it moves before its first event, does get the other log's older blocks.
-`a_fast_clock_at_a_start_on_an_empty_log_hides_no_block_of_another` holds that.
+`a_fast_clock_at_a_start_on_an_empty_log_hides_no_block_of_another` was seen to fail without that.
 
 **Test.** `an_older_log_gives_nothing_from_before_the_start_but_what_it_logs_later`, seen to fail with the fix taken out.
 `no_history_of_faults_gives_a_repeat_a_splice_or_a_slot_left_open` let its consumer begin at a random moment, and then wanted every slot of an older copy. Its consumer now begins before the first fault, and the checks are the same.

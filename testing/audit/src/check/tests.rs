@@ -86,7 +86,13 @@ fn faultless() -> Record {
     };
     let time = 103 * SLOT_US..104 * SLOT_US;
     let fetch = Fetch { slot: HONEST, id: sets[1].root, time, answer: Ok(fetched) };
-    let conflict = proto::Conflict { slot: LYING, set: 96, kind: "equivocation".into(), proof, maybe_had: false };
+    let conflict = proto::Conflict {
+        slot: LYING,
+        set: 96,
+        kind: "equivocation".into(),
+        proof,
+        maybe_had: false,
+    };
     let abandoned =
         proto::Abandoned { slot: LYING, reason: "conflict".into(), ..Default::default() };
     let dropped = |slot, reason: &str| {

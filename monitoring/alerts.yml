@@ -187,7 +187,7 @@ groups:
         for: 1m
         labels: {severity: warn}
         annotations:
-          summary: The last reload was refused, and a restart would fail too. `keelway status` names the file.
+          summary: The last reload was refused, and a restart may fail too. `keelway status` names the file.
 
       - alert: KeelwayDutyUndone
         expr: >-

@@ -75,7 +75,7 @@ impl Backend for NoHost {
     fn set_tip(&self, _: Option<u64>) -> Result<proto::Window, Refusal> {
         Err(Refusal::Stopping)
     }
-    fn set_root(&self, _: Option<u64>) -> Result<proto::Window, Refusal> {
+    async fn set_root(&self, _: Option<u64>) -> Result<proto::Window, Refusal> {
         Err(Refusal::Stopping)
     }
     async fn set_identity(&self, _: [u8; 32], _: bool) -> Result<proto::MemberStatus, Refusal> {

@@ -69,7 +69,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Starts on the blocks of these slots. Not called while the node is catching up.
     fn history(&self, first_slot: u64, last_slot: u64) -> Result<WaitingHistory, Refusal>;
 
-    /// Queues the host's own fragments, waiting for room if need be.
+    /// Takes the host's own fragments, waiting for room if need be.
     fn submit_fragments(
         &self,
         fragments: Vec<Bytes>,
@@ -78,8 +78,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Sets the window's tip, or hands it back to the clock.
     fn set_tip(&self, slot: Option<u64>) -> Result<proto::Window, Refusal>;
 
-    /// Holds the window's tail at a rooted slot, or lets go of it.
-    fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Refusal>;
+    /// Holds the window's tail at a rooted slot, or lets go of it, and waits until that is durable.
+    fn set_root(
+        &self,
+        slot: Option<u64>,
+    ) -> impl Future<Output = Result<proto::Window, Refusal>> + Send;
 
     /// Reads the schedule and peer files again. A bad file is [`Refusal::Invalid`] and changes nothing.
     fn reload(&self) -> impl Future<Output = Result<proto::ReloadReply, Refusal>> + Send;

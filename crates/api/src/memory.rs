@@ -2,7 +2,7 @@
 //! is taken, so no mix of connections and calls can pass the API's part of the node's limit.
 
 use bytes::Buf;
-use keelway_proto::Refusal;
+use keelway_proto::{MOST_FRAGMENTS, Refusal};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::MOST_CALLS;
@@ -31,8 +31,6 @@ const SUBSCRIPTION_BYTES: usize = 512 << 10;
 const CURSOR_GROWTH: usize = 8;
 const FETCH_BYTES: usize = 2 << 20;
 const HISTORY_BYTES: usize = 5 << 20;
-/// More than fit in a request, unless they are too short to be fragments.
-const MOST_FRAGMENTS: usize = 4096;
 const LISTED_FRAGMENT_BYTES: usize = 128;
 
 /// How many calls may be open at once. Fewer make each connection cheaper.

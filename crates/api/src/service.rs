@@ -118,7 +118,7 @@ impl<B: Backend> Keelway for Service<B> {
     }
 
     async fn set_root(&self, request: Request<SetRootRequest>) -> Reply<Window> {
-        Ok(Response::new(self.backend.set_root(request.into_inner().slot)?))
+        Ok(Response::new(self.backend.set_root(request.into_inner().slot).await?))
     }
 
     async fn reload(&self, _: Request<ReloadRequest>) -> Reply<ReloadReply> {

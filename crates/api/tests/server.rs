@@ -83,6 +83,9 @@ impl Backend for FakeHost {
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        if fragments.iter().any(Bytes::is_empty) {
+            return Err(Refusal::Invalid("a fragment is empty".into()));
+        }
         self.submitted.lock().unwrap().extend(fragments);
         Ok(())
     }
@@ -95,7 +98,7 @@ impl Backend for FakeHost {
         Ok(proto::Window { tip: slot.unwrap_or(1), ..proto::Window::default() })
     }
 
-    fn set_root(&self, root: Option<u64>) -> Result<proto::Window, Refusal> {
+    async fn set_root(&self, root: Option<u64>) -> Result<proto::Window, Refusal> {
         Ok(proto::Window { root, ..proto::Window::default() })
     }
 
@@ -584,6 +587,20 @@ async fn a_frozen_node_never_blocks_the_clients_thread() {
 }
 
 type Stub = proto::keelway_client::KeelwayClient<tonic::transport::Channel>;
+
+#[tokio::test]
+async fn the_client_says_invalid_only_if_the_node_has_taken_nothing() {
+    let (_folder, socket, client) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    for (count, refusal_name, is_any_taken) in
+        [(3400, "invalid", false), (5000, "partly_taken", true)]
+    {
+        let mut fragments = vec![Bytes::from(vec![1; 1228]); count];
+        fragments.push(Bytes::new());
+        assert_eq!(refusal(client.submit_fragments(&fragments).await).name(), refusal_name);
+        assert_eq!(!running.host.submitted.lock().unwrap().is_empty(), is_any_taken);
+    }
+}
 
 fn fragments_of(bytes: usize) -> proto::SubmitFragmentsRequest {
     proto::SubmitFragmentsRequest { fragments: vec![Bytes::from(vec![1; 1200]); bytes / 1200] }

@@ -48,8 +48,10 @@ use tonic::transport::{Channel, Endpoint};
 const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
 /// Lets a whole batch travel as one HTTP/2 frame.
 const LARGEST_FRAME_BYTES: u32 = 2 << 20;
-/// Keeps a request of 1,228-byte fragments well under 4 MB.
+/// For a submission that takes several requests. Each stays well under 4 MB.
 const FRAGMENTS_PER_REQUEST: usize = 1024;
+/// The tag and the length before each fragment in a request.
+const FIELD_HEAD_BYTES: usize = 3;
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -158,11 +160,25 @@ impl Client {
     }
 
     /// Hands the node fragments of the host's own block, to verify, log, deliver and relay.
+    ///
+    /// Those that fit one request, about 3,400, are refused whole if one is bad. More take several
+    /// requests, and a bad one after the first gives [`Refusal::PartlyTaken`].
     pub async fn submit_fragments(&self, fragments: &[Bytes]) -> Result<(), Error> {
         let mut node = self.connect().await?;
-        for fragments in fragments.chunks(FRAGMENTS_PER_REQUEST) {
-            node.submit_fragments(proto::SubmitFragmentsRequest { fragments: fragments.to_vec() })
-                .await?;
+        let bytes: usize = fragments.iter().map(|it| it.len() + FIELD_HEAD_BYTES).sum();
+        let fits =
+            bytes <= proto::LARGEST_MESSAGE_BYTES && fragments.len() <= proto::MOST_FRAGMENTS;
+        let at_once = if fits { proto::MOST_FRAGMENTS } else { FRAGMENTS_PER_REQUEST };
+        for (taken, part) in (0..).step_by(at_once).zip(fragments.chunks(at_once)) {
+            let request = proto::SubmitFragmentsRequest { fragments: part.to_vec() };
+            node.submit_fragments(request).await.map_err(|status| match status.into() {
+                Error::Refused(Refusal::Invalid(why)) if taken > 0 => {
+                    Error::Refused(Refusal::PartlyTaken(format!(
+                        "the node took {taken} fragments; of the rest, {why}"
+                    )))
+                }
+                error => error,
+            })?;
         }
         Ok(())
     }
@@ -173,6 +189,7 @@ impl Client {
     }
 
     /// Holds the window's tail at the host's last rooted slot. `None` lets go of it.
+    /// It answers once that is durable, or with [`Refusal::NotStored`].
     pub async fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Error> {
         Ok(self.connect().await?.set_root(proto::SetRootRequest { slot }).await?.into_inner())
     }

@@ -6,10 +6,11 @@ use std::fs;
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Shape};
-use support::leader;
+use keelway_fragment::{BlockEncoder, BlockPlan, Keypair, Schedule, Shape};
+use rustix::process::Signal;
 use support::member::own_address;
-use support::set_up::{CONFIG, run, set_up, start, status, statuses_when_ready};
+use support::set_up::{CONFIG, PATIENCE, run, set_up, start, status, statuses_when_ready};
+use support::{Running, keelway, leader};
 use tempfile::TempDir;
 
 /// The exit code, and all that was printed.
@@ -98,4 +99,46 @@ fn a_key_is_rotated_at_one_address_without_a_restart() {
     let after = status(&folder);
     assert_eq!(after["identity"], new.public().to_string());
     assert_eq!(after["member"]["role"], "member");
+}
+
+#[test]
+fn gaining_or_losing_a_peer_list_needs_a_restart_and_the_rest_is_reloaded() {
+    let folder = set_up(50_000);
+    let path = |name: &str| folder.path().join("my node").join(name);
+    let (me, at) = (Keypair::read(path("identity.json")).unwrap().public(), own_address(2));
+    fs::write(path("peers"), format!("{me} {at} 5\n")).unwrap();
+    let alone = fs::read_to_string(path("keelway.toml")).unwrap();
+    let listed = format!("{alone}peers = \"peers\"\n");
+    for (before, after, slot) in [(&alone, &listed, 60_000), (&listed, &alone, 70_000)] {
+        fs::write(path("keelway.toml"), before).unwrap();
+        let _node = start(&folder, &[&format!("--listen={at}")]);
+        assert!((0..1000).any(|_| status(&folder)["identity"] == me.to_string()));
+        fs::write(path("keelway.toml"), after).unwrap();
+        let next = Schedule::from_leaders([(slot, leader().public())]);
+        next.write_file(path("schedules/next.json")).unwrap();
+        let (code, text) = control(&folder, &["reload"]);
+        assert!(code == 0 && text.contains(&format!("up to slot {slot}")), "{text}");
+        assert!(text.contains("not reloaded: peers\n"), "{text}");
+    }
+}
+
+#[test]
+fn a_reload_that_hangs_holds_up_neither_consumers_nor_the_stop() {
+    let folder = set_up(50_000);
+    let mut node = start(&folder, &["--owners=1"]);
+    statuses_when_ready(&folder).next().unwrap();
+    let pipe = folder.path().join("my node/schedules/pipe.json");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o600.into()).unwrap();
+    let _reload =
+        Running(keelway(folder.path(), ["reload", CONFIG[0], CONFIG[1]]).spawn().unwrap());
+    // This returns once the node has opened the pipe, which then gives it nothing.
+    let _silent = fs::File::options().write(true).open(&pipe).unwrap();
+    node.signal(Signal::HUP);
+
+    let client = keelway_client::Client::for_data_dir(folder.path().join("my node/data"));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let fetch = async { tokio::time::timeout(PATIENCE, client.fetch_block(1, [0; 32])).await };
+    assert!(runtime.block_on(fetch).expect("no answer").is_err());
+    node.signal(Signal::TERM);
+    assert_eq!(node.exit_code(), Some(0));
 }

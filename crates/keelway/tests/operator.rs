@@ -172,3 +172,66 @@ fn doctor_checks_the_limits_whatever_else_is_wrong() {
     let output = shell.args(["-c", script, env!("CARGO_BIN_EXE_keelway")]).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("open files"), "{output:?}");
 }
+
+#[test]
+fn doctor_fails_each_setting_that_run_refuses() {
+    let folder = set_up(50_000);
+    let config = folder.path().join(CONFIG[1]);
+    let good = fs::read_to_string(&config).unwrap();
+    for (setting, value) in [
+        ("dedicated-cores", "\"1000-1002\""),
+        ("listen", "\"224.0.0.5:8002\""),
+        ("api-socket", "\"missing/api.sock\""),
+        ("api-socket", "\"identity.json\""),
+        ("schedule", "[]"),
+        ("data-dir", "\"~/keelway\""),
+        ("serve-rate", "100"),
+    ] {
+        let others = good.lines().filter(|line| !line.starts_with(&format!("{setting} =")));
+        let others = others.collect::<Vec<_>>().join("\n");
+        fs::write(&config, format!("{others}\n{setting} = {value}\n")).unwrap();
+        let output = run(folder.path(), &[&["doctor"], &CONFIG[..]].concat());
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success() && said.contains(setting), "{setting}: {said}");
+        assert_eq!(start(&folder, &[]).exit_code(), Some(2), "{setting}");
+    }
+}
+
+#[test]
+fn no_command_prints_a_key_that_is_given_in_place_of_another_file() {
+    let folder = set_up(50_000);
+    let secret = [[203; 32], Keypair::from_seed([203; 32]).public().0].concat();
+    let (numbers, text) = (serde_json::to_string(&secret).unwrap(), hex::encode(&secret));
+    let chain = "--schedule=key --chain-version=0";
+    for contents in [
+        numbers.clone(),
+        numbers.replace(',', ", "),
+        format!("{numbers} # backup\n{numbers} again"),
+        format!("\"{text}\""),
+        format!("{text} = 1"),
+        format!("secret {text}"),
+        format!("owners = \"{text}\""),
+        format!("{{\"{text}\": 1}}"),
+    ] {
+        fs::write(folder.path().join("key"), &contents).unwrap();
+        let node = "--listen=127.0.0.1:0 --chain-version=0 --genesis-unix-ms=0 --data-dir=data";
+        let schedule = "--schedule=schedule.json";
+        let known = folder.path().join("my node/schedules/0.json");
+        fs::copy(known, folder.path().join("schedule.json")).unwrap();
+        Keypair::generate().write_new(folder.path().join("own.json")).ok();
+        for command in [
+            "run --config=key".into(),
+            "status --config=key".into(),
+            "log verify --config=key".into(),
+            format!("run {node} --schedule=key"),
+            format!("run {node} {schedule} --identity=own.json --peers=key"),
+            "peers import key".into(),
+            format!("proof verify key {chain}"),
+        ] {
+            let output = run(folder.path(), &command.split(' ').collect::<Vec<_>>());
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(!output.status.success() && said.contains("key"), "{command}: {said}");
+            assert!(!said.contains("203") && !said.contains("cbcb"), "{command}: {said}");
+        }
+    }
+}

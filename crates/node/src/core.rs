@@ -10,7 +10,7 @@ use keelway_fragment::{PublicKey, Schedule, SignedSet, peek_key};
 use keelway_ledger::Ledger;
 use keelway_log::LogReader;
 use keelway_reassembly::{
-    Counters, Now, Origin, Outcome, Shared, Window, WindowState, WindowTracker,
+    Counters, Now, Origin, Outcome, Shared, SlotSet, Window, WindowState, WindowTracker,
 };
 use keelway_stream::archive::Archive;
 use parking_lot::{Condvar, Mutex};
@@ -52,6 +52,8 @@ pub struct Core {
     pub shared: Arc<Shared>,
     pub room: Room,
     pub submissions: Channel<Submission>,
+    /// The slots of which the host has lately submitted fragments.
+    pub hosts_slots: Mutex<SlotSet>,
     pub crew: Crew,
     pub workers_have_ended: AtomicBool,
 
@@ -154,17 +156,11 @@ impl Core {
         self.tip.lock().for_tick(ledger.sequencer(), &schedule, self.now())
     }
 
-    /// Changes the host's tip or root, and has that logged at once.
-    pub fn set_by_host(self: &Arc<Self>, change: impl FnOnce(&mut WindowTracker)) {
-        let mut tip = self.tip.lock();
-        let before = tip.host();
-        change(&mut tip);
-        if tip.host() != before {
-            drop(tip);
-            self.on_ledger(|core, ledger| {
-                ledger.tick_beside(&core.shared, core.window_after(ledger), core.now())
-            });
-        }
+    /// Has the host's tip and root logged now, and not at the next slot.
+    pub fn tick_soon(self: &Arc<Self>) {
+        self.on_ledger(|core, ledger| {
+            ledger.tick_beside(&core.shared, core.window_after(ledger), core.now())
+        });
     }
 
     /// Queues a job for the ledger thread, and does not wait for it. Its result is dropped once the
@@ -181,7 +177,7 @@ impl Core {
     }
 
     /// The job is dropped if the ledger's thread has ended.
-    fn push_job(&self, job: Job) {
+    pub fn push_job(&self, job: Job) {
         let _ = self.jobs.sender.try_send(job);
         self.ledger_thread.unpark();
     }
@@ -198,19 +194,26 @@ impl Core {
     }
 
     /// Gives fragments to a worker, waiting while their slot is over its share of the reports'
-    /// queue. Resolves once all of them are settled, or the node has stopped.
-    pub async fn feed(&self, fragments: Vec<Bytes>, origin: Origin) {
+    /// queue. Resolves once all of them are settled, or the node has stopped, to those of the host's
+    /// that the owner has not taken.
+    pub async fn feed(&self, fragments: Vec<Bytes>, origin: Origin) -> Vec<Bytes> {
         let received_unix = self.now().unix;
-        let (done, mut all_done) = mpsc::channel(1);
+        let (untaken, mut answers) = mpsc::unbounded_channel();
         for part in fragments.chunks(SUBMISSION_FRAGMENTS) {
             self.wait_for_room(peek_key(&part[0]).map_or(0, |key| key.slot)).await;
-            let part =
-                Submission { fragments: part.to_vec(), origin, received_unix, _done: done.clone() };
+            let part = Submission {
+                fragments: part.to_vec(),
+                origin,
+                received_unix,
+                untaken: untaken.clone(),
+            };
             let _ = self.submissions.sender.send(part).await;
             self.crew.wake_reader();
         }
-        drop(done);
-        all_done.recv().await;
+        drop(untaken);
+        let mut untaken = Vec::new();
+        while answers.recv_many(&mut untaken, usize::MAX).await > 0 {}
+        untaken
     }
 
     /// The same for whole sets of one slot, which go straight to the owner.

@@ -31,8 +31,8 @@ pub enum NodeError {
     /// There is a peer list, but no key to prove to the peers.
     #[error("`peers` is set, so `identity` must name this node's keypair file")]
     NoIdentity,
-    /// A node that stands alone has no identity to switch, and can't gain or lose its list.
-    #[error("the node must be started with `peers`, and keep it, for that")]
+    /// A node that stands alone has no identity to switch.
+    #[error("the node must be started with `peers` for that")]
     NoPeers,
     /// A switch of identity was not forced, and the node could not do a member's work. Holds the cause.
     #[error("it has not caught up since it started: {0}; wait, or switch anyway with `--force`")]
@@ -62,6 +62,9 @@ pub enum NodeError {
     /// The system refused a socket or a descriptor.
     #[error(transparent)]
     System(#[from] io::Error),
+    /// A stop has given up on the log's last write. Holds the cause.
+    #[error("the stop is not clean: {0}")]
+    StopHangs(String),
     /// One of the node's threads panicked, which is a bug.
     #[error("thread {0} panicked")]
     Panic(String),

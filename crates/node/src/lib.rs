@@ -70,6 +70,8 @@ mod reload;
 mod room;
 mod schedules;
 pub mod settings;
+mod submit;
+mod tip_and_root;
 mod udp;
 mod wake;
 mod worker_thread;

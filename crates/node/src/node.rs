@@ -7,12 +7,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use keelway_api::{Feed, Server, Threads};
 use keelway_fragment::{Keypair, PublicKey, Schedule, Signer, Verifier};
 use keelway_kernels::CpuPath;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerError, LedgerSettings};
-use keelway_log::Disk;
+use keelway_log::{Disk, Stall};
 use keelway_reassembly::{Owner, Shared, WindowTracker, Worker};
 use keelway_stream::Present;
 use keelway_stream::archive::{Archive, SummaryWriter, summary_limit_bytes};
@@ -39,6 +40,9 @@ use crate::{NodeError, NodeHandle, Settings, footprint, schedules};
 const HOST_TABLE_BYTES: usize = 512 << 10;
 /// Submissions that may wait for a worker, 2.5 MB in all.
 const MOST_SUBMISSIONS: usize = 8;
+/// A stop waits this long for a write or a read that hangs.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const STOP_POLL: Duration = Duration::from_millis(1);
 
 /// What a host can give a node in place of files.
 #[derive(Clone, Default)]
@@ -69,7 +73,7 @@ impl Node {
     /// Like [`start`](Self::start), with the host's own signer, schedule or disk.
     pub fn start_with(settings: Settings, host: Host) -> Result<Self, NodeError> {
         settings.validate()?;
-        settings.check_dedicated_cores()?;
+        settings.check_machine()?;
         let plan = MemoryPlan::new(&settings)?;
         keelway_relay::check_kernel()?;
         let is_small = footprint::is_small(&settings);
@@ -80,9 +84,8 @@ impl Node {
         };
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
-        let reloads =
-            Arc::new(Reloads { source: host.settings.clone(), refusal: Mutex::default() });
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
+        let reloads = Arc::new(Reloads::new(host.settings.clone()));
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));
@@ -147,6 +150,9 @@ impl Node {
 
     /// Logs a `drop` for each incomplete set, marks the stop as clean and ends every thread.
     /// Returns the failure, if there was one now or earlier.
+    ///
+    /// If a write still hangs after 10 s, it fails with [`NodeError::StopHangs`]. The port and the data
+    /// folder then stay taken until that write ends.
     pub fn stop(mut self) -> Result<(), NodeError> {
         self.join();
         self.core.ending.take_result()
@@ -155,10 +161,28 @@ impl Node {
     fn join(&mut self) {
         self.request_stop();
         self.cluster.stop();
+        let since = Instant::now();
+        while !self.threads.iter().all(JoinHandle::is_finished) {
+            if since.elapsed() > STOP_PATIENCE && self.give_up_on_hang() {
+                return self.threads.clear();
+            }
+            std::thread::sleep(STOP_POLL);
+        }
         // A panic has already become the node's failure.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
         // A job that still waits in the pool would keep the port and the folder taken.
-        keelway_pool::settle();
+        keelway_pool::settle_within(STOP_PATIENCE);
+    }
+
+    /// Says whether the threads that are left hang in a system call, which nothing can end.
+    fn give_up_on_hang(&self) -> bool {
+        let core = &self.core;
+        if let Some(stall @ Stall::Hung { .. }) = core.reader.stall() {
+            core.request_stop(Some(NodeError::StopHangs(stall.to_string())));
+            core.jobs.close();
+            core.feed.close();
+        }
+        core.jobs.sender.is_closed()
     }
 
     fn start_ledger(&mut self, ledger: Ledger) -> Result<(), NodeError> {
@@ -352,6 +376,7 @@ fn open(
         last_datagram_unix_ms: 0.into(),
         shared: Shared::new(owner),
         submissions: Channel::new(MOST_SUBMISSIONS),
+        hosts_slots: Mutex::default(),
         crew: Crew::new(workers)?,
         workers_have_ended: false.into(),
         ledger_thread: Default::default(),
@@ -398,6 +423,7 @@ async fn serve(
         ));
     }
     tokio::spawn(monitor::summary::run(node.core.clone()));
+    tokio::spawn(node.reloads.clone().relieve_pool());
     tokio::spawn(data_folder::watch(node.core.clone()));
     let Some(server) = data_folder::wait_for_api(&node.core, server).await? else { return Ok(()) };
     let feed = node.core.feed.clone();

@@ -1,50 +1,162 @@
 //! Reads a running node's files again. If any of them is bad, nothing changes.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use keelway_api::proto::ReloadReply;
+use keelway_fragment::ScheduleError;
+use keelway_peers::PeerList;
+use keelway_pool::Queue;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::monitor::status;
 use crate::schedules::ScheduleFiles;
 use crate::{NodeError, NodeHandle, Settings, SettingsError};
 
 /// The settings that a reload applies.
-const RELOADED: [&str; 5] = ["schedule", "peers", "primary", "spares", "forward-to"];
+const RELOADED: [&str; 4] = ["schedule", "primary", "spares", "forward-to"];
+const HUNG_AFTER: Duration = Duration::from_secs(4);
+/// The fewest of which the host's queue may have two.
+const RELIEVED_THREADS: usize = 3;
 
 /// Gives a node's settings as they are now.
 pub type SettingsSource = Arc<dyn Fn() -> Result<Settings, SettingsError> + Send + Sync>;
 
+type Caller = oneshot::Sender<Result<ReloadReply, String>>;
+
 pub struct Reloads {
-    pub source: Option<SettingsSource>,
-    /// Why the last reload was refused. Empty if it was not.
-    pub refusal: Mutex<String>,
+    source: Option<SettingsSource>,
+    last_refusal: Mutex<LastRefusal>,
+    /// Those who wait for the next reload to begin. `None` while no thread is reloading.
+    callers: Mutex<Option<Vec<Caller>>>,
+    /// When that thread began its current turn.
+    began: Mutex<Option<Instant>>,
+}
+
+/// Why the last reload was refused. Empty if it was not.
+#[derive(Clone, Default)]
+pub struct LastRefusal {
+    pub text: String,
+    /// Whether the files are bad in themselves, and not only for the node as it runs.
+    pub stops_a_start: bool,
+}
+
+impl Reloads {
+    pub fn new(source: Option<SettingsSource>) -> Self {
+        Self {
+            source,
+            last_refusal: Mutex::default(),
+            callers: Mutex::default(),
+            began: Mutex::default(),
+        }
+    }
+
+    pub fn last_refusal(&self) -> LastRefusal {
+        self.last_refusal.lock().clone()
+    }
+
+    pub fn note_refusal(&self, why: impl ToString, stops_a_start: bool) {
+        *self.last_refusal.lock() = LastRefusal { text: why.to_string(), stops_a_start };
+    }
+
+    /// A small node's pool has one thread. If a reload keeps it, this starts others, where it can.
+    pub async fn relieve_pool(self: Arc<Self>) {
+        while self.began.lock().is_none_or(|began| began.elapsed() < HUNG_AFTER) {
+            tokio::time::sleep(HUNG_AFTER / 2).await;
+        }
+        tracing::warn!("a reload is taking long; its files may be on a disk that hangs");
+        _ = keelway_pool::reserve(RELIEVED_THREADS);
+    }
+
+    /// Empty if there are none, and the thread must then end.
+    fn take_callers(&self) -> Vec<Caller> {
+        let mut callers = self.callers.lock();
+        let taken = callers.take().unwrap_or_default();
+        *callers = (!taken.is_empty()).then(Vec::new);
+        taken
+    }
 }
 
 impl NodeHandle {
     /// Reads the schedule files and the peer list again, blocking meanwhile, and the settings if the
     /// [host](crate::Host::settings) gives them. If any of them is bad, nothing changes.
     pub fn reload(&self) -> Result<ReloadReply, NodeError> {
-        let mut files = self.core.schedule_files.lock();
-        let reloaded = self.apply_files(&mut files).inspect_err(|error| {
+        let reloaded = self.apply_files(&mut self.core.schedule_files.lock());
+        if let Err(error) = &reloaded {
             tracing::error!(error = error.to_string(), "the reload changed nothing");
-        });
-        *self.reloads.refusal.lock() =
-            reloaded.as_ref().err().map(ToString::to_string).unwrap_or_default();
+        }
         reloaded
     }
 
+    /// Like [`Self::reload`], but returns at once. The node logs a refusal, and shows it in its status.
+    pub fn request_reload(&self) {
+        drop(self.begin_reload());
+    }
+
+    /// A read can hang, as on a network mount. So reloads take turns on one thread of the pool, and all
+    /// who ask meanwhile share the next turn.
+    pub(crate) fn begin_reload(&self) -> oneshot::Receiver<Result<ReloadReply, String>> {
+        let (caller, answer) = oneshot::channel();
+        let mut callers = self.reloads.callers.lock();
+        let has_thread = callers.is_some();
+        let waiting = callers.get_or_insert_default();
+        waiting.retain(|caller| !caller.is_closed());
+        waiting.push(caller);
+        drop(callers);
+        if !has_thread {
+            let node = self.clone();
+            keelway_pool::spawn(Queue::Host, move || node.reload_for_callers());
+        }
+        answer
+    }
+
+    fn reload_for_callers(self) {
+        let (mut callers, mut node) = (self.reloads.take_callers(), Some(self));
+        while let Some(this) = node.take() {
+            *this.reloads.began.lock() = Some(Instant::now());
+            let reloaded = this.reload().map_err(|error| error.to_string());
+            *this.reloads.began.lock() = None;
+            let answered = std::mem::replace(&mut callers, this.reloads.take_callers());
+            // The handle goes first, since a caller may stop the node and start another on its folder.
+            node = (!callers.is_empty()).then_some(this);
+            answered.into_iter().for_each(|caller| _ = caller.send(reloaded.clone()));
+        }
+    }
+
     fn apply_files(&self, files: &mut ScheduleFiles) -> Result<ReloadReply, NodeError> {
-        let old = &self.core.settings;
-        let new = self.reloads.source.as_ref().map_or_else(|| Ok(old.clone()), |read| read())?;
-        let (schedule, new_files) =
-            files.read_again(self.schedule_still_needed(), &new.schedule)?;
-        let peers = self.cluster.reload(&new)?;
+        let (old, reloads) = (&self.core.settings, &self.reloads);
+        let note_bad_file = |error: &NodeError| reloads.note_refusal(error, true);
+        let (new, new_files) = self.read_files(files).inspect_err(note_bad_file)?;
+        let schedule = new_files.applied_to(&self.core).map_err(|clash| {
+            let cause = format!("{clash}; restart the node to change the first to the second");
+            let path = new.schedule.first().cloned().unwrap_or_default();
+            ScheduleError::File { path, cause }
+        });
+        let schedule = schedule.inspect_err(|error| reloads.note_refusal(error, false))?;
+        let peers = self.cluster.reload(&new).inspect_err(note_bad_file)?;
         (*self.core.schedule.lock(), *files) = (Arc::new(schedule), new_files);
+        reloads.note_refusal("", false);
+
+        // Only a start joins or leaves a cluster.
+        let keeps_peers = old.peers.is_some() == new.peers.is_some();
         let mut need_restart = old.differences(&new);
-        need_restart.retain(|name| !RELOADED.contains(&name.as_str()));
+        need_restart
+            .retain(|name| !(RELOADED.contains(&&**name) || name == "peers" && keeps_peers));
         let schedule = status::schedule(&self.core);
         tracing::info!(schedule.last_slot, ?need_restart, "reloaded");
         Ok(ReloadReply { schedule: Some(schedule), peers, need_restart })
+    }
+
+    /// Fails where a start would.
+    fn read_files(&self, known: &ScheduleFiles) -> Result<(Settings, ScheduleFiles), NodeError> {
+        let source = self.reloads.source.as_ref();
+        let settings = source.map_or_else(|| Ok(self.core.settings.clone()), |read| read())?;
+        // A member's list is read when it is applied.
+        if let Some(path) = settings.peers.as_ref().filter(|_| self.core.settings.peers.is_none()) {
+            PeerList::from_file(path)?;
+        }
+        let files = known.read_again(&settings.schedule)?;
+        Ok((settings, files))
     }
 }

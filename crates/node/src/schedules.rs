@@ -4,7 +4,7 @@
 //! nearest to the tip, and a thread reads the rest. A reload reads only those that have changed.
 
 use std::collections::HashMap;
-use std::fs::Metadata;
+use std::ffi::OsString;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -23,12 +23,16 @@ const FILES_AT_START: usize = 2;
 const BYTES_AT_START: u64 = 64 << 20;
 /// The coarsest step of file systems' times. A file younger than this can change and keep its time.
 const TIME_STEP: Duration = Duration::from_secs(2);
+/// The leaders of a deleted file are kept for seven hours, for an outage that is yet to be found.
+const SLOTS_KEPT: u64 = 65_536;
+/// A host can't take epochs back, so its oldest go once they take this much: about 30 of them.
+const MOST_HOST_BYTES: usize = 8 << 20;
 
 /// Reads these files, and the `*.json` files in these folders, as one schedule.
 ///
 /// It fails if any of them is bad, if a folder has none, or if two disagree about a slot.
 pub fn load_schedule(paths: &[PathBuf]) -> Result<Schedule, ScheduleError> {
-    Ok(ScheduleFiles::default().read_again(Schedule::default(), paths)?.0)
+    Ok(ScheduleFiles::default().read_again(paths)?.from_files)
 }
 
 /// The host's schedule, with the files that a start needs.
@@ -53,11 +57,16 @@ pub(crate) struct ScheduleFiles {
     /// These share their memory with the node's schedule.
     read: HashMap<Version, Schedule>,
     unread: Vec<Unread>,
+    /// All that the files have given, and all that the host has.
+    from_files: Schedule,
+    from_host: Schedule,
 }
 
-/// Names a file's content. The time is that of its last change, which no program can set.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// Names a file's schedule. The time is that of its last change, which no program can set.
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct Version {
+    /// It gives the epoch of an RPC reply, and links can give one file several.
+    name: OsString,
     device_and_inode: (u64, u64),
     bytes: u64,
     changed: SystemTime,
@@ -71,11 +80,12 @@ struct Unread {
 
 impl Version {
     /// `None` if the content could be another under the same version.
-    fn of(file: &Metadata) -> Option<Self> {
+    fn of(path: &Path) -> Option<Self> {
+        let (name, file) = (path.file_name()?.into(), path.metadata().ok()?);
         let changed = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32);
         let changed = SystemTime::UNIX_EPOCH + changed;
         let version =
-            Self { device_and_inode: (file.dev(), file.ino()), bytes: file.len(), changed };
+            Self { name, device_and_inode: (file.dev(), file.ino()), bytes: file.len(), changed };
         (file.is_file() && changed.elapsed().ok()? > TIME_STEP).then_some(version)
     }
 }
@@ -87,7 +97,7 @@ impl ScheduleFiles {
         paths: &[PathBuf],
         last_slot: u64,
     ) -> Result<(Schedule, Self), ScheduleError> {
-        let mut files = Self::default();
+        let mut files = Self { from_host: schedule.clone(), ..Self::default() };
         for path in files_at_all(paths)? {
             let file = path.metadata().map_err(|cause| blame(&path, cause))?;
             // A pipe can be read only once.
@@ -106,17 +116,26 @@ impl ScheduleFiles {
         Ok((schedule, files))
     }
 
-    /// Adds all the files to `schedule`. Also returns what replaces `self` if that schedule is used.
-    pub fn read_again(
-        &self,
-        mut schedule: Schedule,
-        paths: &[PathBuf],
-    ) -> Result<(Schedule, Self), ScheduleError> {
-        let mut files = Self::default();
+    /// Reads all the files. The result replaces `self` if the node takes them.
+    pub fn read_again(&self, paths: &[PathBuf]) -> Result<Self, ScheduleError> {
+        let mut files = Self { from_host: self.from_host.clone(), ..Self::default() };
         for path in files_at_all(paths)? {
-            schedule = files.add(&schedule, &path, self)?;
+            files.add(&files.from_files.clone(), &path, self)?;
         }
-        Ok((schedule, files))
+        Ok(files)
+    }
+
+    /// The node's schedule with these files. It fails if a slot that has not expired would change its leader.
+    pub fn applied_to(&self, core: &Core) -> Result<Schedule, ScheduleError> {
+        self.with(core, &self.from_files)
+    }
+
+    fn with(&self, core: &Core, more: &Schedule) -> Result<Schedule, ScheduleError> {
+        let (running, window) = (core.schedule(), core.window());
+        let unexpired = window.first.min(window.expire_below);
+        running.since(unexpired).merged(more)?;
+        let recent = running.since(unexpired.saturating_sub(SLOTS_KEPT));
+        Ok(self.from_host.corrected_by(&self.from_files).corrected_by(&recent).corrected_by(more))
     }
 
     pub fn are_all_read(&self) -> bool {
@@ -142,8 +161,8 @@ impl ScheduleFiles {
         path: &Path,
         known: &Self,
     ) -> Result<Schedule, ScheduleError> {
-        let version = path.metadata().ok().as_ref().and_then(Version::of);
-        let more = match version.and_then(|version| known.read.get(&version)) {
+        let version = Version::of(path);
+        let more = match version.as_ref().and_then(|version| known.read.get(version)) {
             Some(more) => more.clone(),
             None => {
                 // Share a loaded schedule that is equal. Otherwise copying the same files over the old
@@ -153,12 +172,30 @@ impl ScheduleFiles {
             }
         };
         let merged = schedule.merged(&more).map_err(|cause| blame(path, cause))?;
+        self.from_files = self.from_files.corrected_by(&more);
         self.read.extend(version.map(|version| (version, more)));
         Ok(merged)
     }
 }
 
 impl NodeHandle {
+    /// Adds leaders that the host has worked out. It fails, and changes nothing, if a slot that the
+    /// node may still take would get another leader.
+    pub fn add_schedule(&self, more: &Schedule) -> Result<(), ScheduleError> {
+        let mut files = self.core.schedule_files.lock();
+        let schedule = files.with(&self.core, more)?;
+        *self.core.schedule.lock() = Arc::new(schedule);
+        let mut kept = files.from_host.corrected_by(more);
+        while kept.bytes() > MOST_HOST_BYTES
+            && let Some(next) =
+                kept.first_slot().and_then(|first| first.checked_add(Schedule::SLOTS_PER_EPOCH))
+        {
+            kept = kept.since(next);
+        }
+        files.from_host = kept;
+        Ok(())
+    }
+
     /// Reads the files that the start left. A bad one is left out, and shown as a refused reload is.
     pub(crate) fn read_other_schedules(&self) {
         let core = &self.core;
@@ -171,7 +208,7 @@ impl NodeHandle {
                 Err(_) if !path.exists() => {}
                 Err(error) => {
                     tracing::error!(error = error.to_string(), "a schedule file is left out");
-                    *self.reloads.refusal.lock() = error.to_string();
+                    self.reloads.note_refusal(&error, false);
                 }
             }
             parking_lot::MutexGuard::unlock_fair(files);

@@ -47,7 +47,8 @@ pub struct Submission {
     pub fragments: Vec<Bytes>,
     pub origin: Origin,
     pub received_unix: Duration,
-    pub _done: mpsc::Sender<()>,
+    /// Gets those of the host's fragments that the owner has not taken.
+    pub untaken: mpsc::UnboundedSender<Bytes>,
 }
 
 pub struct WorkerThread {
@@ -155,7 +156,9 @@ impl WorkerThread {
             }
         }
         let since = Instant::now();
-        while (self.step(false)? != Found::Nothing || self.check_unverified())
+        while (self.step(false)? != Found::Nothing
+            || self.check_unverified()
+            || core.has_hosts_work())
             && since.elapsed() < LAST_READS
         {}
         Ok(())
@@ -294,6 +297,10 @@ impl WorkerThread {
         let packet = |bytes| Packet { bytes, origin, received_unix };
         let packets: Vec<_> = fragments.iter().map(Bytes::as_ref).map(packet).collect();
         self.worker.step(&packets, core.now(), load);
+        if origin == Origin::Host {
+            let untaken = core.select(fragments, |owner, fragment| !owner.has_taken(fragment));
+            untaken.into_iter().for_each(|bytes| _ = submission.untaken.send(bytes));
+        }
     }
 
     /// How many checks to make together.

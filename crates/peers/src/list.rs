@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use keelway_signature::PublicKey;
+use keelway_signature::{PublicKey, without_secrets};
 
 use crate::tree::{FragmentId, Tree};
 use crate::upload::Upload;
@@ -190,7 +190,8 @@ impl PeerList {
         for (number, line) in (1..).zip(lines) {
             let line = line.split('#').next().unwrap_or_default().trim();
             if !line.is_empty() {
-                peers.push(Peer::parse(line).map_err(|cause| format!("line {number}: {cause}"))?);
+                let named = |cause| format!("line {number}: {}", without_secrets(cause));
+                peers.push(Peer::parse(line).map_err(named)?);
             }
         }
         Self::new(peers)

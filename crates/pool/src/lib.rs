@@ -77,13 +77,18 @@ pub fn spawn(queue: Queue, job: impl FnOnce() + Send + 'static) {
 /// Waits until every job that is queued or running now has ended, and has let go of what it holds.
 /// No job may call it.
 pub fn settle() {
+    settle_within(Duration::MAX);
+}
+
+/// Like [`settle`], but it gives up on jobs that hang.
+pub fn settle_within(patience: Duration) {
     let (ended, has_ended) = mpsc::channel();
     {
         let (mut batch, next) = (BATCH.lock(), Arc::<Batch>::default());
         let last = batch.replace(next.clone()).unwrap_or_default();
         last.on_end.get_or_init(|| (ended, next));
     }
-    let _hung_up = has_ended.recv();
+    let _hung_up = has_ended.recv_timeout(patience);
 }
 
 /// Queues a job at once, and resolves to its result or passes on its panic. If the future is dropped

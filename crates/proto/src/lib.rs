@@ -32,6 +32,8 @@ pub const HEARTBEAT_HEADER: &str = "keelway-heartbeat-ms";
 pub const PREFIX_BYTES: usize = 5;
 /// The default limit of stock clients, which the node keeps to as well.
 pub const LARGEST_MESSAGE_BYTES: usize = 4 << 20;
+/// The most fragments in one request: more than fit, unless they are too short to be fragments.
+pub const MOST_FRAGMENTS: usize = 4096;
 
 /// A message with its prefix. Its memory goes back to `buffer` if it is dropped before the next call.
 pub fn encode_message(message: &impl prost::Message, buffer: &mut BytesMut) -> Bytes {

@@ -50,6 +50,9 @@ pub enum Refusal {
     /// goes on trying to store it.
     #[error("{0}")]
     NotStored(String),
+    /// The node has not taken all of the call's fragments, but may have taken and relayed some.
+    #[error("{0}")]
+    PartlyTaken(String),
 }
 
 impl Refusal {
@@ -75,6 +78,7 @@ impl Refusal {
             Self::NotFound(_) => ("not_found", Code::NotFound),
             Self::Invalid(_) => ("invalid", Code::InvalidArgument),
             Self::NotStored(_) => ("not_stored", Code::Unavailable),
+            Self::PartlyTaken(_) => ("partly_taken", Code::Aborted),
         }
     }
 
@@ -95,6 +99,7 @@ impl Refusal {
             "bad_cursor" => Self::BadCursor(text),
             "not_found" => Self::NotFound(text),
             "not_stored" => Self::NotStored(text),
+            "partly_taken" => Self::PartlyTaken(text),
             _ => Self::Invalid(text),
         })
     }
@@ -129,6 +134,7 @@ mod tests {
             Refusal::NotFound,
             Refusal::Invalid,
             Refusal::NotStored,
+            Refusal::PartlyTaken,
         ];
         let others = [Refusal::Stopping, Refusal::TooOld { oldest_seq: 5, oldest_slot: u64::MAX }];
         for refusal in with_text.map(|make| make("why".into())).into_iter().chain(others) {

@@ -4,12 +4,14 @@
 
 mod keypair;
 mod public_key;
+mod secrets;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_vector.rs")]
 mod vector;
 mod verifier;
 
 pub use keypair::{Keypair, KeypairError, Signer};
 pub use public_key::{ParseKeyError, PublicKey};
+pub use secrets::without_secrets;
 pub use verifier::{Check, Verifier};
 
 /// An Ed25519 signature: the point R, then the scalar S.

@@ -140,7 +140,7 @@ fn read(path: &Path) -> Result<Schedule, Box<dyn Error>> {
     let builder = builder.map_err(|error| match error.classify() {
         serde_json::error::Category::Syntax => format!("not valid JSON: {error}"),
         serde_json::error::Category::Eof => format!("the file is cut short: {error}"),
-        _ => error.to_string(),
+        _ => keelway_signature::without_secrets(error),
     })?;
     let schedule = builder.finish_strictly()?;
     if schedule.is_empty() { Err("it schedules no slot".into()) } else { Ok(schedule) }

@@ -107,13 +107,27 @@ impl Schedule {
 
     /// The slots of both schedules. It fails if they disagree about one.
     pub fn merged(&self, other: &Self) -> Result<Self, ScheduleError> {
+        self.join(other, Span::check_against)
+    }
+
+    /// The slots of both schedules. Where they disagree, `other` counts.
+    pub fn corrected_by(&self, other: &Self) -> Self {
+        let Ok(joined) = self.join(other, |_, _| Ok::<_, std::convert::Infallible>(()));
+        joined
+    }
+
+    fn join<E>(
+        &self,
+        other: &Self,
+        check: impl Fn(&Span, &Span) -> Result<(), E>,
+    ) -> Result<Self, E> {
         // Where they overlap, `other` is kept, so a file that was read again replaces its old copy.
         let mut spans = other.spans.clone();
         for own in &self.spans {
             let mut rest = Some(own.first_slot);
             let from_here = other.spans_from(own.first_slot).iter();
             for later in from_here.take_while(|later| later.first_slot <= own.last_slot) {
-                own.check_against(later)?;
+                check(own, later)?;
                 let before = rest.filter(|&first| first < later.first_slot);
                 spans.extend(before.map(|first| own.part(first, later.first_slot - 1)));
                 rest = later.last_slot.checked_add(1);

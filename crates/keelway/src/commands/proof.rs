@@ -67,6 +67,7 @@ fn read(path: &Path) -> anyhow::Result<(u64, ConflictKind, Vec<Vec<u8>>)> {
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "over 1 MiB, far more than one conflict line");
     let text = str::from_utf8(&bytes).map_err(|_| anyhow!("not UTF-8 text; save it as UTF-8"))?;
     let Line { slot, kind, proof } = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| anyhow!(keelway_signature::without_secrets(error)))
         .context("expected exactly one `conflict` line in JSON")?;
 
     let kinds = || ConflictKind::ALL.iter().map(|kind| kind.name()).collect::<Vec<_>>().join(", ");

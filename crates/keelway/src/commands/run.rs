@@ -126,8 +126,7 @@ fn obey(signal: i32, node: &NodeHandle) {
         notify(NotifyState::Stopping);
         node.request_stop();
     } else {
-        // The node logs a refusal, and shows it in its status.
-        let _ = node.reload();
+        node.request_reload();
     }
 }
 

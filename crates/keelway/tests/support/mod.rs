@@ -31,6 +31,16 @@ impl Running {
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
+
+    /// Waits for the process to end. `None` if a signal ended it.
+    pub fn exit_code(&mut self) -> Option<i32> {
+        let since = std::time::Instant::now();
+        while self.0.try_wait().unwrap().is_none() {
+            assert!(since.elapsed() < set_up::PATIENCE, "it is still running");
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        self.0.wait().unwrap().code()
+    }
 }
 
 impl Drop for Running {

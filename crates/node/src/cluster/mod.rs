@@ -78,10 +78,8 @@ impl Cluster {
 
     /// Takes reloaded settings, and returns how many other peers are listed. A bad list changes nothing.
     pub fn reload(&self, settings: &Settings) -> Result<u32, NodeError> {
-        match &self.member {
-            Some(member) => member.reload(settings)?,
-            None if settings.peers.is_some() => return Err(NodeError::NoPeers),
-            None => {}
+        if let Some(member) = self.member.as_ref().filter(|_| settings.peers.is_some()) {
+            member.reload(settings)?;
         }
         self.forward_to.lock().clone_from(&settings.forward_to);
         self.set_routes();
@@ -126,15 +124,17 @@ impl Cluster {
     }
 
     /// Feeds the host's own fragments to the owners, which verify them and start them down the tree.
-    pub async fn submit(&self, fragments: Vec<Bytes>) {
-        let relay = &self.relay;
+    /// Returns those that were not taken.
+    pub async fn submit(&self, fragments: Vec<Bytes>) -> Vec<Bytes> {
+        let (relay, mut untaken) = (&self.relay, Vec::new());
         for run in fragments.chunks(SUBMIT_RUN) {
             while relay.is_backed_up() {
                 tokio::time::sleep(RELAY_WAIT).await;
             }
             run.iter().filter_map(|bytes| peek_key(bytes)).for_each(|key| relay.lead(key.slot));
-            self.core.feed(run.to_vec(), Origin::Host).await;
+            untaken.extend(self.core.feed(run.to_vec(), Origin::Host).await);
         }
+        untaken
     }
 
     /// Adds to `draft` what peers have of it.

@@ -49,6 +49,8 @@ pub fn restart_risk(
         Some(format!("it has just led slot {slot}, and peers may still need its block"))
     } else if status.peers.as_ref().is_none_or(|peers| peers.connected == 0) {
         Some("no peer could give it the blocks that it would miss".into())
+    } else if key.is_some() && schedule.slots_left(tip) < margin {
+        Some("unknown: the schedule does not cover the next two minutes".into())
     } else {
         None
     }
@@ -80,6 +82,7 @@ mod tests {
         assert_eq!(at(900, 3), (Some(1000), false));
         assert_eq!(at(1005, 3), (Some(3000), false));
         assert_eq!(at(3500, 3), (None, true));
+        assert_eq!(at(3900, 3), (None, false));
         assert_eq!(at(20, 3), (Some(1000), true));
     }
 }

@@ -66,7 +66,7 @@ impl Settings {
 
     /// Refuses a dedicated core that the kernel would not run the node on. An isolated core is missing
     /// from the process's own set and can still be used, so each one is tried.
-    pub(crate) fn check_dedicated_cores(&self) -> Result<(), SettingsError> {
+    pub(super) fn check_dedicated_cores(&self) -> Result<(), SettingsError> {
         let Ok(own) = sched_getaffinity(None) else { return Ok(()) };
         let is_refused = |&&core: &&usize| {
             let is_refused = sched_setaffinity(None, &set_of([core])).is_err();

@@ -2,6 +2,7 @@
 //! flag of the same name, and a line of the commented config; its doc comment is their help.
 
 mod cores;
+mod machine;
 mod memory;
 mod size;
 mod sources;
@@ -22,6 +23,8 @@ pub use sources::SettingsArgs;
 
 const MAX_OWNERS: usize = 256;
 const MIN_LOG_LIMIT: Size = Size::mib(1);
+/// 64 kbit/s, the slowest link on which peers are promised every block.
+const MIN_SERVE_RATE: Size = Size(8000);
 
 /// How a node runs. Start from [`Settings::default`], and give at least `data_dir`,
 /// `chain_version` and `genesis_unix_ms`.
@@ -211,6 +214,14 @@ impl Settings {
         }
         if self.log_limit < MIN_LOG_LIMIT {
             return invalid("log-limit", format!("must be at least {MIN_LOG_LIMIT}"));
+        }
+        if self.serve_rate < MIN_SERVE_RATE {
+            return invalid("serve-rate", format!("must be at least {} bytes", MIN_SERVE_RATE.0));
+        }
+        if self.listen.ip().to_canonical().is_multicast() {
+            let why =
+                "is a multicast group, which can't be listened on; use this machine's address";
+            return invalid("listen", why.into());
         }
         if self.window_behind == 0 {
             return invalid("window-behind", "must be at least 1".into());

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
 use clap::{Arg, ArgMatches, Args, Command, FromArgMatches};
+use keelway_signature::without_secrets;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
 
@@ -51,8 +52,12 @@ impl SettingsArgs {
         settings
             .update_from_arg_matches(&self.0)
             .map_err(|error| SettingsError::Invalid { name: "flags", cause: error.to_string() })?;
-        let given = |name: &str| in_file.contains_key(name) || self.has_flag(name);
-        Ok((settings, REQUIRED.into_iter().filter(|name| !given(name)).collect()))
+        let given = |name: &str| match name {
+            "schedule" => !settings.schedule.is_empty(),
+            _ => in_file.contains_key(name) || self.has_flag(name),
+        };
+        let missing = REQUIRED.into_iter().filter(|name| !given(name)).collect();
+        Ok((settings, missing))
     }
 }
 
@@ -166,11 +171,12 @@ fn as_table(settings: &Settings) -> toml::Table {
 }
 
 fn read_file(path: &Path) -> Result<(Settings, toml::Table), SettingsError> {
-    let refuse = |cause: String| SettingsError::File { path: path.into(), cause };
+    let refuse =
+        |cause: String| SettingsError::File { path: path.into(), cause: without_secrets(cause) };
     let bytes = std::fs::read(path).map_err(|error| refuse(error.to_string()))?;
     let text = str::from_utf8(&bytes).map_err(|_| refuse("is not UTF-8 text".into()))?;
     let text = text.trim_start_matches('\u{feff}');
-    let syntax = |error: toml::de::Error| refuse(error.to_string().trim_end().into());
+    let syntax = |error: toml::de::Error| refuse(describe(&error, text));
     let table: toml::Table = text.parse().map_err(syntax)?;
     for key in table.keys() {
         let nearest = nearest_setting(key);
@@ -179,9 +185,29 @@ fn read_file(path: &Path) -> Result<(Settings, toml::Table), SettingsError> {
         }
     }
     let mut settings: Settings = toml::from_str(text).map_err(syntax)?;
+    if let Some(home) = settings.paths_mut().find(|path| path.starts_with("~")) {
+        let name = table.iter().find(|(_, value)| value.to_string().contains("\"~"));
+        let (name, home) = (name.map_or("a path", |(name, _)| name), home.display());
+        return Err(refuse(format!(
+            "`{name}` is {home}, but only a shell knows `~`; write it out"
+        )));
+    }
     let folder = path.parent().unwrap_or(Path::new(""));
     settings.paths_mut().for_each(|path| *path = folder.join(&path));
     Ok((settings, table))
+}
+
+/// The parser's own text quotes the whole line, which in a keypair file is the secret.
+fn describe(error: &toml::de::Error, text: &str) -> String {
+    let message = error.message().trim_end();
+    let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {
+        return message.into();
+    };
+    let (number, line) = (1..).zip(before.split('\n')).last().unwrap_or_default();
+    match line.split('=').next().map(str::trim).filter(|key| nearest_setting(key) == *key) {
+        Some(name) => format!("line {number}, `{name}`: {message}"),
+        None => format!("line {number}: {message}"),
+    }
 }
 
 fn nearest_setting(key: &str) -> String {

@@ -35,10 +35,6 @@ pub struct Port {
 impl Port {
     /// Fails if anything else is bound to the address, another node included.
     pub fn bind(address: SocketAddr, groups: usize) -> io::Result<Self> {
-        if address.ip().to_canonical().is_multicast() {
-            let why = "a multicast group can't be listened on; use this machine's address";
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
-        }
         // Bound with SO_REUSEPORT, the first socket would join another node's group and take half
         // of its packets. Set afterwards, the option lets only the later ones join.
         let Sizes { sockets: count, asked_bytes, .. } = Sizes::of(groups)?;

@@ -236,7 +236,7 @@ impl Subject {
     /// Slots 901 to 997 are owed from now on, and end in a gap after the window's 4 s.
     pub fn owing(rig: &Rig, schedule: Schedule) -> Self {
         let mut subject = Self::start(rig, schedule, 10, 1000);
-        subject.node.set_root(Some(900));
+        subject.node.set_root(Some(900)).unwrap();
         subject.run_chain();
         subject
     }

@@ -132,7 +132,7 @@ async fn time_to_gap(offers_live_slots: bool) -> Option<Duration> {
     })
     .await;
     let mut subject = Subject::start(&rig, schedule(0..3000), 10, 1000);
-    subject.node.set_root(Some(100));
+    subject.node.set_root(Some(100)).unwrap();
     subject.run_chain();
     *tip.lock().unwrap() = subject.next_slot.clone();
     let took = within(90, || subject.has_gap(997)).await;

@@ -28,7 +28,7 @@ async fn late_while(is_epoch_loaded: bool) -> Vec<u64> {
     let subject = Subject::owing(&rig, schedule(0..80_000));
     within(20, || subject.has_gap(901)).await.expect("a gap");
     subject.next_slot.store(70_000, Relaxed);
-    subject.node.set_root(Some(69_990));
+    subject.node.set_root(Some(69_990)).unwrap();
     offers.store(true, Relaxed);
     within(20, || fetches.load(Relaxed) > 0).await.expect("a fetch");
     sleep(ms(4000)).await;
@@ -70,7 +70,7 @@ async fn an_unsigned_late_block_causes_no_conflict() {
     let subject = Subject::owing(&rig, schedule(0..80_000));
     within(20, || subject.has_gap(997)).await.expect("a gap");
     subject.next_slot.store(70_000, Relaxed);
-    subject.node.set_root(Some(69_990));
+    subject.node.set_root(Some(69_990)).unwrap();
     sleep(ms(1000)).await;
     offers.store(true, Relaxed);
     within(20, || is_fetching.load(Relaxed)).await.expect("a fetch");

@@ -197,7 +197,7 @@ async fn an_empty_disk_is_filled_back_to_the_hosts_root_and_no_further() {
     let mut rig = peers_with(&blocks).await;
     rig.start(0);
     rig.until_ready().await;
-    rig.nodes[&0].set_root(Some(499));
+    rig.nodes[&0].set_root(Some(499)).unwrap();
     until("all have come", || rig.nodes[&0].status().blocks >= 502).await;
     let (events, gaps) = settled(&rig, &blocks[50..]).await;
     assert_delivered(&events, &blocks[50..]);
@@ -280,7 +280,7 @@ async fn the_hosts_tip_and_root_hold_after_a_restart_and_its_silence_costs_no_bl
     let mut rig = Rig::new(1);
     (rig.settings.peers, rig.settings.window_ahead) = (None, 2);
     rig.start(0);
-    rig.nodes[&0].set_root(Some(TIP - 400));
+    rig.nodes[&0].set_root(Some(TIP - 400)).unwrap();
     rig.stop(0);
     let node = rig.try_start(0, rig.settings.clone()).unwrap();
     let window = node.status().window.unwrap();

@@ -44,9 +44,9 @@ async fn a_missing_ancestor_is_named_across_a_restart_until_it_comes_or_is_roote
     node.stop().unwrap();
     let node = rig.start();
     wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
-    node.set_root(Some(missing));
+    node.set_root(Some(missing)).unwrap();
     assert_eq!(chain(&node.status()).missing_ancestor, None);
-    node.set_root(None);
+    node.set_root(None).unwrap();
     lead(&rig, &node, missing).await;
     wait_for(&node, |it| chain(it).missing_ancestor.is_none() && chain(it).owed_slots == 0);
 }

@@ -185,7 +185,8 @@ async fn a_subscription_that_waits_for_a_root_is_refused_while_the_disk_is_full(
     rig.send(&node, &rig.block(TIP, 40).fragments());
     let stalled = wait_for(&node, |status| status.log.unwrap().disk_stalled);
     assert!(stalled.log.unwrap().lacks_room);
-    node.set_root(Some(TIP - 500));
+    let answer = node.set_root(Some(TIP - 500));
+    assert!(matches!(answer, Err(Refusal::NotStored(why)) if why.contains("is full")));
     let answer = tokio::time::timeout(PATIENCE, node.subscribe(Start::Slot(TIP - 499))).await;
     assert!(matches!(answer, Ok(Err(Refusal::CatchingUp(why))) if why.contains("is full")));
     disk.set_capacity(None);

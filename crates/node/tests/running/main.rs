@@ -1,5 +1,6 @@
 //! Nodes in this process, with real threads and sockets.
 
+mod answers;
 mod chain;
 mod controls;
 mod disks;

@@ -77,3 +77,63 @@ fn a_reload_reads_a_file_that_changed_in_place_and_one_named_in_capitals() {
         assert_eq!(node.reload().unwrap().schedule.unwrap().last_slot, slot);
     }
 }
+
+#[test]
+fn a_reload_reads_one_reply_again_under_another_epochs_name() {
+    let rig = Rig::new(1);
+    let reply = rig.folder.path().join("reply.json");
+    std::fs::write(&reply, format!(r#"{{"result":{{"{}":[0,1,2]}}}}"#, rig.leader.public()))
+        .unwrap();
+    // A file is remembered only once it is old enough for its time to tell of a change.
+    std::thread::sleep(Duration::from_millis(2_100));
+    let node = rig.start();
+    for first in [5_000, 6_000] {
+        let link = rig.settings.schedule[0].join(format!("leaders@{first}.json"));
+        std::os::unix::fs::symlink(&reply, link).unwrap();
+        assert_eq!(node.reload().unwrap().schedule.unwrap().last_slot, first + 2);
+    }
+}
+
+#[test]
+fn old_epochs_of_files_and_of_the_host_outlast_later_additions() {
+    let rig = Rig::new(1);
+    let (node, far) = (rig.start(), 500_000);
+    let add = |slot| node.add_schedule(&Schedule::from_leaders([(slot, rig.leader.public())]));
+    node.set_tip(Some(far));
+    add(2 * TIP).unwrap();
+    add(far).unwrap();
+    assert_eq!(first_slot(&node), 0);
+
+    let file = |name| rig.settings.schedule[0].join(name);
+    Schedule::from_leaders([(far, rig.leader.public())]).write_file(file("1.json")).unwrap();
+    std::fs::remove_file(file("0.json")).unwrap();
+    node.reload().unwrap();
+    assert_eq!(first_slot(&node), 2 * TIP);
+}
+
+#[test]
+fn only_the_leader_of_a_slot_that_has_not_expired_takes_a_restart_to_correct() {
+    let rig = Rig::new(1);
+    let (node, other) = (rig.start(), Keypair::from_seed([2; 32]).public());
+    let correct = |wrong| {
+        let leader = |slot| (slot, if slot == wrong { other } else { rig.leader.public() });
+        let schedule = Schedule::from_leaders((0..=TIP).map(leader));
+        schedule.write_file(rig.settings.schedule[0].join("0.json")).unwrap();
+        node.reload()
+    };
+    correct(TIP - 151).unwrap();
+    assert!(correct(TIP - 150).unwrap_err().to_string().contains("restart the node"));
+    assert!(!node.status().restart_risk.contains("reload"));
+}
+
+#[test]
+fn a_restart_is_not_called_safe_while_a_file_is_bad() {
+    let rig = Rig::new(1);
+    let (node, bad) = (rig.start(), rig.settings.schedule[0].join("bad.json"));
+    std::fs::write(&bad, "{").unwrap();
+    node.reload().unwrap_err();
+    assert!(node.status().restart_risk.contains("reload"));
+    std::fs::remove_file(bad).unwrap();
+    node.reload().unwrap();
+    assert!(!node.status().restart_risk.contains("reload"));
+}

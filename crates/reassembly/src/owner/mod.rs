@@ -13,6 +13,7 @@ mod reports;
 mod sets;
 mod shape_search;
 mod shortcut;
+mod taken;
 mod whole;
 
 use std::collections::VecDeque;
@@ -198,6 +199,11 @@ impl Owner {
 
     /// The slots with packets aside, or a report, a recovery or a search that is waiting or under way, in no order and with repeats.
     pub fn slots_with_work(&self) -> Vec<u64> {
+        self.slots_with_sets_in_work().into_iter().chain(self.aside.slots()).collect()
+    }
+
+    /// The same without those that only have packets put aside, which anyone can send.
+    pub fn slots_with_sets_in_work(&self) -> Vec<u64> {
         let has_work = |&(&slot, state): &(&u64, &sets::Slot)| {
             state.with_workers + self.recoverable.cost_of(slot) + self.reports.queue.cost_of(slot)
                 > 0
@@ -205,8 +211,9 @@ impl Owner {
         };
         // A set without parity starts its search only once it has gone quiet.
         let fresh = self.quiet_timers.iter().map(|(_, key)| key.slot);
-        let working = self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot);
-        working.chain(fresh).chain(self.aside.slots()).collect()
+        // A worker queues its batch's verdicts only at the batch's end.
+        let fresh = fresh.chain(self.verdicts.iter().map(Report::slot));
+        self.sets.slots.iter().filter(has_work).map(|(&slot, _)| slot).chain(fresh).collect()
     }
 
     /// Whether the slot's reports are within their share of the queue. If not, its sets wait to be

@@ -41,11 +41,13 @@ impl Owner {
         let has_room =
             self.reports.has_room(key.slot, self.coming_bytes) && !self.is_paced(key.slot);
         let set = self.sets.incomplete(key).filter(|set| set.shortcut == Shortcut::Untried)?;
-        (is_cheap && has_room).then(|| {
+        let lent = (is_cheap && has_room).then(|| {
             set.shortcut = Shortcut::Running;
             self.coming_bytes += shape.capacity(false);
             set.partial.clone()
-        })
+        });
+        self.sets.count_with_workers(key.slot, lent.is_some().into());
+        lent
     }
 
     /// Takes the set that `workspace` has just rebuilt with the `new` fragments, and counts those.
@@ -58,6 +60,7 @@ impl Owner {
         workspace: &mut Workspace,
         mut count: impl FnMut(Outcome),
     ) -> bool {
+        self.sets.count_with_workers(key.slot, -1);
         let Some(set) = self.sets.incomplete(key) else { return false };
         let held = set.partial.held();
         let Some(whole) = whole else {

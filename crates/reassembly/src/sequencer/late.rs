@@ -382,5 +382,17 @@ impl Sequencer {
             filled.for_each(|run| self.ancestry.note_ended(run));
             self.commands.push(Command::RestoreClosed(self.closed.clone()));
         }
+        self.close_unwanted_gaps();
+    }
+
+    /// A gap that wants no late block takes no packets. The owner must know that before one comes,
+    /// since the host goes by its word.
+    fn close_unwanted_gaps(&mut self) {
+        let mut unwanted = self.missed.gaps.clone();
+        self.late.wanted.runs().for_each(|run| unwanted.remove_slots(run));
+        self.slots.keys().for_each(|&slot| unwanted.remove_slots(slot..=slot));
+        if self.late.unread_below == 0 && !unwanted.is_empty() {
+            self.commands.push(Command::RestoreClosed(unwanted));
+        }
     }
 }

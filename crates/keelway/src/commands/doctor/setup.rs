@@ -35,11 +35,11 @@ pub fn config(args: &SettingsArgs, missing: &[&str]) -> Finding {
 
 /// The settings' own ranges, and what this process is allowed. Neither needs a required setting.
 pub fn limits(settings: &Settings) -> Finding {
-    let settings = Settings { data_dir: "any".into(), ..settings.clone() };
-    if let Err(error) = settings.validate() {
+    let with_folder = Settings { data_dir: "any".into(), ..settings.clone() };
+    if let Err(error) = with_folder.validate().and_then(|()| settings.check_machine()) {
         return Finding::fail("limits", error, "change it");
     }
-    match run::limits::check(&settings) {
+    match run::limits::check(&with_folder) {
         Ok(()) => Finding::ok("limits", "this process may use enough files and memory"),
         Err(error) => Finding::fail("limits", error, "raise it wherever the node is started"),
     }

@@ -13,9 +13,9 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use keelway_peers::{Peer, PeerList, StakeChange};
-use keelway_signature::PublicKey;
+use keelway_signature::{PublicKey, without_secrets};
 
 use self::solana::Snapshot;
 
@@ -61,7 +61,8 @@ struct Import {
 pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCode> {
     let mut snapshot = Snapshot::default();
     for file in &args.files {
-        snapshot.read(file).with_context(|| file.display().to_string())?;
+        let named = |why| anyhow!("{}: {}", file.display(), without_secrets(format!("{why:#}")));
+        snapshot.read(file).map_err(named)?;
     }
     let mut stakes = (snapshot.stakes.take())
         .context("no file gives stakes; add what `solana validators --output json` prints")?;

@@ -139,7 +139,7 @@ fn repairs(interval: &Interval) -> Option<Finding> {
 }
 
 fn reload_refused(status: &NodeStatus) -> Option<Finding> {
-    let fix = "mend the file and run `keelway reload`; a restart would fail on it";
+    let fix = "mend the file and run `keelway reload`; the `turn` row says if a restart is safe";
     (!status.reload_refusal.is_empty())
         .then(|| Finding::warn("reload_refused", &status.reload_refusal, fix))
 }

@@ -97,7 +97,7 @@ async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
         let detail = format!("no answer within {} s", ANSWER_TIME_LIMIT.as_secs());
         return Err(Finding::fail("node", detail, "resume or restart the node; it may be frozen"));
     };
-    answer.map_err(|error| {
+    answer.map(with_unknowns).map_err(|error| {
         let fix = match error.is_temporary() {
             true => {
                 "start it with `keelway run`; `journalctl -u keelway` says why a service stopped"
@@ -106,6 +106,14 @@ async fn ask(client: &Client) -> Result<NodeStatus, Finding> {
         };
         Finding::fail("node", error, fix)
     })
+}
+
+/// An older node says nothing of its turn, and an empty risk would read as none.
+fn with_unknowns(mut status: NodeStatus) -> NodeStatus {
+    if status.chain.is_none() {
+        status.restart_risk = format!("unknown: version {} does not tell", status.version);
+    }
+    status
 }
 
 /// Sends one short datagram to the node's own port, to see whether this machine lets it in.
@@ -120,4 +128,23 @@ fn send_probe(listen: &str) -> Option<()> {
         });
     }
     UdpSocket::bind((address.ip(), 0)).ok()?.send_to(b"keelway status", address).ok().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_does_not_tell_its_turn_is_not_called_safe_to_restart() {
+        let after = with_unknowns(NodeStatus { version: "0.4.0".into(), ..NodeStatus::default() });
+        assert!(after.restart_risk.starts_with("unknown"));
+        let interval = Interval {
+            before: after.clone(),
+            after,
+            probed: false,
+            checksum_errors: 0,
+            is_clock_synchronised: true,
+        };
+        assert!(view::render(Some(&interval), &[]).contains("turn      unknown"));
+    }
 }

@@ -121,8 +121,7 @@ fn figures(interval: &Interval) -> Vec<String> {
 }
 
 fn validator_rows(status: &NodeStatus) -> Vec<(&'static str, String)> {
-    // A status without `chain` has none of these rows.
-    let Some(chain) = &status.chain else { return Vec::new() };
+    let Some(chain) = &status.chain else { return vec![("turn", status.restart_risk.clone())] };
     let ChainStatus { owed_slots, gaps, late_blocks, .. } = chain;
     let waits = [chain.block_wait, chain.repaired_block_wait];
     let [plain, repaired] =

@@ -1,0 +1,35 @@
+//! Whether this machine allows what the settings ask. A start and `keelway doctor` both go by this.
+
+use std::io;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, absolute};
+
+use rustix::fs::{Access, AtFlags, CWD, accessat};
+
+use super::{Settings, SettingsError};
+
+impl Settings {
+    /// Refuses cores and paths that a start on this machine could not use. It changes nothing.
+    pub fn check_machine(&self) -> Result<(), SettingsError> {
+        self.check_dedicated_cores()?;
+        let Some(socket) = &self.api_socket else { return Ok(()) };
+        self.check_socket(socket).map_err(|why| SettingsError::Invalid {
+            name: "api-socket",
+            cause: format!("can't be made at {}: {why}", socket.display()),
+        })
+    }
+
+    fn check_socket(&self, socket: &Path) -> io::Result<()> {
+        if socket.symlink_metadata().is_ok_and(|found| !found.file_type().is_socket()) {
+            return Err(io::Error::other("it exists and is not a socket"));
+        }
+        let socket = absolute(socket)?;
+        let folder = socket.parent().unwrap_or(&socket);
+        // A start makes the data folder, and those above it.
+        let is_made = absolute(&self.data_dir).is_ok_and(|data_dir| data_dir.starts_with(folder));
+        if is_made && !folder.exists() {
+            return Ok(());
+        }
+        Ok(accessat(CWD, folder.join("."), Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)?)
+    }
+}

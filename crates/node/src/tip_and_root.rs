@@ -1,0 +1,94 @@
+//! The host's tip and root. Both take effect at once, and the log keeps both. Only a root is worth
+//! waiting for: a host sets the next tip within a slot, but may set its root just once, at its start.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use keelway_api::{Refusal, proto};
+use keelway_reassembly::TipSource;
+use tokio::sync::oneshot;
+
+use crate::NodeHandle;
+use crate::monitor::status;
+
+/// Longer than it takes for a write to count as hung, so that the refusal can name the disk.
+const STORE_WAIT: Duration = Duration::from_secs(3);
+
+impl NodeHandle {
+    /// Sets the window's tip. `None` hands it back to the clock. It never waits for the disk, so a
+    /// crash may leave an earlier tip.
+    pub fn set_tip(&self, slot: Option<u64>) -> proto::Window {
+        let source = slot.map_or(self.core.settings.clock_tip(), |tip| TipSource::Host { tip });
+        let mut tip = self.core.tip.lock();
+        let before = tip.host();
+        tip.set_source(source);
+        let has_changed = tip.host() != before;
+        drop(tip);
+        if has_changed {
+            self.core.tick_soon();
+        }
+        status::window(&self.core)
+    }
+
+    /// Holds the window's tail at the host's last rooted slot. `None` lets go of it.
+    ///
+    /// The change is in force at once. The call blocks until it is durable, or for 3 s, and then fails
+    /// with [`Refusal::NotStored`].
+    pub fn set_root(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
+        let (stored, is_stored) = mpsc::channel();
+        let window = self.change_root(slot, move || _ = stored.send(()));
+        match is_stored.recv_timeout(STORE_WAIT) {
+            Ok(()) => Ok(window),
+            Err(RecvTimeoutError::Disconnected) => Err(Refusal::Stopping),
+            Err(RecvTimeoutError::Timeout) => Err(self.root_not_stored()),
+        }
+    }
+
+    /// The same for a thread that serves others meanwhile.
+    pub(crate) async fn set_root_async(&self, slot: Option<u64>) -> Result<proto::Window, Refusal> {
+        let (stored, is_stored) = oneshot::channel();
+        let window = self.change_root(slot, move || _ = stored.send(()));
+        match tokio::time::timeout(STORE_WAIT, is_stored).await {
+            Ok(answer) => answer.map(|()| window).map_err(|_| Refusal::Stopping),
+            Err(_) => Err(self.root_not_stored()),
+        }
+    }
+
+    /// `when_stored` is dropped uncalled if the node stops first. The same root again waits too, since
+    /// the first call's record may still be on its way.
+    fn change_root(
+        &self,
+        slot: Option<u64>,
+        when_stored: impl FnOnce() + Send + 'static,
+    ) -> proto::Window {
+        let core = self.core.clone();
+        let mut tip = self.core.tip.lock();
+        let is_lower = slot.is_some_and(|root| root < tip.host().root.unwrap_or(u64::MAX));
+        tip.set_root(slot);
+        drop(tip);
+        // Until the lower floor is durable, the log says that it will never give those slots.
+        let delay = is_lower.then(|| core.feed.delay_subscriptions());
+        core.tick_soon();
+        self.core.on_ledger(move |_, _| {
+            if is_lower {
+                let window = core.window();
+                core.feed.expire_below(window.lost_below);
+                core.feed.abandon_below(window.abandon_below);
+            }
+            // A job that is queued from another runs after the next commit has begun.
+            core.push_job(Box::new(move |_| {
+                Box::new(move || {
+                    drop(delay);
+                    when_stored();
+                })
+            }));
+        });
+        status::window(&self.core)
+    }
+
+    fn root_not_stored(&self) -> Refusal {
+        let stall = self.core.reader.stall();
+        let why = stall.map_or("the disk is slow".into(), |stall| stall.to_string());
+        Refusal::NotStored(format!("the root is in force but not stored yet: {why}"))
+    }
+}

@@ -194,8 +194,8 @@ def main() -> int:
     outcomes = run_all([test for bug in chosen.values() for test in bug.tests], args)
     print(
         f"{len(chosen)} open bugs, {sum(not bug.tests for bug in chosen.values())} with no test.",
-        "Tests:",
-        ", ".join(f"{outcomes[outcome]} {outcome}" for outcome in Outcome),
+        f"Of {outcomes.total()} tests,",
+        ", ".join(f"{outcome}: {outcomes[outcome]}" for outcome in Outcome),
     )
     return int(args.strict and outcomes[Outcome.STILL_FAILS] < outcomes.total())
 

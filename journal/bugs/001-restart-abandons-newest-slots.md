@@ -42,3 +42,8 @@ The scripts `restart_expires_newest_slots`, `start_abandons_live_slots` and `fir
 ## Cost
 
 Slots that the cap ends keep their rows and incomplete sets until they leave the window or memory is short. No format or protocol changed.
+
+## What the fix broke
+
+Simulator seeds 3950 and 5608 then lost a block. A start now ticks with the host's logged tip. If the log was still empty, the host's next tip looked like the correction of a wrong first one, and the floor rose past the downtime.
+A tip's age now counts towards what the next one may be. `an_empty_log_keeps_its_floor_when_the_host_sets_the_tip_after_downtime` failed before that.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_reassembly::{SLOT_DURATION, TipSource, Window, WindowTracker};
+use keelway_reassembly::{Record, SLOT_DURATION, TipSource, Window, WindowTracker};
 
 use crate::missed::{after, gaps, send_child, tracker};
 use crate::rig::*;
@@ -127,4 +127,21 @@ fn a_log_that_began_before_slot_0_lacks_the_chains_first_blocks() {
         rig.tick_with(&mut tracker);
     }
     assert_eq!(gaps(&rig), [(0, 400)]);
+}
+
+#[test]
+fn an_empty_log_keeps_its_floor_when_the_host_sets_the_tip_after_downtime() {
+    let (mut rig, mut before) = new_node(TipSource::AwaitingHost);
+    before.set_source(TipSource::Host { tip: 2_000 });
+    rig.tick_with(&mut before);
+    rig.now.unix += 500 * SLOT_DURATION;
+    let mut tracker = tracker(TipSource::AwaitingHost);
+    rig.crash_and_start_with(&mut tracker);
+    tracker.set_source(TipSource::Host { tip: 2_500 });
+    rig.tick_with(&mut tracker);
+    let floor = rig.logged.iter().rev().find_map(|it| match it.record {
+        Record::Floor { slot, .. } => Some(slot),
+        _ => None,
+    });
+    assert_eq!(floor, Some(2_000));
 }

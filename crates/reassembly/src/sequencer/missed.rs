@@ -307,11 +307,14 @@ impl Sequencer {
         let tip = window.new_log_floor;
         // The first tip of an empty log may be from before the clock or the host put it right.
         let has_jumped = self.empty_at.is_some_and(|(earlier, at)| {
-            window.held_below > earlier + slots_in(now.saturating_sub(at))
+            window.held_below > earlier.saturating_add(slots_in(now.saturating_sub(at)))
         });
         let floor = self.missed.floor.filter(|_| !has_jumped);
         let began = tip.filter(|_| lowest.is_none() || has_jumped);
-        self.empty_at = tip.filter(|_| lowest.is_none()).map(|tip| (tip, now));
+        // A tip that the host set before some downtime was right then, and the chain has run on since.
+        let since_set = slots_in(window.host_tip_age);
+        self.empty_at =
+            tip.filter(|_| lowest.is_none()).map(|tip| (tip.saturating_add(since_set), now));
         let root = first_unrooted(window.host);
         let Some(slot) = [floor, began, lowest, root].into_iter().flatten().min() else { return };
 

@@ -12,3 +12,6 @@ before they take 7/8 of the pool. See [putting packets aside](../putting-packets
 **Test.** `a_long_stall_turns_new_packets_away_and_drops_no_set_that_has_k_positions`, which failed with its planted fault.
 
 **Runs.** The script passes.
+
+**What the fix broke.** A model testing it found that a long stall dropped a half-submitted set of the host. The host's sets went whenever no other incomplete set was left, and the waiting sets no longer counted as such.
+They now go last of all. `a_long_stall_drops_no_half_submitted_set_of_the_host` failed before that.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use keelway_fragment::{Shape, offset};
-use keelway_reassembly::{DropReason, Load, MemoryLimits, Outcome, Report, SetMemory};
+use keelway_reassembly::{
+    DropReason, Load, MemoryLimits, Origin, Outcome, Packet, Report, SetMemory,
+};
 
 use crate::rig::*;
 
@@ -218,4 +220,20 @@ fn a_set_whose_packets_come_far_apart_is_not_reported_for_each() {
     work(&mut rig, &[], Duration::ZERO);
     let last = rig.pipeline.shared.owner().take_reports(usize::MAX, None).concat();
     assert!(matches!(last[..], [Report::Stalled { held, .. }] if held.len() == 31), "{last:?}");
+}
+
+#[test]
+fn a_long_stall_drops_no_half_submitted_set_of_the_host() {
+    let (mut rig, own, sets) = (rig_with(8 * MIB), block(7, &[EVEN]), block(9, &[EVEN; 400]));
+    let submit = |rig: &mut Rig, fragments: &[Vec<u8>]| {
+        let packets =
+            fragments.iter().map(|it| Packet { origin: Origin::Host, ..from_network(it) });
+        rig.pipeline.worker.step(&packets.collect::<Vec<_>>(), rig.now, Load::Normal);
+    };
+    submit(&mut rig, &own[0].parity()[..20]);
+    sets.iter().for_each(|set| work(&mut rig, &set.fragments, Duration::from_millis(1)));
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    submit(&mut rig, &own[0].parity()[20..]);
+    rig.send(&[b"noise".to_vec()]);
+    rig.assert_delivered(&own);
 }

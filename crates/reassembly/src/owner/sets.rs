@@ -59,10 +59,10 @@ pub(crate) enum State {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Keep {
     WhileYoung,
-    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
-    ForHost,
     /// It has k positions.
     UntilRecovered,
+    /// No peer could give back the host's own fragments, so their set is never dropped for another's sake.
+    ForHost,
 }
 
 const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
@@ -352,7 +352,7 @@ impl Sets {
     }
 
     fn has_old_set(&self, now: Duration) -> bool {
-        self.oldest_short_of_k().is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
+        self.oldest_to_spare().is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
     }
 
     /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
@@ -377,16 +377,14 @@ impl Sets {
         self.limit_bytes / 8 * 7
     }
 
-    /// Sets with k positions go only at a stop, or if the pool has shrunk below what they alone hold.
+    /// Sets that are kept more firmly go only at a stop, or if the pool has shrunk below what they alone hold.
     fn next_to_drop(&self) -> Option<(&Age, &SetKey)> {
-        self.oldest_short_of_k()
-            .or_else(|| self.by_age[Keep::UntilRecovered as usize].first_key_value())
+        self.oldest_to_spare().or_else(|| self.by_age.iter().find_map(BTreeMap::first_key_value))
     }
 
     /// The host's sets go only if they alone fill half of the memory.
-    fn oldest_short_of_k(&self) -> Option<(&Age, &SetKey)> {
-        let is_hosts_turn = self.bytes[Keep::ForHost as usize] > self.limit_bytes / 2
-            || self.by_age[Keep::WhileYoung as usize].is_empty();
+    fn oldest_to_spare(&self) -> Option<(&Age, &SetKey)> {
+        let is_hosts_turn = self.bytes[Keep::ForHost as usize] > self.limit_bytes / 2;
         let keep = if is_hosts_turn { Keep::ForHost } else { Keep::WhileYoung };
         self.by_age[keep as usize].first_key_value()
     }

@@ -18,7 +18,7 @@ Found by three models: one checking a record of clients' requests, one testing p
 - Pushing a late proof to the partners once misses whoever is away, and about one node in fifty of a large cluster, which is nobody's partner. Naming it in polls goes on for as long as the log has it,
   and needs no new message: an answer could always name two slots outside the poll, and older versions ignore this one.
 - For a wiped node, logging the proof of a slot from before the log would have History touch the event stream.
-- A fill gives the conflict first because a fill that resumes within a block fetches it by id, which brings no proof. So it comes exactly once.
+- A fill gives the conflict before the ranges, so that it comes exactly once.
 
 ## Tests and runs
 
@@ -31,3 +31,8 @@ Each new test was seen to fail with its defence taken out, and `testing/planted/
 
 A page of 64 old slots reads the records' metas of one more window, about three times as many by arithmetic. A start lists the whole log at four peers, within their rate limit.
 `BlockPart` and the Rust `FetchedBlock` have a new field, `conflict`. The log and the peer protocol are the same.
+
+## What the fix broke
+
+`fill_resume_skips.py` failed: a fill that resumed above an equivocated parent fetched that by its id, and so lost the `conflict` that an unbroken fill gives. It now asks History for the conflict of such a parent, at the cost of
+moving that one block twice. Giving the conflict opens the slot in the cursor, so that a resume does not give it again. `a_parent_that_is_fetched_by_its_id_brings_its_conflict_once` failed before that.

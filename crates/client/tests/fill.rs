@@ -456,6 +456,28 @@ fn the_conflict_that_comes_with_a_block_is_given_before_its_ranges() {
 }
 
 #[test]
+fn a_parent_that_is_fetched_by_its_id_brings_its_conflict_once() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    let event = Event { seq: 1, kind: Some(gap(5, 7)), ..Event::default() };
+    fill.on_batch(EventBatch { events: vec![event], ..EventBatch::default() });
+    fill.poll(TICK);
+    fill.on_history(Ok(Some(HistoryItem::Block(block(6, 4)))), TICK);
+    let above_parent = fill.poll(TICK).unwrap().cursor;
+
+    let (mut fill, _) = Fill::new(Start::Cursor(above_parent)).unwrap();
+    fill.poll(TICK);
+    fill.on_history(Ok(Some(HistoryItem::Block(block(7, 5)))), TICK);
+    assert_eq!((fill.fetch().unwrap().0, fill.wants_conflict()), (5, true));
+    let conflict = Some(Conflict { slot: 5, ..Default::default() });
+    fill.on_fetch(Ok(FetchedBlock { conflict, ..block(5, 4) }), TICK);
+    let first = fill.poll(TICK).unwrap().events.remove(0);
+    assert!(matches!(first.kind, Some(Kind::Conflict(_))));
+
+    let (fill, _) = Fill::new(Start::Cursor(first.cursor)).unwrap();
+    assert_eq!((fill.fetch().unwrap().0, fill.wants_conflict()), (5, false));
+}
+
+#[test]
 fn a_half_given_block_that_nobody_has_any_more_is_told_of_and_goes_on_if_it_turns_up() {
     let node = Node::with_chain([1], vec![(1, gap(1, 1))]);
     let half = node.fill_from("")[1].1.cursor.clone();

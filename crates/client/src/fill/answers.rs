@@ -207,8 +207,9 @@ impl Fill {
         let slot = fetched.block.slot;
         // A fill that resumes in the middle fetches this very version.
         self.progress.fetches.push_front(Fetch::new(slot, fetched.block.id.to_vec(), None));
-        // That fetch brings no conflict, so it goes first: it then comes once, wherever the fill resumes.
+        // The conflict goes first and opens the slot, so it comes once wherever the fill resumes.
         if let Some(conflict) = fetched.conflict.take() {
+            self.progress.open.entry(slot).or_default();
             self.push_own(Kind::Conflict(conflict));
         }
         for range in ranges_of(fetched).filter(|range| range.end > from) {

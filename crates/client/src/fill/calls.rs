@@ -59,7 +59,8 @@ impl Calls {
             self.history = slots.map(|slots| (slots.clone(), history(self.client.clone(), slots)));
         }
         if self.fetch.as_ref().map(|(running, _)| running) != block.as_ref() {
-            self.fetch = block.map(|block| (block.clone(), fetch(self.client.clone(), block)));
+            let call = |block| fetch(self.client.clone(), block, self.fill.wants_conflict());
+            self.fetch = block.map(|block| (block.clone(), call(block)));
         }
         let deadline = self.fill.deadline().map(|at| sleep_until(self.began + at));
         tokio::select! {
@@ -90,7 +91,20 @@ fn history(client: Client, slots: RangeInclusive<u64>) -> HistoryCall {
     call.map_ok(move |history| stream::try_unfold(history, next)).try_flatten_stream().boxed()
 }
 
-fn fetch(client: Client, (slot, id): (u64, Bytes)) -> FetchCall {
+fn fetch(client: Client, (slot, id): (u64, Bytes), wants_conflict: bool) -> FetchCall {
     let id = id[..].try_into().map_err(|_| Refusal::Invalid("an id is 32 bytes".into()));
-    async move { client.fetch_block(slot, id?).await }.boxed()
+    let call = async move {
+        let mut fetched = client.fetch_block(slot, id?).await?;
+        if wants_conflict {
+            match history(client, slot..=slot).next().await {
+                Some(Ok(HistoryItem::Block(it))) if it.block.slot == slot => {
+                    fetched.conflict = it.conflict
+                }
+                Some(Err(error)) if error.is_temporary() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(fetched)
+    };
+    call.boxed()
 }

@@ -129,6 +129,13 @@ impl Fill {
         Some((fetch.slot, Bytes::copy_from_slice(&fetch.id)))
     }
 
+    /// Whether that block's `conflict` must be got from History too, since FetchBlock brings none. The
+    /// node's stream has the conflict of a late block, and a half-given one has had it.
+    pub fn wants_conflict(&self) -> bool {
+        let Progress { fetches, open, .. } = &self.progress;
+        fetches.front().is_some_and(|it| it.late.is_none() && !open.contains_key(&it.slot))
+    }
+
     /// When to poll again if nothing is answered before.
     pub fn deadline(&self) -> Option<Duration> {
         let events = self.is_holding_events.then_some(HOLD_EVENTS);

@@ -86,7 +86,7 @@ def note_missing(db: sqlite3.Connection, first_slot: int, last_slot: int) -> Non
 
 
 def ask_again(db: sqlite3.Connection, node: Node) -> None:
-    """Asks History for the slots that it has named in a gap. Those that it names again stay missing."""
+    """Asks History for the slots that it named in a gap. Those that it names again stay missing."""
     for first_slot, last_slot in db.execute("SELECT * FROM missing").fetchall():
         try:
             with db:

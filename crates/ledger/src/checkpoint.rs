@@ -1,8 +1,8 @@
 //! What each segment opens with, so that the segments before it can go.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_log::{Entry, LogReader, Position};
-use keelway_reassembly::{Record, SequencerSnapshot};
+use keelway_log::{Entry, LogError, LogReader, Position};
+use keelway_reassembly::{Record, Sequencer, SequencerSnapshot};
 
 use crate::LedgerError;
 
@@ -28,8 +28,52 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Reads the checkpoint that `segment` opens with.
+    /// The checkpoint that `segment` opens with. A damaged one is made again from the segments before it,
+    /// so this fails only if those are gone or can't be listed.
     pub fn read(reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
+        let damage = match Self::read_stored(reader, segment) {
+            Err(error) if error.is_damage() => error,
+            outcome => return outcome,
+        };
+        let mut first = segment;
+        let mut checkpoint = loop {
+            let Some(before) = first.checked_sub(1) else { break Self::default() };
+            first = before;
+            match Self::read_stored(reader, first) {
+                Err(LedgerError::Log(LogError::Trimmed { .. })) => return Err(damage),
+                Err(error) if error.is_damage() => {}
+                outcome => break outcome?,
+            }
+        };
+        for passed in first..segment {
+            checkpoint = checkpoint.after(reader, passed)?;
+        }
+        Ok(checkpoint)
+    }
+
+    /// As [`Self::read`], for a search that may as well start from knowing nothing.
+    pub fn read_or_blank(reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
+        match Self::read(reader, segment) {
+            Err(error) if error.is_damage() => Ok(Self::default()),
+            outcome => outcome,
+        }
+    }
+
+    /// The state after the segment that this one opens.
+    fn after(self, reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
+        let mut marks = self.marks;
+        let mut sequencer = Sequencer::following(reader.chain_version(), self.sequencer);
+        for entry in reader.entries_of(segment)? {
+            let record = decode_record(&entry)?;
+            if let Record::Started { mark } = record {
+                marks.push(Mark { mark, first_seq: sequencer.next_seq() });
+            }
+            sequencer.replay(&record, entry.position);
+        }
+        Ok(Self::new(&mut marks, sequencer.snapshot()))
+    }
+
+    pub(crate) fn read_stored(reader: &LogReader, segment: u64) -> Result<Self, LedgerError> {
         borsh::from_slice(&reader.checkpoint(segment)?)
             .map_err(|_| LedgerError::Undecodable(Position::start_of(segment)))
     }

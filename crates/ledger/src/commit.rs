@@ -59,7 +59,10 @@ impl Ledger {
         }
         // What has become durable is returned first, since the disk may stay full for long.
         if self.is_retrying && self.log().reader().end() == end {
-            self.write_all(now)?;
+            match self.write_all(now) {
+                Err(error) if error.is_temporary() && self.log().reader().end() > end => {}
+                outcome => outcome?,
+            }
         }
         self.tidy_up()
     }

@@ -34,6 +34,11 @@ pub enum LedgerError {
 }
 
 impl LedgerError {
+    /// Whether a part of the log fails its checksum, or is missing.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Log(LogError::Damaged { .. }))
+    }
+
     /// A lack of room or of descriptors is the only error after which [`Ledger::commit`] may be called again.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Log(error) if error.is_temporary())
@@ -218,8 +223,11 @@ impl Ledger {
         while records_left > 0 && self.sequencer.unread_below() > reader.segments().start {
             let entries = match reader.entries_of(self.sequencer.unread_below() - 1) {
                 Err(error) if error.is_temporary() => return,
-                // Damage is named to whoever reads that part, and must not stop the node.
-                entries => entries.unwrap_or_default(),
+                Err(error) => {
+                    tracing::warn!(%error, "the node can't tell which of that segment's blocks may still come late");
+                    Vec::new()
+                }
+                Ok(entries) => entries,
             };
             let decoded =
                 entries.iter().filter_map(|it| Some((decode_record(it).ok()?, it.position)));
@@ -326,7 +334,7 @@ fn restore(
     let segments = reader.segments();
     let newest = segments.clone().next_back();
     let Checkpoint { mut marks, sequencer: mut snapshot } = match newest {
-        Some(newest) => Checkpoint::read(reader, newest)?,
+        Some(newest) => Checkpoint::read_stored(reader, newest)?,
         None => Checkpoint::default(),
     };
     // This checkpoint does not list the slots that ended without a block, so the segments are read for

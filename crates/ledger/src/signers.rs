@@ -134,7 +134,7 @@ impl Shared {
         if let Some((_, were_checked)) = last.filter(|last| last.0 == segment) {
             return Ok(were_checked);
         }
-        let late = Checkpoint::read(&self.log, segment)?.sequencer.late;
+        let late = Checkpoint::read_stored(&self.log, segment)?.sequencer.late;
         let were_checked = late.is_some_and(|late| late.is_from_release_that_checks());
         self.known.lock().last_segment = Some((segment, were_checked));
         Ok(were_checked)

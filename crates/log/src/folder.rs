@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use rustix::io::Errno;
 
 use crate::format::{CommitHead, Extent, FORMAT_VERSION, Identity, MAGIC, SUM_BYTES, Secret, put};
 use crate::priority::Priority;
@@ -25,6 +26,11 @@ fn failed<'a>(
     name: &'a str,
 ) -> impl FnOnce(io::Error) -> LogError + 'a {
     move |cause| LogError::io(action, disk.folder().join(name), cause)
+}
+
+/// A bad sector gives this error, and so does a block that fails the file system's own checksum.
+fn is_bad_block(cause: &io::Error) -> bool {
+    Errno::from_io_error(cause) == Some(Errno::IO)
 }
 
 /// The numbers of the segment files, in order.
@@ -229,25 +235,61 @@ impl SegmentFile {
         self.named("measure", self.file.size())
     }
 
-    /// Reads from a block's start, and on to the end of the block in which `len` bytes end.
+    /// Reads from a block's start, and on to the end of the block in which `len` bytes end. A block
+    /// that the drive can't read comes as zeros, so it fails the checksums of its own records alone.
     pub fn read(&self, offset: u32, len: usize) -> Result<Bytes, LogError> {
-        self.timed_read(len, |len| self.file.read(offset.into(), len))
+        self.read_noting(offset, len, &mut Vec::new())
+    }
+
+    /// Also adds the offsets of such blocks to `unreadable`.
+    pub fn read_noting(
+        &self,
+        offset: u32,
+        len: usize,
+        unreadable: &mut Vec<u32>,
+    ) -> Result<Bytes, LogError> {
+        self.read_by(DiskFile::read, offset, len, unreadable)
     }
 
     pub fn read_gently(&self, offset: u32, len: usize) -> Result<Bytes, LogError> {
-        self.timed_read(len, |len| self.file.read_gently(offset.into(), len))
+        self.read_by(DiskFile::read_gently, offset, len, &mut Vec::new())
     }
 
-    fn timed_read(
+    fn read_by(
         &self,
+        read: fn(&(dyn DiskFile + 'static), u64, usize) -> io::Result<Bytes>,
+        offset: u32,
         len: usize,
-        read: impl FnOnce(usize) -> io::Result<Bytes>,
+        unreadable: &mut Vec<u32>,
     ) -> Result<Bytes, LogError> {
         let Folder { disk, priority, .. } = &self.folder;
-        let began = disk.now();
-        let outcome = read(len.next_multiple_of(BLOCK_BYTES));
+        let (began, padded) = (disk.now(), len.next_multiple_of(BLOCK_BYTES));
+        let outcome = match read(&*self.file, offset.into(), padded) {
+            Err(cause) if is_bad_block(&cause) => self.read_each_block(offset, padded, unreadable),
+            outcome => outcome,
+        };
         priority.note_read(len, disk.now().saturating_sub(began));
         self.named("read", outcome)
+    }
+
+    fn read_each_block(
+        &self,
+        offset: u32,
+        len: usize,
+        unreadable: &mut Vec<u32>,
+    ) -> io::Result<Bytes> {
+        let end = self.file.size()?.min(u64::from(offset) + len as u64);
+        let mut bytes = Vec::with_capacity(len);
+        for at in (u64::from(offset)..end).step_by(BLOCK_BYTES) {
+            match self.file.read(at, BLOCK_BYTES) {
+                Err(cause) if is_bad_block(&cause) => {
+                    unreadable.push(at as u32);
+                    bytes.resize(bytes.len() + BLOCK_BYTES, 0);
+                }
+                block => bytes.extend_from_slice(&block?),
+            }
+        }
+        Ok(bytes.into())
     }
 
     pub fn commit_head(&self, offset: u32) -> Result<Option<CommitHead>, LogError> {

@@ -2,12 +2,13 @@
 //! and measuring the disk.
 //!
 //! Chores run in order on the shared pool, or at once if the disk allows no threads. If the next file
-//! is not there in time, the writer does those that are left, so a busy pool never holds up a commit. A chore that
+//! is not there in time, the writer does chores until one has freed a file, so a busy pool never holds up a commit. A chore that
 //! finds no room or descriptor is skipped, since the log works without it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use keelway_pool::Task;
@@ -64,6 +65,8 @@ struct Work {
     making: Mutex<Making>,
     /// A trimmed segment whose file a full disk would not let go. Later ones must wait for it.
     unretired: Mutex<Option<u64>>,
+    /// How many files have gone or been reused.
+    retired: AtomicU64,
     failure: Mutex<Option<LogError>>,
 }
 
@@ -104,6 +107,7 @@ impl Keeper {
             spare: None.into(),
             making: Mutex::default(),
             unretired: None.into(),
+            retired: 0.into(),
             failure: None.into(),
         });
         if let Some(file) = spare {
@@ -134,8 +138,13 @@ impl Keeper {
     /// Hands over the file for `segment`, making it now if it was not prepared. Otherwise this waits
     /// for one write of a filling at most.
     pub fn take_spare(&mut self, segment: u64) -> Result<Spare, LogError> {
-        if self.work.spare.lock().is_none() {
-            self.finish();
+        // One old file makes up for the new one. After the limit was lowered, thousands may wait to go.
+        let retired = self.work.retired.load(SeqCst);
+        let is_due =
+            || self.work.spare.lock().is_none() && self.work.retired.load(SeqCst) == retired;
+        if is_due() {
+            let mut worker = self.worker.lock();
+            while is_due() && worker.step(false).is_some() {}
         }
         self.check()?;
         self.work.take_spare(segment)
@@ -276,9 +285,12 @@ impl Work {
         let first = self.unretired.lock().unwrap_or(segments.start);
         for segment in first..segments.end {
             *self.unretired.lock() = Some(segment);
+            // The writer may have made that file itself meanwhile.
+            let making = reuse_as.is_some().then(|| self.making.lock());
+            let is_free = |spare| making.as_ref().is_some_and(|it| spare >= it.taken_below);
             // On a full disk even a rename can fail, and removing is what helps.
-            let reused =
-                reuse_as.take().filter(|&spare| self.folder.rename(segment, spare).is_ok());
+            let reused = (reuse_as.take())
+                .filter(|&spare| is_free(spare) && self.folder.rename(segment, spare).is_ok());
             if reused.is_none() {
                 self.folder.remove(segment)?;
             }
@@ -287,6 +299,7 @@ impl Work {
             if let Some(spare) = reused {
                 self.adopt(self.folder.segment(spare)?)?;
             }
+            self.retired.fetch_add(1, SeqCst);
         }
         *self.unretired.lock() = None;
         Ok(())
@@ -316,6 +329,7 @@ mod tests {
 
     use super::*;
     use crate::SimDisk;
+    use crate::folder::list_segments;
 
     #[test]
     fn a_chore_that_comes_after_its_file_was_taken_leaves_it_alone() {
@@ -330,6 +344,24 @@ mod tests {
         drop(busy_worker);
         assert_eq!((taken.file.size().unwrap(), keeper.spare_bytes()), (0, 0));
         assert_eq!(keeper.take_spare(2).unwrap().file.segment, 2);
+    }
+
+    #[test]
+    fn the_writer_waits_for_one_of_many_trims_and_a_later_one_spares_its_file() {
+        let folder = Folder::open_or_create(Arc::new(SimDisk::new(1)), 7).unwrap();
+        (0..10).for_each(|segment| _ = folder.segment_or_create(segment).unwrap());
+        let mut keeper = Keeper::new(folder.clone(), Options::new(7, 1 << 20), None).unwrap();
+        let trim = |it| Chore::Retire { segments: it..it + 1, reuse_as: (it == 7).then_some(10) };
+        keeper.work.chores.lock().extend((0..8).map(trim));
+        let taken = keeper.take_spare(10).unwrap();
+        assert_eq!(list_segments(&*folder.disk).unwrap(), Vec::from_iter(1..=10));
+        taken.file.write_durably(0, &Blocks::zeroed(BLOCK_BYTES)).unwrap();
+        keeper.finish();
+        assert_eq!(list_segments(&*folder.disk).unwrap(), [8, 9, 10]);
+        assert_eq!(
+            (folder.segment_size(10).unwrap(), keeper.spare_bytes()),
+            (BLOCK_BYTES as u64, 0)
+        );
     }
 
     #[test]

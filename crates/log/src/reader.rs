@@ -308,7 +308,7 @@ impl LogReader {
         plan.lock().extend(on_disk.map(hint));
     }
 
-    /// Checks every head and meta of a sealed segment, which [`Self::entries`] takes from its index.
+    /// Checks every head and meta of a sealed segment, and the index that [`Self::entries`] takes them from.
     /// Opening has done the same for the newest.
     pub fn check_segment(&self, segment: u64) -> Result<(), LogError> {
         if segment + 1 >= self.segments().end {
@@ -316,8 +316,11 @@ impl LogReader {
         }
         let held = self.held_from(Position::start_of(segment)).unwrap_or_default();
         let check = || {
-            Scan::of_sealed(&self.file(segment)?, self.shared.folder.extent(segment)?, held)
-                .map(drop)
+            let (file, extent) = (self.file(segment)?, self.shared.folder.extent(segment)?);
+            match Scan::of_sealed(&file, extent, held)?.is_index_damaged()? {
+                true => Err(self.damaged(file.at(extent.end))),
+                false => Ok(()),
+            }
         };
         check().map_err(|error| self.unless_trimmed(Position::start_of(segment), error))
     }
@@ -372,10 +375,17 @@ impl LogReader {
         if let Some(index) = self.shared.caches.lock().indexes.get(segment) {
             return Ok(index);
         }
-        let (file, extent) = (self.file(segment)?, self.shared.folder.extent(segment)?);
-        let index = Arc::new(match stored_index(&file, extent)? {
-            Some(index) => index,
-            None => Scan::of_sealed(&file, extent, Bytes::new())?.index,
+        let file = self.file(segment)?;
+        let index = Arc::new(match self.shared.folder.extent(segment) {
+            Ok(extent) => match stored_index(&file, extent)? {
+                Some(index) => index,
+                None => Scan::of_sealed(&file, extent, Bytes::new())?.index,
+            },
+            // The damage is in the next segment's first head, and this one may be sound.
+            Err(damage @ LogError::Damaged { .. }) => {
+                Scan::index_without_extent(&file)?.ok_or(damage)?
+            }
+            Err(error) => return Err(error),
         });
         self.shared.caches.lock().indexes.insert(segment, index.clone());
         Ok(index)

@@ -79,6 +79,8 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
             .is_some()
         && spare.size()? >= BLOCK_BYTES as u64
         && torn.is_empty()
+        // A running writer may have started it since it was read. The reader then sees the log as it was.
+        && (access == Access::Write || spare.commit_head(0)?.is_none())
     {
         return Err(folder.damaged(Position::start_of(next)));
     }

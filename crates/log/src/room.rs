@@ -23,6 +23,8 @@ const MOST_MARGIN_BYTES: u64 = 256 << 20;
 const AMPLE_BYTES: u64 = 16 << 30;
 /// The floor is this much below the log's peak, or half of the peak if that is more.
 const MOST_BYTES_GIVEN_UP: u64 = 1 << 30;
+/// More than trims ever take a log below its floor.
+const SEGMENTS_BELOW_FLOOR: u64 = 4;
 /// How long freed room may take to show as free, and how long a hidden limit is heeded.
 /// Btrfs shows it after its next transaction, which is due every 30 s.
 const SETTLING_TIME: Duration = Duration::from_secs(60);
@@ -122,6 +124,8 @@ pub(crate) struct Gauge {
     options: Options,
     /// The largest that the log has been, in this run or an earlier one.
     peak_bytes: u64,
+    is_peak_saved: bool,
+    has_measured: bool,
     /// The log's files and the free space together.
     left_bytes: u64,
     had_margin: bool,
@@ -141,17 +145,35 @@ impl Gauge {
             ..Shares::default()
         };
         let (left_bytes, before_trims, hidden_limit) = Default::default();
-        Self { room, options, peak_bytes, left_bytes, had_margin: true, before_trims, hidden_limit }
+        Self {
+            room,
+            options,
+            peak_bytes,
+            is_peak_saved: peak_bytes > 0,
+            has_measured: false,
+            left_bytes,
+            had_margin: true,
+            before_trims,
+            hidden_limit,
+        }
     }
 
-    /// Returns the log's peak if the floor depends on it, so that the next run must know it.
+    /// Returns the log's peak if the next run must know it: the floor may depend on it, or an older one is saved.
     pub fn measure(&mut self, disk: &dyn Disk, log_bytes: u64, now: Duration) -> Option<u64> {
         let (limit, size) = (self.options.limit_bytes, disk.size().unwrap_or(u64::MAX));
         let margin = MOST_MARGIN_BYTES.min(size / 8);
         let left = self.measure_left(disk, log_bytes, margin, now);
 
+        let floor_of = |peak: u64| peak - MOST_BYTES_GIVEN_UP.min(peak / 2);
+        // No trim for room goes this far, so the peak is from before a lower limit or a removal by hand.
+        let slack = SEGMENTS_BELOW_FLOOR * self.options.segment_bytes;
+        if !std::mem::replace(&mut self.has_measured, true)
+            && log_bytes + slack < floor_of(self.peak_bytes)
+        {
+            self.peak_bytes = log_bytes;
+        }
         self.peak_bytes = self.peak_bytes.max(log_bytes).min(limit);
-        let floor_by_peak = self.peak_bytes - MOST_BYTES_GIVEN_UP.min(self.peak_bytes / 2);
+        let floor_by_peak = floor_of(self.peak_bytes);
         let least = self.options.least_kept_bytes.min(size / 2);
         let floor_bytes = floor_by_peak.max(least);
         let allowed_bytes = left.saturating_sub(margin).max(floor_bytes).min(limit);
@@ -164,7 +186,10 @@ impl Gauge {
             is_lacking: !can_give && left.saturating_sub(log_bytes) < margin / 2,
             is_ample: left.saturating_sub(log_bytes) > AMPLE_BYTES,
         };
-        (floor_by_peak > least).then_some(self.peak_bytes)
+        // Some disks shrink as other programs fill their pool, and `least` and the limit shrink with them.
+        let is_bound_by_disk = limit >= size / 4 * 3;
+        self.is_peak_saved |= floor_by_peak > least || is_bound_by_disk;
+        self.is_peak_saved.then_some(self.peak_bytes)
     }
 
     fn measure_left(&mut self, disk: &dyn Disk, log_bytes: u64, margin: u64, now: Duration) -> u64 {

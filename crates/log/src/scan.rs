@@ -2,17 +2,22 @@
 //!
 //! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
 //! damage if any head in the file says that it was durable. Otherwise a crash may have torn it, and
-//! it starts the torn tail, even if later commits that were in flight with it are whole.
+//! it starts the torn tail, even if later commits that were in flight with it are whole. A commit with a
+//! block that the drive can't read is never taken for torn, since it may be whole.
 
 use bytes::Bytes;
 
 use crate::folder::SegmentFile;
-use crate::format::{COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead};
+use crate::format::{
+    COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, SUM_BYTES,
+};
 use crate::index::Index;
 use crate::{BLOCK_BYTES, LogError};
 
 /// A restart waits for each of these reads in turn, so they are few.
 const CHUNK_BYTES: usize = 4 << 20;
+/// The least that a drive writes at once.
+const SECTOR_BYTES: usize = 512;
 
 pub struct Scan<'a> {
     file: &'a SegmentFile,
@@ -30,6 +35,10 @@ pub struct Scan<'a> {
     pub follows_unsynced: bool,
     /// Where the commits with a blob that fails its checksum start.
     with_bad_blob: Vec<u32>,
+    /// The blocks that the drive could not read, the last time that it was asked.
+    unreadable: Vec<u32>,
+    /// Whether the commit that was last read has such a block.
+    met_unreadable: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -39,7 +48,7 @@ impl<'a> Scan<'a> {
         let mut scan = Self::new(file)?;
         scan.walk_to_fault()?;
         // Beside a running writer, the faulty commit may have been finished in the meantime.
-        while scan.durable_end > scan.end {
+        while scan.durable_end > scan.end || scan.met_unreadable {
             let fault = scan.end;
             scan.walk_to_fault()?;
             if scan.end == fault {
@@ -61,6 +70,33 @@ impl<'a> Scan<'a> {
         if scan.end == extent.end { Ok(scan) } else { Err(file.folder.damaged(file.at(scan.end))) }
     }
 
+    /// The index of a sealed segment whose extent is lost. One that is stored where the commits end
+    /// shows that none is missing.
+    pub fn index_without_extent(file: &'a SegmentFile) -> Result<Option<Index>, LogError> {
+        let mut scan = Self::new(file)?;
+        while scan.walk_commit()? {}
+        stored_index(file, Extent { end: scan.end, index_bytes: scan.index.stored_bytes() as u32 })
+    }
+
+    /// Whether the index after the walked commits was written whole, and has changed since. After a crash
+    /// or on a full disk, all or some of its sectors may never have been written, which is no damage.
+    pub fn is_index_damaged(&mut self) -> Result<bool, LogError> {
+        let len = self.index.stored_bytes();
+        let expected = self.index.encode(self.file.folder.secret, self.file.at(self.end));
+        let stored = self.bytes(self.end, len)?;
+        let (Some(stored), expected) = (stored.get(..len), &expected[..len]) else {
+            return Ok(false);
+        };
+        let is_this_index = stored[..SUM_BYTES] == expected[..SUM_BYTES]
+            || stored[SUM_BYTES..] == expected[SUM_BYTES..];
+        let is_nearly_equal = |(stored, expected): (&[u8], &[u8])| {
+            let changed = stored.iter().zip(expected).filter(|(a, b)| a != b).count();
+            changed > 0 && 4 * changed <= expected.iter().filter(|&&byte| byte != 0).count()
+        };
+        Ok(is_this_index
+            && stored.chunks(SECTOR_BYTES).zip(expected.chunks(SECTOR_BYTES)).any(is_nearly_equal))
+    }
+
     fn new(file: &'a SegmentFile) -> Result<Self, LogError> {
         let (size, index) = (file.size()?, Index::default());
         Ok(Self {
@@ -74,6 +110,8 @@ impl<'a> Scan<'a> {
             torn_heads: Vec::new(),
             follows_unsynced: false,
             with_bad_blob: Vec::new(),
+            unreadable: Vec::new(),
+            met_unreadable: false,
         })
     }
 
@@ -84,8 +122,10 @@ impl<'a> Scan<'a> {
             return Ok(self.chunk.slice(skip..));
         }
         let left = self.size.saturating_sub(offset.into()) as usize;
+        let len = len.max(CHUNK_BYTES).min(left);
+        self.unreadable.retain(|&at| at < offset || (at - offset) as usize >= len);
         (self.chunk, self.chunk_start) =
-            (self.file.read(offset, len.max(CHUNK_BYTES).min(left))?, offset);
+            (self.file.read_noting(offset, len, &mut self.unreadable)?, offset);
         Ok(self.chunk.clone())
     }
 
@@ -117,7 +157,7 @@ impl<'a> Scan<'a> {
             self.index.truncate(start);
             return Ok(false);
         };
-        self.with_bad_blob.extend((!blobs_match).then_some(start));
+        self.with_bad_blob.extend((!blobs_match && !self.met_unreadable).then_some(start));
         self.end = next;
         Ok(true)
     }
@@ -125,8 +165,12 @@ impl<'a> Scan<'a> {
     /// Indexes the commit at `end`. Returns where the next one starts, and whether its blobs are sound.
     fn read_commit(&mut self) -> Result<Option<(u32, bool)>, LogError> {
         let start = self.end;
-        let Some(head) = self.head(start)? else { return Ok(None) };
-        let bytes = self.bytes(start, head.len as usize)?;
+        let head = self.head(start)?;
+        let len = head.as_ref().map_or(COMMIT_HEAD_BYTES as u32, |head| head.len);
+        let bytes = self.bytes(start, len as usize)?;
+        let blocks = start..start.saturating_add(len);
+        self.met_unreadable = self.unreadable.iter().any(|at| blocks.contains(at));
+        let Some(head) = head else { return Ok(None) };
         let padded = head.len.checked_next_multiple_of(BLOCK_BYTES as u32);
         let next = padded.and_then(|len| len.checked_add(start)).filter(|&next| next > start);
         let commit = bytes.get(..head.len as usize);

@@ -158,6 +158,11 @@ impl Log {
         Ok(log)
     }
 
+    /// The largest that the log on this disk has been, or 0 if that is not saved.
+    pub fn saved_peak_bytes(disk: Arc<dyn Disk>) -> u64 {
+        Folder::open(disk).map_or(0, |folder| folder.saved_peak())
+    }
+
     /// A reader of this log's durable records. It keeps a [`RealDisk`](crate::RealDisk) locked.
     pub fn reader(&self) -> LogReader {
         self.reader.clone()

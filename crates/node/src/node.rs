@@ -332,7 +332,10 @@ fn open(
         None => Arc::new(folder.disk.subfolder(LOG_FOLDER).map_err(LedgerError::from)?),
     };
     // The rest of a small disk is left for fetched blocks and other programs.
-    let limit = settings.log_limit.0.min(disk.size().unwrap_or(u64::MAX) / 8 * 7);
+    let share = disk.size().unwrap_or(u64::MAX) / 8 * 7;
+    // A disk can shrink, as a ZFS dataset does. The log then gives up room only down to its floor.
+    let peak = keelway_log::Log::saved_peak_bytes(disk.clone());
+    let limit = settings.log_limit.0.min(share.max(peak + summary_limit_bytes(peak + peak / 32)));
     let workers = settings.owner_count();
     let socket_groups = footprint::socket_groups(&settings);
     let port = Port::bind(settings.listen, socket_groups).map_err(|cause| NodeError::Bind {

@@ -96,7 +96,7 @@ impl Archive {
             self.read_on(&self.reader)?;
             let oldest = self.reader.segments().start;
             if self.with_slots(|slots| slots.oldest < oldest) == Some(true) {
-                let trimmed = Checkpoint::read(&self.reader, oldest)?.sequencer.closed;
+                let trimmed = Checkpoint::read_or_blank(&self.reader, oldest)?.sequencer.closed;
                 self.with_slots(|slots| slots.note_oldest(oldest, trimmed));
             }
             Ok(())

@@ -54,12 +54,16 @@ impl Fault {
     }
 }
 
-/// The oldest segment, and the checkpoint that tells what was trimmed before it.
+/// The oldest segment, and the checkpoint that tells what was trimmed before it. Without that checkpoint
+/// no consumer can start in the segment, so it then counts as trimmed.
 pub(crate) fn oldest_checkpoint(log: &LogReader) -> Result<(u64, Checkpoint), LedgerError> {
+    let mut oldest = 0;
     loop {
-        let oldest = log.segments().start;
+        let kept = log.segments();
+        oldest = kept.start.max(oldest);
         match Checkpoint::read(log, oldest) {
             Err(LedgerError::Log(LogError::Trimmed { .. })) => {}
+            Err(error) if error.is_damage() && oldest + 1 < kept.end => oldest += 1,
             checkpoint => return Ok((oldest, checkpoint?)),
         }
     }

@@ -106,7 +106,7 @@ pub(crate) fn locate(
 
 /// The oldest segment that is not about to go, and the state before it.
 fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnapshot), Fault> {
-    let kept = log.segments();
+    let kept = oldest_checkpoint(log)?.0..log.segments().end;
     let count = kept.end - kept.start;
     let capacity = log.room().capacity_bytes();
     let will_trim = kept.start > 0 || log_bytes > capacity - capacity / NEARLY_FULL_ONE_IN;
@@ -182,7 +182,8 @@ fn at_live(log: &LogReader, head: &Head, now: Present) -> Result<Place, Fault> {
         before.highest_begun().max(before.missed.gaps.last()) < Some(early_from)
             && !head.open.iter().any(|&slot| before.has_begun(slot))
     };
-    let segment = last_segment_where(log, log.segments(), none_begun)?.min(head.segment);
+    let kept = oldest_checkpoint(log)?.0..log.segments().end;
+    let segment = last_segment_where(log, kept, none_begun)?.min(head.segment);
     // Trimming may have cut into an open slot since the head was read.
     let before = Checkpoint::read(log, segment)?.sequencer;
     for &slot in &head.open {
@@ -202,7 +203,7 @@ fn at_slot(log: &LogReader, slot: u64, if_too_old: IfTooOld, now: Present) -> Re
     let all_ahead = |before: &SequencerSnapshot| {
         before.highest_begun() < Some(slot) && before.gaps_reported_below <= slot
     };
-    let segment = last_segment_where(log, log.segments(), all_ahead)?;
+    let segment = last_segment_where(log, oldest..log.segments().end, all_ahead)?;
     // The search ends on the oldest segment by default, and that may no longer be the one checked above.
     if segment != oldest && Checkpoint::read(log, segment)?.sequencer.highest_begun() >= Some(slot)
     {

@@ -66,7 +66,7 @@ pub fn first_segment_of(
     if candidates.is_empty() {
         return Ok(None);
     }
-    let oldest = Checkpoint::read(reader, candidates.start)?.sequencer;
+    let oldest = Checkpoint::read_or_blank(reader, candidates.start)?.sequencer;
     if oldest.has_begun(slot) {
         let first = FirstSegment { segment: candidates.start, head_is_trimmed: true };
         return Ok((!oldest.closed.contains(slot)).then_some(first));

@@ -8,12 +8,14 @@ mod rig;
 use std::sync::Arc;
 
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
-use keelway_ledger::{LedgerSettings, Pipeline};
+use keelway_ledger::{Checkpoint, LedgerSettings, Pipeline};
 use keelway_log::{LogReader, Options, SimDisk};
+use keelway_proto::Start;
 use keelway_reassembly::{
     AbandonReason, ConflictKind, DropReason, Load, MemoryLimits, Now, Origin, Packet, Window,
     verify_proof,
 };
+use keelway_stream::Subscription;
 use keelway_stream::archive::{
     Archive, Audit, DropSummary, Ending, Holdings, Remembered, SlotSummary, SummaryWriter,
     audit_segment, recall,
@@ -331,4 +333,38 @@ fn a_proof_that_came_after_its_block_is_listed_for_as_long_as_the_log_has_the_sl
     let archive = Archive::new(node.reader());
     assert!(!archive.sets(5).unwrap().is_empty());
     assert_eq!(archive.held_in(5..6).unwrap().slots[&5].proof_kinds, [ConflictKind::Equivocation]);
+}
+
+#[test]
+fn a_damaged_checkpoint_costs_no_block_and_no_cursor() {
+    for limit_bytes in [ROOMY, 1 << 20] {
+        let mut node = Node::new(limit_bytes);
+        node.send_blocks(1..60);
+        let (disk, kept) = (node.disk.clone(), node.reader().segments());
+        let open = || LogReader::open(Arc::new(disk.clone())).unwrap();
+        let read = |start| rig::drain(&mut Subscription::open(open(), &start).unwrap()).unwrap();
+        let blocks = || {
+            let archive = Archive::new(open());
+            Vec::from_iter((1..60).map(|slot| fetch(&archive, slot, &block(slot, 0)[4].root)))
+        };
+        let (events, whole, intact) = (read(Start::Oldest), blocks(), disk.snapshot());
+        let (had, owed) = events.split_at(events.len() / 2);
+        let from_slot = read(Start::Slot(55));
+        for segment in kept.start..kept.end - 1 {
+            disk.rollback(&intact);
+            let stored = Checkpoint::read(&open(), segment).unwrap();
+            disk.rot_at(&format!("{segment:010}.segment"), 60);
+            assert!(open().checkpoint(segment).is_err());
+            assert!(blocks() == whole, "segment {segment}");
+            assert!(read(Start::Cursor(had.last().unwrap().cursor.clone())) == owed);
+            assert!(read(Start::Slot(55)) == from_slot);
+            assert_eq!(read(Start::Oldest).last().unwrap().seq, events.last().unwrap().seq);
+            if segment > kept.start || segment == 0 {
+                let facts = |Checkpoint { marks, sequencer: it }| {
+                    (marks, it.next_seq, it.open, it.ended, it.closed, it.gaps_reported_below)
+                };
+                assert_eq!(facts(Checkpoint::read(&open(), segment).unwrap()), facts(stored));
+            }
+        }
+    }
 }

@@ -147,6 +147,8 @@ struct State {
     hangs: bool,
     /// A byte of a file, and how many more reads get it wrong.
     misread: Option<(FileId, u64, u32)>,
+    /// A byte of a file at which reads fail.
+    bad_block: Option<(FileId, u64)>,
     allows_threads: bool,
     clock: Option<Box<dyn FnMut() -> Duration + Send>>,
 }
@@ -226,6 +228,7 @@ impl SimDisk {
             refuses_opens: false,
             hangs: false,
             misread: None,
+            bad_block: None,
             allows_threads: false,
             clock: None,
         })))
@@ -376,6 +379,12 @@ impl SimDisk {
         state.misread = state.held.names.get(name).map(|&file| (file, offset, times));
     }
 
+    /// Has every read of this byte fail, as at a bad sector. It ends an earlier such fault.
+    pub fn fail_reads_at(&self, name: &str, offset: u64) {
+        let mut state = self.0.lock();
+        state.bad_block = state.held.names.get(name).map(|&file| (file, offset));
+    }
+
     /// Flips a bit of the given byte, if there is such a byte.
     pub fn rot_at(&self, name: &str, offset: u64) {
         let state = &mut *self.0.lock();
@@ -510,6 +519,10 @@ impl DiskFile for SimFile {
         let mut state = self.disk.0.lock();
         let rest = self.contents(&mut state)?.bytes.get(offset as usize..).unwrap_or_default();
         let mut bytes = rest[..len.min(rest.len())].to_vec();
+        let asked = offset..offset + bytes.len() as u64;
+        if state.bad_block.is_some_and(|(file, at)| file == self.file && asked.contains(&at)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         if let Some((file, at, times @ 1..)) = &mut state.misread
             && *file == self.file
             && let Some(byte) = at.checked_sub(offset).and_then(|at| bytes.get_mut(at as usize))

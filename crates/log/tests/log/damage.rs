@@ -1,7 +1,10 @@
-use std::sync::Arc;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use keelway_log::{
-    BLOCK_BYTES, Blocks, Disk, Log, LogError, LogReader, Options, Position, SimDisk,
+    BLOCK_BYTES, Blocks, Disk, DiskFile, Log, LogError, LogReader, Options, Position, SimDisk,
 };
 
 use crate::model::{Model, Records, TINY, open, read_all, segment_name};
@@ -182,4 +185,141 @@ fn a_misread_at_a_start_erases_nothing() {
             }
         }
     }
+}
+
+#[test]
+fn a_block_that_cannot_be_read_spoils_its_own_records_and_is_never_a_torn_tail() {
+    let (mut harmless, mut blobs, mut refusals) = (0, 0, 0);
+    for seed in 0..4 {
+        let (disk, records, last_commit) = written(seed);
+        let (newest, end) = (last_commit.segment(), open(&disk).unwrap().reader().end());
+        let spare = disk.open_or_create(&segment_name(newest + 1)).unwrap();
+        spare.write_durably(0, &Blocks::zeroed(64 << 10)).unwrap();
+        let intact = disk.snapshot();
+        for (segment, offset) in (newest - 1..=newest + 1)
+            .flat_map(|segment| (0..64 << 10).step_by(BLOCK_BYTES).map(move |at| (segment, at)))
+        {
+            disk.rollback(&intact);
+            disk.fail_reads_at(&segment_name(segment), offset);
+            let start = Position::from(u64::from(Position::start_of(segment)) + offset);
+            let block_end = Position::from(u64::from(start) + BLOCK_BYTES as u64);
+            let near = Position::from(u64::from(start) - offset.min(300))..block_end;
+            let may_be_a_head = records.range(near).next().is_some() || start == end || offset == 0;
+            let reader = match open(&disk) {
+                Err(LogError::Damaged { .. }) if segment >= newest && may_be_a_head => {
+                    refusals += 1;
+                    continue;
+                }
+                opened => opened.unwrap().reader(),
+            };
+            assert_eq!(reader.end(), end, "{start}");
+            let first = records.range(..start).next_back().map_or(start, |it| *it.0);
+            let mut spoiled = 0;
+            for (&at, (_, blob)) in records.iter().filter(|it| it.0.offset() > 0) {
+                match reader.blob(at) {
+                    Err(LogError::Damaged { .. }) if (first..block_end).contains(&at) => {
+                        spoiled += 1
+                    }
+                    read => assert_eq!(read.unwrap(), blob),
+                }
+            }
+            assert!(reader.entries_of(newest - 1).is_ok(), "{start}");
+            *if spoiled > 0 { &mut blobs } else { &mut harmless } += 1;
+        }
+    }
+    assert!(harmless > 0 && blobs > 0 && refusals > 0);
+}
+
+#[test]
+fn a_damaged_first_head_spoils_nothing_of_the_segment_before() {
+    let (disk, records, last_commit) = written(8);
+    disk.rot_at(&segment_name(last_commit.segment() - 1), 2);
+    assert!(read_all(&open(&disk).unwrap().reader()).unwrap() == records);
+}
+
+#[test]
+fn a_check_names_a_flipped_bit_in_an_index_but_not_one_that_was_never_written() {
+    let (disk, _, last_commit) = written(9);
+    let (segment, intact) = (last_commit.segment() - 1, disk.snapshot());
+    let check = || LogReader::open(Arc::new(disk.clone())).unwrap().check_segment(segment);
+    // The next segment's first head says where the index is.
+    let head = disk.open(&segment_name(segment + 1)).unwrap().read(0, BLOCK_BYTES).unwrap();
+    let [start, len] =
+        [20, 24].map(|at| u64::from(u32::from_le_bytes(head[at..at + 4].try_into().unwrap())));
+    for at in [start, start + len / 2, start + len - 1] {
+        disk.rot_at(&segment_name(segment), at);
+        assert!(matches!(check(), Err(LogError::Damaged { offset, .. }) if offset == start));
+        disk.rollback(&intact);
+    }
+    let file = disk.open(&segment_name(segment)).unwrap();
+    file.write_durably(start, &Blocks::zeroed(BLOCK_BYTES)).unwrap();
+    check().unwrap();
+}
+
+/// Runs a step of the writer's just before a reader opens a file.
+struct Overtaken<F>(SimDisk, Mutex<F>);
+
+impl<F: FnMut(&str) + Send> Disk for Overtaken<F> {
+    fn folder(&self) -> &Path {
+        self.0.folder()
+    }
+
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.0.list(visit)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.1.lock().unwrap()(name);
+        self.0.open(name)
+    }
+
+    fn open_or_create(&self, _: &str) -> io::Result<Arc<dyn DiskFile>> {
+        unreachable!("a reader changes nothing")
+    }
+
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        unreachable!("a reader changes nothing")
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        unreachable!("a reader changes nothing")
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        unreachable!("a reader changes nothing")
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+
+    fn allows_threads(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_writer_that_starts_a_segment_during_each_try_of_a_reader_is_not_damage() {
+    let disk = SimDisk::new(1);
+    let options = Options { limit_bytes: 1 << 30, ..TINY };
+    let mut log = Log::open(Arc::new(disk.clone()), options).unwrap();
+    let mut write_segment = move || {
+        log.start_segment("checkpoint".into());
+        log.append(b"meta", vec![1; 20 << 10].into());
+        log.commit().unwrap();
+        segment_name(log.reader().end().segment())
+    };
+    let mut newest = write_segment();
+    // The reader has then found the spare file unused.
+    let overtake = move |name: &str| {
+        if name == newest {
+            newest = write_segment();
+        }
+    };
+    let reader = LogReader::open(Arc::new(Overtaken(disk, Mutex::new(overtake)))).unwrap();
+    assert_eq!(read_all(&reader).unwrap().len(), 2);
 }

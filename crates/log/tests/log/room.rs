@@ -123,3 +123,28 @@ fn a_log_that_takes_the_place_of_an_open_one_is_left_alone() {
     assert!(read_all(&read(&path)).unwrap() == others);
     assert!(RealDisk::open_read_only(&path).unwrap().free_bytes().is_some());
 }
+
+#[test]
+fn a_peak_from_before_a_lower_limit_or_a_removal_stalls_no_log() {
+    for is_by_hand in [false, true] {
+        let (disk, mut model, mut log) = full_log();
+        if is_by_hand {
+            model.kept_from = log.reader().segments().end - 6;
+            log.trim_through(model.kept_from - 1).unwrap();
+        } else {
+            drop(log);
+            let lower = Options { limit_bytes: 400 << 10, ..OPTIONS };
+            log = Log::open(Arc::new(disk.clone()), lower).unwrap();
+            make_room(&mut log, &mut model);
+            assert!(Log::saved_peak_bytes(Arc::new(disk.clone())) <= lower.limit_bytes);
+        }
+        drop(log);
+        disk.set_capacity(Some(1 << 20));
+        log = Log::open(Arc::new(disk.clone()), OPTIONS).unwrap();
+        let until = log.reader().end().segment() + 40;
+        while log.reader().end().segment() < until {
+            model.write(&mut log, 1).unwrap();
+            log.measure_room(Duration::ZERO);
+        }
+    }
+}

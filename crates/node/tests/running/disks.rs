@@ -211,3 +211,25 @@ async fn a_folder_that_comes_over_the_path_is_left_alone_and_the_status_says_so(
     assert_eq!((count(path), count(&path.join("log"))), (2, 0));
     assert!(!rig.folder.path().join("moved/api.sock").exists());
 }
+
+#[tokio::test]
+async fn restarts_on_a_disk_that_shrinks_keep_the_log_at_its_floor() {
+    let (mut rig, disk) = rig_with_disk();
+    rig.settings.log_limit = Size::mib(16);
+    let node = rig.start();
+    for slot in TIP - 40..TIP {
+        node.submit_fragments(rig.block(slot, 12).fragments()).await.unwrap();
+    }
+    node.flush().await.unwrap();
+    drop(node);
+    let peak = disk.used_bytes();
+    for _ in 0..12 {
+        // Other programs have taken all that the last run freed.
+        disk.set_size(disk.used_bytes() + (256 << 10));
+        let node = rig.start();
+        wait_for(&node, |status| status.ready);
+        node.flush().await.unwrap();
+    }
+    let segment_bytes = 1 << 20;
+    assert!(disk.used_bytes() + 3 * segment_bytes > peak / 2, "{} of {peak}", disk.used_bytes());
+}

@@ -97,6 +97,21 @@ impl Sequencer {
         Self { closed, missed, ancestry, late, gaps_reported_below, next_seq, ..empty }
     }
 
+    /// A sequencer that needs only the records after `snapshot` to give a later snapshot. It knows no
+    /// earlier set, so it is of no other use.
+    pub fn following(chain_version: u16, snapshot: SequencerSnapshot) -> Self {
+        let (open, ended) = (snapshot.open.clone(), snapshot.ended.clone());
+        let first_segment = snapshot.replay_from_segment;
+        let mut sequencer = Self::new(chain_version, MemoryLimits::default(), snapshot);
+        for (slots, ending) in [(open, Ending::Open), (ended, Ending::Abandoned)] {
+            for slot in slots.runs().flatten() {
+                let state = sequencer.track(slot);
+                (state.ending, state.first_segment) = (ending, first_segment);
+            }
+        }
+        sequencer
+    }
+
     /// Takes on a record of an earlier run.
     pub fn replay(&mut self, record: &Record, position: Position) {
         self.note_record(record, position);

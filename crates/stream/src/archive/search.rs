@@ -29,7 +29,7 @@ pub fn index_slots(
 ) -> Result<BTreeMap<u64, SlotIndex>, LedgerError> {
     let (mut found, mut segments) = (SlotIndexes::new(MOST_BYTES), reader.segments());
     while !wanted.is_empty() && !segments.is_empty() {
-        let before = Checkpoint::read(reader, segments.start)?.sequencer;
+        let before = Checkpoint::read_or_blank(reader, segments.start)?.sequencer;
         wanted.retain(|&slot| !before.closed.contains(slot));
         if wanted.is_empty() {
             break;
@@ -60,7 +60,7 @@ pub fn index_slots(
 pub fn end_of_hole(reader: &LogReader, slot: u64, closed: &SlotSet) -> Result<u64, LedgerError> {
     let segments = reader.segments();
     let segment = last_segment_where(reader, segments.clone(), |before| !before.has_begun(slot))?;
-    let before = Checkpoint::read(reader, segment)?.sequencer;
+    let before = Checkpoint::read_or_blank(reader, segment)?.sequencer;
     let after = match segment + 1 < segments.end {
         true => &Checkpoint::read(reader, segment + 1)?.sequencer.closed,
         false => closed,

@@ -86,7 +86,8 @@ impl Ledger {
     }
 
     fn release_oldest(&mut self, now: Now) {
-        if let Some(segment) = self.log().segment_to_trim().filter(|_| self.released.is_none()) {
+        if let Some(segment) = self.log().last_segment_to_trim().filter(|_| self.released.is_none())
+        {
             self.release(segment, now);
             let last = self.journal.appended.last();
             self.released =

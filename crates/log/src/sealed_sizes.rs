@@ -69,6 +69,16 @@ impl SealedSizes {
         self.sizes.lock().total
     }
 
+    /// The last of the fewest oldest segments that have `bytes` between them, or else the last of all.
+    pub fn last_to_free(&self, mut bytes: u64) -> u64 {
+        let sizes = self.sizes.lock();
+        let too_few = sizes.each.iter().take_while(|&&size| {
+            bytes = bytes.saturating_sub(size.into());
+            bytes > 0
+        });
+        sizes.oldest + too_few.count().min(sizes.each.len().saturating_sub(1)) as u64
+    }
+
     pub fn push(&mut self, bytes: u64) {
         let mut sizes = self.sizes.lock();
         if sizes.each.len() == sizes.each.capacity() {

@@ -536,6 +536,15 @@ impl Log {
         (self.is_over_limit() || self.out_of_room).then(|| self.reader.segments().start)
     }
 
+    /// Like [`Self::segment_to_trim`], but a log that is far over its limit gets the last of all that must go
+    /// before it takes new records. After the limit was lowered, a commit for each would hold those up.
+    pub fn last_segment_to_trim(&self) -> Option<u64> {
+        let most =
+            self.folder.room.shares().allowed_bytes.saturating_add(self.options.segment_bytes);
+        self.segment_to_trim()?;
+        Some(self.sealed_sizes.last_to_free(self.reserved_bytes().saturating_sub(most)))
+    }
+
     /// Drops the segments up to and including `segment`, except the newest. Readers lose them at
     /// once. The files go soon after, oldest first, so a crash may bring some of them back.
     pub fn trim_through(&mut self, segment: u64) -> Result<(), LogError> {
@@ -555,7 +564,11 @@ impl Log {
         if reuse {
             self.spare = SparePlan::Named;
         }
-        self.keeper.assign(Chore::Retire { segments, reuse_as: reuse.then_some(kept.end) });
+        // Each is a chore of its own, so that a writer that needs a file waits for only one.
+        let mut reuse_as = reuse.then_some(kept.end);
+        for it in segments {
+            self.keeper.assign(Chore::Retire { segments: it..it + 1, reuse_as: reuse_as.take() });
+        }
         if std::mem::take(&mut self.out_of_room) {
             self.reader.stall_watch().during(&*self.folder.disk, || self.keeper.finish());
         }

@@ -165,3 +165,19 @@ fn a_commit_that_found_room_is_announced_though_the_next_finds_none() {
     assert!(matches!(logged.last().unwrap().record, Record::Event { seq: 1, .. }));
     assert!(books.finish(rig.now).unwrap_err().is_disk_full());
 }
+
+#[test]
+fn a_lower_limit_holds_new_records_up_for_one_commit() {
+    let mut rig = Rig::with(Setup { log_bytes: LOG_BYTES, ..Setup::default() });
+    for set in (0..35).flat_map(|n| block(10 + 2 * n, &[EVEN; 3])) {
+        rig.send(&set.fragments);
+    }
+    let log = keelway_log::Options::new(crate::rig::CHAIN, LOG_BYTES / 4);
+    let settings = keelway_ledger::LedgerSettings { log, memory: rig.setup.memory, mark: 2 };
+    let disk = Arc::new(rig.disk.clone());
+    rig.pipeline.books =
+        keelway_ledger::Ledger::open(disk, settings, rig.setup.window, rig.now).unwrap();
+    assert!(rig.pipeline.books.log().is_far_over_limit());
+    step(&mut rig, &mut Vec::new());
+    assert!(!rig.pipeline.books.log().is_far_over_limit());
+}

@@ -15,6 +15,6 @@ So it is damage only if it is recognisably this index, and a sector of it differ
 
 **Tests.** `a_writer_that_starts_a_segment_during_each_try_of_a_reader_is_not_damage` and `a_check_names_a_flipped_bit_in_an_index_but_not_one_that_was_never_written`. I saw both fail without the fix.
 
-**Script.** `verify_calls_running_log_damaged.py`: R16.
+**Script.** `verify_calls_running_log_damaged.py`: passed once.
 
 **Cost.** One more read for each segment in `log verify`.

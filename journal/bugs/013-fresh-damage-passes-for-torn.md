@@ -23,5 +23,6 @@ A replay into a new folder and the slot summaries write none.
 
 **Script.** `fresh_damage_passes_for_torn.py`: passed.
 
-**Cost.** Every commit waits for two syncs in turn, and writes 4 KiB more. COST
+**Cost.** Every commit waits for two syncs in turn, and writes 4 KiB more. In two alternating runs of `keelway testnet --nodes 1 --seconds 4 --load light`, with a development build on three busy cores, a commit's median went from 0.95 and 1.00 ms to 1.34 and 1.42 ms,
+and delivery's from 1.8 and 2.1 ms to 2.2 and 2.4 ms. The tails were all noise. I measured neither full load nor a slow disk. On a slow disk a commit should take twice as long, and the manual's figures are from before this.
 A node whose last commit is damaged in a head now refuses to start, where it used to drop that commit. A damaged receipt counts as none, so the old loss needs damage in two places.

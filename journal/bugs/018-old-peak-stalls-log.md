@@ -12,6 +12,6 @@ Capping the floor at every start, as the report suggested, would let each restar
 
 **Test.** `a_peak_from_before_a_lower_limit_or_a_removal_stalls_no_log`. I saw it fail without the fix.
 
-**Script.** `old_peak_stalls_log.py`: R18.
+**Script.** `old_peak_stalls_log.py`: passed once.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Status: fixed
 
 **Test.** `a_commit_that_found_room_is_announced_though_the_next_finds_none` gives room for just one of two commits. I saw it fail without the fix.
 
-**Script.** `durable_events_held_on_full_disk.py`: R22. It seldom met the fault before, so the test is the evidence.
+**Script.** `durable_events_held_on_full_disk.py`: its first run ended in the script's own timeout, after it had waited 40 s for the node to stall. It seldom met the fault before, so the test is the evidence.
 
 **Cost.** None.

@@ -29,6 +29,8 @@ enum Peer {
     Queues,
     /// Its junk keeps coming for 36 s.
     Babbles,
+    /// Hangs up on the first request after 2 s, and then gives a set at once for each.
+    HangsUp,
     Dead,
     /// The node has no descriptor to call it with.
     Uncallable,
@@ -89,7 +91,8 @@ impl Route for Block<'_> {
                 return Outcome::Refused;
             }
             Peer::Uncallable => return Outcome::Unsent,
-            Peer::Dead => {
+            Peer::HangsUp if self.node.asked.borrow().len() > 1 => (1, 64_000, 0.0),
+            Peer::Dead | Peer::HangsUp => {
                 sleep(secs(2.0)).await;
                 return Outcome::Interrupted;
             }
@@ -237,7 +240,7 @@ async fn a_search_that_could_not_ask_a_peer_says_so() {
 
 #[tokio::test(start_paused = true)]
 async fn a_pause_of_the_node_ends_no_transfer() {
-    let node = Node::new(&[Peer::Sends(8000.0)]);
+    let node = Node::new(&[Peer::HangsUp]);
     let pause = async {
         sleep(secs(1.0)).await;
         advance(secs(600.0)).await;

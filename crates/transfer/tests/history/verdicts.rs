@@ -47,8 +47,8 @@ async fn a_second_version_that_any_peer_of_a_small_cluster_keeps_comes_too() {
 async fn a_false_list_hides_no_block_of_a_peer_that_is_asked_only_about_empty_slots() {
     let log = chain((1..10).chain(20..100));
     let mut peers = vec![Peer::Holds(log.clone()); 100];
-    (peers[0], peers[99]) = (Peer::Invents(4), Peer::Holds(chain([9, 15])));
-    peers[1] = Peer::Holds(chain([9, 10, 12]).into_iter().skip(2).collect());
+    peers[0] = Peer::Trims(Blocks::from([(name(15, 1), name(9, 0))]), u64::MAX);
+    peers[99] = Peer::Holds(chain([9, 15]));
     let steps = Cluster::new(log, peers).history(10..20).await;
     assert!(steps.contains(&Step::Block(name(15, 0))), "{steps:?}");
 }

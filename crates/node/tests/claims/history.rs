@@ -161,14 +161,18 @@ async fn history_asks_for_the_next_blocks_while_one_is_on_its_way() {
 }
 
 /// The liar lists, for the last slot, the root of a set that the same leader signed for another slot.
-/// It gives that set after the 5 s that a slot's versions share.
+/// It gives that set after the 5 s that a slot's versions share. The true block takes over a second.
 #[tokio::test]
 async fn a_signed_set_of_another_block_spends_no_time_of_the_true_one() {
     let (rig, others) = (Rig::new(3), Served::chain(400..440));
     let bait = others.into_iter().min_by_key(|it| it.id).unwrap();
     let versions = (0..=u8::MAX).map(|it| Served::honest(500, [0; 32], 3, &[it]));
     let block = versions.into_iter().find(|it| it.id > bait.id).unwrap();
-    honest_peer(&rig, 1, &[block]).await;
+    mock(&rig, 1, move |request| {
+        let is_fetch = matches!(request, Request::Chain { .. });
+        (if is_fetch { ms(1500) } else { NOW }, serve(std::slice::from_ref(&block), request, 8))
+    })
+    .await;
     let was_asked = AtomicBool::new(false);
     mock(&rig, 2, move |request| match request {
         Request::Blocks { slots } if slots.iter().any(|run| run.contains(&500)) => {

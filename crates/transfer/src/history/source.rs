@@ -32,6 +32,8 @@ pub(super) struct Source {
     pub is_trusted: bool,
     /// It was spared the slots that trusted sources list.
     pub has_skipped: bool,
+    /// A version that it lists has run out of time.
+    pub has_held_up: bool,
     /// The listed blocks that it has failed to give since it last gave one.
     pub failures: u32,
     /// It did not answer when it was last asked.
@@ -49,6 +51,7 @@ impl Source {
             is_followed,
             is_trusted: true,
             has_skipped: false,
+            has_held_up: false,
             failures: 0,
             is_silent: false,
             waste: Duration::ZERO,

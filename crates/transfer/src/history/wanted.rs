@@ -10,6 +10,8 @@ use crate::{Limit, Plan, Report, Scope, VERSIONS_TIME};
 const MOST_AHEAD: usize = 16;
 /// A block that takes longer shows a slow link, on which others would only be in its way.
 const QUICK_BLOCK: Duration = Duration::from_secs(2);
+/// A holder that has held nothing up gets this long for a version, though others have spent the slot's time.
+const OWN_TRY: Duration = Duration::from_secs(1);
 
 /// A block to fetch.
 #[derive(Default)]
@@ -66,7 +68,11 @@ impl<S: Sources> History<S> {
         }
         let limit = match self.pace.versions {
             _ if wanted.is_parent => Limit::Needed,
-            Some((slot, time_left)) if slot == name.0 => Limit::Within(time_left),
+            Some((slot, time_left)) if slot == name.0 => {
+                let is_blameless = |&number: &usize| !self.search.sources[number].has_held_up;
+                let has_own_try = wanted.holders.iter().any(is_blameless);
+                Limit::Within(if has_own_try { time_left.max(OWN_TRY) } else { time_left })
+            }
             _ => Limit::Listed,
         };
         let (fetched, report, took) = self.transfer(name, &wanted.holders, limit).await?;
@@ -84,6 +90,7 @@ impl<S: Sources> History<S> {
         let was_untried = limit == Limit::Within(Duration::ZERO);
         for &number in wanted.holders.iter().filter(|_| !was_untried) {
             let (source, now) = (&mut self.search.sources[number], self.store.now());
+            source.has_held_up |= report.is_out_of_time;
             // One that gave signed sets may be honest and slow.
             if !source.peer.is_some_and(|it| report.is_out_of_time && report.givers.contains(&it)) {
                 if !source.peer.is_some_and(|it| report.stalled.contains(&it)) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
 use keelway_signature::PublicKey;
 use keelway_transfer::history::{BlockName, Fetched, History, Listing, Sources, Step};
-use keelway_transfer::{Plan, Report, Scope};
+use keelway_transfer::{Limit, Plan, Report, Scope};
 
 const PAGE: usize = 32;
 
@@ -47,8 +47,8 @@ pub enum Peer {
     Returns(Blocks, usize),
     /// Answers listings, and lets each fetch wait for its timeout.
     Stalls,
-    /// Answers listings, and gives one signed set in each fetch, which then runs out of time.
-    Trickles,
+    /// Lists these blocks, and gives one signed set in each fetch, which then runs out of time.
+    Trickles(Blocks),
     /// Each call waits for its timeout.
     Mute,
     #[default]
@@ -114,7 +114,7 @@ impl Sources for &Cluster {
     async fn far_links(&self, peer: Option<PublicKey>, _: u64) -> Result<Option<Vec<FarLink>>, ()> {
         let blocks = match peer.map(|key| self.peer(&key)) {
             Some(Peer::Holds(blocks)) => blocks,
-            Some(Peer::Trickles) => return Ok(Some(self.false_links.clone())),
+            Some(Peer::Trickles(_)) => return Ok(Some(self.false_links.clone())),
             _ => return Ok(Some(Vec::new())),
         };
         let far = blocks.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
@@ -150,7 +150,8 @@ impl Sources for &Cluster {
                 let blocks = (first..first + count).map(|slot| name(slot, 99)).collect();
                 Some(Listing { blocks, next: first + count.max(1), ..Listing::default() })
             }
-            Peer::Unlisted(_) | Peer::Stalls | Peer::Trickles => Some(page([].into_iter(), &runs)),
+            Peer::Unlisted(_) | Peer::Stalls => Some(page([].into_iter(), &runs)),
+            Peer::Trickles(blocks) => Some(page(blocks.keys().copied(), &runs)),
             _ => self.held_by(peer).map(|(blocks, oldest)| {
                 page(blocks.keys().copied().filter(|(slot, _)| *slot >= oldest), &runs)
             }),
@@ -164,14 +165,16 @@ impl Sources for &Cluster {
     async fn fetch(
         &self,
         block: BlockName,
-        Plan { scope, .. }: Plan,
+        Plan { scope, limit }: Plan,
         report: &mut Report,
     ) -> Result<Fetched<BlockName>, ()> {
         self.calls.fetch_add(1, Relaxed);
         self.fetches.fetch_add(1, Relaxed);
         self.ahead.update(Relaxed, Relaxed, |ahead| ahead.saturating_sub(1));
         self.seconds.fetch_add(self.seconds_per_fetch, Relaxed);
+        let has_no_time = limit == Limit::Within(Duration::ZERO);
         let asked = match scope {
+            _ if has_no_time => Vec::new(),
             Scope::Everyone => self.peers(),
             Scope::Holders(holders) => holders,
         };
@@ -181,7 +184,7 @@ impl Sources for &Cluster {
             let held = self.held_by(self.peer(&key)).filter(|(_, oldest)| block.0 >= *oldest);
             match (self.peer(&key), held.and_then(|(blocks, _)| blocks.get(&block))) {
                 (Peer::Mute | Peer::Stalls, _) => report.stalled.push(key),
-                (Peer::Trickles, _) => _ = report.givers.insert(key),
+                (Peer::Trickles(_), _) => _ = report.givers.insert(key),
                 (_, Some(named)) => (parent, _) = (Some(named), report.givers.insert(key)),
                 (_, None) => {}
             }
@@ -191,7 +194,7 @@ impl Sources for &Cluster {
         }
         let seconds = if !report.stalled.is_empty() { 20 } else { 5 * report.givers.len() };
         self.seconds.fetch_add(seconds, Relaxed);
-        report.is_out_of_time = seconds > 0;
+        report.is_out_of_time = seconds > 0 || has_no_time;
         Ok(if is_damaged { Fetched::Damaged } else { Fetched::Missing })
     }
 }

@@ -189,7 +189,7 @@ async fn a_damaged_block_without_a_child_is_a_gap_unless_a_peer_has_it() {
 #[tokio::test]
 async fn made_up_far_links_hold_a_call_up_only_until_their_lister_is_given_up() {
     let log = chain(1..100);
-    let mut cluster = Cluster::new(part(&log, 1..10), [Peer::Trickles]);
+    let mut cluster = Cluster::new(part(&log, 1..10), [Peer::Trickles(Blocks::new())]);
     let link = |version| FarLink { parent: name(2, version), child: name(50, 0) };
     cluster.false_links = (1..250).map(link).collect();
     assert_eq!(cluster.history(1..5).await, given(&log, 1..5));
@@ -202,4 +202,12 @@ async fn a_slow_lister_is_not_waited_for_where_others_list_a_block() {
     let cluster = Cluster::new(log.clone(), [Peer::Dawdles(log.clone())]);
     assert_eq!(cluster.history(1..900).await, given(&log, 1..900));
     assert_eq!(cluster.seconds.load(Relaxed), 4);
+}
+
+#[tokio::test]
+async fn a_trickled_version_does_not_cost_the_one_that_a_prompt_peer_holds() {
+    let version = |number| Blocks::from([(name(5, number), name(4, 0))]);
+    let peers = [Peer::Trickles(version(0)), Peer::Holds(version(1))];
+    let steps = Cluster::new(chain([4, 6, 7]), peers).history(5..6).await;
+    assert_eq!(steps, [missing(5..6, Some(name(5, 0))), Step::Block(name(5, 1))]);
 }

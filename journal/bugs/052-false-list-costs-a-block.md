@@ -23,3 +23,7 @@ Sets that show the id to be no block's earn nothing (`Draft::add`). Late blocks 
 ## Cost
 
 None.
+
+## What failed
+
+The first test passed without the fix. Its true block was small, and so came ahead of its turn while the liar was asked.

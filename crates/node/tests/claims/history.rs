@@ -161,16 +161,17 @@ async fn history_asks_for_the_next_blocks_while_one_is_on_its_way() {
 }
 
 /// The liar lists, for the last slot, the root of a set that the same leader signed for another slot.
-/// It gives that set after the 5 s that a slot's versions share. The true block takes over a second.
+/// It gives that set after the 5 s that a slot's versions share. The true block is too large to come
+/// ahead of its turn, and its rest takes over a second.
 #[tokio::test]
 async fn a_signed_set_of_another_block_spends_no_time_of_the_true_one() {
     let (rig, others) = (Rig::new(3), Served::chain(400..440));
     let bait = others.into_iter().min_by_key(|it| it.id).unwrap();
-    let versions = (0..=u8::MAX).map(|it| Served::honest(500, [0; 32], 3, &[it]));
+    let versions = (0..=u8::MAX).map(|it| Served::honest(500, [0; 32], 120, &[it; 3000]));
     let block = versions.into_iter().find(|it| it.id > bait.id).unwrap();
     mock(&rig, 1, move |request| {
         let is_fetch = matches!(request, Request::Chain { .. });
-        (if is_fetch { ms(1500) } else { NOW }, serve(std::slice::from_ref(&block), request, 8))
+        (if is_fetch { ms(300) } else { NOW }, serve(std::slice::from_ref(&block), request, 8))
     })
     .await;
     let was_asked = AtomicBool::new(false);

@@ -150,6 +150,17 @@ tests:
         eval_time: 20m
         exp_samples: *true_alerts
 
+  - name: a closed UDP port raises its alert though some seconds bring no repair
+    interval: 1s
+    input_series:
+      - series: keelway_repaired_sets_total
+        values: 0+1x10 10x3 10+1x10 20x3 20+1x10 30x3 30+1x10 40x3 40+1x10 50x3 50+1x10 60x3 60+1x10 70x3 70+1x10 80x3
+      - {series: keelway_last_packet_age_seconds, values: 10+1x119}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="KeelwayUdpClosed", alertstate="firing"})
+        eval_time: 110s
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: an identity with two members or none raises an alert, and a failover does not
     interval: 15s
     input_series:

@@ -28,7 +28,8 @@ groups:
           summary: No program is reading the node's blocks. Check that the validator runs.
 
       - alert: KeelwayUdpClosed
-        expr: irate(keelway_repaired_sets_total[3m]) > 0 unless keelway_last_packet_age_seconds < 10
+        # Between two close scrapes nothing may come, as in the node's own slots.
+        expr: (irate(keelway_repaired_sets_total[3m]) > 0 or rate(keelway_repaired_sets_total[20s]) > 0) unless keelway_last_packet_age_seconds < 10
         for: 1m
         labels: {severity: page}
         annotations:
@@ -97,7 +98,7 @@ groups:
           summary: A program that read blocks within the last hour has no subscription now.
 
       - alert: KeelwayLagging
-        expr: abs(keelway_lag_slots) > 10 and irate(keelway_blocks_total[3m]) > 0
+        expr: abs(keelway_lag_slots) > 10 and (irate(keelway_blocks_total[3m]) > 0 or rate(keelway_blocks_total[20s]) > 0)
         for: 5m
         labels: {severity: warn}
         annotations:

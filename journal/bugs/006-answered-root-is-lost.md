@@ -25,6 +25,8 @@ The embedded `set_root` now blocks and returns a `Result`. Making it async was t
 
 `an_answered_root_outlasts_a_kill` failed before the fix. `a_root_on_a_disk_that_hangs_is_in_force_and_said_to_be_not_stored` covers the new answer. The script `set_root_forgotten` passes, with 20 kills.
 
+`a_subscription_right_after_a_lower_root_gets_no_gap_over_the_slots_that_it_holds` now subscribes while the call still waits. After the answer it would no longer need the delay that it tests.
+
 ## Cost
 
 `SetRoot` takes one sync. An embedding program that reads the returned window needs a `?`.

@@ -17,7 +17,7 @@ So a reload now merges the files with each other first, and only then holds them
 
 ## Tests
 
-`a_restart_is_not_called_safe_while_a_file_is_bad` failed before the fix.
+`a_restart_is_not_called_safe_while_a_file_is_bad` failed before the fix. The script `slips how=safe` passes.
 
 ## Cost
 

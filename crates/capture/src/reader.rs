@@ -1,15 +1,15 @@
 //! Walks the records of a pcap or pcapng file.
 
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use pcap_file::DataLink;
-use pcap_file::pcap::{PcapReader, PcapTsResolution};
+use pcap_file::pcap::{PcapHeader, PcapTsResolution};
 use pcap_file::pcapng::{Block, PcapNgReader};
+use pcap_file::{DataLink, Endianness};
 
 use crate::frame::{Content, Link};
 use crate::source::{Format, Source};
@@ -17,8 +17,11 @@ use crate::{Batch, Cause, Datagram, Error};
 
 /// The bits of a pcap header's link type above these describe the frames' checksums.
 const LINK_TYPE_MASK: u32 = 0xffff;
-/// Just holds libpcap's longest record, so that a wrong length is not taken for a cut-off file.
-const PCAP_BUFFER_BYTES: usize = 257 << 10;
+/// Just over libpcap's longest, so that a wrong length is not taken for a cut-off file.
+const LONGEST_FRAME_BYTES: usize = 257 << 10;
+const TOO_LONG: &str = "a record claims to be longer than any frame";
+/// This is damage even if the file ends inside the record.
+const OVER_ORIGINAL: &str = "a record claims to be longer than its frame was on the wire";
 const PCAP_MAGICS: [u32; 2] = [0xa1b2_c3d4, 0xa1b2_3c4d];
 
 /// What a capture has held so far.
@@ -73,7 +76,7 @@ impl Tally {
 }
 
 enum Records {
-    Pcap { reader: PcapReader<Source>, link: Link },
+    Pcap { reader: BufReader<Source>, header: PcapHeader, link: Link, frame: Vec<u8> },
     PcapNg { reader: PcapNgReader<Source>, last_unix_time: Duration },
 }
 
@@ -107,13 +110,16 @@ impl Reader {
         };
         let records = match format {
             Format::Pcap => {
-                let reader = PcapReader::with_capacity(source, PCAP_BUFFER_BYTES)
-                    .map_err(|error| bad_header(&error))?;
-                let link_type = u32::from(reader.header().datalink) & LINK_TYPE_MASK;
+                let (mut reader, mut bytes) =
+                    (BufReader::with_capacity(LONGEST_FRAME_BYTES, source), [0; 24]);
+                reader.read_exact(&mut bytes).map_err(|error| bad_header(&error))?;
+                let (_, header) =
+                    PcapHeader::from_slice(&bytes).map_err(|error| bad_header(&error))?;
+                let link_type = u32::from(header.datalink) & LINK_TYPE_MASK;
                 let link_type = DataLink::from(link_type);
                 let link =
                     Link::of(link_type).ok_or_else(|| Cause::LinkType(format!("{link_type:?}")))?;
-                Records::Pcap { reader, link }
+                Records::Pcap { reader, header, link, frame: Vec::new() }
             }
             Format::PcapNg => Records::PcapNg {
                 reader: PcapNgReader::new(source).map_err(|error| bad_header(&error))?,
@@ -133,6 +139,9 @@ impl Reader {
         {
             match records.next(&mut self.tally, batch) {
                 Some(Ok(())) => continue,
+                Some(Err(Cause::Damaged { frames, detail })) if detail == OVER_ORIGINAL => {
+                    self.failure = Some(Cause::Damaged { frames, detail });
+                }
                 Some(Err(_)) if self.source_ended.load(Ordering::Relaxed) => {
                     self.tally.cut_off = true;
                 }
@@ -165,23 +174,15 @@ impl Records {
     fn next(&mut self, tally: &mut Tally, batch: &mut Batch) -> Option<Result<(), Cause>> {
         let frames = tally.frames;
         match self {
-            Self::Pcap { reader, link } => {
-                let tick_ns = match reader.header().ts_resolution {
-                    PcapTsResolution::MicroSecond => 1_000,
-                    PcapTsResolution::NanoSecond => 1,
-                };
-                // Raw, because the checked form refuses what libpcap accepts, such as a frame
-                // longer than the header's snap length.
-                let record = reader.next_raw_packet()?.map_err(|error| cause_of(&error, frames));
-                Some(record.and_then(|record| {
-                    if record.data.is_empty() && PCAP_MAGICS.contains(&record.ts_sec) {
-                        return Err(Cause::Joined { frames });
-                    }
-                    let unix_time = Duration::from_secs(record.ts_sec.into())
-                        + Duration::from_nanos(u64::from(record.ts_frac) * tick_ns);
-                    tally.sort(Some(*link), unix_time, &record.data, batch);
-                    Ok(())
-                }))
+            // By hand, since the library does not show the head of a record that it can't finish.
+            Self::Pcap { reader, header, link, frame } => {
+                match reader.fill_buf() {
+                    Ok([]) => return None,
+                    Ok(_) => {}
+                    Err(error) => return Some(Err(cause_of(&error, frames))),
+                }
+                let record = read_record(reader, header, frame, frames);
+                Some(record.map(|unix_time| tally.sort(Some(*link), unix_time, frame, batch)))
             }
             Self::PcapNg { reader, last_unix_time } => {
                 let result = reader.next_block()?.map(|(block, state)| {
@@ -202,14 +203,42 @@ impl Records {
     }
 }
 
+/// Reads the record after so many `frames` of a pcap file into `frame`, and gives its time.
+fn read_record(
+    reader: &mut impl Read,
+    header: &PcapHeader,
+    frame: &mut Vec<u8>,
+    frames: u64,
+) -> Result<Duration, Cause> {
+    let mut head = [[0; 4]; 4];
+    reader.read_exact(head.as_flattened_mut()).map_err(|error| cause_of(&error, frames))?;
+    let [seconds, ticks, captured, original] = head.map(match header.endianness {
+        Endianness::Big => u32::from_be_bytes,
+        Endianness::Little => u32::from_le_bytes,
+    });
+    if captured == 0 && PCAP_MAGICS.contains(&seconds) {
+        return Err(Cause::Joined { frames });
+    } else if captured as usize > LONGEST_FRAME_BYTES {
+        return Err(Cause::Damaged { frames, detail: TOO_LONG.into() });
+    }
+    frame.resize(captured as usize, 0);
+    reader.read_exact(frame).map_err(|error| match (1..captured).contains(&original) {
+        true => Cause::Damaged { frames, detail: OVER_ORIGINAL.into() },
+        false => cause_of(&error, frames),
+    })?;
+    let tick_ns = match header.ts_resolution {
+        PcapTsResolution::MicroSecond => 1_000,
+        PcapTsResolution::NanoSecond => 1,
+    };
+    Ok(Duration::from_secs(seconds.into()) + Duration::from_nanos(u64::from(ticks) * tick_ns))
+}
+
 /// Names a parser's error, on the assumption that the file's bytes have not run out.
 fn cause_of(mut error: &dyn std::error::Error, frames: u64) -> Cause {
     let mut detail = error.to_string();
     while let Some(source) = error.source() {
         detail = match source.downcast_ref::<io::Error>() {
-            Some(io) if io.kind() == io::ErrorKind::UnexpectedEof => {
-                "a record claims to be longer than any frame".into()
-            }
+            Some(io) if io.kind() == io::ErrorKind::UnexpectedEof => TOO_LONG.into(),
             _ => source.to_string(),
         };
         error = source;

@@ -1,8 +1,11 @@
 //! The `keelway` command.
 
+// They panic on a closed output.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 
-use std::io::{self, Write};
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -14,7 +17,9 @@ const OUTPUT_CLOSED: u8 = 141;
 
 #[derive(Parser)]
 #[command(name = "keelway", version, about)]
-#[command(after_help = "Exit codes: 0 success, 1 a check failed, 2 bad usage or input.")]
+#[command(
+    after_help = "Exit codes: 0 success, 1 a check failed or the node is away, 2 bad usage or input."
+)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
@@ -27,12 +32,17 @@ fn main() -> ExitCode {
         if outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
             return ExitCode::from(OUTPUT_CLOSED);
         }
-        let _ = writeln!(io::stderr(), "keelway: {error:#}");
-        ExitCode::from(BAD_INPUT)
+        commands::warn(format_args!("{error:#}"));
+        match error.downcast_ref().is_some_and(keelway_client::Error::is_temporary) {
+            true => ExitCode::FAILURE,
+            false => ExitCode::from(BAD_INPUT),
+        }
     })
 }
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
+    // A write past `ulimit -f` then fails with an error, where the signal would kill without a word.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
     CpuPath::from_env()?;
     keelway_stamps::start()?;
     cli.command.run()

@@ -23,7 +23,7 @@ fn control(folder: &TempDir, words: &[&str]) -> (i32, String) {
 #[test]
 fn a_reload_takes_all_of_the_files_or_none_and_says_which() {
     let folder = set_up(50_000);
-    assert_eq!(control(&folder, &["reload"]).0, 2);
+    assert_eq!(control(&folder, &["reload"]).0, 1);
     let _node = start(&folder, &[]);
     let ready = statuses_when_ready(&folder).next().unwrap();
     let (tip, listen) = (ready["window"]["tip"].as_u64().unwrap(), &ready["listen"]);

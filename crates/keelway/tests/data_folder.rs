@@ -162,3 +162,24 @@ fn a_full_disk_stops_neither_a_reset_nor_the_next_start() {
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
     );
 }
+
+#[test]
+fn reset_leaves_another_programs_log_folder_alone() {
+    let folder = Folder(tempfile::tempdir().unwrap());
+    let syslog = folder.0.path().join("var/log/syslog");
+    fs::create_dir_all(syslog.parent().unwrap()).unwrap();
+    fs::write(&syslog, "lines").unwrap();
+    assert!(folder.run("log reset --data-dir var", 2).contains("holds no Keelway log"));
+    assert!(syslog.exists());
+}
+
+#[test]
+fn damaged_summaries_are_no_reason_to_reset_the_log() {
+    let folder = Folder::replayed();
+    let path = |name| folder.0.path().join("data").join(name);
+    fs::create_dir(path("slots")).unwrap();
+    fs::copy(path("log/0000000000.segment"), path("slots/0000000000.segment")).unwrap();
+    fs::write(path("slots/identity"), "").unwrap();
+    let said = folder.run("log verify --data-dir data", 1);
+    assert!(said.contains("delete slots/") && !said.contains("log reset"), "{said}");
+}

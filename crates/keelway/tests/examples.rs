@@ -67,3 +67,39 @@ async fn a_slot_led_at_one_node_reaches_an_embedded_one_that_was_catching_up() {
     );
     assert!(refusal.is_err());
 }
+
+#[tokio::test]
+async fn the_leader_outlasts_its_node_and_knows_that_the_chain_has_begun() {
+    let (folder, disk) = (tempfile::tempdir().unwrap(), keelway_log::SimDisk::new(1));
+    let start = || {
+        let (listen, data_dir) = ("127.0.0.1:0".parse().unwrap(), folder.path().into());
+        let schedule = Some(Schedule::from_leaders((0..200).map(|slot| (slot, leader().public()))));
+        let host = Host { schedule, disk: Some(Arc::new(disk.clone())), ..Host::default() };
+        let node = Node::start_with(Settings { listen, data_dir, ..Settings::default() }, host);
+        node.inspect(|node| _ = node.set_tip(Some(100))).unwrap()
+    };
+    let (node, client, leader) = (start(), Client::for_data_dir(folder.path()), leader());
+    assert!(!lead::has_chain_begun(&client, 100).await.unwrap());
+
+    // The node takes the block, and can't log it.
+    let before = disk.snapshot();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let block = vec![1; 2 << 20];
+    let leading = lead::lead(&client, &leader, 100, (99, [0; 32]), &block);
+    let crashing = async {
+        while node.status().subscribers == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        tokio::task::spawn_blocking(|| drop(node)).await.unwrap();
+        disk.rollback(&before);
+        disk.set_capacity(None);
+        start()
+    };
+    let both = async { tokio::join!(leading, crashing) };
+    let (led, node) = tokio::time::timeout(Duration::from_secs(60), both).await.unwrap();
+    led.unwrap();
+
+    node.stop().unwrap();
+    let _node = start();
+    assert!(lead::has_chain_begun(&client, 101).await.unwrap());
+}

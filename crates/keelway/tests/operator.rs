@@ -235,3 +235,50 @@ fn no_command_prints_a_key_that_is_given_in_place_of_another_file() {
         }
     }
 }
+
+#[test]
+fn an_old_log_is_no_room_for_the_new_one() {
+    let folder = set_up(1);
+    let old = folder.path().join("my node/data/old-1");
+    fs::create_dir_all(&old).unwrap();
+    // Links count as often as they are met, so this is a terabyte that takes no room.
+    fs::write(old.join("0"), vec![1; 32 << 20]).unwrap();
+    (1..32_000).for_each(|n| fs::hard_link(old.join("0"), old.join(n.to_string())).unwrap());
+    let disk = rustix::fs::statvfs(folder.path()).unwrap();
+    let limit = format!("--log-limit={}", disk.f_bavail * disk.f_frsize + (500 << 30));
+    assert_eq!(doctor(&folder, &[&limit], "disk_room").1["level"], "warn");
+}
+
+#[test]
+fn the_stand_in_builds_on_its_last_block_after_a_refusal() {
+    let folder = set_up(1);
+    let _node = start(&folder, &[]);
+    let add_epoch = |name: &str| {
+        let tip = statuses_when_ready(&folder).next().unwrap()["window"]["tip"].clone();
+        let (file, first) = (format!("my node/schedules/{name}"), format!("--first-slot={tip}"));
+        run(folder.path(), &["testnet", "schedule", &file, &first, "--slots=10"]);
+        assert!(run(folder.path(), &[&["reload"], &CONFIG[..]].concat()).status.success());
+    };
+    let spawn = |words: &[&str]| {
+        let mut command = keelway(folder.path(), [words, &CONFIG[..]].concat());
+        Running(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let (_leader, mut tail) = (spawn(&["testnet", "lead"]), spawn(&["tail", "--json"]));
+    // Until there are blocks on both sides of slots that nobody leads.
+    for epoch in 0..2 {
+        let blocks = status(&folder)["blocks"].as_u64();
+        let has_led = (0..20).any(|attempt| {
+            add_epoch(&format!("{epoch}-{attempt}.json"));
+            let is_past = |it: &Value| {
+                it["window"]["tip"].as_u64() > it["schedule"]["last_slot"].as_u64().map(|it| it + 1)
+            };
+            statuses_when_ready(&folder).find(is_past).unwrap()["blocks"].as_u64() > blocks
+        });
+        assert!(has_led);
+    }
+    let count = status(&folder)["blocks"].as_u64().unwrap() as usize;
+    let events = serde_json::Deserializer::from_reader(tail.0.stdout.take().unwrap()).into_iter();
+    let blocks = events.map(Result::unwrap).filter(|it: &Value| it["event"] == "block");
+    let blocks: Vec<_> = blocks.take(count).collect();
+    assert!(blocks.windows(2).all(|it| it[1]["parent_slot"] == it[0]["slot"]), "{blocks:?}");
+}

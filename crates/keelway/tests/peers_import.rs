@@ -98,22 +98,50 @@ fn each_epoch_is_added_at_its_slot_and_old_ones_go() {
 
     let mut text = String::new();
     for epoch in 2..30 {
-        text = update(&[validators(&[(1, epoch), (3, 8)])], epoch * 1000);
+        text = update(&[validators(&[(1, epoch), (3, 8)])], epoch * 432_000);
     }
-    let kept = "26 27@27000 28@28000 29@29000";
+    let kept = "26 27@11664000 28@12096000 29@12528000";
     let expected =
         format!("{} 192.0.2.1:7000 {kept} upload=25Gbit\n{} 192.0.2.3:8002 8\n", key(1), key(3));
     assert_eq!(text, expected);
+
+    // Short epochs go once the list can hold no more.
+    for epoch in 30..60 {
+        text = update(&[validators(&[(1, epoch), (3, 8)])], 13_000_000 + epoch * 1000);
+    }
+    assert!(text.contains(":7000 44 45@13045000 ") && text.contains(" 59@13059000 "), "{text}");
 }
 
 #[test]
-fn an_update_keeps_a_listed_port_unless_one_is_given() {
+fn an_update_keeps_the_changes_that_are_still_to_come() {
+    let folder = tempfile::tempdir().unwrap();
+    let lines = ["5 none@500000", "5@500000", "6 7@600000 8@700000", "0@900000"];
+    let lines = (1..).zip(lines).map(|(n, stakes)| format!("{} 192.0.2.{n}:1 {stakes}\n", key(n)));
+    let list: String = lines.collect();
+    std::fs::write(folder.path().join("list"), &list).unwrap();
+    let stakes = validators(&[(2, 5), (3, 8)]);
+    assert_eq!(import(&folder, &[stakes], "--update list --from-slot 864000"), Ok(list));
+}
+
+#[test]
+fn a_list_goes_into_a_pipe_and_does_not_replace_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+    let _reader = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    import(&folder, &[validators(&[(1, 5)]), gossip(&[(1, 1)])], "--out pipe").unwrap();
+    assert!(!path.is_file());
+}
+
+#[test]
+fn an_update_keeps_a_listed_port_and_gives_only_new_members_another() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("list"), format!("{} 192.0.2.1:7000 5", key(1))).unwrap();
-    let next = [validators(&[(1, 5)]), gossip(&[(1, 9)])];
-    for (flag, port) in [("", 7000), ("--port 7001", 7001)] {
+    let next = [validators(&[(1, 5), (2, 6)]), gossip(&[(1, 9), (2, 2)])];
+    for (flag, port) in [("", 8002), ("--port 7001", 7001)] {
         let list = import(&folder, &next, &format!("--update list --from-slot 9 {flag}"));
-        assert_eq!(list, Ok(format!("{} 192.0.2.9:{port} 5\n", key(1))));
+        let expected = format!("{} 192.0.2.9:7000 5\n{} 192.0.2.2:{port} 6@9\n", key(1), key(2));
+        assert_eq!(list, Ok(expected));
     }
 }
 

@@ -37,7 +37,7 @@ fn fragments(slot: u64, payload: &[u8]) -> Vec<Vec<u8>> {
 impl Folder {
     fn new() -> Self {
         let folder = Self(tempfile::tempdir().unwrap());
-        let schedule = Schedule::from_leaders((1000..1100).map(|slot| (slot, leader().public())));
+        let schedule = Schedule::from_leaders((1000..1400).map(|slot| (slot, leader().public())));
         schedule.write_file(folder.path("schedule.json")).unwrap();
         folder
     }
@@ -207,4 +207,44 @@ fn bench_does_the_same_work_as_replay_in_every_run() {
         assert_eq!(run["outcomes"], summary["outcomes"]);
         assert!(run["ns_per_packet"].as_f64().unwrap() > 0.0);
     }
+}
+
+#[test]
+fn a_later_run_gives_the_blocks_of_holes_however_many_there_are() {
+    let folder = Folder::new();
+    let block = |slot: u64| fragments(slot, &slot.to_le_bytes());
+    for step in [2, 1] {
+        folder.capture(&(1000..1400).step_by(step).flat_map(block).collect::<Vec<_>>());
+        let lines = folder.lines(&REPLAY);
+        assert_eq!(kinds(&lines).iter().filter(|kind| **kind == "block").count(), 200);
+    }
+    for slot in 1000..1400_u64 {
+        let file = fs::read(folder.path(&format!("out/{slot}.block"))).unwrap();
+        assert_eq!(file, slot.to_le_bytes());
+    }
+}
+
+#[test]
+fn the_events_of_a_runs_own_start_are_printed() {
+    let folder = Folder::new();
+    let begun = |slot| fragments(slot, &payload(1, 100_000)).split_off(FRAGMENTS_PER_SET);
+    folder.capture(&(1000..1030).flat_map(begun).collect::<Vec<_>>());
+    let mut lines = folder.lines(&[&REPLAY[..], &["--log-limit", "16MiB"]].concat());
+    folder.capture(&fragments(1030, b"block"));
+    lines.extend(folder.lines(&[&REPLAY[..], &["--log-limit", "1MiB"]].concat()));
+    let seqs: Vec<_> = lines.iter().filter_map(|line| line["seq"].as_u64()).collect();
+    assert!(kinds(&lines).contains(&"abandoned"));
+    assert_eq!(seqs, Vec::from_iter(1..=seqs.len() as u64));
+}
+
+#[test]
+fn a_wrong_length_near_the_end_is_damage_and_no_cut() {
+    let folder = Folder::new();
+    folder.capture(&fragments(1000, b"block"));
+    let mut capture = fs::read(folder.path("in.pcap")).unwrap();
+    // The first record's captured length grows by 64 KiB.
+    let byte = if capture[0] == 0xa1 { 9 } else { 10 };
+    capture[24 + byte] ^= 1;
+    fs::write(folder.path("in.pcap"), capture).unwrap();
+    folder.assert_refused(&REPLAY, &["in.pcap", "damaged"]);
 }

@@ -65,9 +65,9 @@ impl NodeHandle {
         let mut tip = self.core.tip.lock();
         let is_lower = slot.is_some_and(|root| root < tip.host().root.unwrap_or(u64::MAX));
         tip.set_root(slot);
-        drop(tip);
         // Until the lower floor is durable, the log says that it will never give those slots.
         let delay = is_lower.then(|| core.feed.delay_subscriptions());
+        drop(tip);
         core.tick_soon();
         self.core.on_ledger(move |_, _| {
             if is_lower {

@@ -39,6 +39,8 @@ const BURST_BYTES_PER_US: u64 = 1152;
 const NEARLY_FULL: f32 = 0.67;
 /// About 1 ms of work, for which this worker reads no packet.
 const SUBMISSIONS_PER_STEP: usize = 4;
+/// A shorter datagram is no sign that peers reach the port. `keelway status` sends such ones to test it.
+const LEAST_TRAFFIC_BYTES: usize = 64;
 /// How long a stop goes on reading packets that have already come.
 const LAST_READS: Duration = Duration::from_millis(200);
 
@@ -273,7 +275,9 @@ impl WorkerThread {
         let mut packets = self.batch.packets(now.unix);
         self.sockets = Some((0.0, Duration::ZERO));
         if let Some((first, last)) = packets.first().zip(packets.last()) {
-            core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
+            if packets.iter().any(|packet| packet.bytes.len() >= LEAST_TRAFFIC_BYTES) {
+                core.last_datagram_unix_ms.store(last.received_unix.as_millis() as u64, Relaxed);
+            }
             let fullness = if sockets_hold_more { core.port.fullness()? } else { 0.0 };
             let delay = now.unix.saturating_sub(first.received_unix);
             load = self.saturation.load(fullness, delay);

@@ -150,6 +150,9 @@ pub struct PeerList {
 }
 
 impl PeerList {
+    /// The most slots at which its stakes may begin.
+    pub const MOST_CHANGE_SLOTS: usize = MAX_CHANGE_SLOTS;
+
     /// Checks `peers` and builds their trees.
     pub fn new(mut peers: Vec<Peer>) -> Result<Self, PeerListError> {
         if peers.is_empty() || peers.len() > MAX_PEERS {

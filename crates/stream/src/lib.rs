@@ -11,6 +11,7 @@ mod lookahead;
 mod select;
 mod start;
 mod subscription;
+mod transcript;
 mod walk;
 
 pub use cursor::Cursor;
@@ -18,3 +19,4 @@ pub use keelway_ledger::Signers;
 pub use keelway_proto::{self as proto, Event, EventBatch, Kind, Printer, Refusal, Start, Style};
 pub use start::{IfTooOld, Present};
 pub use subscription::{ParentTimer, Polled, Subscription};
+pub use transcript::Transcript;

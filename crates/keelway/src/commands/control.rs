@@ -58,15 +58,15 @@ fn report(call: impl Future<Output = Result<String, Error>>) -> anyhow::Result<E
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     match runtime.block_on(call) {
         Err(Error::Refused(Refusal::Invalid(why))) => {
-            eprintln!("keelway: the node changed nothing: {why}");
+            super::warn(format_args!("the node changed nothing: {why}"));
             Ok(ExitCode::FAILURE)
         }
         Err(Error::Refused(Refusal::NotStored(why))) => {
-            eprintln!("keelway: {why}");
+            super::warn(why);
             Ok(ExitCode::FAILURE)
         }
         taken => {
-            println!("{}", taken?);
+            super::say(taken?)?;
             Ok(ExitCode::SUCCESS)
         }
     }

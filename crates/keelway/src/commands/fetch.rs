@@ -1,13 +1,10 @@
 //! `keelway fetch`: gets one block by slot and id, and writes it to a file.
 
 use std::{
-    fs::File,
-    io::Write,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
-use anyhow::Context;
 use hex::FromHex;
 use keelway_client::{Error, FetchedBlock, Kind, Refusal};
 use sha2::{Digest, Sha256};
@@ -39,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let fetched = match runtime.block_on(args.node.client()?.fetch_block(args.slot, args.id)) {
         Err(Error::Refused(Refusal::NotFound(why))) => {
-            eprintln!("keelway: {why}");
+            super::warn(why);
             return Ok(ExitCode::FAILURE);
         }
         fetched => fetched?,
@@ -47,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(path) = &args.out {
         write_block(path, &fetched)?;
     }
-    println!("{}", describe(fetched, args.json));
+    super::say(describe(fetched, args.json))?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -71,6 +68,5 @@ pub fn describe(FetchedBlock { block, pieces, .. }: FetchedBlock, json: bool) ->
 }
 
 pub fn write_block(path: &Path, block: &FetchedBlock) -> anyhow::Result<()> {
-    let write = |mut file: File| block.pieces.iter().try_for_each(|piece| file.write_all(piece));
-    File::create(path).and_then(write).with_context(|| format!("can't write {}", path.display()))
+    super::whole_file::write(path, &block.pieces)
 }

@@ -110,5 +110,5 @@ fn write_new(folder: &Path, path: &Path, text: &str) -> io::Result<()> {
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;
     file.persist_noclobber(path)?;
-    Ok(())
+    fs::File::open(folder)?.sync_all()
 }

@@ -6,17 +6,19 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use keelway_stream::archive::summary_limit_bytes;
+use keelway_ledger::LOG_FOLDER;
+use keelway_stream::archive::{SUMMARY_FOLDER, summary_limit_bytes};
 
 use super::units;
 
 /// What 40 MB blocks put into the log.
 pub const FULL_LOAD_BYTES_PER_S: f64 = 100e6;
 
-/// The free room under a data folder, which need not exist yet, and what it has already taken.
+/// The free room under a data folder, which need not exist yet, and what its log has already taken.
 pub fn room_bytes(data_dir: &Path) -> io::Result<u64> {
     let disk = rustix::fs::statvfs(nearest_existing(data_dir))?;
-    Ok(disk.f_bavail * disk.f_frsize + bytes_under(data_dir))
+    let taken = [LOG_FOLDER, SUMMARY_FOLDER].map(|name| bytes_under(&data_dir.join(name)));
+    Ok(disk.f_bavail * disk.f_frsize + taken.iter().sum::<u64>())
 }
 
 /// Such as `covers an outage of 85 s at full load`. A node fills at most half of its log from peers.

@@ -1,5 +1,7 @@
-//! One module for each subcommand. An error means bad usage or input, and exit code 2.
+//! One module for each subcommand. An error means bad usage or input, and exit code 2, unless a node is away.
 
+use std::fmt::Display;
+use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -25,6 +27,7 @@ mod status;
 mod tail;
 mod testnet;
 mod units;
+mod whole_file;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -86,6 +89,16 @@ impl Command {
             Self::Completions(args) => completions::run(args),
         }
     }
+}
+
+/// A line on standard error, which may be closed.
+pub fn warn(text: impl Display) {
+    _ = writeln!(io::stderr(), "keelway: {text}");
+}
+
+/// A line on standard output.
+fn say(text: impl Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{text}")
 }
 
 /// Exit code 0 if a check passed, and 1 if not.

@@ -1,6 +1,7 @@
 //! `keelway run`: a node, plus what belongs to a process: signals, logs and the service manager.
 
 mod addresses;
+mod hung_start;
 pub(super) mod limits;
 mod stderr;
 
@@ -56,6 +57,7 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
     let (read, write) = UnixStream::pair()?;
     let mut signals =
         SignalDelivery::with_pipe(read, write, SignalOnly, [SIGHUP, SIGINT, SIGTERM])?;
+    let watch = hung_start::Watch::begin()?;
     let settings = source.load()?;
     limits::check(&settings)?;
     let mut pause_is_ended_by_stop = || {
@@ -104,6 +106,7 @@ fn run_node(source: SettingsArgs, stderr: &Stderr) -> anyhow::Result<ExitCode> {
             started => break started?,
         }
     };
+    drop(watch);
     notify(NotifyState::Ready);
     while !node.is_stopping() {
         stderr.write_or_wait(Some(signals.get_read().as_fd()), PATIENCE);

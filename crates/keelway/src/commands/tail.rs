@@ -39,8 +39,11 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
         _ if args.live => Start::Live,
         _ => Start::Oldest,
     };
-    let mut events =
-        args.nodes.client()?.subscribe(start).on_wait(|why| eprintln!("keelway: waiting: {why}"));
+    let mut events = args
+        .nodes
+        .client()?
+        .subscribe(start)
+        .on_wait(|why| super::warn(format_args!("waiting: {why}")));
     if args.fill {
         events = events.fill_gaps();
     }
@@ -49,8 +52,8 @@ async fn follow(args: Args) -> anyhow::Result<ExitCode> {
     loop {
         let batch = events.next_batch().await?;
         if batch.log_changed {
-            eprintln!(
-                "keelway: the log is another node's, or was wiped or rolled back; each slot goes on from where it was"
+            super::warn(
+                "the log is another node's, or was wiped or rolled back; each slot goes on from where it was",
             );
         }
         // Only whole lines are written, so that a kill leaves a last line whose cursor can be used.

@@ -160,13 +160,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 args.start_at.map_or(soon.as_millis() as u64, |at| u64::from(at) * 1000);
             let plan =
                 Plan::new(&args.options, Machines::Hosts(args.hosts), args.port, start_unix_ms)?;
-            println!("{}", serde_json::to_string(&plan)?);
+            super::say(serde_json::to_string(&plan)?)?;
         }
         Some(Step::Schedule(args)) => stand_in::write_schedule(args)?,
         Some(Step::Lead(args)) => stand_in::lead(args)?,
         Some(Step::Launch(launch)) => launch.become_program()?,
         Some(Step::Capture(options)) => {
-            println!("{}", serde_json::to_string(&capture::write(&options)?)?)
+            super::say(serde_json::to_string(&capture::write(&options)?)?)?
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -193,19 +193,16 @@ fn play_part(args: HostArgs) -> anyhow::Result<ExitCode> {
     let program = args.program.map_or_else(std::env::current_exe, Ok)?;
     let part = host::Part { program, host: args.host, roles, dir, records: Some(args.records) };
     let Some(tally) = host::play(plan, &part)? else { return Ok(ExitCode::from(INTERRUPTED)) };
-    println!(
+    super::say(format_args!(
         "Done, with {} violation(s) seen here. `keelway testnet report` gives the verdict.",
         tally.violations_seen()
-    );
+    ))?;
     Ok(ExitCode::from(u8::from(tally.violations_seen() > 0)))
 }
 
 fn give_verdict(tally: &Tally, output: &Output) -> anyhow::Result<ExitCode> {
     let summary = tally.summary();
-    println!(
-        "{}",
-        if output.json { serde_json::to_string(&summary)? } else { summary.to_string() }
-    );
+    super::say(if output.json { serde_json::to_string(&summary)? } else { summary.to_string() })?;
     output.csv.iter().try_for_each(|dir| tally.write_csv(dir))?;
     Ok(ExitCode::from(u8::from(!summary.passed)))
 }

@@ -89,7 +89,7 @@ impl Snapshot {
         page.signed_gauge("lag_slots", "The tip minus the highest slot completed. Negative if blocks are ahead of the tip.", status.last_block_slot.map(|slot| tip.wrapping_sub(slot) as i64))?;
         page.gauge("reload_refused", "1 if the last reload was refused.", u64::from(!status.reload_refusal.is_empty()))?;
         page.gauge("schedule_slots_left", "Slots from the tip on whose leader is known.", status.schedule.unwrap_or_default().slots_left)?;
-        page.gauge("last_packet_age_seconds", "Time since a datagram last came.", self.seconds_since(status.last_packet_unix_ms))
+        page.gauge("last_packet_age_seconds", "Time since a datagram of 64 bytes or more last came.", self.seconds_since(status.last_packet_unix_ms))
     }
 
     fn validator(&self, page: &mut Page) -> fmt::Result {

@@ -11,6 +11,7 @@ use keelway_peers::{Answer, Request};
 use crate::rig::{Rig, key};
 
 use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, ms, schedule, serve, within};
+use crate::support::StoreRoot;
 
 /// Peer 5 holds an honest late block, which takes it 5 s to send. Peers 1 to 3 trickle a block each,
 /// and peer 4 offers blocks that it never gives.
@@ -75,7 +76,7 @@ async fn a_leaders_second_version_does_not_shut_out_the_late_parent() {
     let leaders =
         [(997, key(4).public())].into_iter().chain((0..3000).map(|it| (it, leader().public())));
     let mut subject = Subject::start(&rig, Schedule::from_leaders(leaders), 10, 1000);
-    subject.node.set_root(Some(900)).unwrap();
+    subject.node.store_root(Some(900));
     subject.run_chain_from(named.id);
     within(20, || subject.has_gap(997)).await.expect("a gap");
     liar_offers.store(true, Relaxed);
@@ -109,7 +110,7 @@ async fn a_slow_holders_block_comes_whether_or_not_its_slot_has_ended() {
         })
         .await;
         let mut subject = Subject::start(&rig, schedule(0..3000), window_behind, tip);
-        subject.node.set_root(Some(slot - 1)).unwrap();
+        subject.node.store_root(Some(slot - 1));
         subject.run_chain();
         subject.ready().await;
         within(20, || slot == 1200 || subject.has_gap(slot)).await.expect("a gap");

@@ -17,6 +17,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::rig::{CHAIN, Rig, endpoint, key};
+use crate::support::StoreRoot;
 
 pub const NOW: Duration = Duration::ZERO;
 pub const SMALL: Shape = Shape { k: 4, m: 4 };
@@ -236,7 +237,7 @@ impl Subject {
     /// Slots 901 to 997 are owed from now on, and end in a gap after the window's 4 s.
     pub fn owing(rig: &Rig, schedule: Schedule) -> Self {
         let mut subject = Self::start(rig, schedule, 10, 1000);
-        subject.node.set_root(Some(900)).unwrap();
+        subject.node.store_root(Some(900));
         subject.run_chain();
         subject
     }

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use crate::rig::{Rig, endpoint, key};
 
 use crate::mock::{NOW, Subject, honest_peer, mock, ms, page, schedule, serve, whole, within};
+use crate::support::StoreRoot;
 
 /// Answers each poll after half a second, and names the slot after the last one polled.
 async fn peer_just_ahead(rig: &Rig, number: usize, names_a_slot: bool) {
@@ -132,7 +133,7 @@ async fn time_to_gap(offers_live_slots: bool) -> Option<Duration> {
     })
     .await;
     let mut subject = Subject::start(&rig, schedule(0..3000), 10, 1000);
-    subject.node.set_root(Some(100)).unwrap();
+    subject.node.store_root(Some(100));
     subject.run_chain();
     *tip.lock().unwrap() = subject.next_slot.clone();
     let took = within(90, || subject.has_gap(997)).await;

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use crate::rig::Rig;
 
 use crate::mock::{NOW, Served, Subject, honest_peer, mock, ms, schedule, serve, within};
+use crate::support::StoreRoot;
 
 /// Loading the next epoch lets go of leaders over 65,536 slots back. A fetch that is running then
 /// must still check signatures.
@@ -28,7 +29,7 @@ async fn late_while(is_epoch_loaded: bool) -> Vec<u64> {
     let subject = Subject::owing(&rig, schedule(0..80_000));
     within(20, || subject.has_gap(901)).await.expect("a gap");
     subject.next_slot.store(70_000, Relaxed);
-    subject.node.set_root(Some(69_990)).unwrap();
+    subject.node.store_root(Some(69_990));
     offers.store(true, Relaxed);
     within(20, || fetches.load(Relaxed) > 0).await.expect("a fetch");
     sleep(ms(4000)).await;
@@ -70,7 +71,7 @@ async fn an_unsigned_late_block_causes_no_conflict() {
     let subject = Subject::owing(&rig, schedule(0..80_000));
     within(20, || subject.has_gap(997)).await.expect("a gap");
     subject.next_slot.store(70_000, Relaxed);
-    subject.node.set_root(Some(69_990)).unwrap();
+    subject.node.store_root(Some(69_990));
     sleep(ms(1000)).await;
     offers.store(true, Relaxed);
     within(20, || is_fetching.load(Relaxed)).await.expect("a fetch");

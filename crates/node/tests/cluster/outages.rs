@@ -10,6 +10,7 @@ use keelway_node::{Settings, Start};
 use crate::rig::{
     Block, CHAIN, PATIENCE, Rig, TIP, delivered, events_until, key, read_until, until,
 };
+use crate::support::StoreRoot;
 use crate::support::is_block;
 
 /// Blocks of `sets` full sets, each on the one before. The first starts the chain.
@@ -197,7 +198,7 @@ async fn an_empty_disk_is_filled_back_to_the_hosts_root_and_no_further() {
     let mut rig = peers_with(&blocks).await;
     rig.start(0);
     rig.until_ready().await;
-    rig.nodes[&0].set_root(Some(499)).unwrap();
+    rig.nodes[&0].store_root(Some(499));
     until("all have come", || rig.nodes[&0].status().blocks >= 502).await;
     let (events, gaps) = settled(&rig, &blocks[50..]).await;
     assert_delivered(&events, &blocks[50..]);
@@ -280,7 +281,7 @@ async fn the_hosts_tip_and_root_hold_after_a_restart_and_its_silence_costs_no_bl
     let mut rig = Rig::new(1);
     (rig.settings.peers, rig.settings.window_ahead) = (None, 2);
     rig.start(0);
-    rig.nodes[&0].set_root(Some(TIP - 400)).unwrap();
+    rig.nodes[&0].store_root(Some(TIP - 400));
     rig.stop(0);
     let node = rig.try_start(0, rig.settings.clone()).unwrap();
     let window = node.status().window.unwrap();

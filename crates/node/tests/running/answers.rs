@@ -9,6 +9,7 @@ use keelway_node::settings::{MemoryPlan, Size};
 use keelway_node::{Node, Refusal};
 
 use crate::rig::{CHAIN, PATIENCE, Rig, TIP, events_until, wait_for};
+use crate::support::StoreRoot;
 
 fn rig_with_disk() -> (Rig, SimDisk) {
     let (mut rig, started) = (Rig::new(2), Instant::now());
@@ -38,7 +39,7 @@ async fn a_closed_slot_refuses_all_but_the_fragments_that_the_log_has() {
         .unwrap();
     node.set_tip(Some(TIP + 10));
     wait_until_abandoned(&node, TIP).await;
-    node.set_root(Some(TIP - 2)).unwrap();
+    node.store_root(Some(TIP - 2));
 
     for repeat in [whole.fragments(), half.fragments()[..64].to_vec()] {
         node.submit_fragments(repeat).await.unwrap();
@@ -69,16 +70,16 @@ async fn a_gap_from_before_the_log_begins_refuses_its_block() {
     let mut rig = Rig::new(2);
     (rig.settings.window_behind, rig.settings.log_limit) = (2, Size::mib(2));
     let (node, parent) = (rig.start(), TIP - 500);
-    node.set_root(Some(parent - 1)).unwrap();
+    node.store_root(Some(parent - 1));
     node.submit_fragments(rig.block(TIP, 1).fragments()).await.unwrap();
     events_until(&node, |event| matches!(event, Kind::Gap(_))).await;
-    node.set_root(None).unwrap();
+    node.store_root(None);
     for slot in TIP + 1..=TIP + 10 {
         node.set_tip(Some(slot));
         node.submit_fragments(rig.block(slot, 12).fragments()).await.unwrap();
         node.flush().await.unwrap();
     }
-    node.set_root(Some(parent - 1)).unwrap();
+    node.store_root(Some(parent - 1));
     let answer = node.submit_fragments(rig.block(parent, 1).fragments()).await;
     assert!(matches!(answer, Err(Refusal::Invalid(_))), "{answer:?}");
 }
@@ -128,7 +129,7 @@ fn an_answered_root_outlasts_a_kill() {
     let (rig, disk) = rig_with_disk();
     let mut node = rig.start();
     for root in 500..510 {
-        node.set_root(Some(root)).unwrap();
+        node.store_root(Some(root));
         node = kill_and_restart(&rig, &disk, node);
         assert_eq!(node.status().window.unwrap().root, Some(root));
     }
@@ -144,7 +145,7 @@ fn a_root_on_a_disk_that_hangs_is_in_force_and_said_to_be_not_stored() {
     disk.hang(false);
     assert!(answers.iter().all(|it| matches!(it, Err(Refusal::NotStored(_)))), "{answers:?}");
     assert_eq!((window.first, window.tip), (500, TIP + 1));
-    node.set_root(Some(500)).unwrap();
+    node.store_root(Some(500));
 }
 
 #[test]

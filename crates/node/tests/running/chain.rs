@@ -8,6 +8,7 @@ use keelway_node::proto::ChainStatus;
 use keelway_node::{Node, NodeStatus};
 
 use crate::rig::{CHAIN, Rig, TIP, wait_for};
+use crate::support::StoreRoot;
 
 /// A block on top of the slot before it.
 async fn lead(rig: &Rig, node: &Node, slot: u64) {
@@ -44,9 +45,9 @@ async fn a_missing_ancestor_is_named_across_a_restart_until_it_comes_or_is_roote
     node.stop().unwrap();
     let node = rig.start();
     wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
-    node.set_root(Some(missing)).unwrap();
+    node.store_root(Some(missing));
     assert_eq!(chain(&node.status()).missing_ancestor, None);
-    node.set_root(None).unwrap();
+    node.store_root(None);
     lead(&rig, &node, missing).await;
     wait_for(&node, |it| chain(it).missing_ancestor.is_none() && chain(it).owed_slots == 0);
 }
@@ -83,4 +84,25 @@ async fn a_chain_that_starts_after_the_node_misses_no_ancestor() {
         lead(&rig, &node, slot).await;
     }
     assert_eq!(chain(&wait_for(&node, |it| it.blocks == 6)).missing_ancestor, None);
+}
+
+#[tokio::test]
+async fn an_ancestor_that_was_abandoned_for_a_conflict_is_named_across_a_restart() {
+    let (mut rig, missing) = (Rig::new(1), TIP - 2);
+    rig.settings.window_behind = 2;
+    let node = rig.start();
+    for parent_id in [[1; 32], [2; 32]] {
+        let plan = BlockPlan { chain_version: CHAIN, slot: missing, parent_offset: 1, parent_id };
+        let mut sets = BlockEncoder::new(plan).finish(&rig.leader, Shape::STANDARD, &[1; 50_000]);
+        let first = sets.next().unwrap().fragments;
+        node.submit_fragments(first.into_iter().map(Bytes::from).collect()).await.unwrap();
+    }
+    for slot in missing + 1..TIP + 8 {
+        node.set_tip(Some(slot));
+        lead(&rig, &node, slot).await;
+    }
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
+    node.stop().unwrap();
+    let node = rig.start();
+    wait_for(&node, |it| chain(it).missing_ancestor == Some(missing));
 }

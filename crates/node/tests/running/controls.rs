@@ -7,6 +7,7 @@ use keelway_node::proto::Kind;
 use keelway_node::{Keypair, Node, Refusal, Schedule, Settings, Start};
 
 use crate::rig::{Block, Rig, TIP, counted, events_until, is_block};
+use crate::support::StoreRoot;
 
 #[test]
 fn a_second_node_on_the_same_folder_or_port_is_refused() {
@@ -55,12 +56,12 @@ async fn the_root_holds_the_tail_of_the_window() {
     let fragments = rig.block(slot, 1).fragments();
     rig.send(&node, &fragments);
     assert_eq!(node.status().outcomes["too_old"], 64);
-    assert_eq!(node.set_root(Some(slot)).unwrap().first, slot);
+    assert_eq!(node.store_root(Some(slot)).first, slot);
     node.submit_fragments(fragments).await.unwrap();
     node.flush().await.unwrap();
     let status = node.status();
     assert_eq!(status.last_block_slot, Some(slot));
-    assert_eq!(node.set_root(None).unwrap().first, TIP - 150);
+    assert_eq!(node.store_root(None).first, TIP - 150);
     assert!(!node.set_tip(None).tip_from_host);
 }
 
@@ -139,10 +140,16 @@ async fn a_subscription_right_after_a_lower_root_gets_no_gap_over_the_slots_that
     rig.send(&node, &rig.block(TIP, 1).fragments());
     node.flush().await.unwrap();
     for root in (1..=10).map(|step| TIP - 200 - step * 10) {
-        node.set_root(Some(root)).unwrap();
+        // The root is in force before the call answers.
+        let handle = node.handle();
+        let setting = std::thread::spawn(move || handle.store_root(Some(root)));
+        while node.status().window.unwrap().root != Some(root) {
+            std::thread::yield_now();
+        }
         let mut events = node.subscribe(Start::Slot(root + 1)).await.unwrap();
         let first = events.next_batch().await.unwrap().events;
         assert!(!first.iter().any(|it| matches!(it.kind, Some(Kind::Gap(_)))), "{first:?}");
+        setting.join().unwrap();
     }
 }
 
@@ -150,7 +157,7 @@ async fn a_subscription_right_after_a_lower_root_gets_no_gap_over_the_slots_that
 fn a_node_that_starts_with_a_wild_tip_above_its_root_still_stops() {
     let rig = Rig::new(2);
     let node = rig.start();
-    node.set_root(Some(TIP - 10)).unwrap();
+    node.store_root(Some(TIP - 10));
     node.set_tip(Some(u64::MAX));
     node.stop().unwrap();
     let (node, (stopped, has_stopped)) = (rig.start(), std::sync::mpsc::channel());

@@ -138,3 +138,11 @@ async fn forgeries_aimed_at_one_set_cost_no_honest_packet() {
     assert_eq!((outcomes["accepted"], outcomes["bad_signature"]), (32, sent - 32));
     assert!(delivered(&events_until(&node, is_block(TIP)).await, TIP) == block.bytes);
 }
+
+#[test]
+fn a_datagram_too_short_for_a_fragment_does_not_pass_for_traffic() {
+    let rig = Rig::new(1);
+    let node = rig.start();
+    rig.send(&node, &[b"keelway status"]);
+    assert_eq!(node.status().last_packet_unix_ms, None);
+}

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Root, Shape};
-use keelway_node::proto::Kind;
-use keelway_node::{Keypair, Node, Start, Subscriber};
+use keelway_node::proto::{Kind, Window};
+use keelway_node::{Keypair, Node, NodeHandle, Refusal, Start, Subscriber};
 use rand::{RngCore, SeedableRng};
 
 pub const CHAIN: u16 = 7;
@@ -69,4 +69,16 @@ pub fn delivered(events: &[Kind], slot: u64) -> Vec<u8> {
         _ => None,
     });
     ranges.collect::<Vec<_>>().concat()
+}
+
+/// Sets the root, and waits however long a busy disk takes to store it.
+pub trait StoreRoot {
+    fn store_root(&self, slot: Option<u64>) -> Window;
+}
+
+impl StoreRoot for NodeHandle {
+    fn store_root(&self, slot: Option<u64>) -> Window {
+        let mut answers = std::iter::repeat_with(|| self.set_root(slot)).take(20);
+        answers.find(|it| !matches!(it, Err(Refusal::NotStored(_)))).unwrap().unwrap()
+    }
 }

@@ -172,7 +172,15 @@ impl Sequencer {
     /// The lowest slot from `first` on that is owed, or has ended and still lacks its block.
     pub fn first_missed_from(&self, first: u64) -> Option<u64> {
         let ended = self.late.wanted.within(first..u64::MAX).next().map(|run| run.start);
-        self.owed_slots().find(|&slot| slot >= first).into_iter().chain(ended).min()
+        // Those that were abandoned for a conflict want no late block.
+        let begun = self.ancestry.parents().range(first..).map(|(&slot, _)| slot);
+        let abandoned = begun.filter(|&slot| self.status(slot) != SlotStatus::Open).take(1);
+        self.owed_slots()
+            .find(|&slot| slot >= first)
+            .into_iter()
+            .chain(ended)
+            .chain(abandoned)
+            .min()
     }
 
     /// The monotonic time at which this run first heard of a slot that is still tracked.

@@ -76,7 +76,8 @@ impl Sequencer {
     /// Lets open slots outside the regular window expire while there are too many. Those that nobody
     /// is delivering go first, and of those the ones that have waited longest. They go on collecting.
     pub(super) fn limit_open_slots(&mut self, turn: &mut Turn<'_>) {
-        let Some(window) = self.window else { return };
+        // A replay has no limit, and any number of slots to count.
+        let Some(window) = self.window.filter(|it| *it != Window::EVERYTHING) else { return };
         let open = self.slots.iter().filter(|(_, state)| state.ending == Ending::Open);
         // A new slot past the last tick's window shows that the tip has moved, so the next tick judges it.
         let is_judged = |slot: &u64| *slot <= window.last || self.timers.contains_key(slot);

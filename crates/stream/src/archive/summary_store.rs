@@ -36,8 +36,9 @@ const MOST_RECORDS_AT_A_STOP: usize = 1 << 20;
 /// Each commit is padded to a block, so summaries are saved in batches. Until then the main log has them.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 
-/// After a lack of room or of descriptors.
+/// After a lack of room or of descriptors. After other failures the pause doubles, up to the longest.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+const LONGEST_RETRY: Duration = Duration::from_secs(600);
 
 /// Enough for a failed 32:32 set and a few pairs. More would let one lying leader flush the store.
 const MOST_PROOF_BYTES: usize = 48 << 10;
@@ -88,7 +89,11 @@ pub fn recall(data_dir: &Path, slot: u64) -> Result<Option<Remembered>, LedgerEr
     };
     let mut later = Vec::new();
     let mut found = find_last(&store, |position, key| match key {
-        Key::Slot(of) if of == slot => Ok(Some(Remembered::Summary(read(position)?.into()))),
+        // A closed slot without an ending of its own was in a gap, or its ending was trimmed unread.
+        Key::Slot(of) if of == slot => {
+            let summary = read(position)?;
+            Ok(summary.ending.is_some().then(|| Remembered::Summary(summary.into())))
+        }
         Key::LaterConflict(of) if of == slot => {
             later.extend(read(position)?.conflicts);
             Ok(None)
@@ -131,10 +136,15 @@ fn find_last<T>(
 /// Keeps a data folder's summaries up to date, with no thread of its own. Dropping it saves them.
 pub struct SummaryWriter(Task<Stage>);
 
-enum Stage {
-    Unopened { data_folder: Arc<RealDisk>, limit_bytes: u64, log: LogReader, leader_of: LeaderOf },
-    Following(Box<Follower>),
-    Failed,
+struct Stage {
+    data_folder: Arc<RealDisk>,
+    limit_bytes: u64,
+    log: LogReader,
+    leader_of: LeaderOf,
+    /// `None` until the store is open, and after a failure.
+    follower: Option<Box<Follower>>,
+    /// When the last failure was, and how long to wait after it.
+    failure: Option<(Instant, Duration)>,
 }
 
 impl SummaryWriter {
@@ -143,11 +153,11 @@ impl SummaryWriter {
         data_folder: Arc<RealDisk>,
         limit_bytes: u64,
         log: LogReader,
-        leader_of: impl Fn(u64) -> Option<PublicKey> + Send + 'static,
+        leader_of: impl Fn(u64) -> Option<PublicKey> + Send + Sync + 'static,
     ) -> Self {
-        let unopened =
-            Stage::Unopened { data_folder, limit_bytes, log, leader_of: Box::new(leader_of) };
-        Self(Task::new(unopened, |stage| stage.step(false)))
+        let (leader_of, follower, failure) = (Arc::new(leader_of), None, None);
+        let stage = Stage { data_folder, limit_bytes, log, leader_of, follower, failure };
+        Self(Task::new(stage, |stage| stage.step(false)))
     }
 
     /// Call this after each commit of the main log. It never blocks.
@@ -165,32 +175,34 @@ impl Drop for SummaryWriter {
 impl Stage {
     /// Returns the pause before the next step, if one is needed even without a commit.
     fn step(&mut self, is_last: bool) -> Option<Duration> {
-        let follower = match std::mem::replace(self, Self::Failed) {
-            Self::Unopened { data_folder, limit_bytes, log, leader_of } => {
-                let open = || open_store(&data_folder, limit_bytes, log.chain_version());
-                match log.room().write(Duration::ZERO, open) {
-                    Err(error) if error.is_temporary() => {
-                        *self = Self::Unopened { data_folder, limit_bytes, log, leader_of };
-                        return Some(RETRY_AFTER);
-                    }
-                    store => store
-                        .map_err(Into::into)
-                        .and_then(|store| Follower::open(store, log, leader_of))
-                        .map(Box::new),
-                }
-            }
-            Self::Following(follower) => Ok(follower),
-            Self::Failed => return None,
-        };
-        let stepped = follower.and_then(|mut follower| {
-            let pause = follower.step(is_last)?;
-            *self = Self::Following(follower);
-            Ok(pause)
-        });
-        stepped.unwrap_or_else(|error| {
-            tracing::warn!(%error, "no more slot summaries will be kept; blocks are not affected");
-            None
+        if !is_last
+            && self.follower.is_none()
+            && let Some((at, pause)) = self.failure
+            && let Some(left) = pause.checked_sub(at.elapsed())
+        {
+            return Some(left);
+        }
+        self.try_step(is_last).unwrap_or_else(|error| {
+            let pause = self.failure.map_or(RETRY_AFTER, |(_, last)| LONGEST_RETRY.min(2 * last));
+            tracing::warn!(%error, ?pause, "slot summaries are put off; blocks are not affected");
+            self.failure = Some((Instant::now(), pause));
+            Some(pause)
         })
+    }
+
+    fn try_step(&mut self, is_last: bool) -> Result<Option<Duration>, LedgerError> {
+        let Self { data_folder, limit_bytes, log, leader_of, .. } = self;
+        let open = || open_store(data_folder, *limit_bytes, log.chain_version());
+        let mut follower = match self.follower.take() {
+            Some(follower) => follower,
+            None => match log.room().write(Duration::ZERO, open) {
+                Err(error) if error.is_temporary() => return Ok(Some(RETRY_AFTER)),
+                store => Follower::open(store?, log.clone(), leader_of.clone())?.into(),
+            },
+        };
+        let pause = follower.step(is_last)?;
+        self.follower = Some(follower);
+        Ok(pause)
     }
 }
 
@@ -210,7 +222,7 @@ fn open_store(
     Log::open(Arc::new(data_folder.subfolder(SUMMARY_FOLDER)?), options)
 }
 
-type LeaderOf = Box<dyn Fn(u64) -> Option<PublicKey> + Send>;
+type LeaderOf = Arc<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>;
 
 struct Follower {
     log: LogReader,

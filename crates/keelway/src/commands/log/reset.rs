@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{Disk, RealDisk, WriteError};
 use keelway_stream::archive::SUMMARY_FOLDER;
@@ -12,7 +12,13 @@ use keelway_stream::archive::SUMMARY_FOLDER;
 use crate::commands::quoted;
 
 pub fn run(data_dir: &Path) -> anyhow::Result<ExitCode> {
-    RealDisk::open_read_only(data_dir.join(LOG_FOLDER))?;
+    let (log, mut is_empty, mut is_a_log) = (data_dir.join(LOG_FOLDER), true, false);
+    // By names alone, since a log that is too damaged to open must go too.
+    RealDisk::open_read_only(&log)?.list(&mut |name| {
+        is_empty = false;
+        is_a_log |= name == "identity" || name.ends_with(".segment");
+    })?;
+    ensure!(is_empty || is_a_log, "{} holds no Keelway log", log.display());
     let folder = RealDisk::open_unlocked(data_dir)?;
     let _lock = folder.subfolder(LOG_FOLDER).context("stop the node first")?;
     let aside =

@@ -26,6 +26,7 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     // A running node may have trimmed that part.
     let refusal = refusal.filter(|it| !matches!(it, LedgerError::Log(LogError::Trimmed { .. })));
     log.faults.extend(refusal.map(|it| it.to_string()));
+    let is_log_sound = log.faults.is_empty();
     match folder.read(SUMMARY_FOLDER) {
         Err(LogError::NoLog { .. }) => {}
         opened => log.faults.extend(audit(opened, audit_checksums)?.faults),
@@ -54,6 +55,10 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     match faults.len() {
         0 if takeover.is_some() => writeln!(out, "The log itself is sound.")?,
         0 => writeln!(out, "No damage found.")?,
+        count if is_log_sound => writeln!(
+            out,
+            "Faults found: {count}, all in the slot summaries. Stop the node and delete {SUMMARY_FOLDER}/; the log itself is sound."
+        )?,
         count => writeln!(
             out,
             "Faults found: {count}. To start again with an empty log, run `keelway log reset`."

@@ -10,17 +10,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
+use keelway_fragment::Schedule;
 use keelway_peers::{Peer, PeerList, StakeChange};
 use keelway_signature::{PublicKey, without_secrets};
 
 use self::solana::Snapshot;
 
-/// An update drops the oldest stakes beyond this many epochs.
-const EPOCHS_KEPT: usize = 4;
+/// An update keeps the stakes of this many epochs, its own included.
+const EPOCHS_KEPT: u64 = 4;
 const USUAL_PORT: u16 = 8002;
 
 #[derive(clap::Args)]
@@ -41,13 +42,13 @@ struct Import {
     /// getVoteAccounts and getClusterNodes, in any order
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// The port of every member's node [default: its port in the --update list, or 8002]
+    /// The port of each member's node, unless the --update list has its address [default: 8002]
     #[arg(long, value_name = "N")]
     port: Option<NonZero<u16>>,
     /// Use a member's `tvu` address instead, where getClusterNodes gives one
     #[arg(long)]
     tvu: bool,
-    /// Keep this list's stakes up to --from-slot, its lines of stake 0, its ports and uploads, and addresses that gossip lacks
+    /// Keep this list's stakes before and after --from-slot, its lines of stake 0, its ports and uploads, and addresses that gossip lacks
     #[arg(long, value_name = "LIST", requires = "from_slot")]
     update: Option<PathBuf>,
     /// The first slot with the imported stakes
@@ -78,17 +79,20 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     let mut peers = with_stakes(old.as_ref().map_or(&[], PeerList::peers), &stakes, from_slot);
     set_addresses(&mut peers, from_slot, |peer| {
         let contact = snapshot.contacts.get(&peer.identity)?;
-        let listed = if peer.address == Peer::UNKNOWN { USUAL_PORT } else { peer.address.port() };
-        let port = args.port.map_or(listed, NonZero::get);
+        let port = match peer.address {
+            Peer::UNKNOWN => args.port.map_or(USUAL_PORT, NonZero::get),
+            listed => listed.port(),
+        };
         Some(contact.tvu.filter(|_| args.tvu).unwrap_or((contact.ip, port).into()))
     });
     let list = PeerList::new(peers)?;
     match &args.out {
-        Some(path) => replace(path, &list).with_context(|| path.display().to_string())?,
+        Some(path) => super::whole_file::write(path, &[list.to_string()])?,
         None => write!(io::stdout(), "{list}")?,
     }
     let lacks_address = |key| list.find(key).is_some_and(|peer| peer.address == Peer::UNKNOWN);
-    eprintln!(
+    _ = writeln!(
+        io::stderr(),
         "{} members from slot {from_slot}, {} of them without an address; stakes fingerprint in that slot: {:016x}",
         stakes.len(),
         stakes.keys().filter(|key| lacks_address(key)).count(),
@@ -97,11 +101,9 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-/// The old peers and the new, with `stakes` in force from `from_slot` on.
+/// The old peers and the new, with `stakes` in force from `from_slot` until a peer's next change.
 fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) -> Vec<Peer> {
-    let earlier = old.iter().flat_map(|peer| &peer.stakes).map(|change| change.from_slot);
-    let earlier: BTreeSet<_> = earlier.chain([0]).filter(|slot| *slot < from_slot).collect();
-    let earlier: Vec<_> = earlier.into_iter().rev().take(EPOCHS_KEPT - 1).rev().collect();
+    let earlier = earlier_slots_kept(old, from_slot);
     let new = stakes.keys().map(|&identity| {
         (identity, Peer { stakes: Box::new([]), ..Peer::new(identity, Peer::UNKNOWN, 0) })
     });
@@ -117,11 +119,25 @@ fn with_stakes(old: &[Peer], stakes: &BTreeMap<PublicKey, u64>, from_slot: u64) 
         let listener = peer.stake_at(from_slot).filter(|stake| *stake == 0);
         let next =
             StakeChange { from_slot, stake: stakes.get(&peer.identity).copied().or(listener) };
-        let mut changes: Vec<_> = kept.chain([next]).skip_while(|it| it.stake.is_none()).collect();
+        let later = peer.stakes.iter().copied().filter(|change| change.from_slot > from_slot);
+        let mut changes: Vec<_> =
+            kept.chain([next]).chain(later).skip_while(|it| it.stake.is_none()).collect();
         changes.dedup_by_key(|change| change.stake);
         Peer { stakes: changes.into(), ..peer }
     });
     updated.filter(|peer| !peer.stakes.is_empty()).collect()
+}
+
+/// The slots before `from_slot` at which stakes that are kept begin. They are counted in slots, since a
+/// change may be a key's rotation that is yet to come. Short epochs go once the list is full.
+fn earlier_slots_kept(old: &[Peer], from_slot: u64) -> Vec<u64> {
+    let all = old.iter().flat_map(|peer| &peer.stakes).map(|change| change.from_slot);
+    let all: BTreeSet<_> = all.chain([0, from_slot]).collect();
+    let horizon = from_slot.saturating_sub((EPOCHS_KEPT - 1) * Schedule::SLOTS_PER_EPOCH);
+    let oldest = all.range(..=horizon).next_back().copied().unwrap_or(0);
+    let room = PeerList::MOST_CHANGE_SLOTS.saturating_sub(all.range(from_slot..).count());
+    let kept = all.range(oldest..from_slot).rev().take(room.max(EPOCHS_KEPT as usize - 1));
+    Vec::from_iter(kept.copied()).into_iter().rev().collect()
 }
 
 /// Where two members would share an address in some slot, the larger stake gets it. The other is
@@ -138,16 +154,4 @@ fn set_addresses(peers: &mut [Peer], slot: u64, gossiped: impl Fn(&Peer) -> Opti
         peer.address = if taken.is_disjoint(&needed) { address } else { Peer::UNKNOWN };
         taken.extend(needed.into_iter().filter(|_| peer.address == address));
     }
-}
-
-/// By a rename, so that a node that reloads meanwhile never reads half a list.
-fn replace(path: &Path, list: &PeerList) -> io::Result<()> {
-    use std::os::unix::fs::PermissionsExt;
-    let path = std::fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-    let mut file = tempfile::Builder::new()
-        .permissions(std::fs::Permissions::from_mode(0o644))
-        .tempfile_in(path.parent().unwrap_or(&path))?;
-    file.write_all(list.to_string().as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(&path).map(drop).map_err(|failed| failed.error)
 }

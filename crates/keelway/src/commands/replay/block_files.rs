@@ -9,7 +9,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use keelway_client::Kind;
+use keelway_client::{Kind, proto::Late};
+use keelway_stream::archive::Archive;
+
+use crate::commands::{warn, whole_file};
 
 pub struct BlockFiles {
     folder: PathBuf,
@@ -54,6 +57,21 @@ impl BlockFiles {
             _ => Ok(()),
         };
         result.with_context(|| format!("can't write {}", whole.display()))
+    }
+
+    /// A block of a slot that a node had given up on has no ranges, so it is read from the log.
+    pub fn take_late(&self, late: &Late, archive: &Archive) -> anyhow::Result<()> {
+        let sets = archive.chain(late.slot, late.id[..].try_into()?, u32::MAX)?;
+        let sets = sets.collect::<Result<Vec<_>, _>>()?;
+        if sets.last().is_none_or(|first| first.key().index != 0) {
+            warn(format_args!(
+                "the log no longer holds all of slot {}, so it gets no file",
+                late.slot
+            ));
+            return Ok(());
+        }
+        let pieces = Vec::from_iter(sets.iter().rev().map(|set| set.payload()));
+        whole_file::write(&self.folder.join(format!("{}.block", late.slot)), &pieces)
     }
 
     fn publish(&self, part: &Path, whole: &Path, bytes: u64) -> io::Result<()> {

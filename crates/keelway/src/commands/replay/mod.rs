@@ -16,12 +16,12 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use keelway_capture::{Batch, Reader, Tally};
-use keelway_client::{Start, Style};
+use keelway_client::Style;
 use keelway_ledger::{LOG_FOLDER, Ledger, LedgerSettings};
 use keelway_log::{Options, RealDisk};
 use keelway_node::{Settings, settings::Size};
-use keelway_reassembly::{Counters, Event, Now, Outcome, Record, Window};
-use keelway_stream::Subscription;
+use keelway_reassembly::{Counters, Event, Now, Outcome, Record, SlotSet, SlotStatus, Window};
+use keelway_stream::{Transcript, archive::Archive};
 use serde::Serialize;
 
 use super::chain::ChainArgs;
@@ -65,7 +65,7 @@ struct Summary {
 
 struct Replay {
     playback: Playback<Ledger>,
-    events: Subscription,
+    events: Transcript,
     output: Output,
 }
 
@@ -94,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl Replay {
     fn open(args: &Args) -> anyhow::Result<Self> {
         let (schedule, chain_version) = (args.chain.load_schedule()?, args.chain.chain_version);
-        let mut block_files = BlockFiles::new(&args.out)?;
+        let block_files = BlockFiles::new(&args.out)?;
         let disk = Arc::new(RealDisk::open(args.data_dir.join(LOG_FOLDER))?);
         let log = Options::new(chain_version, args.log_limit.0);
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
@@ -102,19 +102,24 @@ impl Replay {
         let opening = ledger.commit(Now::default())?;
         let style = if args.json { Style::Json } else { Style::Human };
 
-        let restart_seq = opening.iter().find_map(|logged| match logged.record {
-            Record::Event { seq, event: Event::Restart, .. } => Some(seq),
+        let events = opening.iter().filter_map(|logged| match logged.record {
+            Record::Event { seq, event, .. } => Some((seq, event)),
             _ => None,
         });
-        if let Some(seq) = restart_seq {
-            let mut output = Output::start(style, seq, block_files);
-            output.take_from(&mut subscribe(&ledger, Start::Oldest)?)?;
-            output.finish()?;
-            block_files = BlockFiles::new(&args.out)?;
-        }
+        let (sequencer, log) = (ledger.sequencer(), ledger.log().reader());
+        let first_seq = events.clone().next().map_or(sequencer.next_seq(), |(seq, _)| seq);
+        let segment = opening.first().map_or(log.end(), |logged| logged.position).segment();
+        // The files of slots that go on need their earlier ranges. After a crash, every file is made again.
+        let open =
+            sequencer.tracked_slots().filter(|&slot| sequencer.status(slot) == SlotStatus::Open);
+        let mut going_on = SlotSet::default();
+        open.chain(events.clone().filter_map(|(_, it)| it.slot()))
+            .for_each(|it| going_on.insert(it));
+        let has_crashed = events.clone().any(|(_, event)| matches!(event, Event::Restart));
+        let earlier = (!has_crashed).then_some(going_on);
 
-        let mut events = subscribe(&ledger, Start::Live)?;
-        let mut output = Output::start(style, ledger.sequencer().next_seq(), block_files);
+        let mut events = Transcript::open(log.clone(), (segment, first_seq), earlier)?;
+        let mut output = Output::start(style, first_seq, block_files, Archive::new(log));
         output.take_from(&mut events)?;
         let playback = Playback::new(Arc::new(schedule), chain_version, ledger)?;
         Ok(Self { playback, events, output })
@@ -160,11 +165,6 @@ impl Replay {
         }
         self.output.take_from(&mut self.events)
     }
-}
-
-/// A cursor lists every open slot, and in a replay those pile up.
-fn subscribe(ledger: &Ledger, start: Start) -> anyhow::Result<Subscription> {
-    Ok(Subscription::open(ledger.log().reader(), &start)?.without_cursors())
 }
 
 type Reading = thread::JoinHandle<Result<Tally, keelway_capture::Error>>;

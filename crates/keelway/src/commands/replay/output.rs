@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use keelway_client::{Event, Kind, Printer, Style};
-use keelway_stream::Subscription;
+use keelway_stream::{Transcript, archive::Archive};
 
 use super::block_files::BlockFiles;
 
@@ -25,30 +25,34 @@ struct Worker {
 
 impl Output {
     /// Events before `first_seq` are an earlier run's. They go into blocks, but are not printed.
-    pub fn start(style: Style, first_seq: u64, mut files: BlockFiles) -> Self {
+    pub fn start(style: Style, first_seq: u64, mut files: BlockFiles, archive: Archive) -> Self {
         let printer = Worker::start(move |batches| Ok(print(batches, style, first_seq)?));
         let writer = Worker::start(move |batches| {
-            batches
-                .into_iter()
-                .flatten()
-                .filter_map(|event| event.kind)
-                .try_for_each(|kind| files.take(&kind))
+            batches.into_iter().flatten().filter_map(|event| event.kind).try_for_each(|kind| {
+                match kind {
+                    Kind::Late(late) => files.take_late(&late, &archive),
+                    kind => files.take(&kind),
+                }
+            })
         });
         Self { workers: vec![printer, writer], first_seq, blocks: 0 }
     }
 
     /// Takes all that is durable. It waits if a thread is behind, and fails if one has failed.
-    pub fn take_from(&mut self, events: &mut Subscription) -> anyhow::Result<()> {
-        while let Some(batch) = events.poll()? {
-            self.send(batch.events)?;
+    pub fn take_from(&mut self, events: &mut Transcript) -> anyhow::Result<()> {
+        loop {
+            match events.read()? {
+                batch if batch.is_empty() => return Ok(()),
+                batch => self.send(batch)?,
+            }
         }
-        Ok(())
     }
 
     fn send(&mut self, events: Vec<Event>) -> anyhow::Result<()> {
         let new = events.iter().filter(|event| event.seq >= self.first_seq);
-        self.blocks +=
-            new.filter(|event| matches!(event.kind, Some(Kind::Block(_)))).count() as u64;
+        self.blocks += new
+            .filter(|event| matches!(event.kind, Some(Kind::Block(_) | Kind::Late(_))))
+            .count() as u64;
         match self.workers.iter().all(|worker| worker.batches.send(events.clone()).is_ok()) {
             true => Ok(()),
             false => self.finish().map(drop),

@@ -20,6 +20,8 @@ const ADDRESS_SPACE_PER_THREAD: u64 = 66 << 20;
 const DATA_PER_THREAD: u64 = 6 << 20;
 /// The kernel's own records of the process, the buffers of its other sockets, and some page cache.
 const KERNEL_BYTES: u64 = 64 << 20;
+/// A fetched block, which is larger than a segment of the log.
+const LARGEST_FILE_BYTES: u64 = 256 << 20;
 
 pub fn check(settings: &Settings) -> anyhow::Result<()> {
     let (needed, allowed) = (files_needed(settings), raise_file_limit());
@@ -27,6 +29,13 @@ pub fn check(settings: &Settings) -> anyhow::Result<()> {
         allowed >= needed,
         "this node may need {needed} open files, and its process is allowed {allowed}; \
          raise the limit with `ulimit -n` or LimitNOFILE"
+    );
+    let (needed, allowed) =
+        (settings.log_limit.0.min(LARGEST_FILE_BYTES), getrlimit(Resource::Fsize));
+    ensure!(
+        allowed.current.is_none_or(|allowed| allowed >= needed),
+        "this node may write files of {}, and `ulimit -f` or LimitFSIZE allows less",
+        Size(needed)
     );
     let Footprint { threads, socket_buffer_bytes } = Footprint::of(settings)?;
     let (threads, for_threads) = (threads as u64 + 1, "threads' stacks and heaps");

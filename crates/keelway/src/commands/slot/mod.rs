@@ -6,12 +6,12 @@ mod text;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LOG_FOLDER, LedgerError};
 use keelway_log::{LogError, LogReader};
 use keelway_reassembly::ConflictKind;
-use keelway_stream::archive::{Archive, Ending, Remembered, SlotSummary, recall};
+use keelway_stream::archive::{Archive, Ending, Remembered, SUMMARY_FOLDER, SlotSummary, recall};
 
 use super::log::FolderArgs;
 use super::units::SLOT_MS;
@@ -61,8 +61,13 @@ pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode>
     let folder = folder.load()?;
     let scheduled = folder.schedule()?.leader(slot).copied();
     let log = folder.read(LOG_FOLDER)?;
-    let stored = recall(&folder.data_dir, slot).unwrap_or_else(|error| {
-        _ = writeln!(io::stderr(), "keelway: going by the log alone, since {error}");
+    let summaries = folder.read(SUMMARY_FOLDER);
+    let stored = match summaries.is_ok_and(|it| it.chain_version() != log.chain_version()) {
+        true => Err(anyhow!("the summaries in {SUMMARY_FOLDER}/ are of another chain")),
+        false => recall(&folder.data_dir, slot).map_err(Into::into),
+    };
+    let stored = stored.unwrap_or_else(|error| {
+        super::warn(format_args!("going by the log alone, since {error}"));
         None
     });
     let stored_leader = match &stored {
@@ -108,15 +113,22 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
             outcome => break outcome?,
         }
     };
-    let logged = logged.filter(|summary| !summary.is_partial || stored.is_none());
-    if let Some(remembered) = logged.map(|summary| Remembered::Summary(summary.into())).or(stored) {
-        return Ok(Finding::Remembered(remembered));
-    }
-    Ok(match log.segments().next_back() {
-        Some(newest) if Checkpoint::read(log, newest)?.sequencer.has_begun(slot) => {
-            Finding::Forgotten
-        }
-        _ => Finding::Unseen,
+    let newest = log.segments().next_back().map(|segment| Checkpoint::read(log, segment));
+    let newest = newest.transpose()?.map(|checkpoint| checkpoint.sequencer).unwrap_or_default();
+    let gap = newest.missed.gaps.runs().find(|run| run.contains(&slot));
+    let gap = gap.map(|run| Remembered::Gap(*run.start()..run.end().saturating_add(1)));
+    let has_ended =
+        |known: &Remembered| !matches!(known, Remembered::Summary(it) if it.ending.is_none());
+    let was_seen = logged.is_some() || stored.is_some() || newest.has_begun(slot);
+    let is_whole = logged.as_ref().is_some_and(|summary| !summary.is_partial);
+    let logged = logged.map(|summary| Remembered::Summary(summary.into()));
+    let sources = if is_whole { [&logged, &stored, &gap] } else { [&stored, &logged, &gap] };
+    let ended = sources.into_iter().flatten().find(|known| has_ended(known)).cloned();
+    // A slot whose first records are trimmed is closed, whether or not its ending is still known.
+    Ok(match ended.or(logged.filter(|_| is_whole)) {
+        Some(known) => Finding::Remembered(known),
+        None if was_seen => Finding::Forgotten,
+        None => Finding::Unseen,
     })
 }
 

@@ -43,7 +43,7 @@ fn verdict(report: &Report) -> String {
             "was seen here, but its records and its summary are no longer kept.".into()
         }
         Finding::Remembered(Remembered::Gap(slots)) => format!(
-            "was never seen: slots {} to {} ended in a gap, and no block of it has come since.",
+            "has no block: slots {} to {} ended in a gap, and no block of it has come since.",
             slots.start,
             slots.end - 1
         ),

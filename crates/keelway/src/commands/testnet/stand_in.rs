@@ -58,13 +58,17 @@ pub struct LeadArgs {
 pub fn lead(args: LeadArgs) -> anyhow::Result<()> {
     let client = args.node.client()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // It outlasts each try, or the next block would name a parent that was never made.
+    let mut last_block = None;
     loop {
-        let Err(error) = runtime.block_on(follow_tip(&client, args.withhold_every));
+        let Err(error) =
+            runtime.block_on(follow_tip(&client, args.withhold_every, &mut last_block));
         ensure!(
-            error.is_temporary() || matches!(error, Error::Refused(Refusal::Invalid(_))),
+            error.is_temporary()
+                || matches!(error, Error::Refused(Refusal::Invalid(_) | Refusal::PartlyTaken(_))),
             error
         );
-        eprintln!("keelway: waiting: {error}");
+        crate::commands::warn(format_args!("waiting: {error}"));
         std::thread::sleep(Duration::from_secs(1));
     }
 }
@@ -72,12 +76,13 @@ pub fn lead(args: LeadArgs) -> anyhow::Result<()> {
 async fn follow_tip(
     client: &Client,
     withhold_every: Option<NonZeroU64>,
+    last_block: &mut Option<(u64, Root)>,
 ) -> Result<std::convert::Infallible, Error> {
     let status = client.status().await?;
     let chain_version = status.chain_version as u16;
     // An earlier run may have led the current slot, so the first parent is the one after it.
     let mut last_slot = status.window.unwrap_or_default().tip.saturating_add(1);
-    let mut parent: (u64, Root) = (last_slot, [0; 32]);
+    let first_parent = (last_slot, [0; 32]);
     loop {
         tokio::time::sleep(POLL).await;
         let slot = client.status().await?.window.unwrap_or_default().tip;
@@ -85,18 +90,22 @@ async fn follow_tip(
             continue;
         }
         last_slot = slot;
+        let parent = last_block.filter(|block| block.0 < slot).unwrap_or(first_parent);
         let parent_offset = u16::try_from(slot - parent.0).unwrap_or(u16::MAX);
         let plan = BlockPlan { chain_version, slot, parent_offset, parent_id: parent.1 };
         let line = format!("slot {slot}\n");
         let bytes: Vec<u8> = line.bytes().cycle().take(BLOCK_BYTES).collect();
         let mut sets: Vec<_> =
             BlockEncoder::new(plan).finish(&leader(), Shape::STANDARD, &bytes).collect();
-        if withhold_every.is_some_and(|every| slot % every == 0) {
+        let (id, is_withheld) =
+            (sets[sets.len() - 1].root, withhold_every.is_some_and(|every| slot % every == 0));
+        if is_withheld {
             sets[1].fragments.drain(..usize::from(Shape::STANDARD.m) + 3);
-        } else {
-            parent = (slot, sets[sets.len() - 1].root);
         }
         let fragments = sets.into_iter().flat_map(|set| set.fragments).map(Bytes::from);
         client.submit_fragments(&fragments.collect::<Vec<_>>()).await?;
+        if !is_withheld {
+            *last_block = Some((slot, id));
+        }
     }
 }

@@ -1,0 +1,23 @@
+# 138: `keelway slot` says "still open", for good, of a slot that ended in a `gap`
+
+Status: fixed
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A slot got its `gap` while the root held it, and then one set of it came.
+
+## Cause
+
+A `gap` is no record of one slot. So the slot's summary had no ending, and came before the stored gap.
+
+## Fix
+
+The first source with an ending counts: the log's records, the stored summary or gap, or the checkpoint's gaps.
+
+## Tests
+
+`a_slot_of_a_gap_is_not_open_because_a_set_of_it_came` failed before the fix. RUNS138
+
+## Cost
+
+None.

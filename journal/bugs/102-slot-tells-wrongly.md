@@ -16,7 +16,9 @@ Only a slot whose records are all in the log can be open. Otherwise the first so
 
 ## Tests
 
-`a_delivered_block_is_never_called_open` and `the_summaries_of_another_chain_are_not_told_and_new_ones_follow_once_they_are_gone` failed before the fix. RUNS102
+`a_delivered_block_is_never_called_open` and `the_summaries_of_another_chain_are_not_told_and_new_ones_follow_once_they_are_gone` failed before the fix.
+
+Scripts that pass on real processes: `slot_calls_block_open`, `slot_says_open_after_trim`, `slot_tells_of_other_chain` and `summaries_stop_on_read_error`.
 
 ## Cost
 

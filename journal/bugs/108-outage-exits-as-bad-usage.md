@@ -16,7 +16,9 @@ An error that the client calls temporary gives 1, in every command. A socket tha
 
 ## Tests
 
-`a_node_that_is_away_is_no_bad_usage` failed before the fix. `a_reload_takes_all_of_the_files_or_none_and_says_which` expected 2 for a node that is down, and now expects 1. RUNS108
+`a_node_that_is_away_is_no_bad_usage` failed before the fix. `a_reload_takes_all_of_the_files_or_none_and_says_which` expected 2 for a node that is down, and now expects 1.
+
+Scripts that pass on real processes: `outage_exits_as_bad_usage`.
 
 ## Cost
 

@@ -16,7 +16,9 @@ It keeps its last block across tries, and takes a block for its parent only once
 
 ## Tests
 
-`the_stand_in_builds_on_its_last_block_after_a_refusal` failed before the fix. RUNS110
+`the_stand_in_builds_on_its_last_block_after_a_refusal` failed before the fix.
+
+Scripts that pass on real processes: `quick_start_lacks_ancestor`.
 
 ## Cost
 

@@ -16,7 +16,9 @@ It keeps all changes within three epochs of 432,000 slots before `--from-slot`, 
 
 ## Tests
 
-`an_update_keeps_the_changes_that_are_still_to_come` failed before the fix. `each_epoch_is_added_at_its_slot_and_old_ones_go` expected four epochs of 1,000 slots to be kept. It now expects four real ones, or 16 short ones. RUNS134
+`an_update_keeps_the_changes_that_are_still_to_come` failed before the fix. `each_epoch_is_added_at_its_slot_and_old_ones_go` expected four epochs of 1,000 slots to be kept. It now expects four real ones, or 16 short ones.
+
+Scripts that pass on real processes: `slips` with `how=import` and `how=later`.
 
 ## Cost
 

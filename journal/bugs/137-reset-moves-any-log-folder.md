@@ -16,7 +16,9 @@ The folder must be empty, or hold `identity` or a segment. It goes by names, sin
 
 ## Tests
 
-`reset_leaves_another_programs_log_folder_alone` failed before the fix. RUNS137
+`reset_leaves_another_programs_log_folder_alone` failed before the fix.
+
+Scripts that pass on real processes: `slips how=reset`.
 
 ## Cost
 

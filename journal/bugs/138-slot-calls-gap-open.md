@@ -16,7 +16,9 @@ The first source with an ending counts: the log's records, the stored summary or
 
 ## Tests
 
-`a_slot_of_a_gap_is_not_open_because_a_set_of_it_came` failed before the fix. RUNS138
+`a_slot_of_a_gap_is_not_open_because_a_set_of_it_came` failed before the fix.
+
+Scripts that pass on real processes: `slot_calls_gap_open`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 139: smaller slips of settings and commands
 
-Status: open
+Status: fixed
 
 **Found by** a model testing the operator's tools.
 
@@ -13,7 +13,7 @@ Status: open
 | `peers import --out` replaced a pipe or a device by a file | It always renamed | Those are written in place |
 | With damage only in `slots/`, `log verify` advised `log reset` | One advice for all faults | It says to delete `slots/` |
 
-**Still open:** a pcapng file with Latin-1 text in a comment was once refused as damaged. It was not tried.
+**Not covered:** the same tester once saw a pcapng file with Latin-1 text in a comment refused as damaged. That lead has no script, and was neither reproduced nor fixed.
 
 ## Tests
 

@@ -18,7 +18,7 @@ It asks History whether any block could be the parent. It submits the same fragm
 
 `the_leader_outlasts_its_node_and_knows_that_the_chain_has_begun` failed before the fix.
 
-Scripts that pass on real processes: `lead_example_waits_for_ever`.
+Scripts that pass on real processes: `lead_example_accuses_itself` and `lead_example_waits_for_ever`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The node keeps what the files have given and what the host has, and builds each 
 
 ## Tests
 
-`old_epochs_of_files_and_of_the_host_outlast_later_additions` failed before the fix.
+`old_epochs_of_files_and_of_the_host_outlast_later_additions` failed before the fix. The script `add_schedule_forgets_epochs` passes.
 
 ## Cost
 

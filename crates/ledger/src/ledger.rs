@@ -187,7 +187,6 @@ impl Ledger {
         if let Some(schedule) = schedule.cloned().map(Arc::new) {
             ledger.follow_schedule(move || schedule.clone());
             ledger.sequencer.disown_unsigned(now, &mut ledger.journal);
-            ledger.journal.log.write_receipts();
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger.sequencer.restore_owners();

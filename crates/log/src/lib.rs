@@ -36,7 +36,6 @@ mod position;
 mod priority;
 mod read_ahead;
 mod reader;
-mod receipts;
 mod recovery;
 mod room;
 mod scan;

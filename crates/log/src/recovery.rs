@@ -5,7 +5,7 @@ use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::Extent;
 use crate::index::Index;
 use crate::scan::{Scan, stored_index};
-use crate::{BLOCK_BYTES, Blocks, LogError, Position, receipts};
+use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Access {
@@ -19,7 +19,6 @@ pub struct Found {
     pub newest: Option<Newest>,
     /// The next segment's file, if it is there.
     pub spare: Option<SegmentFile>,
-    pub has_receipts: bool,
 }
 
 pub struct Newest {
@@ -29,8 +28,6 @@ pub struct Newest {
 }
 
 pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
-    // These come first, so that beside a running writer they name only commits that the scan finds whole.
-    let receipts = receipts::read(folder)?;
     let mut listed = list_segments(&*folder.disk)?;
     let mut unstarted = Vec::new();
     let (mut newest, mut torn) = (None, Vec::new());
@@ -44,13 +41,13 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     };
     while let Some(segment) = listed.pop() {
         let file = open(segment)?;
-        let mut scan = Scan::of_newest(&file, &receipts)?;
+        let mut scan = Scan::of_newest(&file)?;
         // Its first commit may have reached the disk while the last one of the segment before did not.
         if scan.end > 0
             && scan.follows_unsynced
             && scan.durable_end == 0
             && let Some(&before) = listed.last().filter(|&&before| before + 1 == segment)
-            && Scan::of_newest(&open(before)?, &receipts)?.end < folder.extent(before.into())?.end
+            && Scan::of_newest(&open(before)?)?.end < folder.extent(before.into())?.end
         {
             scan.discard()?;
         }
@@ -91,7 +88,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     if access == Access::Write {
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
-    Ok(Found { oldest, newest, spare, has_receipts: !receipts.is_empty() })
+    Ok(Found { oldest, newest, spare })
 }
 
 /// Without its head, no later write that is torn in turn can make a torn commit whole, and no

@@ -50,6 +50,8 @@ pub struct Log {
     /// The file for a started segment, while its first commit meets a full disk.
     starting_file: Option<Spare>,
     spare: SparePlan,
+    /// The size of the last checkpoint that this writer was given.
+    checkpoint_bytes: u64,
     /// The next commit.
     pending: Records,
     in_flight: VecDeque<InFlight>,
@@ -141,6 +143,7 @@ impl Log {
             options,
             newest,
             starting_file: None,
+            checkpoint_bytes: 0,
             pending: Records::starting_at(start),
             in_flight: VecDeque::new(),
             buffer: Blocks::default(),
@@ -470,7 +473,11 @@ impl Log {
             u64::from(newest.end) > newest.base.size && self.keeper.spare_bytes() >= segment_bytes
         };
         let has_paid_its_way = u64::from(newest.end) >= segment_bytes / 2;
+        // A checkpoint can fill a small segment. Each commit would then start one, and trim another.
+        let is_mostly_checkpoint = u64::from(newest.end)
+            < self.checkpoint_bytes + self.checkpoint_bytes.min(segment_bytes / 2);
         !self.is_starting_segment()
+            && !is_mostly_checkpoint
             && (is_full || has_many_records || (has_paid_its_way && spare_is_faster()))
     }
 
@@ -481,6 +488,7 @@ impl Log {
     pub fn start_segment(&mut self, checkpoint: Bytes) {
         assert_eq!(self.pending.bytes, 0, "a segment starts between commits");
         let segment = self.newest.as_ref().map_or(0, |newest| newest.base.file.segment + 1);
+        self.checkpoint_bytes = checkpoint.len() as u64;
         self.pending = Records::starting_at(Position::start_of(segment));
         self.pending
             .push(if self.in_flight.is_empty() { &[] } else { FOLLOWS_UNSYNCED }, checkpoint);

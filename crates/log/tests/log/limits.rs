@@ -219,3 +219,16 @@ fn a_log_of_more_segments_than_a_start_measures_still_comes_to_its_size() {
     }
     assert_eq!((log.segment_to_trim(), log.reserved_bytes()), (Some(0), size));
 }
+
+#[test]
+fn a_checkpoint_that_fills_its_segment_leaves_room_for_records() {
+    let mut log = crate::model::open(&SimDisk::new(1)).unwrap();
+    log.start_segment(vec![1; 70 << 10].into());
+    let mut commits = 0;
+    while !log.wants_new_segment() {
+        log.append(b"meta", vec![2; 3000].into());
+        log.commit().unwrap();
+        commits += 1;
+    }
+    assert!((8..=10).contains(&commits), "{commits} commits of a block each, for half a segment");
+}

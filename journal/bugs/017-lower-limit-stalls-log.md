@@ -12,7 +12,7 @@ A queued trim that was to reuse its file under that name now removes it, or it w
 
 **Tests.** `the_writer_waits_for_one_of_many_trims_and_a_later_one_spares_its_file`, which I saw fail without its fix, and `a_lower_limit_holds_new_records_up_for_one_commit`, which I ran only with its own.
 
-**Script.** `lower_limit_stalls_log.py`: still fails, in one run after each of the two changes, on busy cores and with [receipts](013-fresh-damage-passes-for-torn.md). No block was lost. With the chores bounded, the first blocks came 11 s late, all at once.
+**Script.** `lower_limit_stalls_log.py`: still fails, in one run after each of the two changes, on busy cores and with [receipts](013-fresh-damage-passes-for-torn.md). It was not run again without them. No block was lost. With the chores bounded, the first blocks came 11 s late, all at once.
 With both changes, blocks came up to 8 s late, and unevenly, until the old files were gone.
 
 **What is left,** by inference: each removal syncs the file system's journal, and commits to a fresh file need that journal too, so they slow down for as long as files are removed. Pausing between removals, and reusing the next doomed file as the spare, are untried.

@@ -11,6 +11,7 @@ Status: fixed
 
 **Test.** `a_commit_that_found_room_is_announced_though_the_next_finds_none` gives room for just one of two commits. I saw it fail without the fix.
 
-**Script.** `durable_events_held_on_full_disk.py`: its first run ended in the script's own timeout, after it had waited 40 s for the node to stall. It seldom met the fault before, so the test is the evidence.
+**Script.** `durable_events_held_on_full_disk.py` showed the fault in one run without the fix. In two runs with it, it showed none, but did not pass either: it timed out while it waited for the node to stall.
+Its control times out in the same way on 0.5.0, probably because a log at its floor reuses its files and does not stall. So the test is the evidence.
 
 **Cost.** None.

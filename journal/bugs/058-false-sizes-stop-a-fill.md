@@ -32,3 +32,9 @@ Each new test was seen to fail with its defence taken out, and `testing/planted/
 ## Cost
 
 A fill can pass half of the log by the unasked rest of the blocks that are under way. Near the limit, a smaller block can take the place of an older one. Every release answers calls in order, so the protocol is the same.
+
+## What the fix broke
+
+A model testing it found that an outage whose later blocks are larger than its first got a second half of the log. Each large offer was dropped, nothing was left to History, and after 10 s the outage was forgotten.
+An outage that has spent over half of its budget and then refuses a block is now remembered. Leaving its rest to History instead would have let one false size cost the blocks of a holder that is away.
+`an_outage_whose_later_blocks_are_larger_gets_no_second_budget_after_a_pause` failed before that.

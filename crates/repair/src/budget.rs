@@ -15,6 +15,8 @@ use super::View;
 pub(crate) const BYTES_PER_INDEX: u64 = 1000;
 /// An outage is over once nothing of it has been fetched for this long.
 const PAUSE: Duration = Duration::from_secs(10);
+/// Each spent outage has taken a quarter of the log, so older ones have been trimmed.
+const MOST_OUTAGES: usize = 64;
 /// A window that falls back by more than this was in the wrong place.
 const MOST_TAIL_DOUBT: u64 = 16;
 /// Consumers are let in once this run has logged so many quarters of an outage's half of the log.
@@ -32,6 +34,8 @@ struct Outage {
     /// The slots of which something has come.
     delivered: RangeSet<u64>,
     fetched_at: Duration,
+    /// It has spent most of its budget and refused a block, so a pause must not give it a new one.
+    is_spent: bool,
 }
 
 /// Whether an offer of a slot behind the window may be taken up.
@@ -88,6 +92,7 @@ impl FillBudget {
             None => {
                 let blocks: u64 = outage.delivered.iter().map(|run| run.end - run.start).sum();
                 let rest = slot..outage.end;
+                outage.is_spent |= used > room;
                 if room < used / blocks.max(1) {
                     self.left_to_history.insert(rest);
                 }
@@ -107,7 +112,8 @@ impl FillBudget {
         now: Duration,
     ) -> Option<&mut Outage> {
         (slot < window_from).then_some(())?;
-        self.outages.retain(|outage| now < outage.fetched_at + PAUSE);
+        self.outages.retain(|outage| now < outage.fetched_at + PAUSE || outage.is_spent);
+        self.outages.drain(..self.outages.len().saturating_sub(MOST_OUTAGES));
         // A node that is catching up may only now have learned where its window is.
         if let Some(last) = self.outages.last_mut().filter(|_| self.window_indices.is_some()) {
             last.end = last.end.max(window_from);
@@ -119,6 +125,7 @@ impl FillBudget {
                 early_bytes: 0,
                 delivered: RangeSet::new(),
                 fetched_at: now,
+                is_spent: false,
             });
         }
         self.outages.iter_mut().find(|outage| slot < outage.end)
@@ -212,4 +219,27 @@ fn bytes_of(indices: usize) -> u64 {
 fn is_wrapping(view: &View, indices: usize) -> bool {
     let unread = view.logged_bytes.map(|logged| logged + bytes_of(indices));
     unread.is_some_and(|unread| unread / QUARTERS_UNREAD > view.fill_limit_bytes / 4)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_whose_later_blocks_are_larger_gets_no_second_budget_after_a_pause() {
+        let (mut budget, mut view) = (FillBudget::default(), View::default());
+        view.fill_limit_bytes = 1_000_000;
+        let mut fetch = |slot, indices, now| {
+            if budget.admit((slot, indices), 0, 990, &view, now) == Admission::Now {
+                budget.note_block(slot);
+                view.filled_bytes += bytes_of(indices);
+            }
+            view.filled_bytes
+        };
+        (900..930).for_each(|slot| _ = fetch(slot, 1, Duration::ZERO));
+        let filled = [930, 931, 932, 933].map(|slot| fetch(slot, 300, Duration::ZERO));
+        assert_eq!(filled, [330_000, 630_000, 930_000, 930_000]);
+        assert_eq!(fetch(933, 300, 2 * PAUSE), 930_000);
+        assert_eq!(fetch(940, 50, 2 * PAUSE), 980_000);
+    }
 }

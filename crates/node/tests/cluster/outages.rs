@@ -327,6 +327,12 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
         assert!(since.elapsed() < PATIENCE, "consumers are still refused");
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
-    assert_delivered(&events_until(node, is_block(TIP)).await, &blocks);
+    // No slot waits for another, so the tip's block need not be the last.
+    let lacking = std::cell::Cell::new(blocks.len());
+    let is_last = |event: &Kind| {
+        lacking.update(|count| count - usize::from(matches!(event, Kind::Block(_))));
+        lacking.get() == 0
+    };
+    assert_delivered(&events_until(node, is_last).await, &blocks);
     assert!(node.readiness().is_err());
 }

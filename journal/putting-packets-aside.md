@@ -35,3 +35,9 @@ A lone node has nobody to repair from, so each discarded packet could be a lost 
 
 Memory buys time, not capacity. About 400 MiB hold 1.3 s of full load, so a node that is short of CPU for longer still turns packets away, and says so. On cores that were so starved that the sender
 itself fell 0.4 s behind, full load in 8:8 sets with jitter gave 2 blocks of 8, at 456 MiB.
+
+## An honest slot looked dear in a stall
+
+A model testing the change found that a stall which just outlasts the memory cost two to three times as many blocks as in 0.5.0: 3, 5 and 3 against 1, 2 and 1. A slot counted as dear by what it held for each recent packet.
+In a stall it holds all of its 400 ms while its packets fade in 100, so every honest slot had its tail put aside, and the next slot's head then pushed that out. A slot is now judged only by what it has lately cost.
+`a_stall_puts_no_honest_slots_tail_aside_while_its_sets_have_room` failed before that.

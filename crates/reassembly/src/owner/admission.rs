@@ -8,7 +8,8 @@ use keelway_fragment::{Fragment, PublicKey, SetKey, peek_key};
 
 use super::Owner;
 use super::aside::Bunch;
-use super::sets::{BYTES_PER_PACKET, FEW_ONE_IN, Slot};
+use super::collect::PRICE;
+use super::sets::{FEW_ONE_IN, Slot};
 use crate::{MAX_RELAYED_PER_SLOT, Outcome, Packet};
 
 /// So many of a slot's packets may fail their check after they were put aside, and one more for each of
@@ -93,10 +94,11 @@ impl Owner {
             return true;
         }
         let own = self.sets.slots.get(&slot).map_or(0, |it| it.waiting_bytes);
-        let is_saved_up = own > self.reports.queue.arrivals(slot) * BYTES_PER_PACKET;
+        // What waits does not count, or a stall would make an honest slot dear as its packets fade.
+        let is_dear_to_recover = self.recoverable.cost_per_arrival(slot) > PRICE as f32;
         is_within(match self.reports.queue.cost_per_arrival(slot) {
             _ if own <= limit / FEW_ONE_IN => MOST_PART,
-            _ if is_saved_up || self.is_paced(slot) => LEAST_PART,
+            _ if is_dear_to_recover => LEAST_PART,
             cost => (USUAL_COST / cost).clamp(LEAST_PART, MOST_PART),
         })
     }

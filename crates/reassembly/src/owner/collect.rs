@@ -20,7 +20,7 @@ use crate::{Claim, MAX_SETS_PER_SLOT, Origin, Outcome, Report, SignatureTag, Tag
 const LEAVES_PER_STEP: usize = 256;
 const LEAVES_PER_FRAGMENT: usize = 2;
 /// The leaves that a packet pays for. Others are recovered at a pace of about half a core.
-const PRICE: usize = 8;
+pub(super) const PRICE: usize = 8;
 const LEAF_BYTES: usize = 1200;
 
 /// What it takes to settle the packets that carry one set key and one signature.

@@ -28,7 +28,7 @@ const INCOMPLETE_OVERHEAD_BYTES: usize = 4992;
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// While memory is short, a slot opens sets only if it holds no more than this for each recent packet,
 /// or so little of the limit that a third of a window's slots can't fill the last eighth.
-pub(super) const BYTES_PER_PACKET: usize = 2560;
+const BYTES_PER_PACKET: usize = 2560;
 pub(super) const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;

@@ -208,14 +208,23 @@ async fn an_empty_disk_is_filled_back_to_the_hosts_root_and_no_further() {
 #[tokio::test]
 async fn a_ready_node_says_how_many_slots_it_has_yet_to_fill() {
     let blocks = chain(700..=TIP, 1);
-    let mut rig = Rig::new(2);
+    let mut rig = Rig::new(3);
     // The fill takes a few seconds.
-    (rig.settings.window_behind, rig.settings.serve_rate) = (20, Size(3 << 20));
+    (rig.settings.window_behind, rig.settings.serve_rate) = (20, Size(3 << 19));
     live_through(&rig, 0, &blocks[..1], usize::MAX).await;
-    live_through(&rig, 1, &blocks, usize::MAX).await;
-    (0..2).for_each(|node| rig.start(node));
+    // A peer that is still catching up counts as holding nothing, so two get ready first.
+    for node in 1..3 {
+        live_through(&rig, node, &blocks, usize::MAX).await;
+        rig.start(node);
+    }
+    rig.until_ready().await;
+    rig.start(0);
     until("it is ready", || rig.nodes[&0].status().ready).await;
-    assert!(rig.counts(0).slots_to_fill > 0);
+    assert!(
+        rig.counts(0).slots_to_fill > 0,
+        "it is ready with {} blocks",
+        rig.nodes[&0].status().blocks
+    );
     until("nothing is left", || rig.counts(0).slots_to_fill == 0).await;
     assert_eq!(rig.blocks(0).await, 300);
 }
@@ -328,11 +337,12 @@ async fn a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims() {
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
     // No slot waits for another, so the tip's block need not be the last.
-    let lacking = std::cell::Cell::new(blocks.len());
-    let is_last = |event: &Kind| {
-        lacking.update(|count| count - usize::from(matches!(event, Kind::Block(_))));
-        lacking.get() == 0
-    };
-    assert_delivered(&events_until(node, is_last).await, &blocks);
+    let (mut subscriber, mut events) = (node.subscribe(Start::Oldest).await.unwrap(), Vec::new());
+    for block in &blocks {
+        if !events.iter().any(is_block(block.slot)) {
+            events.extend(read_until(&mut subscriber, is_block(block.slot)).await.unwrap());
+        }
+    }
+    assert_delivered(&events, &blocks);
     assert!(node.readiness().is_err());
 }

@@ -49,15 +49,16 @@ async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itsel
 
     // Packets that were put aside may have been turned away since.
     let settled = wait_for(&node, |status| status.packets_aside == 0);
-    let (turned_away, reported) = (settled.outcomes["turned_away"], std::cell::Cell::new(0));
-    events_until(&node, |event| {
-        if let Kind::Overload(overload) = event {
-            reported.update(|count| count + overload.turned_away);
+    let (mut subscriber, mut reported) = (node.subscribe(Start::Oldest).await.unwrap(), 0);
+    while reported < settled.outcomes["turned_away"] {
+        let is_overload = |event: &Kind| matches!(event, Kind::Overload(_));
+        for event in read_until(&mut subscriber, is_overload).await.expect("an overload") {
+            if let Kind::Overload(overload) = event {
+                reported += overload.turned_away;
+            }
         }
-        reported.get() >= turned_away
-    })
-    .await;
-    assert_eq!(reported.get(), turned_away);
+    }
+    assert_eq!(reported, settled.outcomes["turned_away"]);
 }
 
 #[test]

@@ -22,7 +22,7 @@ Two nodes that are joining with one takeover are not ordered. If they were, a no
 
 ## Replacing a dead takeover
 
-A stored takeover now wins whenever it runs. So a node on an **empty folder** inherits the takeover that its peers report, and the node that it replaced comes back as an equal that is only joining.
+A stored takeover now wins whenever it runs, [until its node gives way](bugs/150-a-takeover-that-was-given-up.md). So a node on an **empty folder** inherits the takeover that its peers report, and the node that it replaced comes back as an equal that is only joining.
 A folder that has had a role inherits nothing, since that is what an old primary looks like. The report is capped at the clock, so a liar can give at most the rank of a `set-identity` at that moment, and only to a node that most peers follow.
 
 An old primary could wait for a command while the later takeover is down. It stands in instead, because a dead machine looks the same, and the key would have no member.

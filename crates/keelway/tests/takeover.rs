@@ -112,3 +112,33 @@ async fn after_a_rotation_the_retired_key_and_the_folder_do_not_give_the_new_key
         assert_eq!(identity(&start().await).await, old.to_string());
     }
 }
+
+#[tokio::test]
+async fn a_takeover_outlasts_a_config_that_gets_the_spares_own_key_back() {
+    const MEMBER: u8 = 6;
+    const OWN: u8 = 7;
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, at, member) = (folder.path(), own_address(MEMBER), key(MEMBER).public());
+    Schedule::from_leaders([(100, member)]).write_file(folder.join("schedule.json")).unwrap();
+    std::fs::write(folder.join("peers"), format!("{member} {at} 5\n")).unwrap();
+    let configure = |number| {
+        key(number).write_new(folder.join("next.json")).unwrap();
+        std::fs::rename(folder.join("next.json"), folder.join("key.json")).unwrap();
+    };
+    let flags = format!("--peers peers --identity key.json --primary {member}");
+    let start = async || Node::start(folder, "node", at, 100, &flags).await;
+    let is_sealed = || words_in(&folder.join("node/takeover")).len() == 3;
+
+    // The config is put back before the takeover, and then after it.
+    configure(MEMBER);
+    let node = start().await;
+    configure(OWN);
+    node.client.force_identity(key(MEMBER).seed()).await.unwrap();
+    until(async || is_sealed()).await;
+    configure(MEMBER);
+    until(async || !is_sealed()).await;
+    configure(OWN);
+    until(async || is_sealed()).await;
+    drop(node);
+    assert_eq!(start().await.client.status().await.unwrap().identity, member.to_string());
+}

@@ -68,6 +68,10 @@ impl Member {
         };
         let membership = Membership {
             takeover: stored.filter(|it| it.identity == signer.public()).map_or(0, |it| it.number),
+            doubtful_takeover: match record {
+                Record::Doubtful(it) if it.identity == signer.public() => it.number,
+                _ => 0,
+            },
             is_new: matches!(record, Record::NewFolder),
             last_seen: last_seen::read(&*core.folder.disk),
             endpoint: endpoint(core, signer),
@@ -173,11 +177,11 @@ impl Member {
         self.last_seen.note_change();
     }
 
-    /// While the data folder holds a sealed key, follows the key that the config names.
+    /// Follows the key that the config names, under which a takeover is sealed. A spare does so in advance.
     pub async fn watch_identity(&self, source: SettingsSource) {
         loop {
             tokio::time::sleep(IDENTITY_READ_EVERY).await;
-            if self.takeover.has_key() {
+            if self.takeover.depends_on_config() || self.directory.summary().role == Role::Spare {
                 let source = source.clone();
                 let read = move || Keypair::read(source().ok()?.identity?).ok();
                 if let Some(key) = keelway_pool::run(Queue::Upkeep, read).await {

@@ -37,6 +37,9 @@ pub enum Record {
     NewFolder,
     NoTakeover,
     Takeover(Takeover),
+    /// Releases up to 0.5.0 kept a takeover's number after giving way. Their file is left alone until
+    /// the node has a role.
+    Doubtful(Takeover),
     /// The file is damaged or can't be read, so it is left alone until there is a takeover to store.
     Unreadable,
 }
@@ -66,10 +69,12 @@ impl Record {
         match if file.is_empty() { Some("") } else { Takeover::line_in(&file) } {
             Some("") => Ok(Self::NoTakeover),
             Some(NEW_FOLDER) => Ok(Self::NewFolder),
-            line => line
-                .and_then(Takeover::parse)
-                .map(Self::Takeover)
-                .ok_or_else(|| fault("is damaged")),
+            line => {
+                let it = line.and_then(Takeover::parse).ok_or_else(|| fault("is damaged"))?;
+                let is_bare = Takeover::bare_line_in(&file).is_some();
+                let is_doubtful = is_bare && it.number > 0 && !it.has_key();
+                Ok(if is_doubtful { Self::Doubtful(it) } else { Self::Takeover(it) })
+            }
         }
     }
 
@@ -82,7 +87,7 @@ impl Record {
             Self::NewFolder => Some(NEW_FOLDER.into()),
             Self::NoTakeover => Some(String::new()),
             Self::Takeover(takeover) => Some(takeover.line()),
-            Self::Unreadable => None,
+            Self::Doubtful(_) | Self::Unreadable => None,
         }
     }
 }
@@ -98,6 +103,10 @@ struct Contents {
     record: Record,
     /// The key that the config names, which the next start will have.
     configured: Arc<dyn Signer>,
+    /// The secret of a new takeover, until the config has been read again. It may name another key by now.
+    fresh_seed: Option<[u8; 32]>,
+    /// The takeover as it was sealed before the config named its key. That edit may be undone.
+    former_seal: Option<Takeover>,
     /// How many times the record has changed, and how many of those changes are durable.
     changes: u64,
     stored: u64,
@@ -123,6 +132,8 @@ impl TakeoverFile {
         let contents = Contents {
             record,
             configured: configured.clone(),
+            fresh_seed: None,
+            former_seal: None,
             changes: 1,
             stored: 0,
             last_error: None,
@@ -148,6 +159,7 @@ impl TakeoverFile {
     ) -> Result<Receipt, NodeError> {
         let mut contents = self.contents.lock();
         let takeover = Takeover::new(identity, take_over()?, seed, &*contents.configured);
+        (contents.fresh_seed, contents.former_seal) = (seed, None);
         self.set(&mut contents, Record::Takeover(takeover));
         let deadline = Instant::now() + PATIENCE;
         Ok(Receipt { contents: self.contents.clone(), change: contents.changes, deadline })
@@ -155,28 +167,36 @@ impl TakeoverFile {
 
     /// `look` gives the node's key, whether it is a spare, and its takeover once it has had a role.
     ///
-    /// A node that has given way to another restarts under its configured key. With the member's
-    /// key it would take the place whenever the member happened to be down.
+    /// A node that has given way to another restarts under its configured key, with no takeover. With
+    /// the member's key it would take the place whenever the member happened to be down, and with the
+    /// takeover whenever the member had lost its own.
     pub fn note_role(&self, look: impl FnOnce() -> (PublicKey, bool, Option<u64>)) {
         let mut contents = self.contents.lock();
         let record = match (contents.record, look()) {
-            (Record::NewFolder, (_, _, Some(0))) => Record::NoTakeover,
+            (Record::NewFolder, (_, true, Some(_)) | (_, _, Some(0))) => Record::NoTakeover,
             (Record::NewFolder, (identity, _, Some(number))) => {
                 Record::Takeover(Takeover::new(identity, number, None, &*contents.configured))
             }
-            (Record::Takeover(it), (identity, true, _))
-                if it.identity == identity && it.has_key() =>
+            (Record::Takeover(it) | Record::Doubtful(it), (identity, true, _))
+                if it.identity == identity && (it.has_key() || it.number > 0) =>
             {
-                Record::Takeover(it.without_key())
+                (contents.fresh_seed, contents.former_seal) = (None, None);
+                Record::Takeover(it.given_up())
+            }
+            (Record::Doubtful(it), (_, false, Some(number))) if number == it.number => {
+                Record::Takeover(it)
             }
             _ => return,
         };
         self.set(&mut contents, record);
     }
 
-    /// Whether the file holds a sealed key.
-    pub fn has_key(&self) -> bool {
-        self.contents.lock().record.takeover().is_some_and(|it| it.has_key())
+    /// Whether another key in the config could change the file.
+    pub fn depends_on_config(&self) -> bool {
+        let contents = self.contents.lock();
+        contents.record.takeover().is_some_and(|it| it.has_key())
+            || contents.fresh_seed.is_some()
+            || contents.former_seal.is_some()
     }
 
     /// The config now names this key. The one before may have been retired because it leaked, so
@@ -184,13 +204,17 @@ impl TakeoverFile {
     pub fn note_configured(&self, key: Arc<dyn Signer>) {
         let mut contents = self.contents.lock();
         let before = std::mem::replace(&mut contents.configured, key.clone());
-        let Some(takeover) = contents.record.takeover().filter(Takeover::has_key) else { return };
-        let resealed = if takeover.identity == key.public() {
+        let fresh_seed = contents.fresh_seed.take();
+        let Some(takeover) = contents.record.takeover() else { return };
+        let resealed = if takeover.identity == key.public() && takeover.has_key() {
+            contents.former_seal = Some(takeover);
             takeover.without_key()
         } else if before.public() != key.public()
-            && let Some(taken) = takeover.keypair(&*before)
+            && let Some(seed) = fresh_seed
+                .or_else(|| Some(takeover.keypair(&*before)?.seed()))
+                .or_else(|| Some(contents.former_seal?.keypair(&*key)?.seed()))
         {
-            Takeover::new(takeover.identity, takeover.number, Some(taken.seed()), &*key)
+            Takeover::new(takeover.identity, takeover.number, Some(seed), &*key)
         } else {
             return;
         };

@@ -78,6 +78,50 @@ async fn a_node_on_a_new_folder_replaces_a_dead_takeover_for_good() {
 }
 
 #[tokio::test]
+async fn a_node_that_gave_way_does_not_win_again_with_its_old_takeover() {
+    let mut net = Cuttable::new().await;
+    net.fail_over().await;
+    net.until_roles(["spare", "member"]).await;
+    net.rig.until_ready().await;
+    net.rig.nodes[&PRIMARY].set_identity(Arc::new(key(PRIMARY))).unwrap();
+    net.until_roles(["member", "spare"]).await;
+    net.rig.stop(SPARE);
+    // As in a copy of the folder from before the fail back.
+    net.rig.stop(PRIMARY);
+    std::fs::write(net.rig.folder.path().join(format!("{PRIMARY}/takeover")), "").unwrap();
+    net.start_as(PRIMARY, PRIMARY);
+    net.rig.until_role(PRIMARY, "member").await;
+    net.start_as(SPARE, PRIMARY);
+    net.until_roles(["member", "spare"]).await;
+}
+
+#[tokio::test]
+async fn a_takeover_that_an_earlier_release_stored_counts_only_once_peers_follow() {
+    let mut net = Cuttable::new().await;
+    let file = net.rig.folder.path().join(format!("{SPARE}/takeover"));
+    let line = format!("{} 1234", key(PRIMARY).public());
+    let upgrade = |net: &mut Cuttable| {
+        net.rig.stop(SPARE);
+        std::fs::write(&file, format!("{line}\n")).unwrap();
+        net.start_as(SPARE, PRIMARY);
+    };
+    upgrade(&mut net);
+    net.until_roles(["member", "spare"]).await;
+    net.restart_with_the_members_key(SPARE);
+    net.until_roles(["member", "spare"]).await;
+
+    net.rig.stop(PRIMARY);
+    upgrade(&mut net);
+    let is_renewed = |text: String| text.starts_with(&line) && text.contains("checksum");
+    until("it has stored its place", || std::fs::read_to_string(&file).is_ok_and(is_renewed)).await;
+    net.rig.stop(SPARE);
+    net.start_as(PRIMARY, PRIMARY);
+    net.rig.until_role(PRIMARY, "member").await;
+    net.start_as(SPARE, PRIMARY);
+    net.until_roles(["spare", "member"]).await;
+}
+
+#[tokio::test]
 async fn a_moved_node_whose_port_opens_late_becomes_the_member() {
     let mut rig = Rig::with_spare().await;
     rig.stop(2);

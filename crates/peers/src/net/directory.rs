@@ -37,6 +37,8 @@ pub struct Membership {
     pub advertised_ip: Option<IpAddr>,
     /// The node's takeover of its key, in this run or an earlier one, or 0.
     pub takeover: u64,
+    /// An earlier takeover that the node may have given up since. It counts once most peers follow the node.
+    pub doubtful_takeover: u64,
     /// The node's data folder has never been that of a member or a spare.
     pub is_new: bool,
     /// Where moved members and spares last were. A member is tried there if it is not at its location.
@@ -53,6 +55,7 @@ impl Membership {
             spares: Vec::new(),
             advertised_ip: None,
             takeover: 0,
+            doubtful_takeover: 0,
             is_new: false,
             last_seen: BTreeMap::new(),
         }
@@ -182,8 +185,9 @@ impl Directory {
     /// Takes a new key. If it is listed, this node takes the identity over from any other, and the
     /// takeover's number is returned. Otherwise that is 0.
     pub fn take_over(&self, endpoint: Endpoint) -> Result<u64, PeerListError> {
-        let change =
-            |it: &mut Membership| (it.endpoint, it.takeover, it.is_new) = (endpoint, 0, false);
+        let change = |it: &mut Membership| {
+            (it.endpoint, it.takeover, it.doubtful_takeover, it.is_new) = (endpoint, 0, 0, false);
+        };
         self.replace(change, Some((self.clock)()))
     }
 

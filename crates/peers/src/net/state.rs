@@ -107,6 +107,7 @@ impl State {
             self.fellow_spares.clear();
         }
         let latest_known = self.rank().takeover.max(self.tenure.winners_takeover);
+        let latest_known = latest_known.max(self.membership.doubtful_takeover);
         let old = std::mem::replace(&mut self.membership, new).list;
         let new = &self.membership.list;
         let address_in = |list: &PeerList, key| list.find(&key).map(|peer| peer.address);
@@ -166,9 +167,9 @@ impl State {
     /// The other members. There are none if all lines have one address: those are one node's keys.
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
         let home = self.listed_address(&self.member).filter(|at| *at != Peer::UNKNOWN);
-        let is_other = |key| key != self.member && self.location(&key).map(|at| at.address) != home;
         let all = self.membership.list.peers().iter();
-        let has_others = all.clone().any(|peer| is_other(peer.identity));
+        let has_others =
+            all.clone().any(|it| it.identity != self.member && Some(it.address) != home);
         all.filter(move |peer| has_others && peer.identity != self.member)
     }
 
@@ -245,6 +246,10 @@ impl State {
 
     /// Makes the node the member. `majority_at` is the time, if most of its peers follow it.
     pub fn elect(&mut self, majority_at: Option<u64>) {
+        if majority_at.is_some() {
+            let confirmed = std::mem::take(&mut self.membership.doubtful_takeover);
+            self.membership.takeover = self.membership.takeover.max(confirmed);
+        }
         self.tenure.since = match (self.tenure.since, majority_at) {
             (NOT_ELECTED | BY_A_MINORITY, Some(now)) => now,
             (since, _) => since.max(BY_A_MINORITY),
@@ -347,5 +352,37 @@ impl State {
         let member = list.find(&self.member).filter(|_| self.repair_role().1);
         let only_member = member.and_then(|member| PeerList::new(vec![member.clone()]).ok());
         only_member.map_or_else(|| list.clone(), Arc::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_signature::Keypair;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::net::Endpoint;
+
+    /// How many peers a node has if it is listed at host 1, and the list's other key has moved.
+    fn peers_after_move(listed_at: u8, moved_to: u8) -> usize {
+        let at = |host| SocketAddr::from(([10, 0, 0, host], 1));
+        let [own, other] = [1, 2].map(|it| Keypair::from_seed([it; 32]));
+        let (new, old) = (own.public(), other.public());
+        let text = format!("{new} {} 1@9\n{old} {} 1 none@9\n", at(1), at(listed_at));
+        let list = Arc::new(PeerList::parse(&text).unwrap());
+        let membership = Membership::new(Endpoint::new(Arc::new(own), 1), list);
+        let mut state = State::new(membership, StdRng::seed_from_u64(0)).unwrap();
+        state.set_location(old, Location { address: at(moved_to), takeover: 0 });
+        state.peers().count()
+    }
+
+    #[test]
+    fn a_member_that_moves_to_this_nodes_listed_address_is_still_a_peer() {
+        assert_eq!(peers_after_move(2, 1), 1);
+    }
+
+    #[test]
+    fn the_only_members_old_key_is_no_peer_after_a_move() {
+        assert_eq!(peers_after_move(1, 3), 0);
     }
 }

@@ -54,6 +54,11 @@ impl Takeover {
         Self { sealed_seed: None, ..self }
     }
 
+    /// What is left of it once the node has given way.
+    pub fn given_up(self) -> Self {
+        Self { number: 0, ..self.without_key() }
+    }
+
     /// The identity, the number and, if the config names another key, the identity's sealed secret.
     pub fn line(self) -> String {
         let sealed = self.sealed_seed.map(hex::encode).unwrap_or_default();
@@ -72,8 +77,13 @@ impl Takeover {
             let line = str::from_utf8(copy.split(|byte| *byte == b'\n').next()?).ok()?;
             copy.starts_with(with_checksum(line).as_bytes()).then_some(line)
         });
-        let only = str::from_utf8(file).ok().and_then(|text| text.strip_suffix('\n'));
-        sound.or(only.filter(|line| !line.contains('\n')).map(str::trim))
+        sound.or(Self::bare_line_in(file))
+    }
+
+    /// The line, if the file is one of 0.5.0 or earlier.
+    pub fn bare_line_in(file: &[u8]) -> Option<&str> {
+        let only = str::from_utf8(file).ok()?.strip_suffix('\n');
+        only.filter(|line| !line.contains('\n')).map(str::trim)
     }
 }
 

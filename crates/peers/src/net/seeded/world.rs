@@ -231,8 +231,8 @@ impl World {
         process.is_alive.store(false, Relaxed);
         let state = process.greeter.directory.state();
         let mut folder = state.membership.clone();
-        if number == SPARE && state.role == Role::Spare {
-            (folder.endpoint, folder.takeover) = (endpoint(member, true), 0);
+        if state.role == Role::Spare {
+            (folder.endpoint, folder.takeover) = (endpoint(member, number == SPARE), 0);
         }
         self.folders.insert(machine, folder);
     }

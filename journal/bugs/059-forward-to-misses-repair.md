@@ -25,3 +25,9 @@ Each new test was seen to fail with its defence taken out, and `testing/planted/
 ## Cost
 
 Such a node encodes and recovers each transferred set once more, so it catches up more slowly. That was not measured. Other nodes are not affected.
+
+## What the fix broke
+
+A model testing it found that a `forward-to` link slower than the chain stopped the member's own catching up: 30 s after a cut of 20 s it lacked 46 of 50 blocks. Live fragments alone kept the relay's queue crowded,
+and transferred sets waited for it without end. They now wait for 100 ms at most, and then not at all until the queue has had room. The queue then drops, and counts, what the link can't carry.
+`a_queue_that_stays_crowded_is_not_waited_for_until_it_has_had_room` tests the rule.

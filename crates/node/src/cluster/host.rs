@@ -18,6 +18,7 @@ use keelway_transfer::SMALL_BYTES;
 use keelway_transfer::draft::{Draft, Drafts, Unfound};
 use tokio::sync::{RwLock, Semaphore, watch};
 
+use super::relay_wait::RelayWait;
 use crate::Settings;
 use crate::core::Core;
 
@@ -36,6 +37,7 @@ pub struct PeerHost {
     relay: Relay,
     /// Many answers that are forwarded at once would overflow the relay's queue.
     forward_turns: Semaphore,
+    relay_wait: RelayWait,
     /// Where the log ended when this run began.
     log_start: Position,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
@@ -48,6 +50,7 @@ impl PeerHost {
             log: LocalLog::new(core.archive.clone()).into(),
             relay,
             forward_turns: Semaphore::new(FORWARD_TURNS),
+            relay_wait: RelayWait::default(),
             log_start: core.reader.end(),
             late_turn: RwLock::default(),
             core,
@@ -69,7 +72,7 @@ impl PeerHost {
                 move || sets.iter().flat_map(|set| completing(set, Default::default())).collect();
             let _turn = self.forward_turns.acquire().await;
             let fragments = run(Queue::Host, enough).await;
-            while self.relay.is_crowded() && !self.core.is_stopping() {
+            while self.relay_wait.goes_on(self.relay.is_crowded(), self.core.clock.monotonic()) {
                 tokio::time::sleep(RELAY_WAIT).await;
             }
             self.core.feed(fragments, Origin::Repair).await;

@@ -5,6 +5,7 @@ mod host;
 mod last_seen;
 mod member;
 mod relay;
+mod relay_wait;
 mod takeover;
 
 use std::net::SocketAddr;

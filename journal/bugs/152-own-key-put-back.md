@@ -28,6 +28,9 @@ Reading the config within `set-identity` was rejected too, because a slow disk m
 
 On real processes, the tester's three cases passed once each.
 
+The random run that found the second case still ends with no member. Its rig changes the keypair file only while the node is stopped, so the node never sees a key to seal under.
+That stays: a node whose config names the member's key stores no secret, and starts with whatever key it is given next. docs/moving.md says so.
+
 ## Cost
 
 A spare reads its config and its keypair file once a second. If `identity` was edited within a second before the command, or on a node that was no spare, the seal is stored up to a second after the answer.

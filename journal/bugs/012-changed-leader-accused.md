@@ -12,7 +12,7 @@ Reading showed three more routes to a false accusation: a late block held agains
 **Fix.** A set is served or compared only under the leader that its slot has now. [journal/whose-sets.md](../whose-sets.md) has the options.
 
 - `ledger::Signers` checks the signature of a record that is older than the schedule in force. The archive, subscriptions, the check of a late block and the sequencer's witnesses all ask it.
-- A start checks the first logged set of each tracked slot. If that fails, it logs `abandoned` with the reason `diverged`, which voids the slot's earlier records for every reader.
+- A start checks the first logged set of each tracked slot. If that fails, and the present leader then signs something for the slot, the node logs `abandoned` with the reason `diverged`, which voids the slot's earlier records for every reader.
   The slot goes on collecting, and the true block comes as `late`, also on a lone node.
 - If the slot's schedule comes only after the start, the same check runs before its first conflict of each kind. The slot is then closed, and its block comes from a peer.
 
@@ -31,3 +31,17 @@ I saw both fail with the checks switched off. No test covers a schedule that com
 
 **Cost.** The log's format is now 3, for the new reason and a list of such slots in each checkpoint. A start reads one set and checks one signature for each tracked slot.
 Each set that was logged before the last start or reload costs one signature check when it is read. Each live range costs two uncontended locks.
+
+## The first fix lost honest blocks
+
+**Found by** a model testing that fix. A node delivered 20 blocks, and was started once with a wrong schedule and then with the right one. All 20 were void for good, on three nodes as on one. 0.5.0 serves them.
+
+**Cause.** The start logged `diverged` on the schedule's word alone. The fix had assumed that the newer schedule is the right one.
+
+**Fix.** The start only notes the slot as doubted, in memory, and does not tell the owner of its sets. The first claim or set that the present leader signed for the slot logs `diverged`, before it is filed.
+An honest leader signs nothing for a slot that is not its own, so a wrong schedule only hides blocks while it is in force.
+The other proposal was to keep a void slot's sets in every index. That would have changed each reader, and consumers would still have been told to discard good blocks.
+
+**Test.** `a_start_with_a_wrong_schedule_voids_no_block`, beside the others.
+
+**Cost.** One look into a set, nearly always empty, for each claim and each recovered set. Two cases stay open: [160](160-strangers-whole-block-gets-no-late.md) and [161](161-wrong-leader-voids-block.md).

@@ -186,7 +186,7 @@ impl Ledger {
         ledger.read_old_segments(OLD_RECORDS_AT_START);
         if let Some(schedule) = schedule.cloned().map(Arc::new) {
             ledger.follow_schedule(move || schedule.clone());
-            ledger.sequencer.disown_unsigned(now, &mut ledger.journal);
+            ledger.sequencer.doubt_unsigned(&ledger.journal);
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger.sequencer.restore_owners();

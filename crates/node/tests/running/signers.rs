@@ -86,6 +86,27 @@ async fn a_corrected_leader_is_not_accused_and_its_block_replaces_the_strangers(
 }
 
 #[tokio::test]
+async fn a_start_with_a_wrong_schedule_voids_no_block() {
+    let rig = Rig::new(1);
+    let (block, next) = (rig.block(TIP, 3), rig.block(TIP + 1, 1));
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    node.submit_fragments(block.fragments()).await.unwrap();
+    events_until(&node, is_block(TIP)).await;
+    drop(node);
+
+    write_schedule(&rig, 0, Some(TIP));
+    assert!(fetched(&start(&rig), &block).await.is_err());
+
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    assert!(fetched(&node, &block).await.unwrap() == block.bytes);
+    node.submit_fragments(next.fragments()).await.unwrap();
+    let events = events_until(&node, is_block(next.slot)).await;
+    assert_eq!(story(&events, TIP), ["range", "range", "range", "block"]);
+}
+
+#[tokio::test]
 async fn a_closed_slot_of_another_leader_is_neither_served_nor_held_against_its_child() {
     let mut rig = Rig::new(1);
     rig.settings.window_behind = 2;

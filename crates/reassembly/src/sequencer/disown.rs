@@ -2,6 +2,9 @@
 //!
 //! Such a slot is abandoned as `diverged`, even after its `block`, which voids all its earlier records.
 //! It then goes on like an expired slot that has no set yet, so the true leader's block comes as `late`.
+//!
+//! That can't be undone, and the schedule may be what is wrong. So it waits until the leader that the
+//! schedule names has signed something for the slot. Until then, the check at each read hides the sets.
 
 use bytes::Bytes;
 use keelway_fragment::SetKey;
@@ -9,30 +12,43 @@ use keelway_fragment::SetKey;
 use super::row::Logged;
 use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
-use crate::{AbandonReason, Event, Now};
+use crate::{AbandonReason, Event};
 
 impl Sequencer {
-    /// Disowns each tracked slot that another key began. Call it before [`Sequencer::restore_owners`].
-    pub fn disown_unsigned(&mut self, now: Now, store: &mut dyn Store) {
-        for slot in Vec::from_iter(self.slots.keys().copied()) {
-            self.disown_if_unsigned(slot, &mut Turn { now, store });
+    /// Notes each tracked slot that another key began. The owner is not told of its sets, and so takes the
+    /// present leader's afresh. Call it before [`Sequencer::restore_owners`].
+    pub fn doubt_unsigned(&mut self, store: &dyn Store) {
+        let unsigned = self.slots.keys().copied().filter(|&slot| self.is_unsigned(slot, store));
+        self.doubted = unsigned.collect();
+        self.restored.retain(|slot, _| !self.doubted.contains(slot));
+    }
+
+    /// Runs when something that the slot's present leader signed has come, before it is filed.
+    pub(super) fn disown_if_doubted(&mut self, slot: u64, turn: &mut Turn<'_>) {
+        if self.doubted.remove(&slot) {
+            self.disown_if_unsigned(slot, turn);
         }
     }
 
-    /// Returns whether it did. Every later set was held against the first, so that one decides.
+    /// Returns whether it did.
     pub(super) fn disown_if_unsigned(&mut self, slot: u64, turn: &mut Turn<'_>) -> bool {
-        let rows = self.slots.get(&slot).into_iter().flat_map(|state| state.rows.from(0));
-        let first = rows
-            .filter(|(_, row)| matches!(row.logged, Logged::Whole | Logged::Remnant))
-            .map(|(_, row)| (row.position, row.logged == Logged::Whole))
-            .min();
-        let is_unsigned = first.is_some_and(|(at, is_whole)| !turn.store.is_signed(at, is_whole));
+        let is_unsigned = self.is_unsigned(slot, turn.store);
         if is_unsigned {
             self.counters.abandoned += 1;
             let event = Event::Abandoned { slot, reason: AbandonReason::Diverged };
             self.emit(event, Bytes::new(), turn);
         }
         is_unsigned
+    }
+
+    /// Every later set was held against the first, so that one decides.
+    fn is_unsigned(&self, slot: u64, store: &dyn Store) -> bool {
+        let rows = self.slots.get(&slot).into_iter().flat_map(|state| state.rows.from(0));
+        let first = rows
+            .filter(|(_, row)| matches!(row.logged, Logged::Whole | Logged::Remnant))
+            .map(|(_, row)| (row.position, row.logged == Logged::Whole))
+            .min();
+        first.is_some_and(|(at, is_whole)| !store.is_signed(at, is_whole))
     }
 
     /// Forgets all of a disowned slot but where its records begin.

@@ -119,6 +119,8 @@ pub struct Sequencer {
     /// `Resumed`.
     restored: BTreeMap<u64, SetTable<KnownSet>>,
     parked: BTreeSet<u64>,
+    /// See [`Self::doubt_unsigned`].
+    doubted: BTreeSet<u64>,
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,
@@ -237,6 +239,7 @@ impl Sequencer {
         turn: &mut Turn<'_>,
     ) {
         let claim = Claim::of_whole(set);
+        self.disown_if_doubted(claim.key.slot, turn);
         if self.is_logged_whole(&claim) {
             return;
         }
@@ -278,6 +281,7 @@ impl Sequencer {
     /// Files the claim of an incomplete set, and keeps its witnesses. Returns whether it was admitted.
     fn collect(&mut self, facts: Witnessed, held: Positions, turn: &mut Turn<'_>) -> bool {
         let key = facts.claim.key;
+        self.disown_if_doubted(key.slot, turn);
         if self.is_logged_whole(&facts.claim) {
             return false;
         }

@@ -16,3 +16,9 @@ A node that is only slow says that it is ready, and keeps its patience. Not doub
 **Script.** failover_waits_on_hung_node passes.
 
 **Cost.** With several nodes: a timer for each batch, and a Status call every 2 s while the chain is quiet.
+
+## What the fix broke
+
+A model testing the fix paused the only node that kept a consumer's cursor. After 7 s the subscription ended with the other node's `too_old`, where 0.5.0 waited.
+The client gives up once as many refusals as it has nodes come in a row, and leaving a hung node for a ready one did not break that row. Now it does, as a silence always has.
+`one_nodes_refusals_do_not_end_the_wait_for_another_that_hangs` failed before that.

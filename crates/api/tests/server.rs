@@ -44,6 +44,7 @@ struct FakeHost {
     /// `set_tip` meets the test here twice if it is given [`FREEZING_SLOT`].
     freeze: Freeze,
     is_cut_off: Mutex<bool>,
+    status_calls: tokio::sync::watch::Sender<u32>,
 }
 
 fn big_block() -> FetchedBlock {
@@ -59,6 +60,7 @@ fn big_block() -> FetchedBlock {
 
 impl Backend for FakeHost {
     fn status(&self) -> NodeStatus {
+        self.status_calls.send_modify(|calls| *calls += 1);
         NodeStatus { recoveries: 3, ready: self.is_ready(), ..NodeStatus::default() }
     }
 
@@ -371,6 +373,21 @@ async fn the_client_leaves_a_hung_node_however_long_it_has_waited_for_another() 
     tokio::time::resume();
     let _running = node_with_blocks(folder.path(), 1);
     read_through_block(&mut events, 1).await;
+}
+
+#[tokio::test]
+async fn one_nodes_refusals_do_not_end_the_wait_for_another_that_hangs() {
+    let folder = tempfile::tempdir().unwrap();
+    let hung = folder.path().join("hung.sock");
+    let _accepts_nothing = std::os::unix::net::UnixListener::bind(&hung).unwrap();
+    let (refuser, other) = node_with_blocks(folder.path(), 1);
+    let mut events = Client::new(hung).or(other).subscribe(Start::Cursor("refused".into()));
+    // The client asks for this status each time that it is about to leave the hung node.
+    let mut status_calls = refuser.host.status_calls.subscribe();
+    tokio::select! {
+        ending = events.next() => panic!("{ending:?}"),
+        _ = status_calls.wait_for(|&calls| calls >= 3) => {}
+    }
 }
 
 #[tokio::test]

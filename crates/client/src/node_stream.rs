@@ -85,6 +85,8 @@ impl NodeStream {
                 received = self.receive_in_time() => received,
                 Some((place, why)) = better_node => {
                     self.tell(&Error::Disconnected(why));
+                    // This node has not refused, and may be the only one that keeps the cursor.
+                    self.trouble.refusals = 0;
                     (0..=place).for_each(|_| self.move_on());
                     continue;
                 }

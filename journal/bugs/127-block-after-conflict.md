@@ -17,3 +17,8 @@ The audit now accepts that ending with `seq` 0, after a change of log only.
 **Script.** block_after_conflict passes with `how=failover` and `how=fill`.
 
 **Cost.** None.
+
+## What the fix missed
+
+A model testing the fix resumed on a log that began after the slot. The slot ended as `lost`, and a fill then gave its block, because a subscription told of its losses before it ended the slots with a conflict.
+It now ends those first. `a_slot_whose_conflict_was_the_last_event_is_not_lost_on_a_log_that_began_after_it` failed before that.

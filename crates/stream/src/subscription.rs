@@ -301,17 +301,18 @@ impl Subscription {
         for _ in 0..LISTINGS_PER_POLL {
             self.cursor.note_floor(self.floor);
             self.cursor.note_unread(self.unread.slots(&self.cursor));
+            // These go first, or one that this log lacks would end as `lost`, and be filled.
+            while let Some(event) = end_condemned(&mut self.cursor) {
+                batch.push(event, self.cursor_text());
+                if batch.is_full() {
+                    return Ok(false);
+                }
+            }
             while let Some(loss) = self.cursor.next_loss() {
                 if self.settles_by_log(log, &loss)? {
                     continue;
                 }
                 batch.push(tell_loss(&mut self.cursor, loss), self.cursor_text());
-                if batch.is_full() {
-                    return Ok(false);
-                }
-            }
-            while let Some(event) = end_condemned(&mut self.cursor) {
-                batch.push(event, self.cursor_text());
                 if batch.is_full() {
                     return Ok(false);
                 }

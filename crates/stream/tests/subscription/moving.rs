@@ -194,6 +194,19 @@ fn a_slot_whose_conflict_was_the_last_event_is_abandoned_on_a_log_that_has_one_v
 }
 
 #[test]
+fn a_slot_whose_conflict_was_the_last_event_is_not_lost_on_a_log_that_began_after_it() {
+    let chain = Chain::of(1..40);
+    let (mut node, mut consumer) = with_slots(&chain, &[1..=9]);
+    node.send([&block(12).sets[0], &block_of(12, &[(4, 1)]).sets[0]]);
+    node.read(&consumer.start).unwrap()[..2].iter().for_each(|event| consumer.take(event));
+    assert!(consumer.conflicts.len() == 1 && !consumer.ended.contains_key(&12));
+    chain.after_a_wipe(&mut node, 30..=35);
+    step_through(&mut consumer, &node);
+    assert_eq!(consumer.ended[&12], Err("conflict".into()));
+    assert_eq!(consumer.gaps, [10..=11, 13..=29]);
+}
+
+#[test]
 fn a_fast_clock_at_a_start_on_an_empty_log_hides_no_block_of_another() {
     let mut other = TestNode::new(ROOMY_BYTES);
     let fast = younger_than(&other);

@@ -36,3 +36,9 @@ A page of 64 old slots reads the records' metas of one more window, about three 
 
 `fill_resume_skips.py` failed: a fill that resumed above an equivocated parent fetched that by its id, and so lost the `conflict` that an unbroken fill gives. It now asks History for the conflict of such a parent, at the cost of
 moving that one block twice. Giving the conflict opens the slot in the cursor, so that a resume does not give it again. `a_parent_that_is_fetched_by_its_id_brings_its_conflict_once` failed before that.
+
+A model testing the fix then got one conflict twice from a fill: with History's block, and again when the node's own survey logged it. So giving it before the ranges was not enough for "exactly once".
+The fill's cursor now keeps the slot and kind of the 32 highest conflicts that History gave, and the fill leaves out the log's first of each. Below those, the log's has `maybe_had`.
+They follow the cursor's other fields, and only if there are any, so the cursors of 0.5.0 are read as they are. Each costs about 20 characters.
+Having History leave out the proofs of slots that the log covers would need no state, but nothing says that the log will ever get such a proof.
+`a_conflict_that_history_gave_does_not_come_again_from_the_log` and `a_conflict_that_the_fill_may_have_given_and_forgotten_has_maybe_had` failed before that.

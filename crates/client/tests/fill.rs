@@ -455,6 +455,49 @@ fn the_conflict_that_comes_with_a_block_is_given_before_its_ranges() {
     assert!(matches!(kinds[..], [Kind::Conflict(_), Kind::Range(_), _, Kind::Block(_)]));
 }
 
+fn conflict(slot: u64, kind: &str) -> Conflict {
+    Conflict { slot, kind: kind.into(), ..Conflict::default() }
+}
+
+/// What the consumer gets for these logged events.
+fn pass(fill: &mut Fill, kinds: impl IntoIterator<Item = Kind>) -> Vec<Kind> {
+    let event = |kind| Event { seq: 1, kind: Some(kind), ..Event::default() };
+    let events = kinds.into_iter().map(event).collect();
+    fill.on_batch(EventBatch { events, ..EventBatch::default() });
+    fill.poll(TICK).unwrap().events.into_iter().flat_map(|it| it.kind).collect()
+}
+
+fn give_with_conflict(fill: &mut Fill, slot: u64, kind: &str) -> EventBatch {
+    let fetched = FetchedBlock { conflict: Some(conflict(slot, kind)), ..block(slot, slot - 1) };
+    fill.on_history(Ok(Some(HistoryItem::Block(fetched))), TICK);
+    fill.poll(TICK).unwrap()
+}
+
+#[test]
+fn a_conflict_that_history_gave_does_not_come_again_from_the_log() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    pass(&mut fill, [gap(5, 5)]);
+    let given = give_with_conflict(&mut fill, 5, "chain");
+    assert_eq!(given.events[0].kind, Some(Kind::Conflict(conflict(5, "chain"))));
+    let (resumed, _) = Fill::new(Start::Cursor(given.cursor)).unwrap();
+    // The log may have several conflicts of one kind, and only the first is History's.
+    let logged = [(6, "chain"), (5, "overlap"), (5, "chain"), (5, "chain")]
+        .map(|(slot, kind)| Kind::Conflict(conflict(slot, kind)));
+    for mut fill in [fill, resumed] {
+        assert_eq!(pass(&mut fill, logged.clone()), logged[..3]);
+    }
+}
+
+#[test]
+fn a_conflict_that_the_fill_may_have_given_and_forgotten_has_maybe_had() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    pass(&mut fill, [gap(1, 33)]);
+    (1..=33).for_each(|slot| _ = give_with_conflict(&mut fill, slot, "chain"));
+    let logged = [1, 2, 34].map(|slot| Kind::Conflict(conflict(slot, "chain")));
+    let doubted = Conflict { maybe_had: true, ..conflict(1, "chain") };
+    assert_eq!(pass(&mut fill, logged.clone()), [Kind::Conflict(doubted), logged[2].clone()]);
+}
+
 #[test]
 fn a_parent_that_is_fetched_by_its_id_brings_its_conflict_once() {
     let (mut fill, _) = Fill::new(Start::Oldest).unwrap();

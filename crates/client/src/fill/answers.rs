@@ -210,6 +210,7 @@ impl Fill {
         // The conflict goes first and opens the slot, so it comes once wherever the fill resumes.
         if let Some(conflict) = fetched.conflict.take() {
             self.progress.open.entry(slot).or_default();
+            self.progress.conflicts.note(&conflict);
             self.push_own(Kind::Conflict(conflict));
         }
         for range in ranges_of(fetched).filter(|range| range.end > from) {

@@ -18,6 +18,7 @@
 
 mod answers;
 pub(crate) mod calls;
+mod conflicts;
 mod progress;
 mod wanted;
 
@@ -242,9 +243,11 @@ impl Fill {
         let is_passed_on = match (ended, &mut event.kind) {
             (Some(slots), Some(kind)) => !self.take_ending(slots, kind, event.seq == 0),
             (_, Some(Kind::Late(late))) => !self.take_late(late),
-            (_, Some(Kind::Conflict(conflict))) if conflict.kind != "parent_root" => {
-                self.give_up(conflict.slot);
-                true
+            (_, Some(Kind::Conflict(conflict))) => {
+                if conflict.kind != "parent_root" {
+                    self.give_up(conflict.slot);
+                }
+                self.progress.conflicts.admit(conflict)
             }
             (_, Some(Kind::Block(block))) => {
                 self.newest_block = self.newest_block.max(block.slot);

@@ -9,6 +9,7 @@ use keelway_proto::{Refusal, unfilled};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::conflicts::GivenConflicts;
 use super::wanted::Wanted;
 
 const PREFIX: &str = "f3.";
@@ -32,6 +33,9 @@ pub(super) struct Progress {
     pub doubted_below: u64,
     /// The slots and parents of given blocks, of which the node's cursor has yet to learn.
     pub unreported: Vec<(u64, Option<u64>)>,
+    /// It follows the other fields in a cursor, and is left out while it is empty.
+    #[serde(skip)]
+    pub conflicts: GivenConflicts,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +66,10 @@ impl Fetch {
 impl Progress {
     /// It is never the node's cursor alone, which would not show that a fill has kept track.
     pub fn cursor(&self, node_cursor: &str) -> String {
-        let bytes = postcard::to_extend(self, Vec::new()).expect("every length is known");
+        let mut bytes = postcard::to_extend(self, Vec::new()).expect("every length is known");
+        if self.conflicts != GivenConflicts::default() {
+            bytes = postcard::to_extend(&self.conflicts, bytes).expect("every length is known");
+        }
         let fields = format!("{}.{node_cursor}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
         format!("{PREFIX}{}.{fields}", checksum_of(&fields))
     }
@@ -71,7 +78,7 @@ impl Progress {
     pub fn from_cursor(cursor: &str) -> Result<(Self, &str), Refusal> {
         let text = cursor.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let parts = match text.split_at_checked(PREFIX.len()) {
-            Some((PREFIX, rest)) => checked(rest).and_then(decode),
+            Some((PREFIX, rest)) => checked(rest).and_then(Self::parse),
             Some((PREFIX_OF_0_4, rest)) => checked(rest).and_then(Self::parse_0_4),
             Some((PREFIX_OF_0_3, rest)) => checked(rest).and_then(Self::parse_0_3),
             _ => {
@@ -85,6 +92,14 @@ impl Progress {
     /// For a cursor with no record of what a fill gave. Any slot that it has ended may have been filled.
     fn unknown() -> Self {
         Self { doubted_below: u64::MAX, ..Self::default() }
+    }
+
+    fn parse(fields: &str) -> Option<(Self, &str)> {
+        let (mut progress, rest, node_cursor) = decode::<Self>(fields)?;
+        if !rest.is_empty() {
+            progress.conflicts = postcard::from_bytes(&rest).ok()?;
+        }
+        Some((progress, node_cursor))
     }
 
     fn parse_0_4(fields: &str) -> Option<(Self, &str)> {
@@ -101,7 +116,7 @@ impl Progress {
             given: Runs,
             forgotten: Option<Slots>,
         }
-        let (Old { searches, untold, open, lates, given, forgotten }, node_cursor) =
+        let (Old { searches, untold, open, lates, given, forgotten }, _, node_cursor) =
             decode(fields)?;
         let mut wanted = Wanted::default();
         for (slots, _) in searches {
@@ -110,9 +125,8 @@ impl Progress {
         let fetch = |((slot, id), parent)| Fetch::new(slot, id, Some(parent));
         let fetches = lates.into_iter().map(fetch).collect();
         let doubted_below = forgotten.map_or(0, |slots| slots.end().saturating_add(1));
-        let unreported = Vec::new();
         Some((
-            Self { wanted, untold, open, fetches, given, doubted_below, unreported },
+            Self { wanted, untold, open, fetches, given, doubted_below, ..Self::default() },
             node_cursor,
         ))
     }
@@ -133,9 +147,12 @@ impl Progress {
     }
 }
 
-fn decode<T: DeserializeOwned>(fields: &str) -> Option<(T, &str)> {
+/// Also returns the fill's bytes that follow the value, and the node's cursor.
+fn decode<T: DeserializeOwned>(fields: &str) -> Option<(T, Vec<u8>, &str)> {
     let (own, node_cursor) = fields.split_once('.')?;
-    Some((postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(own).ok()?).ok()?, node_cursor))
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(own).ok()?;
+    let (value, rest) = postcard::take_from_bytes(&bytes).ok()?;
+    Some((value, rest.to_vec(), node_cursor))
 }
 
 fn checked(text: &str) -> Option<&str> {

@@ -14,13 +14,15 @@ import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
+from unittest.mock import MagicMock, patch
 
-from read_blocks import SCHEMA, apply, ask_again, connect, messages, services
+from read_blocks import SCHEMA, apply, ask_again, connect, find_news, follow, messages, services
 
 PATIENCE_SECONDS = 120
 FRAGMENTS_PER_CALL = 1000
@@ -137,11 +139,33 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
             submit(folder / "empty", third, [f for f in fragments if slot_of(f) == second])
 
             def has_come() -> bool:
-                ask_again(db, services.KeelwayStub(channel))
+                node = services.KeelwayStub(channel)
+                ask_again(db, node, find_news(node, db.execute("SELECT * FROM missing").fetchall()))
                 return len(db.execute("SELECT slot FROM blocks").fetchall()) == len(blocks)
 
             wait_until("History gives the missing block", has_come)
     assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
+
+
+def check_that_a_hung_history_holds_up_no_event(folder: Path, db: sqlite3.Connection) -> None:
+    is_asked, is_read = threading.Event(), threading.Event()
+
+    def history(_: object) -> MagicMock:
+        is_asked.set()
+        assert is_read.wait(PATIENCE_SECONDS), "events waited for History"
+        return MagicMock()
+
+    def subscribe(_: object) -> Iterator[Any]:
+        yield messages.EventBatch(cursor="first")
+        assert is_asked.wait(PATIENCE_SECONDS), "History was not asked"
+        yield messages.EventBatch(cursor="second")
+        is_read.set()
+
+    db.execute("INSERT INTO missing VALUES (0, 0)")
+    node = MagicMock(History=history, Subscribe=subscribe)
+    with patch.object(services, "KeelwayStub", return_value=node):
+        follow(db, folder)
+    assert db.execute("SELECT cursor FROM resume").fetchone() == ("second",)
 
 
 def main() -> None:
@@ -151,6 +175,7 @@ def main() -> None:
     ):
         db.executescript(SCHEMA)
         check(Path(sys.argv[1]).resolve(), Path(folder), db)
+        check_that_a_hung_history_holds_up_no_event(Path(folder), db)
     print("the Python example read every block, across kills, wipes, a late block and a gap")
 
 

@@ -13,6 +13,7 @@ import hashlib
 import sqlite3
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,8 @@ Event = Any
 Block = Any
 Late = Any
 Node = Any
+# The first and the last of a run of slots.
+Slots = tuple[int, int]
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -85,12 +88,33 @@ def note_missing(db: sqlite3.Connection, first_slot: int, last_slot: int) -> Non
     )
 
 
-def ask_again(db: sqlite3.Connection, node: Node) -> None:
-    """Asks History for the slots that it named in a gap. Those that it names again stay missing."""
-    for first_slot, last_slot in db.execute("SELECT * FROM missing").fetchall():
+def has_news(node: Node, first_slot: int, last_slot: int) -> bool:
+    """Whether History now has anything else to say of these slots than that all are missing."""
+    call = node.History(messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot))
+    try:
+        item = next(call, None)
+    except grpc.RpcError:
+        return False
+    call.cancel()
+    if item is None or not item.HasField("gap"):
+        return True
+    return (item.gap.first_slot, item.gap.last_slot) != (first_slot, last_slot)
+
+
+def find_news(node: Node, missing: list[Slots]) -> list[Slots]:
+    """Runs on a thread of its own, since each call may wait for a peer that does not answer."""
+    return [slots for slots in missing if has_news(node, *slots)]
+
+
+def ask_again(db: sqlite3.Connection, node: Node, missing: list[Slots]) -> None:
+    """Asks History for slots that it named in a gap. Those that it names again stay missing."""
+    for first_slot, last_slot in missing:
         try:
             with db:
-                db.execute("DELETE FROM missing WHERE first_slot = ?", (first_slot,))
+                db.execute(
+                    "DELETE FROM missing WHERE first_slot = ? AND last_slot = ?",
+                    (first_slot, last_slot),
+                )
                 lines = fetch_history(db, node, first_slot, last_slot).splitlines()
         except grpc.RpcError:
             # The slots stay missing. If the node is gone, the subscription says so.
@@ -156,18 +180,21 @@ def follow(db: sqlite3.Connection, data_dir: Path) -> None:
     saved = db.execute("SELECT cursor FROM resume").fetchone()
     start = {"cursor": saved[0]} if saved else {}
     request = messages.SubscribeRequest(gap_if_too_old=True, heartbeats=True, **start)
-    with connect(data_dir) as channel:
+    with ThreadPoolExecutor(1) as thread, connect(data_dir) as channel:
         node = services.KeelwayStub(channel)
-        ask_again_at = time.monotonic()
+        search, ask_again_at = None, time.monotonic()
         for batch in node.Subscribe(request):
             with db:
                 lines = [apply(db, node, event) for event in batch.events]
                 db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
             for line in filter(None, lines):
                 print(line, flush=True)
-            if time.monotonic() >= ask_again_at:
-                ask_again(db, node)
-                ask_again_at = time.monotonic() + ASK_AGAIN_SECONDS
+            if search is None and time.monotonic() >= ask_again_at:
+                missing = db.execute("SELECT * FROM missing").fetchall()
+                search = thread.submit(find_news, node, missing)
+            if search is not None and search.done():
+                ask_again(db, node, search.result())
+                search, ask_again_at = None, time.monotonic() + ASK_AGAIN_SECONDS
 
 
 def main() -> None:

@@ -15,4 +15,10 @@ It does not ask again for slots that History passed over, as the Rust fill does.
 
 **Script.** python_example_loses_late_block passes with `how=trim` and `how=wipe`.
 
-**Cost.** The example reads no events while it asks.
+**Cost.** The example reads no events while it fetches the slots of which History has news.
+
+## What the fix broke
+
+A model testing the fix gave the example 12 blocks that nobody has, and paused a peer. It fell 37 s behind, since it asked for each in the loop that reads events, and each call waited for that peer.
+A thread now asks, and the loop fetches only the slots for which the answer has changed. A deadline on the calls would be simpler, but a long run of slots might then never be fetched.
+examples/python/check gives it a History that hangs until the next batch is read, and failed before that.

@@ -42,6 +42,6 @@ Each set that was logged before the last start or reload costs one signature che
 An honest leader signs nothing for a slot that is not its own, so a wrong schedule only hides blocks while it is in force.
 The other proposal was to keep a void slot's sets in every index. That would have changed each reader, and consumers would still have been told to discard good blocks.
 
-**Test.** `a_start_with_a_wrong_schedule_voids_no_block`, beside the others.
+**Test.** `a_start_with_a_wrong_schedule_voids_no_block`, beside the others. I saw it fail with the start voiding at once, as before. The script that showed the loss passes on one node and on three.
 
 **Cost.** One look into a set, nearly always empty, for each claim and each recovered set. Two cases stay open: [160](160-strangers-whole-block-gets-no-late.md) and [161](161-wrong-leader-voids-block.md).

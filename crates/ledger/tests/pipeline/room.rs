@@ -1,6 +1,6 @@
 //! What one slot can cost the sequencer, whatever its leader signs.
 
-use keelway_fragment::Shape;
+use keelway_fragment::{Buffer, Shape};
 use keelway_ledger::{Pipeline, Unlogged};
 use keelway_reassembly::{
     ConflictKind, DropReason, Event, Load, MAX_SETS_PER_SLOT, MOST_ROWS_PER_SLOT, MemoryLimits,
@@ -233,6 +233,9 @@ fn the_largest_slots_take_no_more_of_the_heap_than_their_rows_count_for() {
         });
         (heap.bytes_current as usize, pipeline.books.0.rows_in_use() - before)
     };
+    // All tests share the table of pages, which never shrinks. Grow it now, so that their pages can't
+    // make it grow during a measurement. Each of these takes a page, and touches none of it.
+    drop(Vec::from_iter((0..8192).map(|_| Buffer::with_capacity(128 << 10))));
     // The first fills the pools and the verifier's tables.
     fill(&mut pipeline, TIP - 2, 4);
     for (slot, fragments) in [(TIP, 4), (TIP + 2, 1)] {

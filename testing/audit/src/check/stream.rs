@@ -224,7 +224,8 @@ impl<'a> Reader<'a, '_> {
             _ => false,
         };
         // An earlier log may have given the conflict, and not its `abandoned`.
-        let is_carried = abandoned.reason == "conflict" && self.log_changed;
+        let is_doomed = self.slots.get(&abandoned.slot).is_some_and(|slot| slot.doomed);
+        let is_carried = abandoned.reason == "conflict" && self.log_changed && is_doomed;
         let kept = earned && (is_carried || is_own(&abandoned.reason) == (got.seq == 0));
         hold!(self.findings, "no-accusation", kept, "{} got {got}", self.who);
         self.end(got, abandoned.slot);

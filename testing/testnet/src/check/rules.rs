@@ -11,6 +11,8 @@ use crate::traffic::{BlockPlan, Chain, Lie, Link, SetSpec};
 
 /// A cursor remembers at least this many stretches of slots without a block.
 const HOLES_REMEMBERED: usize = 64;
+/// A log knows exactly how the slots of this many runs have ended.
+const RUNS_A_LOG_REMEMBERS: usize = 2048;
 
 /// Follows one consumer's stream, by default from the oldest event. It checks every byte, but not that
 /// roots are the leader's own or that proofs hold: those need the block signed.
@@ -174,26 +176,30 @@ impl StreamRules {
     fn check_gap(&mut self, gap: &Gap) -> Result<(), String> {
         let slots = gap.first_slot..=gap.last_slot;
         require(!slots.is_empty(), "it is empty")?;
+        require(self.tip.is_none_or(|tip| gap.last_slot < tip), "a slot of it is still to come")?;
+        require(
+            self.open.range(slots.clone()).next().is_none(),
+            "a slot of it is being delivered",
+        )?;
         if gap.maybe_had {
             require(
                 self.blocks.len() > HOLES_REMEMBERED,
                 "maybe_had, though nothing is forgotten",
             )?;
-            require(
-                self.tip.is_none_or(|tip| gap.last_slot < tip),
-                "a slot of it is still to come",
-            )?;
-            self.gaps.insert(slots);
-            return Ok(());
+            // The mark excuses a repeat only where neither the cursor nor the log can know better.
+            let oldest_remembered = self.blocks.iter().rev().nth(HOLES_REMEMBERED - 1);
+            let is_old = oldest_remembered.is_some_and(|run| gap.first_slot < *run.start());
+            if is_old && (self.has_changed_log || self.blocks.len() > RUNS_A_LOG_REMEMBERS) {
+                self.gaps.insert(slots);
+                return Ok(());
+            }
         }
         let is_repeat = self.gaps_of_this_log.overlaps(&slots);
         self.start.get_or_insert(gap.first_slot);
         self.gaps.insert(slots.clone());
         self.gaps_of_this_log.insert(slots.clone());
-        require(self.tip.is_none_or(|tip| gap.last_slot < tip), "a slot of it is still to come")?;
         require(!self.ended.overlaps(&slots), "a slot of it has ended otherwise")?;
         require(!self.late.overlaps(&slots), "a slot of it has come late")?;
-        require(self.open.range(slots).next().is_none(), "a slot of it is being delivered")?;
         require(!is_repeat, "a slot of it was in an earlier gap")
     }
 

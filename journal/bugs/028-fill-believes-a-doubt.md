@@ -29,3 +29,5 @@ Remembering 128 holes would have passed the script and fixed nothing.
 counts the one marked `gap` as a fault. A copy that excuses only a marked gap, and only after the wipe, passes, and fails on 0.5.0.
 
 **Cost.** `Gap` has a new field, so Rust code that builds one or matches all of its fields must name it. A fill of 0.5.0 ignores the mark, and a node of 0.5.0 sets none.
+
+**The checker.** The fix had it excuse any marked gap once a consumer had over 64 runs of blocks, which a model testing the fix found too lax. It now excuses only one that begins below the newest 64 runs, after a change of log or past 2,048 runs, and never one over an open slot.

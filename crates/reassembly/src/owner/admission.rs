@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, PublicKey, SetKey, peek_key};
+use keelway_fragment::{Fragment, PublicKey, SetKey};
 
 use super::Owner;
 use super::aside::Bunch;
@@ -42,16 +42,11 @@ impl Owner {
         self.aside.push(slot, self.reports.queue.cost_per_arrival(slot), leader, packet);
     }
 
-    /// The same for a packet that the queue of unverified ones has no room for, if it is likely to be
-    /// authentic: its leader is sending now, and no forger has aimed at its slot. Returns whether it is kept.
-    pub(crate) fn put_aside_if_likely(&mut self, packet: Packet<'_>, leader: PublicKey) -> bool {
+    /// Whether a slot's packets are put aside when the queue of unverified ones has no room for them:
+    /// its leader is sending now, and no forger has aimed at it.
+    pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
         let is_trusted = |it: &Slot| it.forged_aside < FEW_FORGED + it.rows.len() as u64;
-        let is_likely = |slot: &u64| {
-            self.reports.queue.packets(*slot).0 > 0
-                && self.sets.slots.get(slot).is_some_and(is_trusted)
-        };
-        let slot = peek_key(packet.bytes).map(|key| key.slot).filter(is_likely);
-        slot.inspect(|&slot| self.put_aside(packet, slot, leader)).is_some()
+        self.reports.queue.packets(slot).0 > 0 && self.sets.slots.get(&slot).is_some_and(is_trusted)
     }
 
     pub(crate) fn note_forged_aside(&mut self, slot: u64, packets: u64) {

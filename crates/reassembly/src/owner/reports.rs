@@ -37,6 +37,10 @@ fn forced_bytes(batch: &[Report]) -> usize {
     batch.iter().filter(is_forced).map(Report::bytes).sum()
 }
 
+fn drops_in(batch: &[Report]) -> usize {
+    batch.iter().filter(|it| matches!(it, Report::Dropped { .. })).count()
+}
+
 #[derive(Default)]
 pub(super) struct Reports {
     /// One slot's part of one batch at a time.
@@ -47,6 +51,8 @@ pub(super) struct Reports {
     forced: usize,
     /// The same for each slot that has any.
     forced_by: BTreeMap<u64, usize>,
+    /// How many of those are drops.
+    drops: usize,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
     /// When reports were last taken at that pace.
@@ -63,6 +69,7 @@ impl Reports {
             batch.insert(0, Report::SavedUp { slot });
         }
         self.note_forced(slot, forced_bytes(&batch).cast_signed());
+        self.drops += drops_in(&batch);
         self.queue.push(slot, batch.iter().map(Report::bytes).sum(), batch);
     }
 
@@ -72,10 +79,11 @@ impl Reports {
     }
 
     /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next
-    /// to nothing to the queue until its own sets are dropped or its leader lies, so only then does it need room.
+    /// to nothing to the queue until its leader lies or sets are dropped, so only then does it need room.
+    /// Any slot's drops count, since a new set pushes out the oldest, whoever's that is.
     pub fn has_room_for_claims(&self, slot: u64) -> bool {
         self.forced < self.limit / FORCED_ONE_IN
-            || !self.forced_by.contains_key(&slot)
+            || (self.drops == 0 && !self.forced_by.contains_key(&slot))
             || self.queue.has_room(slot, 0, self.limit, PRICE)
     }
 
@@ -120,6 +128,7 @@ impl Reports {
             let (queued_bytes, mut batch) = self.queue.pop_of(slot)?;
             let charged = queued_bytes + filing_cost(&batch);
             self.note_forced(slot, -forced_bytes(&batch).cast_signed());
+            self.drops -= drops_in(&batch);
             batch.retain_mut(|report| match *report {
                 Report::Stalled { key, ticket, .. } => {
                     news(key, ticket).map(|it| *report = it).is_some()

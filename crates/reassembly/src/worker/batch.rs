@@ -284,9 +284,13 @@ impl Worker {
             // Another worker may have opened its set meanwhile.
             if owner.is_collecting(arrival.fragment) {
                 self.taken.push(copy);
-            } else if let Some(oldest) = owner.unverified.push(batch.bundle_of(arrival).id, copy) {
-                let is_kept = owner.put_aside_if_likely(oldest.packet(), oldest.leader);
-                self.counters[Outcome::TurnedAway] += u64::from(!is_kept);
+            } else if let Some((slot, oldest)) =
+                owner.unverified.push(batch.bundle_of(arrival).id, arrival.fragment.slot(), copy)
+            {
+                match owner.is_likely_authentic(slot) {
+                    true => owner.put_aside(oldest.packet(), slot, oldest.leader),
+                    false => self.counters[Outcome::TurnedAway] += 1,
+                }
                 owner.unverified.recycle(oldest);
             }
         }

@@ -136,6 +136,8 @@ pub(crate) struct Unverified {
     packets: VecDeque<Option<Box<Waiting>>>,
     /// Part of each one's [`Id`], apart from the rest so that a search is quick.
     short_ids: VecDeque<u32>,
+    /// Each one's slot, since its buffer has left the cache by the time that it is let go.
+    slots: VecDeque<u64>,
     len: usize,
     spare_buffers: Buffers,
     /// The positions of each id: the current table, and the one before it.
@@ -199,15 +201,21 @@ impl Unverified {
         checks
     }
 
-    /// Adds a packet. A full queue returns its oldest.
-    pub(super) fn push(&mut self, id: Id, packet: Box<Waiting>) -> Option<Box<Waiting>> {
+    /// Adds a packet. A full queue returns its oldest, with that one's slot.
+    pub(super) fn push(
+        &mut self,
+        id: Id,
+        slot: u64,
+        packet: Box<Waiting>,
+    ) -> Option<(u64, Box<Waiting>)> {
         let is_full = self.packets.len() == MOST_UNVERIFIED;
-        let oldest = is_full.then(|| self.pop_oldest()).flatten();
+        let oldest = is_full.then(|| Some((self.slots[0], self.pop_oldest()?))).flatten();
         if is_full {
             self.earns_from = self.last_arrival + FLOOD_LASTS;
         }
         self.packets.push_back(Some(packet));
         self.short_ids.push_back(id.0 as u32);
+        self.slots.push_back(slot);
         self.len += 1;
         oldest
     }
@@ -311,6 +319,7 @@ impl Unverified {
     fn close_gaps(&mut self) {
         while self.packets.pop_front_if(|packet| packet.is_none()).is_some() {
             self.short_ids.pop_front();
+            self.slots.pop_front();
         }
     }
 }

@@ -258,6 +258,8 @@ fn a_liar_whose_new_slots_push_out_its_old_ones_leaves_room_for_honest_reports()
         let lies = block(slot, &[SMALL; 1_000]).into_iter().map(|set| set.parity()[0].clone());
         for lies in Vec::from_iter(lies).chunks(100) {
             work(&mut rig, lies, Duration::from_millis(20));
+            // A slow ledger gets to the new sets' claims, and to few of the drops.
+            rig.pipeline.shared.owner().take_reports(1, None);
         }
     }
     for set in &honest {

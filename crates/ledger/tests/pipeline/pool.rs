@@ -250,20 +250,3 @@ fn a_stall_puts_no_honest_slots_tail_aside_while_its_sets_have_room() {
     }
     assert!(rig.pipeline.held_bytes() > 24 * MIB, "the sets must wait for recovery");
 }
-
-#[test]
-fn a_liar_whose_new_slots_push_out_its_old_ones_leaves_room_for_honest_reports() {
-    let (mut rig, honest) = (rig_with(16 * MIB), block(9, &[EVEN; 20]));
-    for slot in 20..28 {
-        let lies = block(slot, &[SMALL; 1_000]).into_iter().map(|set| set.parity()[0].clone());
-        for lies in Vec::from_iter(lies).chunks(100) {
-            work(&mut rig, lies, Duration::from_millis(20));
-            // A slow ledger gets to the new sets' claims, and to few of the drops.
-            rig.pipeline.shared.owner().take_reports(1, None);
-        }
-    }
-    for set in &honest {
-        work(&mut rig, &set.fragments, Duration::from_micros(300));
-    }
-    assert_eq!(rig.pipeline.counters().recoveries, 20);
-}

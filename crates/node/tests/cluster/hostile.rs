@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::rig::{Block, CHAIN, Rig, TIP, endpoint, key, until};
+use crate::rig::{Block, CHAIN, PATIENCE, Rig, TIP, endpoint, key, until};
 
 type Connection = (Sender<Call>, Receiver<Reply>);
 
@@ -266,7 +266,16 @@ async fn a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted() {
     rig.nodes[&0].submit_fragments(own.fragments()).await.unwrap();
     rig.nodes[&0].flush().await.unwrap();
     let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
-    let Ok(Answer::Holdings(slots)) = ask(&mut connection, poll()).await else { panic!() };
+    // Polls are answered from memory, which follows each commit.
+    let since = Instant::now();
+    let slots = loop {
+        match ask(&mut connection, poll()).await.unwrap() {
+            Answer::Holdings(slots) => break slots,
+            other => {
+                assert!(other == Answer::CatchingUp && since.elapsed() < PATIENCE, "{other:?}")
+            }
+        }
+    };
     assert!(matches!(slots[..], [(TIP, _)]));
     let sets = |slot| Request::Sets { slot, indices: 0..32, held: Vec::new() };
     let given = ask(&mut connection, sets(TIP)).await.unwrap();

@@ -160,3 +160,28 @@ impl Reports {
         self.pace.charge(bytes, since);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::Positions;
+
+    use super::*;
+    use crate::DropReason;
+
+    #[test]
+    fn a_dear_slot_that_pushes_out_another_slots_sets_runs_out_of_room_and_a_cheap_one_does_not() {
+        let (mut reports, [old, dear, cheap]) =
+            (Reports { limit: 1 << 20, ..Reports::default() }, [1, 2, 3]);
+        for index in 0..150 {
+            let (key, held) = (SetKey { slot: old, index }, Positions::default());
+            reports.push(old, vec![Report::Dropped { key, held, reason: DropReason::Pressure }]);
+        }
+        for (slot, packets) in [(dear, 100), (cheap, 1_000)] {
+            reports.queue.credit(slot, packets);
+            reports.charge(slot, 500_000);
+        }
+        assert_eq!([dear, cheap].map(|slot| reports.has_room_for_claims(slot)), [false, true]);
+        reports.take(usize::MAX, None, |_, _| None);
+        assert!(reports.has_room_for_claims(dear));
+    }
+}

@@ -121,6 +121,8 @@ fn find(log: &LogReader, slot: u64, stored: Option<Remembered>) -> Result<Findin
         |known: &Remembered| !matches!(known, Remembered::Summary(it) if it.ending.is_none());
     let was_seen = logged.is_some() || stored.is_some() || newest.has_begun(slot);
     let is_whole = logged.as_ref().is_some_and(|summary| !summary.is_partial);
+    // The checkpoint's gaps keep a slot whose block came late, so they count only beside its records.
+    let gap = gap.filter(|_| is_whole || !was_seen);
     let logged = logged.map(|summary| Remembered::Summary(summary.into()));
     let sources = if is_whole { [&logged, &stored, &gap] } else { [&stored, &logged, &gap] };
     let ended = sources.into_iter().flatten().find(|known| has_ended(known)).cloned();

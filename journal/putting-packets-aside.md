@@ -41,3 +41,25 @@ itself fell 0.4 s behind, full load in 8:8 sets with jitter gave 2 blocks of 8, 
 A model testing the change found that a stall which just outlasts the memory cost two to three times as many blocks as in 0.5.0: 3, 5 and 3 against 1, 2 and 1. A slot counted as dear by what it held for each recent packet.
 In a stall it holds all of its 400 ms while its packets fade in 100, so every honest slot had its tail put aside, and the next slot's head then pushed that out. A slot is now judged only by what it has lately cost.
 `a_stall_puts_no_honest_slots_tail_aside_while_its_sets_have_room` failed before that.
+
+## Drops belong to the slot that causes them
+
+Only the benchmark showed this one. Beside a liar who churns sets, the honest p99 was 205, 38 and 221 ms, against 12 to 13 on 0.5.0. Bug 83's fix held back only a slot that had drops or lies of its own in the queue.
+But a new set pushes out the oldest, which is in another slot. So the liar's newest slot went on, and its drops took the honest slots' room. While any drop waits, every slot again needs room, and has its packets put aside if it has none.
+
+The same runs lost one block beside 500,000 grouped forgeries a second, on a disturbed machine at 3.7 cores, and the others took up to 0.3 cores more than 0.5.0. Each packet that left the unverified queue was read again,
+cold and under the lock, to find its slot. The queue now keeps the slots beside it. We did not show that this was the cause of that loss.
+
+## What it costs
+
+Three runs of each, in turn, on an idle 32-core machine with AVX2. Each figure is a run's delivery p99 in ms. Every block came.
+
+| Case of `bench/node.py` | 0.5.0 | With all of this round's first fixes | Cores, before and after |
+| --- | --- | --- | --- |
+| `lone:12` | 1.9, 1.5, 1.7 | 1.3, 1.9, 1.5 | 1.70 to 1.85; 1.63 to 1.88 |
+| `member:8` | 2.6, 3.2, 2.9 | 2.5, 3.3, 2.4 | 1.94 to 2.07; 1.77 to 2.04 |
+| `small-sets:5` | 12.3, 12.3, 11.5 | 11.8, 13.6, 11.8 | 2.05 to 2.12; 1.90 to 2.40 |
+| `churn:11`, after the change above | 15, 12, 14 | 19, 20, 19 | 1.51 to 1.63; 1.55 to 1.69 |
+| `groups:5`, likewise | 14, 22, 14 | 5, 12, 18 | 2.69 to 3.02; 2.46 to 3.13 |
+
+Beside the churning liar, the node also peaks at 230 MiB of 256, against 193 to 212.

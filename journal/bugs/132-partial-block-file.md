@@ -23,3 +23,7 @@ Scripts that pass on real processes: `out_leaves_partial_block`.
 ## Cost
 
 Two syncs for each file, and the folder must be writable.
+
+## What the fix broke
+
+A model testing it found that `peers import --out`, run as root, left a list of mode 0640 that was root's, so the node could not start. The new file now gets the old one's owner. `a_replaced_file_keeps_its_owner_and_mode` tests that, when run as root.

@@ -23,3 +23,7 @@ Scripts that pass on real processes: `slot_calls_gap_open`.
 ## Cost
 
 None.
+
+## What the fix broke
+
+A model testing it found that `slot` said of a trimmed slot that no block had come, though one had come as `late`. A checkpoint's gaps never lose a slot, so they now count only beside the slot's own records, or if it was never seen. The tester's script passes. The project has no test of it yet.

@@ -2,7 +2,7 @@
 others call History at once.
 
 Exit 1 if a call ends well without the fork block, though its holder is up. control=1: four members
-call. It needs 6 GB of memory, and keeps to four cores, since the fault shows only on overloaded nodes.
+call. It needs 6 GB of memory, and keeps to four cores, since only overloaded nodes show it.
 
 Options: nodes=240 rounds=2
 """

@@ -26,3 +26,5 @@ holds the lock. With 2, 3 and 6 workers, half of the load gave a p99 of 14, 14 a
 | 32:32, likewise | all blocks; 5, 5 and 5 ms | all blocks; 6, 4 and 5 ms |
 
 The machine on which it was found was never idle, so the script was not confirmed there. On its starved cores both versions lose blocks.
+
+At 334d3c5, the script as it is gave every block at 14, 18 and 11 ms on the idle machine, and 0.5.0 at 15, 8 and 20.

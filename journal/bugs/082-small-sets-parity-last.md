@@ -26,3 +26,5 @@ So **the loss is fixed, and the 50 ms are not**. The script still exits 1 for it
 
 **What is left.** For 4:4 it is the disk, since a log in memory holds the bound: the block's first half has left the log's cache when its parity comes. A later change stopped charging a read for the first such set of each turn.
 For 2:2 it is also the CPU. A set costs about 60 µs in all (2.5 cores for 41,000 a second), most of it when its data comes, and all data comes in half of the slot. That is 82,000 sets a second, or about four cores.
+
+At 334d3c5, with that later change, 4:4 sets gave 130, 201 and 133 ms, against 10, 133 and 135 on 0.5.0. So it did not help.

@@ -15,3 +15,6 @@ Found by a model testing full load. Honest 32:32 blocks, a liar's rule-abiding 1
 **Runs.** Three of each, in turn, on an idle machine: 0.5.0 gave 14, 12 and 12 of 14 blocks and dropped 75,000 to 114,000 sets. With the first part of the fix it gave all blocks and dropped none.
 
 **Cost.** The liar's packets are now all worked on after the stall, so honest blocks of that time come later: a p99 of 2.6 to 3.7 s, against 2.0 s in the one run of 0.5.0 that lost nothing. Peak memory is 463 MiB against 438 to 455.
+
+**At 334d3c5**, three runs of each in turn: 0.5.0 gave 13, 13 and 12 of 14 blocks, and the fix all, at a p99 of 2.1, 5.9 and 2.8 s. Without parity, beside 190,000 lying sets a second, 0.5.0 gave 8, 7 and 8 of 10,
+and the fix all, at 5.5, 4.8 and 3.7 s. That wait is far longer than the stall, and was not traced.

@@ -163,7 +163,8 @@ async fn a_block_older_than_the_window_is_fetched_whole_or_not_at_all() {
 #[tokio::test]
 async fn only_missing_positions_are_sent_and_a_hopeless_block_costs_no_request() {
     let mut rig = Rig::new(2);
-    let (block, hopeless) = (Block::new(TIP - 20, 1, 0), Block::new(TIP - 21, 1, 0));
+    // An older slot would come as whole sets if the peer took over 2 s to start.
+    let (block, hopeless) = (Block::new(TIP - 4, 1, 0), Block::new(TIP - 5, 1, 0));
     rig.preload(0, &[&block]).await;
     rig.start(1);
     let socket = rig.socket();

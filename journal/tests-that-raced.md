@@ -7,6 +7,9 @@ Each failed once in a full run of the checks beside other work. In each, the nod
 | `only_missing_positions_are_sent_and_a_hopeless_block_costs_no_request` | The peer starts within 2 s. After that, a slot 20 behind the tip is no longer live, and comes as whole sets. | 240 runs on crowded cores all passed. With a pause of 2.5 s put in, 6 of 6 failed in the same way. | Its slot is 4 behind the tip, and passes with pauses of 0, 2.5 and 8 s. |
 | `a_ready_node_says_how_many_slots_it_has_yet_to_fill` | The one peer is ready first. A peer that is catching up counts as holding nothing. | 5 of 48 runs on crowded cores were ready with no block. | Two peers get ready first. 48 runs had no failure. |
 | `a_node_that_cannot_catch_up_lets_consumers_read_before_it_trims` | The tip's block comes last. No slot waits for another. | By reading. | It waits for every block. |
-| `a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted` | A poll sees a block as soon as it is durable. Polls are answered from memory, which follows each commit. | By reading. | It polls until the block is offered. |
+| `a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted` | A poll sees a block as soon as it is durable. After a restart, polls are answered from memory that repair's first step has yet to fill. | By reading. We first blamed a lag after each commit, and a second reader showed that there is none. | It polls until the block is offered. |
+
+A model that had not written these changes found each as strict as before, with two remarks. No test now shows that a live slot far behind the tip gets only its missing positions.
+And `slots_to_fill` counts old slots only once a partner has delivered one, so a node whose window comes first could be ready with a count of 0. That was not seen.
 
 A first try at the third counted blocks in the predicate of `events_until`, and failed 48 of 48: that helper asks again about every event after each batch.

@@ -266,7 +266,7 @@ async fn a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted() {
     rig.nodes[&0].submit_fragments(own.fragments()).await.unwrap();
     rig.nodes[&0].flush().await.unwrap();
     let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
-    // Polls are answered from memory, which follows each commit.
+    // Polls are answered from memory, which repair's first step fills after a restart.
     let since = Instant::now();
     let slots = loop {
         match ask(&mut connection, poll()).await.unwrap() {

@@ -48,7 +48,8 @@ async fn a_full_disk_fills_the_queue_then_turns_packets_away_and_clears_by_itsel
     assert_eq!(node.readiness(), Ok(()));
 
     // Packets that were put aside may have been turned away since.
-    let settled = wait_for(&node, |status| status.packets_aside == 0);
+    wait_for(&node, |status| status.packets_aside == 0);
+    let settled = node.status();
     let (mut subscriber, mut reported) = (node.subscribe(Start::Oldest).await.unwrap(), 0);
     while reported < settled.outcomes["turned_away"] {
         let is_overload = |event: &Kind| matches!(event, Kind::Overload(_));

@@ -47,7 +47,7 @@ def defines(test: str) -> bool:
     """Whether a target of that name has a function of that name."""
     target, path = test.split()
     files = [file for it in ROOT.glob(f"*/*/tests/{target}") for file in it.rglob("*.rs")]
-    files += ROOT.glob(f"*/*/tests/{target}.rs")
+    files += ROOT.glob("*/*/src/**/*.rs" if target == "lib" else f"*/*/tests/{target}.rs")
     return any(f"fn {path.split('::')[-1]}(" in file.read_text() for file in files)
 
 
@@ -68,7 +68,8 @@ def run(command: list[str], tree: Path) -> subprocess.CompletedProcess[str]:
 
 def cargo_test(tests: list[str]) -> list[str]:
     # The whole workspace, so that every test has the same features and shares one build.
-    targets = {f"--test={test.split()[0]}" for test in tests}
+    names = {test.split()[0] for test in tests}
+    targets = {"--lib" if name == "lib" else f"--test={name}" for name in names}
     return ["cargo", "test", "--locked", "--quiet", "--color=never", "--workspace", *targets]
 
 

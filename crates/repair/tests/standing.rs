@@ -695,3 +695,12 @@ fn an_outage_is_asked_for_oldest_first() {
     node.asked.dedup();
     assert_eq!(node.asked, Vec::from_iter(800..TIP - 10));
 }
+
+#[test]
+fn a_node_says_that_it_is_cut_off_within_five_seconds_of_losing_all_peers() {
+    let mut node = Node::new(0, 3, 0, TIP - 10).caught_up();
+    node.run(5, |_, request| hold_nothing(request));
+    assert_eq!(node.repairer.lag(), None);
+    node.run(5, |_, _| None);
+    assert!(matches!(node.repairer.lag(), Some(Lag::CutOff(_))));
+}

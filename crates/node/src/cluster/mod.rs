@@ -17,13 +17,14 @@ use bytes::Bytes;
 use keelway_api::proto::{MemberStatus, NodeStatus};
 use keelway_fragment::{PublicKey, Signer, peek_key};
 use keelway_peers::Counters;
-use keelway_peers::net::Role;
+use keelway_peers::net::{Placement, Role};
 use keelway_reassembly::Origin;
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::{BlockName, Listing};
 use keelway_transfer::{Plan, Report};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use self::ahead::Ahead;
 pub use self::member::listen_on;
@@ -42,6 +43,8 @@ pub struct Cluster {
     pub relay: Relay,
     member: Option<Member>,
     forward_to: Mutex<Vec<SocketAddr>>,
+    /// Has seen the placement that the routes were last made from.
+    routed: Option<Mutex<watch::Receiver<Placement>>>,
 }
 
 impl Cluster {
@@ -59,13 +62,14 @@ impl Cluster {
         let join = |_| Member::new(&core, signer.ok_or(NodeError::NoIdentity)?, relay.clone());
         let (member, run) = core.settings.peers.as_ref().map(join).transpose()?.unzip();
         let forward_to = Mutex::new(core.settings.forward_to.clone());
-        let cluster = Arc::new(Self { core, relay, member, forward_to });
+        let routed = member.as_ref().map(|it| Mutex::new(it.directory.placement()));
+        let cluster = Arc::new(Self { core, relay, member, forward_to, routed });
         cluster.set_routes();
         if let Some(member) = &cluster.member {
             let (cluster, mut placement) = (cluster.clone(), member.directory.placement());
             member.runtime.spawn(async move {
                 while placement.changed().await.is_ok() {
-                    cluster.set_routes();
+                    cluster.follow_placement();
                     cluster.member.iter().for_each(Member::note_placement);
                 }
             });
@@ -107,7 +111,7 @@ impl Cluster {
     ) -> Result<(MemberStatus, Receipt), NodeError> {
         let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
         let receipt = member.set_identity(&self.core, signer, seed, force)?;
-        Ok((member.place(self.core.window().tip), receipt))
+        Ok((self.place(member, self.core.window().tip), receipt))
     }
 
     /// Adds the cluster's part to `status`.
@@ -117,7 +121,7 @@ impl Cluster {
         let Some(member) = &self.member else { return status };
         NodeStatus {
             identity: member.directory.identity().to_string(),
-            member: Some(member.place(tip)),
+            member: Some(self.place(member, tip)),
             peers: Some(member.status()),
             peer_reports: member.peer_reports(),
             ..status
@@ -189,6 +193,21 @@ impl Cluster {
     pub async fn pace_search(&self) {
         if let Some(member) = &self.member {
             member.run(|service| service.pace_search()).await;
+        }
+    }
+
+    /// Whoever is told of a role, a move or a spare can rely on fragments going that way.
+    fn place(&self, member: &Member, tip: u64) -> MemberStatus {
+        let place = member.place(tip);
+        self.follow_placement();
+        place
+    }
+
+    fn follow_placement(&self) {
+        let Some(mut routed) = self.routed.as_ref().map(Mutex::lock) else { return };
+        if routed.has_changed().unwrap_or_default() {
+            routed.mark_unchanged();
+            self.set_routes();
         }
     }
 

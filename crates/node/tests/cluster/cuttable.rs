@@ -1,7 +1,6 @@
 //! Nodes whose TCP goes through proxies, which can cut any pair apart.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_node::Settings;
@@ -90,7 +89,7 @@ impl Cuttable {
     }
 
     pub async fn fail_over(&self) {
-        self.rig.nodes[&SPARE].set_identity(Arc::new(key(PRIMARY))).unwrap();
+        self.rig.take_over(SPARE, PRIMARY);
         self.rig.until_moved(&[0, 1], 1).await;
     }
 

@@ -1,9 +1,7 @@
 //! Repair goes to the right node, when several have one key.
 
-use std::sync::Arc;
-
 use crate::cuttable::{Cuttable, PRIMARY, SECOND_SPARE, SPARE};
-use crate::rig::{Block, Rig, TIP, events_until, is_block, key, until};
+use crate::rig::{Block, Rig, TIP, events_until, is_block, until};
 
 #[tokio::test]
 async fn peers_repair_from_the_new_member_though_the_old_primary_still_answers() {
@@ -24,7 +22,7 @@ async fn a_second_spare_repairs_from_the_new_member_though_the_old_primary_still
     net.rig.until_ready().await;
     until("both follow", || net.rig.member(PRIMARY).spares.len() == 2).await;
     net.cut_primary_from(&[0, 1, SPARE]);
-    net.rig.nodes[&SPARE].force_identity(Arc::new(key(PRIMARY))).unwrap();
+    net.rig.force_takeover(SPARE, PRIMARY);
     // It hears of the takeover once the primary has stopped saying that it is the member.
     net.cut_primary_from(&[0, 1]);
     net.until_roles(["spare", "member"]).await;

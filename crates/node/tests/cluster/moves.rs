@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelway_node::proto::MemberStatus;
-use keelway_node::{Settings, Start};
+use keelway_node::{NodeError, Settings, Start};
 use keelway_peers::StakeChange;
 use keelway_peers::net::{Greeting, Postscript, Protocol, Role};
 use tokio::io::copy_bidirectional;
@@ -54,9 +54,47 @@ impl Rig {
         until("peers have followed", have_followed).await;
     }
 
+    /// A disk that stalls makes the node say that the takeover is not stored, so it is asked again.
+    pub fn take_over(&self, node: usize, identity: usize) -> MemberStatus {
+        let since = Instant::now();
+        loop {
+            match self.nodes[&node].set_identity(Arc::new(key(identity))) {
+                Err(NodeError::TakeoverNotStored(_)) if since.elapsed() < PATIENCE => {}
+                outcome => return outcome.unwrap(),
+            }
+        }
+    }
+
+    /// Like [`Self::take_over`], for a node that may not have caught up.
+    pub fn force_takeover(&self, node: usize, identity: usize) {
+        let outcome = self.nodes[&node].force_identity(Arc::new(key(identity)));
+        assert!(matches!(outcome, Ok(_) | Err(NodeError::TakeoverNotStored(_))), "{outcome:?}");
+    }
+
+    /// A node is ready once it can repair, which may be before its peers or its member send to it.
+    async fn until_each_is_fed(&self) {
+        let is_fed = |&node: &usize| {
+            let feeds = |other: &usize| {
+                let other = self.member(*other);
+                other.role == "member" && other.spares.contains(&self.address(node).to_string())
+            };
+            self.member(node).role == "member" || self.nodes.keys().any(feeds)
+        };
+        until("each node is a member or is fed by one", || self.nodes.keys().all(is_fed)).await;
+        let members = self.nodes.keys().copied().filter(|&it| self.member(it).role == "member");
+        let members = Vec::from_iter(members);
+        let has_moved =
+            |&&it: &&usize| self.member(it).listed_address != self.address(it).to_string();
+        self.until_moved(&members, members.iter().filter(has_moved).count() as u32).await;
+    }
+
     /// Leads `slot` from `leader`. Every node must get the block, and datagrams that suffice for it.
     pub async fn relays_to_all(&self, leader: usize, slot: u64) {
         self.until_ready().await;
+        self.until_each_is_fed().await;
+        // Repair shows its counts after each step, so they may lack an earlier block until it polls.
+        let polls = Vec::from_iter(self.nodes.keys().map(|&it| (it, self.counts(it).polls)));
+        until("all have polled", || polls.iter().all(|it| self.counts(it.0).polls > it.1)).await;
         let not_repaired = |node: &usize| {
             let packets: u64 = self.nodes[node].status().outcomes.values().sum();
             packets as i64 - self.counts(*node).repair_fragments_received as i64
@@ -139,7 +177,7 @@ async fn a_spare_takes_over_from_a_dead_primary_and_its_consumer_misses_nothing(
     let unfollowed = Block::new(TIP + 1, 2, 0);
     rig.nodes[&0].submit_fragments(unfollowed.fragments()).await.unwrap();
 
-    assert_eq!(rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap().role, "member");
+    assert_eq!(rig.take_over(3, 2).role, "member");
     rig.until_moved(&[0, 1], 1).await;
     let events = read_until(&mut consumer, is_block(TIP + 1)).await.unwrap();
     assert!(delivered(&events, TIP + 1) == unfollowed.bytes);
@@ -189,7 +227,7 @@ async fn a_key_that_is_not_listed_learns_nothing_unless_its_primary_names_it() {
 async fn a_live_primary_becomes_the_spare_and_can_take_over_again() {
     let rig = Rig::with_spare().await;
     for (slot, new, old, moved) in [(TIP, 3, 2, 1), (TIP + 1, 2, 3, 0), (TIP + 2, 3, 2, 1)] {
-        rig.nodes[&new].set_identity(Arc::new(key(2))).unwrap();
+        rig.take_over(new, 2);
         rig.until_moved(&[0, 1], moved).await;
         until("they have swapped", || rig.member(old).role == "spare").await;
         let old_address = rig.address(old).to_string();
@@ -273,18 +311,6 @@ async fn a_reported_address_that_passes_connections_through_is_not_followed() {
 }
 
 #[tokio::test]
-async fn a_claim_that_failed_does_not_delay_a_takeover() {
-    let mut rig = Rig::with_spare().await;
-    rig.stop(2);
-    // As when the primary calls out from a second address.
-    for peer in 0..2 {
-        rig.claim(peer, rig.address(8), 0).await;
-    }
-    rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
-    timeout(Duration::from_secs(2), rig.until_moved(&[0, 1], 1)).await.unwrap();
-}
-
-#[tokio::test]
 async fn a_second_spare_follows_the_spare_that_took_over() {
     let mut rig = Rig::new(3);
     (0..2).for_each(|node| rig.start(node));
@@ -295,7 +321,7 @@ async fn a_second_spare_follows_the_spare_that_took_over() {
     until("both follow", || rig.member(2).spares.len() == 2).await;
     rig.relays_to_all(0, TIP).await;
     rig.stop(2);
-    rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
+    rig.take_over(3, 2);
     until("the other follows", || rig.member(3).spares == [rig.address(4).to_string()]).await;
     rig.relays_to_all(0, TIP + 1).await;
 }
@@ -347,7 +373,7 @@ async fn the_old_primary_of_a_list_of_one_follows_the_new_member() {
     [0, 3].into_iter().for_each(|node| rig.start(node));
     rig.until_ready().await;
     rig.stop(0);
-    rig.nodes[&3].set_identity(Arc::new(key(0))).unwrap();
+    rig.take_over(3, 0);
     let missed = Block::new(TIP, 2, 0);
     rig.nodes[&3].submit_fragments(missed.fragments()).await.unwrap();
     rig.start(0);
@@ -369,7 +395,7 @@ async fn the_only_member_is_ready_while_its_next_key_is_listed_too() {
     rig.start(0);
     rig.until_ready().await;
     rig.until_role(0, "member").await;
-    rig.nodes[&0].set_identity(Arc::new(key(1))).unwrap();
+    rig.take_over(0, 1);
     let block = Block::new(TIP, 2, 0);
     rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     rig.all_deliver(&block).await;

@@ -1,7 +1,6 @@
 //! Of the running nodes that have one key, one ends up as the member, and the right one.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use keelway_node::Settings;
 use keelway_peers::net::{Greeting, Protocol};
@@ -17,7 +16,7 @@ use crate::rig::{PATIENCE, Rig, TIP, endpoint, key, until};
 async fn a_takeover_that_no_peer_has_heard_of_outlasts_a_restart() {
     let mut net = Cuttable::new().await;
     net.cut(&[SPARE], &[0, 1, PRIMARY]);
-    net.rig.nodes[&SPARE].set_identity(Arc::new(key(PRIMARY))).unwrap();
+    net.rig.take_over(SPARE, PRIMARY);
     net.restart_with_the_members_key(SPARE);
     net.cut(&[], &[]);
     net.until_roles(["spare", "member"]).await;
@@ -83,7 +82,7 @@ async fn a_node_that_gave_way_does_not_win_again_with_its_old_takeover() {
     net.fail_over().await;
     net.until_roles(["spare", "member"]).await;
     net.rig.until_ready().await;
-    net.rig.nodes[&PRIMARY].set_identity(Arc::new(key(PRIMARY))).unwrap();
+    net.rig.take_over(PRIMARY, PRIMARY);
     net.until_roles(["member", "spare"]).await;
     net.rig.stop(SPARE);
     // As in a copy of the folder from before the fail back.
@@ -125,7 +124,7 @@ async fn a_takeover_that_an_earlier_release_stored_counts_only_once_peers_follow
 async fn a_moved_node_whose_port_opens_late_becomes_the_member() {
     let mut rig = Rig::with_spare().await;
     rig.stop(2);
-    rig.nodes[&3].set_identity(Arc::new(key(2))).unwrap();
+    rig.take_over(3, 2);
     rig.until_moved(&[0, 1], 1).await;
     rig.stop(3);
     let (address, cuts) = (rig.address(5), watch::Sender::default());

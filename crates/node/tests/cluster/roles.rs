@@ -1,15 +1,11 @@
 //! Which of two nodes with one key says that it is the member, when links fail and nodes restart.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keelway_node::{NodeError, Settings};
-use tokio::time::timeout;
 
 use crate::cuttable::{Cuttable, PRIMARY, SPARE};
 use crate::rig::{Block, Rig, TIP, key, until};
-
-const PROMISED: Duration = Duration::from_secs(5);
 
 #[tokio::test]
 async fn a_running_spare_never_promotes_itself() {
@@ -45,16 +41,16 @@ async fn a_primary_learns_of_a_takeover_from_its_peers_alone() {
 #[tokio::test]
 async fn a_takeover_outranks_an_earlier_one_after_a_restart() {
     let mut net = Cuttable::new().await;
-    net.rig.nodes[&PRIMARY].set_identity(Arc::new(key(PRIMARY))).unwrap();
+    net.rig.take_over(PRIMARY, PRIMARY);
     net.cut_primary_from(&[0, 1, SPARE]);
     let is_cut_off = || net.rig.nodes[&PRIMARY].readiness().is_err_and(|it| it.contains("cut off"));
-    timeout(PROMISED, until("it says so", is_cut_off)).await.unwrap();
+    until("it says so", is_cut_off).await;
     net.fail_over().await;
     net.restart_with_the_members_key(SPARE);
     net.until_roles(["member", "member"]).await;
 
     net.cut_primary_from(&[0, 1]);
-    timeout(PROMISED, net.until_roles(["spare", "member"])).await.unwrap();
+    net.until_roles(["spare", "member"]).await;
     net.cut_primary_from(&[]);
     net.rig.relays_to_all(0, TIP).await;
     assert_eq!(net.roles(), ["spare", "member"]);
@@ -80,9 +76,9 @@ async fn a_takeover_has_its_room_in_advance_and_is_stored_once_it_can_be() {
 async fn a_takeover_is_in_the_file_when_it_is_confirmed() {
     let net = Cuttable::new().await;
     let file = net.rig.folder.path().join(format!("{SPARE}/takeover"));
-    for identity in [PRIMARY, SPARE].repeat(10).into_iter().map(key) {
-        let name = identity.public().to_string();
-        net.rig.nodes[&SPARE].set_identity(Arc::new(identity)).unwrap();
+    for identity in [PRIMARY, SPARE].repeat(10) {
+        let name = key(identity).public().to_string();
+        net.rig.take_over(SPARE, identity);
         assert!(std::fs::read_to_string(&file).unwrap().starts_with(&name));
     }
 }
@@ -102,8 +98,8 @@ async fn a_node_that_has_not_caught_up_takes_over_only_if_forced() {
     until("it has tried its primary", || refusal().contains("no peer")).await;
     assert_eq!(spare.status().identity, key(SPARE).public().to_string());
 
-    spare.force_identity(Arc::new(key(PRIMARY))).unwrap();
     rig.nodes.insert(SPARE, spare);
+    rig.force_takeover(SPARE, PRIMARY);
     rig.until_moved(&[0, 1], 1).await;
 }
 

@@ -240,23 +240,69 @@ async fn a_node_says_that_it_only_stands_in_until_it_takes_over() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stranger_that_poses_as_a_spare_does_not_keep_the_real_one_from_its_primary() {
-    let mut world = settled(2).await;
-    world.start((1, SPARE));
-    let (guide, ip) = (world.greeter((0, LISTED)).unwrap(), address((9, 9)).ip());
-    let call = Greeting {
+async fn a_replaced_member_gives_way_within_five_seconds_of_reaching_the_new_one() {
+    for (wait_ms, restarts) in (0..4000).step_by(250).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = settled(3).await;
+        world.start((1, SPARE));
+        world.take_over((1, LISTED));
+        sleep(DRAIN).await;
+        world.network.lock().far_side.insert(address((1, LISTED)));
+        world.take_over((1, SPARE));
+        sleep(DRAIN).await;
+        if restarts {
+            world.start((1, SPARE));
+        }
+        sleep(DRAIN + ms(wait_ms)).await;
+        let roles =
+            |world: &World| Vec::from_iter(world.roles(1).iter().map(|it| it.1.to_string()));
+        assert_eq!(roles(&world), ["member", "member"]);
+        let cuts = [0, 2].map(|peer| [(1, LISTED), (peer, LISTED)].map(address));
+        world.network.lock().cut_pairs.extend(cuts);
+        world.network.lock().far_side.clear();
+        sleep(ms(5000)).await;
+        assert_eq!(roles(&world), ["spare", "member"]);
+    }
+}
+
+/// What a node on `machine` says in a call.
+fn call(role: Role, machine: Machine) -> Greeting {
+    Greeting {
         instance: 0,
-        role: Role::Spare,
-        member: key(1).0,
+        role,
+        member: key(machine.0).0,
         port: 1,
         slot: 0,
         stakes: 0,
-        sees_you_at: ip,
+        sees_you_at: address(machine).ip(),
         knows_you_at: None,
         moves: Vec::new(),
         postscript: Some(Postscript { ip: None, is_probe: false, spares: Vec::new() }),
         credentials: None,
-    };
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_failed_does_not_delay_a_takeover() {
+    let mut world = settled(3).await;
+    world.start((1, SPARE));
+    world.stop((1, LISTED));
+    // As when the primary calls out from a second address.
+    for peer in [(0, LISTED), (2, LISTED)] {
+        let ends = Ends { local: address(peer).ip(), remote: address((1, 8)).ip() };
+        let claim = call(Role::Member { takeover: 0 }, (1, 8));
+        world.greeter(peer).unwrap().answer(key(1), ends, claim).await.unwrap();
+    }
+    world.take_over((1, SPARE));
+    sleep(ms(2000)).await;
+    assert_eq!([0, 2].map(|peer| world.looks_at((peer, LISTED), 1)), [address((1, SPARE)); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_poses_as_a_spare_does_not_keep_the_real_one_from_its_primary() {
+    let mut world = settled(2).await;
+    world.start((1, SPARE));
+    let (guide, ip) = (world.greeter((0, LISTED)).unwrap(), address((9, 9)).ip());
+    let call = call(Role::Spare, (1, 9));
     tokio::spawn(async move {
         loop {
             let (guide, call, ends) = (guide.clone(), call.clone(), Ends { local: ip, remote: ip });

@@ -1,0 +1,33 @@
+# 220: a test led a block before a demoted primary was fed
+
+Status: fixed
+
+**Found by** CI, which refused a submission for it.
+
+**How it showed.** `a_takeover_outranks_an_earlier_one_after_a_restart` waited in vain "until the tree has reached every node". On three cores with ten runs at once, 1 of 90 failed. With 24 at once none did, because load slows the wrong side of the race.
+
+## Cause
+
+The test was wrong. A demoted primary is ready once it can repair. Its member feeds it only after a greeting and a call-back, up to a second later. `relays_to_all` waited for readiness alone, so the block could come by repair, which the test does not count.
+With a wait for the feed added, 2 of 48 runs had to wait, and both passed. So the primary is fed late, and not never.
+
+Reading showed three more races of the kind:
+
+- Peers may not yet have followed a member that says `member`, as after `set-identity`.
+- Repair's count of fragments lags its work by a step, so an earlier block could spoil the baseline.
+- In the product, `status` and `set-identity` told of a role or a spare a moment before the relay's routes had it.
+
+## Fix
+
+`relays_to_all` waits for the first two, and for each spare to be fed. `status` and `set-identity` bring the routes up to date before they answer.
+
+Three bounds in wall time moved to tests in virtual time, with the same limits: 5 s to say "cut off", 5 s to give way, and 2 s to follow a takeover after a claim that failed.
+A takeover whose disk stalls for 3 s is asked for again.
+
+## Tests
+
+`a_node_says_that_it_is_cut_off_within_five_seconds_of_losing_all_peers`, `a_replaced_member_gives_way_within_five_seconds_of_reaching_the_new_one`, and `a_claim_that_failed_does_not_delay_a_takeover`.
+
+## Cost
+
+A `status` right after a move may build the routes itself.

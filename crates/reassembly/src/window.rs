@@ -261,6 +261,12 @@ impl WindowTracker {
     /// Notes that a peer answered at this monotonic time.
     pub fn note_contact(&mut self, at: Duration) {
         self.run_timers(at);
+        let has_had_contact = !self.timers_stop.is_zero();
+        if has_had_contact && at.saturating_sub(self.timers_stop) > CONTACT_LASTS {
+            // The timers ran on into a cut. Without that time back, they could run out before any
+            // peer has been asked.
+            self.counted_to = self.counted_to.max(at + CONTACT_LASTS);
+        }
         self.timers_stop = self.timers_stop.max(at + CONTACT_LASTS);
     }
 

@@ -52,8 +52,8 @@ fn the_timers_of_a_member_stop_while_it_is_cut_off_or_paused() {
     outage.run(1_000..1_050, true);
     assert_eq!(outage.run(1_050..2_000, false), (false, vec![]));
     outage.run(2_000..2_050, true);
-    assert_eq!(outage.run(9_000..9_040, true), (false, vec![]));
-    assert_eq!(outage.run(9_040..9_045, true), (true, vec![(1_002, 1_005)]));
+    assert_eq!(outage.run(9_000..9_052, true), (false, vec![]));
+    assert_eq!(outage.run(9_052..9_053, true), (true, vec![(1_002, 1_005)]));
 }
 
 #[test]
@@ -143,4 +143,14 @@ fn a_slot_whose_timer_ran_out_in_the_window_does_not_expire_during_a_cut() {
         rig.move_window(tracker.window(after(time, 0)));
         assert_eq!(rig.story(1_001) == "dA", time >= 400, "at {time}");
     }
+}
+
+#[test]
+fn the_first_seconds_of_a_cut_are_given_back_when_it_ends() {
+    let mut outage = Outage::new(true);
+    outage.run(0..145, true);
+    // The node can't tell at once that it is cut off, so its timers all but run out.
+    assert_eq!(outage.run(145..400, false), (false, vec![]));
+    assert_eq!(outage.run(400..406, true), (false, vec![]));
+    assert_eq!(outage.run(406..407, true), (true, vec![(1_002, 1_005)]));
 }

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
 
 use keelway_node::Schedule;
 use keelway_peers::{Answer, Request};
@@ -81,14 +81,17 @@ async fn a_list_without_repeats_causes_no_gap() {
 }
 
 /// The node's own log has all 20 blocks. A peer lists one slot a page, and takes 1.8 s for each.
-async fn time_beside_short_pages(repeats: usize) -> Duration {
+/// Returns how many such pages History asked for.
+async fn short_pages_asked_for(repeats: usize) -> usize {
     let (rig, blocks) = (Rig::new(2), Served::chain(980..1000));
     let offers: HashMap<_, _> = blocks.iter().map(Served::offer).collect();
     let is_slow = Arc::new(AtomicBool::new(false));
-    let slow = is_slow.clone();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let (slow, pages) = (is_slow.clone(), asked.clone());
     mock(&rig, 1, move |request| match request {
         Request::Blocks { slots } if slow.load(Relaxed) && offers.contains_key(&slots[0].start) => {
             let slot = slots[0].start;
+            pages.fetch_add(1, Relaxed);
             (ms(1800), page(vec![(slot, offers[&slot].clone()); repeats], slot + 1))
         }
         _ => (NOW, serve(&[], request, 8)),
@@ -101,20 +104,18 @@ async fn time_beside_short_pages(repeats: usize) -> Duration {
     }
     subject.node.flush().await.unwrap();
     is_slow.store(true, Relaxed);
-    let began = Instant::now();
     assert_eq!(subject.history(980..1000).await.0.len(), 20);
-    println!("{repeats} repeats: 20 blocks of its own log took {:?}", began.elapsed());
-    began.elapsed()
+    asked.load(Relaxed)
 }
 
 #[tokio::test]
 async fn short_pages_with_repeats_count_as_waste() {
-    assert!(time_beside_short_pages(16).await < ms(8000));
+    assert!(short_pages_asked_for(16).await <= 4);
 }
 
 #[tokio::test]
 async fn short_pages_count_as_waste() {
-    assert!(time_beside_short_pages(1).await < ms(8000));
+    assert!(short_pages_asked_for(1).await <= 4);
 }
 
 /// A leader's peer lists four versions of its slot, 20 indices each, and gives a set every 1.8 s.
@@ -124,19 +125,21 @@ async fn a_leaders_trickled_versions_do_not_hold_up_history() {
     honest_peer(&rig, 1, &blocks).await;
     let version = |it: u8| Served::build(&key(2), (500, 1, [0; 32]), (5, SMALL, &[it]), |_, _| {});
     let versions: Vec<_> = (0..4).map(version).collect();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let sets = asked.clone();
     mock(&rig, 2, move |request| {
         let is_fetch = matches!(request, Request::Chain { .. });
+        sets.fetch_add(is_fetch.into(), Relaxed);
         (if is_fetch { ms(1800) } else { NOW }, serve(&versions, request, 1))
     })
     .await;
     let leaders = Schedule::from_leaders([(500, key(2).public())]).merged(&schedule(501..3000));
     let subject = Subject::start(&rig, leaders.unwrap(), 150, 1000);
     subject.ready().await;
-    let began = Instant::now();
     let (blocks, gaps) = subject.history(500..512).await;
     assert_eq!(gaps, [500..501]);
     assert_eq!(blocks.iter().filter(|(slot, _)| *slot > 500).count(), 11);
-    assert!(began.elapsed() < ms(8000), "{} blocks took {:?}", blocks.len(), began.elapsed());
+    assert!(asked.load(Relaxed) <= 4, "it asked for {asked:?} trickled sets");
 }
 
 /// The peer sits on the first block until it is asked for the second.

@@ -150,11 +150,11 @@ fn a_full_disk_stops_neither_a_reset_nor_the_next_start() {
         unshare.args(["--map-root-user", "--mount"]).args(words).current_dir(&folder.0).output()
     };
     if !unshare(&["true"]).is_ok_and(|output| output.status.success()) {
-        return eprintln!("skipped: this machine gives no mount namespace");
+        return support::skip("this machine gives no mount namespace");
     }
     let output = unshare(&["sh", "-c", SCRIPT, env!("CARGO_BIN_EXE_keelway")]).unwrap();
     if output.status.code() == Some(77) {
-        return eprintln!("skipped: this machine lets no tmpfs be mounted");
+        return support::skip("this machine lets no tmpfs be mounted");
     }
     assert!(
         output.status.success(),

@@ -280,7 +280,7 @@ fn in_namespaces(folder: &Path, number: u8, script: &str, flags: &str) -> Option
         unshare
     };
     if !unshare().args(["ip", "link", "set", "lo", "up"]).status().is_ok_and(|it| it.success()) {
-        eprintln!("skipped: this machine can't make namespaces, or lacks `ip`");
+        support::skip("this machine can't make namespaces, or lacks `ip`");
         return None;
     }
     let node = command(folder, number, &format!("ip link set lo up; {script}"), flags);

@@ -1,5 +1,7 @@
 //! `keelway testnet` with real node processes.
 
+mod support;
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -73,7 +75,7 @@ fn a_members_duty_is_counted_where_its_datagrams_arrive() {
     let dir = tempfile::tempdir().unwrap();
     let output = testnet(dir.path(), flags).output().unwrap();
     if String::from_utf8_lossy(&output.stderr).contains("--member and partitions need") {
-        return eprintln!("SKIPPED: there is no network namespace or no nft here");
+        return support::skip("there is no network namespace or no nft here");
     }
     let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(summary["member"]["duty_done"], 1.0, "{summary}");

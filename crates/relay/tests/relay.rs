@@ -1,5 +1,6 @@
 //! The relay on real sockets. Tests of faults run in a network namespace of their own.
 
+use std::io::{Write, stderr};
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::sync::Arc;
@@ -119,7 +120,8 @@ fn is_in_namespace(set_up: &str) -> bool {
         command
     };
     if !shell(&script).status().is_ok_and(|status| status.success()) {
-        eprintln!("skipped: this machine can't set up a network namespace");
+        // The test harness would hide `eprintln!` from CI.
+        _ = writeln!(stderr(), "SKIPPED: this machine can't set up a network namespace");
         return false;
     }
     let name = std::thread::current().name().unwrap().to_owned();

@@ -7,6 +7,7 @@ pub mod old_kernel;
 pub mod set_up;
 
 use std::ffi::OsStr;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Child, Command};
 
@@ -48,4 +49,9 @@ impl Drop for Running {
         _ = self.0.kill();
         _ = self.0.wait();
     }
+}
+
+/// Says that a test can't run here, for CI's last line. The test harness would hide `eprintln!`.
+pub fn skip(why: &str) {
+    _ = writeln!(std::io::stderr(), "SKIPPED: {why}");
 }

@@ -1,5 +1,5 @@
 //! What particular file systems do when they are full. These tests mount images, so they need root:
-//! `unshare --mount cargo test -p keelway-log -- --ignored`.
+//! `.ci/run full_disks` runs them.
 
 use std::fs::File;
 use std::process::Command;

@@ -125,6 +125,7 @@ fn bind_socket(
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::time::Duration;
 
     use keelway_reassembly::Origin;
@@ -153,7 +154,9 @@ mod tests {
     #[test]
     fn a_datagram_has_its_source_and_receive_time_in_both_families() {
         let Ok(port) = Port::bind("[::]:0".parse().unwrap(), 1) else {
-            return eprintln!("skipped: this machine has no IPv6");
+            // The test harness would hide `eprintln!` from CI.
+            _ = writeln!(io::stderr(), "SKIPPED: this machine has no IPv6");
+            return;
         };
         let ipv4_only = loopback();
         for (port, host) in [(&port, "127.0.0.1"), (&port, "::1"), (&ipv4_only, "127.0.0.1")] {

@@ -158,7 +158,8 @@ impl Ledger {
         window: impl FnOnce(&Sequencer) -> WindowState,
         now: Now,
     ) -> Result<Self, LedgerError> {
-        let log = Log::open(disk, settings.log)?;
+        let mut log = Log::open(disk, settings.log)?;
+        log.write_receipts();
         let (sequencer, marks, last_record) = restore(&log.reader(), settings.memory)?;
         // A segment starts as soon as the last is full, so the newest may have no record yet.
         let was_unclean =

@@ -13,8 +13,8 @@ use crate::waiting::Waiting;
 use crate::{Ledger, LedgerError, Logged};
 
 const OVERLOAD_EVENT_GAP: Duration = Duration::from_secs(1);
-/// Until a later commit says that one was durable, damage to it passes for a torn tail. If none has
-/// come after this long, an empty one says so. It is longer than a slot, so a live chain needs none.
+/// Until a later commit says that one was durable, only its receipt tells damage from a torn tail. If none has
+/// come after this long, an empty one says so too. It is longer than a slot, so a live chain needs none.
 const SEAL_AFTER: Duration = Duration::from_millis(500);
 const MEASURE_ROOM_EVERY: Duration = Duration::from_millis(200);
 /// A step takes about this much of a backlog, so that one slot's does not hold up the next commit.

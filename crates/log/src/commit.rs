@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::folder::SegmentFile;
 use crate::format::{COMMIT_HEAD_BYTES, RECORD_HEAD_BYTES};
 use crate::index::Index;
+use crate::receipts::Receipt;
 use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
 /// The lists of a larger commit are not kept for the next.
@@ -83,23 +84,32 @@ struct Write {
     file: SegmentFile,
     offset: u32,
     blocks: Blocks,
+    receipt: Option<Receipt>,
     /// When it ended, by the disk's clock.
     outcome: Option<Result<Duration, LogError>>,
 }
 
 impl Write {
     fn run(&mut self) -> &Result<Duration, LogError> {
-        let Self { file, offset, blocks, outcome } = self;
+        let Self { file, offset, blocks, receipt, outcome } = self;
         outcome.get_or_insert_with(|| {
-            file.folder.priority.commit(|| file.write_durably(*offset, blocks))?;
+            file.folder.priority.commit(|| {
+                file.write_durably(*offset, blocks)?;
+                receipt.as_ref().map_or(Ok(()), |receipt| receipt.write(&file.folder))
+            })?;
             Ok(file.folder.disk.now())
         })
     }
 }
 
 impl CommitWrite {
-    pub(crate) fn new(file: SegmentFile, offset: u32, blocks: Blocks) -> Self {
-        Self(Arc::new(Mutex::new(Write { file, offset, blocks, outcome: None })))
+    pub(crate) fn new(
+        file: SegmentFile,
+        offset: u32,
+        blocks: Blocks,
+        receipt: Option<Receipt>,
+    ) -> Self {
+        Self(Arc::new(Mutex::new(Write { file, offset, blocks, receipt, outcome: None })))
     }
 
     /// Returns once the write has ended, and carries it out unless another thread has.

@@ -36,6 +36,7 @@ mod position;
 mod priority;
 mod read_ahead;
 mod reader;
+mod receipts;
 mod recovery;
 mod room;
 mod scan;

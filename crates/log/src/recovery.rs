@@ -5,7 +5,7 @@ use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::Extent;
 use crate::index::Index;
 use crate::scan::{Scan, stored_index};
-use crate::{BLOCK_BYTES, Blocks, LogError, Position};
+use crate::{BLOCK_BYTES, Blocks, LogError, Position, receipts};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Access {
@@ -28,6 +28,8 @@ pub struct Newest {
 }
 
 pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
+    // These come first, so that beside a running writer they name only commits that the scan finds whole.
+    let receipts = receipts::Stored::read(folder)?;
     let mut listed = list_segments(&*folder.disk)?;
     let mut unstarted = Vec::new();
     let (mut newest, mut torn) = (None, Vec::new());
@@ -41,13 +43,13 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     };
     while let Some(segment) = listed.pop() {
         let file = open(segment)?;
-        let mut scan = Scan::of_newest(&file)?;
+        let mut scan = Scan::of_newest(&file, &receipts)?;
         // Its first commit may have reached the disk while the last one of the segment before did not.
         if scan.end > 0
             && scan.follows_unsynced
             && scan.durable_end == 0
             && let Some(&before) = listed.last().filter(|&&before| before + 1 == segment)
-            && Scan::of_newest(&open(before)?)?.end < folder.extent(before.into())?.end
+            && Scan::of_newest(&open(before)?, &receipts)?.end < folder.extent(before.into())?.end
         {
             scan.discard()?;
         }
@@ -86,6 +88,9 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
     }
 
     if access == Access::Write {
+        // These go first, or a crash in between would leave an erased commit with its receipt.
+        let end = newest.as_ref().map_or(Position::default(), |newest| newest.file.at(newest.end));
+        receipts.erase_from(folder, end)?;
         torn.iter().try_for_each(|(file, offset)| erase_torn_commit(file, *offset))?;
     }
     Ok(Found { oldest, newest, spare })

@@ -2,8 +2,8 @@
 //!
 //! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
 //! damage if any head in the file says that it was durable. Otherwise a crash may have torn it, and
-//! it starts the torn tail, even if later commits that were in flight with it are whole. A commit with a
-//! block that the drive can't read is never taken for torn, since it may be whole.
+//! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
+//! a receipt is never taken for torn. Nor is one with a block that the drive can't read, which may be whole.
 
 use bytes::Bytes;
 
@@ -12,7 +12,7 @@ use crate::format::{
     COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, SUM_BYTES,
 };
 use crate::index::Index;
-use crate::{BLOCK_BYTES, LogError};
+use crate::{BLOCK_BYTES, LogError, receipts};
 
 /// A restart waits for each of these reads in turn, so they are few.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -37,25 +37,32 @@ pub struct Scan<'a> {
     with_bad_blob: Vec<u32>,
     /// The blocks that the drive could not read, the last time that it was asked.
     unreadable: Vec<u32>,
-    /// Whether the commit that was last read has such a block.
-    met_unreadable: bool,
+    /// Where the commits with a receipt start.
+    with_receipt: Vec<u32>,
+    /// Whether the commit that was last read has a receipt or an unreadable block.
+    may_be_whole: bool,
 }
 
 impl<'a> Scan<'a> {
     /// Finds the whole commits of a segment that may end in a torn one. `end` is 0 if it has none.
     /// A damaged blob before the tail is left for whoever reads it to find.
-    pub fn of_newest(file: &'a SegmentFile) -> Result<Self, LogError> {
+    pub fn of_newest(file: &'a SegmentFile, receipts: &receipts::Stored) -> Result<Self, LogError> {
         let mut scan = Self::new(file)?;
+        // A file that was cut short has only been rolled back.
+        let here = receipts.commits().filter(|commit| {
+            commit.start.segment() == file.segment && u64::from(commit.end.offset()) <= scan.size
+        });
+        scan.with_receipt = here.map(|commit| commit.start.offset()).collect();
         scan.walk_to_fault()?;
         // Beside a running writer, the faulty commit may have been finished in the meantime.
-        while scan.durable_end > scan.end || scan.met_unreadable {
+        while scan.durable_end > scan.end || (scan.may_be_whole && scan.torn_by_blob().is_none()) {
             let fault = scan.end;
             scan.walk_to_fault()?;
             if scan.end == fault {
                 return Err(file.folder.damaged(file.at(fault)));
             }
         }
-        if let Some(&start) = scan.with_bad_blob.iter().find(|&&start| start >= scan.durable_end) {
+        if let Some(start) = scan.torn_by_blob() {
             scan.index.truncate(start);
             scan.end = start;
             scan.find_heads()?;
@@ -111,7 +118,8 @@ impl<'a> Scan<'a> {
             follows_unsynced: false,
             with_bad_blob: Vec::new(),
             unreadable: Vec::new(),
-            met_unreadable: false,
+            with_receipt: Vec::new(),
+            may_be_whole: false,
         })
     }
 
@@ -137,6 +145,11 @@ impl<'a> Scan<'a> {
         Ok(head)
     }
 
+    /// The first walked commit that is torn, though its heads and metas are sound.
+    fn torn_by_blob(&self) -> Option<u32> {
+        self.with_bad_blob.iter().copied().find(|&start| start >= self.durable_end)
+    }
+
     /// Walks on to the first faulty commit, and finds the heads from there on.
     fn walk_to_fault(&mut self) -> Result<(), LogError> {
         while self.walk_commit()? {}
@@ -157,7 +170,7 @@ impl<'a> Scan<'a> {
             self.index.truncate(start);
             return Ok(false);
         };
-        self.with_bad_blob.extend((!blobs_match && !self.met_unreadable).then_some(start));
+        self.with_bad_blob.extend((!blobs_match && !self.may_be_whole).then_some(start));
         self.end = next;
         Ok(true)
     }
@@ -169,7 +182,8 @@ impl<'a> Scan<'a> {
         let len = head.as_ref().map_or(COMMIT_HEAD_BYTES as u32, |head| head.len);
         let bytes = self.bytes(start, len as usize)?;
         let blocks = start..start.saturating_add(len);
-        self.met_unreadable = self.unreadable.iter().any(|at| blocks.contains(at));
+        self.may_be_whole = self.with_receipt.contains(&start)
+            || self.unreadable.iter().any(|at| blocks.contains(at));
         let Some(head) = head else { return Ok(None) };
         let padded = head.len.checked_next_multiple_of(BLOCK_BYTES as u32);
         let next = padded.and_then(|len| len.checked_add(start)).filter(|&next| next > start);

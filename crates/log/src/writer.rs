@@ -20,6 +20,7 @@ use crate::folder::{Folder, SegmentFile};
 use crate::format::{COMMIT_HEAD_BYTES, Extent, FOLLOWS_UNSYNCED, MAX_META_BYTES, encode_commit};
 use crate::index::Index;
 use crate::keeper::{Chore, Keeper, Spare};
+use crate::receipts::{self, Ring};
 use crate::recovery::{Access, recover};
 use crate::sealed_sizes::SealedSizes;
 use crate::{BLOCK_BYTES, Blocks, Disk, LogError, LogReader, Options, Position};
@@ -52,6 +53,9 @@ pub struct Log {
     spare: SparePlan,
     /// The size of the last checkpoint that this writer was given.
     checkpoint_bytes: u64,
+    /// Whether commits get receipts, and their file from the first commit on.
+    has_receipts: bool,
+    ring: Option<Ring>,
     /// The next commit.
     pending: Records,
     in_flight: VecDeque<InFlight>,
@@ -144,6 +148,8 @@ impl Log {
             newest,
             starting_file: None,
             checkpoint_bytes: 0,
+            has_receipts: false,
+            ring: None,
             pending: Records::starting_at(start),
             in_flight: VecDeque::new(),
             buffer: Blocks::default(),
@@ -164,6 +170,12 @@ impl Log {
     /// The largest that the log on this disk has been, or 0 if that is not saved.
     pub fn saved_peak_bytes(disk: Arc<dyn Disk>) -> u64 {
         Folder::open(disk).map_or(0, |folder| folder.saved_peak())
+    }
+
+    /// Has each commit followed by a second durable write before readers see it, so that no damage to it
+    /// can pass for a torn tail.
+    pub fn write_receipts(&mut self) {
+        self.has_receipts = true;
     }
 
     /// A reader of this log's durable records. It keeps a [`RealDisk`](crate::RealDisk) locked.
@@ -229,6 +241,7 @@ impl Log {
         has_room
             && !self.is_far_over_limit()
             && base.file.allows_overlap()
+            && (!self.has_receipts || self.in_flight.len() < receipts::MOST_IN_FLIGHT)
             && in_flight().map(|commit| commit.records.bytes).sum::<usize>() < MOST_BYTES_IN_FLIGHT
     }
 
@@ -239,7 +252,10 @@ impl Log {
         self.watched(|log| {
             let (began, mut blocks) = (log.folder.disk.now(), std::mem::take(&mut log.buffer));
             let file = log.encode_pending(&mut blocks)?;
-            let write = CommitWrite::new(file, log.pending.start.offset(), blocks);
+            // A seal has nothing to lose.
+            let ring = log.ring.as_mut().filter(|_| log.pending.bytes > 0);
+            let receipt = ring.map(|ring| ring.receipt_for(log.pending.start..log.pending.end()));
+            let write = CommitWrite::new(file, log.pending.start.offset(), blocks, receipt);
             let ((records, sealed), is_alone) = (log.take_pending(), log.in_flight.is_empty());
             let commit = InFlight { records, sealed, write: write.clone(), began, is_alone };
             log.in_flight.push_back(commit);
@@ -352,6 +368,9 @@ impl Log {
         let start = self.pending.start;
         if self.folder.lacks_identity {
             self.folder.save_identity()?;
+        }
+        if self.has_receipts && self.ring.is_none() {
+            self.ring = Some(Ring::open(&self.folder)?);
         }
         if self.is_starting_segment() && self.starting_file.is_none() {
             self.starting_file = Some(self.keeper.take_spare(start.segment())?);
@@ -499,7 +518,7 @@ impl Log {
         let newest_bytes =
             self.newest.as_ref().map_or(0, |newest| newest.base.size.max(newest.used_bytes()));
         let segment_bytes = self.options.segment_bytes;
-        BLOCK_BYTES as u64
+        (BLOCK_BYTES + usize::from(self.has_receipts) * receipts::FILE_BYTES) as u64
             + self.sealed_sizes.total()
             + newest_bytes.max(segment_bytes)
             + segment_bytes

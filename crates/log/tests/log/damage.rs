@@ -323,3 +323,51 @@ fn a_writer_that_starts_a_segment_during_each_try_of_a_reader_is_not_damage() {
     let reader = LogReader::open(Arc::new(Overtaken(disk, Mutex::new(overtake)))).unwrap();
     assert_eq!(read_all(&reader).unwrap().len(), 2);
 }
+
+#[test]
+fn with_receipts_no_damage_to_a_commit_that_was_shown_passes_for_a_torn_tail() {
+    for commits in 1..30 {
+        let (disk, mut model) = (SimDisk::new(commits), Model::new(commits));
+        let mut log = open(&disk).unwrap();
+        log.write_receipts();
+        model.write(&mut log, commits as _).unwrap();
+        let last = log.append(b"meta", vec![1; 5000].into());
+        log.commit().unwrap();
+        let (name, offset) = (segment_name(last.segment()), u64::from(last.offset()));
+        disk.power_loss();
+        let intact = disk.snapshot();
+        for at in [offset / BLOCK_BYTES as u64 * BLOCK_BYTES as u64, offset, offset + 4500] {
+            disk.rollback(&intact);
+            disk.rot_at(&name, at);
+            let read = open(&disk).and_then(|log| read_all(&log.reader()));
+            assert!(matches!(read, Err(LogError::Damaged { .. })), "{commits} commits, byte {at}");
+        }
+    }
+}
+
+#[test]
+fn the_receipt_of_a_commit_that_was_rolled_back_makes_no_torn_tail_damage() {
+    for (seed, steps) in (0..20).flat_map(|seed| (0..12).map(move |steps| (seed, steps))) {
+        let disk = SimDisk::new(seed);
+        let mut log = open(&disk).unwrap();
+        log.write_receipts();
+        let mut ends = Vec::new();
+        for _ in 0..2 {
+            log.append(b"meta", vec![1; 9000].into());
+            log.commit().unwrap();
+            ends.push(log.reader().end());
+        }
+        drop(log);
+        disk.open(&segment_name(0)).unwrap().truncate(ends[0].offset().into()).unwrap();
+        let mut log = open(&disk).unwrap();
+        log.write_receipts();
+        assert_eq!(log.reader().end(), ends[0]);
+        disk.crash_after(steps);
+        log.append(b"meta", vec![2; 9000].into());
+        let is_shown = log.commit().is_ok();
+        drop(log);
+        disk.power_loss();
+        let reader = open(&disk).unwrap().reader();
+        assert!(read_all(&reader).is_ok() && reader.end() >= ends[usize::from(is_shown)]);
+    }
+}

@@ -83,7 +83,7 @@ impl Writer {
 #[test]
 fn a_crash_keeps_the_first_few_commits_in_flight_and_is_never_taken_for_damage() {
     let mut across_segments = 0;
-    for seed in 0..150 {
+    for seed in 0..250 {
         println!("seed {seed}");
         let (disk, mut writer) = (SimDisk::new(seed), Writer::new(seed));
         for _ in 0..60 {
@@ -93,6 +93,9 @@ fn a_crash_keeps_the_first_few_commits_in_flight_and_is_never_taken_for_damage()
             let opened = open(&disk);
             if !disk.has_crashed() {
                 let mut log = opened.unwrap();
+                if seed >= 150 {
+                    log.write_receipts();
+                }
                 writer.check(&log);
                 writer.write(&mut log, 1000).unwrap_err();
             }

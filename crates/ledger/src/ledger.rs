@@ -158,8 +158,7 @@ impl Ledger {
         window: impl FnOnce(&Sequencer) -> WindowState,
         now: Now,
     ) -> Result<Self, LedgerError> {
-        let mut log = Log::open(disk, settings.log)?;
-        log.write_receipts();
+        let log = Log::open(disk, settings.log)?;
         let (sequencer, marks, last_record) = restore(&log.reader(), settings.memory)?;
         // A segment starts as soon as the last is full, so the newest may have no record yet.
         let was_unclean =
@@ -188,6 +187,7 @@ impl Ledger {
         if let Some(schedule) = schedule.cloned().map(Arc::new) {
             ledger.follow_schedule(move || schedule.clone());
             ledger.sequencer.doubt_unsigned(&ledger.journal);
+            ledger.write_receipts();
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
         ledger.sequencer.restore_owners();
@@ -235,6 +235,11 @@ impl Ledger {
             self.sequencer.note_unread(&decoded.collect::<Vec<_>>());
             records_left = records_left.saturating_sub(entries.len() + OLD_SEGMENT_COST_RECORDS);
         }
+    }
+
+    /// See [`Log::write_receipts`]. [`Ledger::start`] does this by itself.
+    pub fn write_receipts(&mut self) {
+        self.journal.log.write_receipts();
     }
 
     /// See [`Log::reserve_buffer`].

@@ -99,6 +99,7 @@ impl Replay {
         let log = Options::new(chain_version, args.log_limit.0);
         let settings = LedgerSettings { log, memory: MEMORY, mark: rand::random() };
         let mut ledger = Ledger::open(disk, settings, Window::EVERYTHING, Now::default())?;
+        ledger.write_receipts();
         let opening = ledger.commit(Now::default())?;
         let style = if args.json { Style::Json } else { Style::Human };
 

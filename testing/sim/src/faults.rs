@@ -41,7 +41,7 @@ pub(crate) enum Fault {
     Replace,
     /// One run, between two clean stops, has a wrong clock from its start.
     StartWithWrongClock,
-    /// Another consumer subscribes, from a slot that may be far older than the node's log.
+    /// Another consumer subscribes: live, from the oldest event, or from a slot that may be far older than the node's log.
     NewConsumer,
     /// The validator calls History for some slots, or fetches a set's root as a block's id.
     Request,
@@ -124,7 +124,12 @@ impl Node {
             }
             Fault::NewConsumer if self.consumers.len() < MOST_CONSUMERS => {
                 let slot = at.rng.random_range(FIRST_SLOT - 20..=at.scenario.tip(at.now) + 1);
-                let (start, lineage) = (Start::Slot(slot), self.history.lineage);
+                let start = match at.rng.random_range(0..4) {
+                    0 => Start::Live,
+                    1 => Start::Oldest,
+                    _ => Start::Slot(slot),
+                };
+                let lineage = self.history.lineage;
                 if at.rng.random() {
                     self.consumers.push(Consumer::filling(start, lineage));
                 } else {

@@ -155,6 +155,10 @@ impl History {
         segments.start > 0 && (self.has_rotted || is_old(self.first_segments[&slot]))
     }
 
+    pub fn first_segment(&self, slot: u64) -> Option<u64> {
+        self.first_segments.get(&slot).copied()
+    }
+
     pub fn owes_proof(&self, seq: u64) -> bool {
         self.first_of_their_kind.contains(&seq) && !self.has_rotted
     }

@@ -59,6 +59,8 @@ pub(crate) struct Node {
     /// When it first logged each block, late or not.
     pub block_times: BTreeMap<u64, Duration>,
     largest_commit_bytes: u64,
+    /// How many bytes it has committed in each slot of the chain.
+    written: BTreeMap<u64, u64>,
 }
 
 impl Node {
@@ -80,6 +82,7 @@ impl Node {
             first_ready_at: None,
             block_times: BTreeMap::new(),
             largest_commit_bytes: 0,
+            written: BTreeMap::new(),
         }
     }
 
@@ -233,6 +236,16 @@ impl Node {
         self.history.keeps(block, &self.segments())
     }
 
+    /// How many bytes it has committed since the chain entered `slot`.
+    pub fn written_since(&self, slot: u64) -> u64 {
+        self.written.range(slot..).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Whether it runs, and its log has every record of the slot that it ever had.
+    pub fn keeps_all_of(&self, slot: u64) -> bool {
+        self.history.first_segment(slot).is_some_and(|first| first >= self.segments().start)
+    }
+
     pub fn describe_readiness(&self) -> String {
         let member = self.run.as_ref().and_then(|run| run.member.as_ref());
         member.map_or("no running member".into(), |member| member.repairer.readiness().to_string())
@@ -364,7 +377,9 @@ impl Node {
         }
         let after = log.end_in_flight();
         let from = if after.segment() == before.segment() { before.offset() } else { 0 };
-        self.largest_commit_bytes = self.largest_commit_bytes.max((after.offset() - from).into());
+        let bytes = u64::from(after.offset() - from);
+        self.largest_commit_bytes = self.largest_commit_bytes.max(bytes);
+        *self.written.entry(at.scenario.tip(at.now)).or_default() += bytes;
         self.note_commit(stepped, at)
     }
 

@@ -32,8 +32,9 @@ pub(crate) fn check_none_lost(
 
 /// A node that has no block of a slot gets the proof that a peer has, even once the slot has ended.
 fn check_proofs(honest: &[Node], at: &Moment<'_>) -> Result<()> {
-    let whole_logs = || honest.iter().filter(|node| node.segments().start == 0);
-    let is_proven = |&slot: &u64| whole_logs().any(|node| node.history.is_conflicted(slot));
+    let is_proven = |&slot: &u64| {
+        honest.iter().any(|node| node.keeps_all_of(slot) && node.history.is_conflicted(slot))
+    };
     for slot in at.scenario.chain.slots.clone().filter(is_proven) {
         for node in honest.iter().filter(|node| looks_for(node, slot, at)) {
             ensure!(
@@ -75,6 +76,8 @@ fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
     let after_root = at.scenario.host.word(node.index, at).root.map(|root| root + 1);
     let first = node.history.first_slot().into_iter().chain(after_root).min();
     let has_room = node.segments().start == 0 && node.disk.used_bytes() < at.scenario.log_bytes / 2;
+    // A log that is full still has room for the slots of its newest half.
+    let has_room = has_room || node.written_since(slot) < at.scenario.log_bytes / 2;
     node.peers.is_some() && has_room && first.is_some_and(|first| first <= slot)
 }
 

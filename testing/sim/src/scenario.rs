@@ -34,6 +34,9 @@ const FORKS_ONE_IN: u32 = 2;
 const DEEPEST_FORK: usize = 4;
 const LONG_STORM_ONE_IN: u32 = 8;
 const LONG_STORM_EXTRA_SLOTS: u64 = 40;
+const SPARSE_ONE_IN: u32 = 16;
+/// More skipped slots, and more runs of them, than a cursor can remember.
+const SPARSE_EXTRA_SLOTS: u64 = 300;
 
 /// One run's sizes, leaders and faults.
 #[derive(Clone, Debug)]
@@ -139,8 +142,14 @@ impl Scenario {
         if is_cut && scenario.conduct.len() > 1 && seed.rng("sides", 0).random() {
             scenario.chain.lies = vec![Lie::Split];
         }
+        let is_sparse = scenario.outage.is_none()
+            && scenario.long_partition.is_none()
+            && seed.rng("sparse", 0).random_ratio(1, SPARSE_ONE_IN);
+        if is_sparse {
+            scenario.make_chain_long_and_light();
+        }
         scenario.choose_leaders(rng);
-        scenario.choose_parents(rng);
+        scenario.choose_parents(is_sparse, rng);
         scenario.give_split_blocks_two_parents(rng);
         scenario.add_liars(&mut seed.rng("liars", 0));
         scenario
@@ -217,8 +226,9 @@ impl Scenario {
 
     /// Each side of a long partition builds on its own blocks. In some runs leaders also skip slots,
     /// fork, and name parents that never were.
-    fn choose_parents(&mut self, rng: &mut impl Rng) {
+    fn choose_parents(&mut self, is_sparse: bool, rng: &mut impl Rng) {
         let odds = if rng.random_ratio(1, FORKS_ONE_IN) { 0.12 } else { 0.0 };
+        let skip_odds = if is_sparse { 0.7 } else { odds };
         let mut blocks: Vec<u64> = Vec::new();
         let mut empty = vec![0, FIRST_SLOT - 200, FIRST_SLOT - 1];
         for slot in self.chain.slots.clone() {
@@ -230,7 +240,7 @@ impl Scenario {
             let named = match self.chain.lie(slot) {
                 Some(lie) if lie.is_flood() => Some(FIRST_SLOT - 1),
                 Some(_) => Some(parent.unwrap_or(FIRST_SLOT - 1)),
-                None if rng.random_bool(odds) && slot < self.calm_slots().start => None,
+                None if rng.random_bool(skip_odds) && slot < self.calm_slots().start => None,
                 None if rng.random_bool(odds / 2.0) => Some(pick(rng, &empty)),
                 None => Some(parent.unwrap_or(FIRST_SLOT - 1)),
             };
@@ -281,6 +291,15 @@ impl Scenario {
     fn make_log_wrap_within_window(&mut self) {
         self.lengthen_storm(LONG_STORM_EXTRA_SLOTS);
         (self.window.behind, self.log_bytes) = (100, 768 << 10);
+    }
+
+    /// No window keeps such a run, and small logs trim at different times.
+    fn make_chain_long_and_light(&mut self) {
+        self.lengthen_storm(SPARSE_EXTRA_SLOTS);
+        self.chain.block_bytes /= 8;
+        self.chain.lie_every *= 8;
+        self.faults_per_slot /= 4.0;
+        self.is_cramped |= self.conduct.len() > 1;
     }
 
     pub(crate) fn lengthen_storm(&mut self, slots: u64) {

@@ -51,7 +51,7 @@ pub(crate) fn check_sides_compared(honest: &[Node], at: &Moment<'_>) -> Result<(
         return Ok(());
     };
     for slot in cut.slots.clone().filter(|&slot| cut.splits(&at.scenario.chain, slot)) {
-        let kept = honest.iter().filter(|node| node.segments().start == 0);
+        let kept = honest.iter().filter(|node| node.keeps_all_of(slot));
         let kept = kept.filter_map(|node| Some((node, node.history.block_id(slot)?)));
         for (node, id) in kept.clone() {
             ensure!(
@@ -72,7 +72,6 @@ pub(crate) fn check_not_behind(node: &Node, at: &Moment<'_>) -> Result<()> {
     if let Some(lag @ Lag::Behind(_)) = member.repairer.lag()
         && at.scenario.conduct[node.index] == Conduct::Honest
         && are_liars_few(&at.scenario.conduct)
-        && node.segments().start == 0
     {
         let is_fair = !(slots.end - 1 - MOST_SLOTS_BEHIND..slots.end).any(is_current);
         ensure!(is_fair, "it has the newest blocks, and says that it is {lag}");

@@ -138,6 +138,7 @@ pub(crate) fn run(scenario: &Scenario) -> Result<Tally> {
     if is_held_up {
         way_opens = outlast_catching_up(&mut nodes, &mut known_halfway, at)?;
     }
+    check_spread_beside_hostile_peers(&nodes[..honest], &known_halfway, at)?;
     outlast_dawdlers(&mut nodes, at)?;
     outlast_echoes(&mut nodes, &known_halfway, at)?;
     nodes.retain(|node| scenario.conduct[node.index] == Conduct::Honest);
@@ -322,6 +323,19 @@ fn outlast_catching_up(
     Ok(ready_at)
 }
 
+/// What honest nodes had halfway through the calm has spread before any hostile peer is stopped.
+fn check_spread_beside_hostile_peers(
+    honest: &[Node],
+    known_halfway: &BTreeSet<u64>,
+    at: &Moment<'_>,
+) -> Result<()> {
+    let late = &known_to_the_honest(honest, at) - known_halfway;
+    for node in honest.iter().filter(|_| at.scenario.keeps_whole_run()) {
+        check_calm(node, honest, &late, at).with_context(|| format!("node {}", node.index))?;
+    }
+    Ok(())
+}
+
 /// An echo or a lie is the right answer now and then, so it may give away a block that no honest node had, at
 /// any time. If that came late, the echoing stops and the block gets time to spread. No other does.
 fn outlast_echoes(
@@ -334,10 +348,6 @@ fn outlast_echoes(
     let is_erratic = |it: &Conduct| matches!(it, Conduct::Echoes | Conduct::Lies);
     if !conduct.iter().any(is_erratic) || late.is_empty() {
         return Ok(());
-    }
-    let honest = &nodes[..conduct.partition_point(|&it| it == Conduct::Honest)];
-    for node in honest.iter().filter(|_| at.scenario.keeps_whole_run()) {
-        check_calm(node, honest, &late, at).with_context(|| format!("node {}", node.index))?;
     }
     at.tally.note("late block in a cluster that echoes or lies");
     for node in nodes.iter_mut().filter(|node| is_erratic(&conduct[node.index])) {

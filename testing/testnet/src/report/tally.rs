@@ -18,11 +18,6 @@ const FAULT_MARGIN_US: u64 = 1_000_000;
 /// A node is live if it lacks no block whose slot ended longer ago than this.
 const LIVE_LAG_US: u64 = 200_000;
 
-/// A node's `window-behind`, unless the test sets another.
-const DEFAULT_WINDOW_SLOTS: u64 = 150;
-/// After a partition, the nodes take up to 4 s to find each other again.
-const SLOTS_TO_MEET: u64 = 10;
-
 /// Everything recorded about a test so far.
 pub struct Tally {
     pub(super) plan: Plan,
@@ -292,24 +287,13 @@ impl Tally {
     }
 
     /// One version of a split block goes only to the even nodes, and the other to the odd ones. Across a
-    /// partition the halves compare them later, if the slot is still in the window.
+    /// partition the halves compare them later, however long it lasted.
     fn half_was_down(&self, slot: u64) -> bool {
-        let slots_to_compare = self.window_slots().saturating_sub(SLOTS_TO_MEET);
-        let expires_us = micros(self.plan.slot_start(slot + slots_to_compare));
-        let hides = |it: &&Disturbance| {
-            it.kind != Some(FaultKind::Partition) || it.span_us.end > expires_us
-        };
         let was_down = |node: &NodeTally| {
-            (node.disturbances.iter().filter(hides))
+            (node.disturbances.iter().filter(|it| it.kind != Some(FaultKind::Partition)))
                 .any(|disturbance| self.was_sent_during(slot, disturbance))
         };
         (0..2).any(|first| self.nodes.iter().skip(first).step_by(2).all(was_down))
-    }
-
-    fn window_slots(&self) -> u64 {
-        let words = self.plan.node_args.iter().flat_map(|arg| arg.split('='));
-        let value = words.skip_while(|&word| word != "--window-behind").nth(1);
-        value.and_then(|slots| slots.parse().ok()).unwrap_or(DEFAULT_WINDOW_SLOTS)
     }
 
     fn is_proven_sent(&self, slot: u64) -> bool {

@@ -23,6 +23,7 @@ const FORGERIES_KEPT: usize = 1024;
 const FORGED_SHAPE: Shape = Shape { k: 2, m: 2 };
 const FORGED_SETS: u32 = 2;
 const FORGED_INDICES: u32 = FORGED_SETS * FORGED_SHAPE.k as u32;
+const LARGEST_BLOCK_INDICES: u32 = 65_536;
 /// The most proofs in one answer.
 const MOST_PROOFS: usize = 8;
 
@@ -43,11 +44,17 @@ pub enum PeerLie {
     Baits,
     /// Says that it holds slots that are yet to come.
     RunsAhead,
+    /// Gives what it holds, but calls it and every empty slot as large as a block can be.
+    Inflates,
+    /// Gives sets truly, but never ends a list or gives a proof, and says that it is catching up.
+    Stalls,
+    /// Offers the last slots of each poll before they have come, and the first one beyond it.
+    Teases,
 }
 
 impl PeerLie {
     /// Every kind.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 10] = [
         Self::Resigns,
         Self::Baits,
         Self::Repeats,
@@ -55,6 +62,9 @@ impl PeerLie {
         Self::Trickles,
         Self::Swaps,
         Self::Omits,
+        Self::Inflates,
+        Self::Stalls,
+        Self::Teases,
     ];
 }
 
@@ -142,6 +152,9 @@ impl Liar {
             PeerLie::Resigns => self.resign(request, honest, slots),
             PeerLie::Baits => self.bait(request, honest, slots)?,
             PeerLie::RunsAhead => self.run_ahead(request, honest),
+            PeerLie::Inflates => self.inflate(request, honest, slots),
+            PeerLie::Stalls => self.stall(request, honest)?,
+            PeerLie::Teases => tease(request, honest),
         };
         Some((self.rng.random_range(0..=5u32).saturating_sub(3) * SLOW_ANSWER / 4, answer))
     }
@@ -291,6 +304,39 @@ impl Liar {
         }
         answer
     }
+
+    fn inflate(&mut self, request: &Request, honest: Answer, slots: Range<u64>) -> Answer {
+        offer(request, honest, slots, |slot, real| {
+            let id = real.and_then(|it| it.id).unwrap_or_else(|| self.seed.derive("bait", slot));
+            whole(id, LARGEST_BLOCK_INDICES)
+        })
+    }
+
+    fn stall(&mut self, request: &Request, mut answer: Answer) -> Option<Answer> {
+        match (request, &mut answer) {
+            (Request::Proofs { .. }, _) => return None,
+            (Request::Holdings { .. }, _) if self.rng.random() => return Some(Answer::CatchingUp),
+            (Request::Blocks { slots }, Answer::Blocks { held, listed_below, .. }) => {
+                held.truncate(2);
+                let last = held.last().map(|(slot, _)| *slot);
+                *listed_below = last.or(slots.first().map(|first| first.start))? + 1;
+            }
+            _ => {}
+        }
+        Some(answer)
+    }
+}
+
+fn tease(request: &Request, mut answer: Answer) -> Answer {
+    if let (Request::Holdings { first_slot, fingerprints, .. }, Answer::Holdings(held)) =
+        (request, &mut answer)
+    {
+        let beyond = first_slot.saturating_add(fingerprints.len() as u64);
+        let teased = beyond.saturating_sub(2).max(*first_slot)..=beyond;
+        held.retain(|(slot, _)| slot < teased.start());
+        held.extend(teased.map(|slot| (slot, whole([1; 32], 32))));
+    }
+    answer
 }
 
 fn trickle(request: &Request, mut answer: Answer, slots: Range<u64>) -> Answer {

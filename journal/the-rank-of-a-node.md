@@ -10,6 +10,7 @@ or [the wrong one](bugs/073-identity-taken-without-a-command.md). All options be
 ## The order
 
 A rank is the takeover, then the time at which most peers first followed the node in this run, then a random number. A node that only a minority follows has the time 1, and one that is joining has 0.
+A node that inherited its takeover in this run [comes after those that did not](bugs/155-an-empty-folder-beats-a-paused-takeover.md).
 A rank never falls while the node runs, so the highest running node never gives way, and a key can't lose its last candidate.
 
 Two nodes that are joining with one takeover are not ordered. If they were, a node with a closed port could demote a member that is restarting.

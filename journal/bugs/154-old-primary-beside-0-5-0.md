@@ -1,6 +1,6 @@
 # 154: an upgraded old primary takes the identity back from a member of 0.5.0
 
-Status: open
+Status: fixed
 
 Found by a model testing the fixes of [the rank](../the-rank-of-a-node.md), before any release had them.
 
@@ -8,8 +8,15 @@ Found by a model testing the fixes of [the rank](../the-rank-of-a-node.md), befo
 
 **How it showed.** The old primary stayed `joining`, took the place during the restart, and kept it after the cut had healed, in 3 runs of 3. It does not show if both nodes have one version.
 
-**Cause, by reading.** A node of 0.5.0 signs no proof of its rank, and since the fix of bug 74 no node gives way on its peers' word. On its return, the node of 0.5.0 claims no takeover while it joins, and gives way.
+**Cause.** A node of 0.5.0 signs no proof of its rank, and since the fix of bug 74 no node gives way on its peers' word. On its return, the node of 0.5.0 claims no takeover while it joins, and gives way.
 
-**Proposed fix.** Don't stand for election for a minute after most voters have reported a later takeover with no proof. That lets a lying only peer delay a member, and stepping down as 0.5.0 did would bring bug 74 back. Nobody has tried it yet.
+**Not taken.** Holding back for a minute after peers report a takeover. It only moves the limit, and a node whose port opens late would wait as long.
 
-**Test.** A script showed it on real processes. It needs a build of 0.5.0, and has not been ported.
+**Fix.** The old primary notes where most of its voters had the later takeover. If a node of 0.5.0 proves the key at that address, it counts as that takeover, and the old primary gives way.
+So the old primary stands in while the two can't reach each other, as it does for a node of this version that is down.
+
+A node of 0.5.0 gives way once a member answers its probe. Both would be spares if that answer came first, so the rule holds only at the first meeting with each run. It is applied before the answer is made.
+
+**Test.** `a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins`.
+
+**Cost.** A node of 0.5.0 that is started at that address with the key wins even on an empty folder. One behind a NAT needs `advertise` to be recognised.

@@ -1,6 +1,6 @@
 # 156: the warning `stands_in` ends at a restart
 
-Status: open
+Status: fixed
 
 Found by a model testing the fixes of [the rank](../the-rank-of-a-node.md), before any release had them.
 
@@ -8,8 +8,10 @@ Found by a model testing the fixes of [the rank](../the-rank-of-a-node.md), befo
 
 **How it showed.** `status` no longer warns, though the other node still wins if it runs again.
 
-**Cause, by reading.** The node has the reported takeover only in memory, and peers forget it once they follow the stand-in.
+**Cause.** The node has the reported takeover only in memory, and peers forget it once they follow the stand-in.
 
-**Proposed fix.** Store the reported takeover in the data folder. Nobody has tried it yet.
+**Fix.** The file `addresses` holds the reported takeover, until the node takes over or gives way.
 
-**Test.** `stand_in_after_takeover.py how=restart`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Test.** `a_node_says_that_it_only_stands_in_until_it_takes_over` and `an_old_primary_only_stands_in_while_a_later_takeover_is_down` now restart the node.
+
+**Cost.** A warning that a lying peer caused also lasts until `set-identity`. It gives the liar no hold on the role. The file is written 0.2 s after the report, so a crash in that time loses it.

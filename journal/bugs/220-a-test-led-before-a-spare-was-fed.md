@@ -31,3 +31,7 @@ A takeover whose disk stalls for 3 s is asked for again.
 ## Cost
 
 A `status` right after a move may build the routes itself.
+
+## Under load
+
+With six runs of all tests of roles on three cores, `the_old_primary_of_a_list_of_one_follows_the_new_member` failed 4 times in 24. It subscribed to a node that was a spare already, and still catching up. `all_deliver` now waits for that.

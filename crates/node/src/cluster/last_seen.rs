@@ -1,7 +1,8 @@
 //! Keeps in the data folder where moved members and spares last were. Without that, a node could not
-//! find its peers once all had left their listed addresses.
+//! find its peers once all had left their listed addresses. The file also has the later takeover for
+//! which the node only stands in.
 //!
-//! Each address must prove its key again, so a file that is stale, damaged or missing costs only time.
+//! Each address must prove its key again, so a file that is stale, damaged or missing costs only time, or a warning.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use keelway_fragment::PublicKey;
 use keelway_log::{BLOCK_BYTES, Blocks, Disk};
-use keelway_peers::net::Directory;
+use keelway_peers::net::{Directory, LaterTakeover};
 use keelway_pool::Task;
 
 const FILE_NAME: &str = "addresses";
@@ -22,9 +23,22 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// More than the longest list needs.
 const MOST_BYTES: u64 = 8 << 20;
 
-type Addresses = BTreeMap<PublicKey, SocketAddr>;
+/// Begins the line of a later takeover.
+const LATER: &str = "later ";
 
-pub fn read(folder: &dyn Disk) -> Addresses {
+#[derive(PartialEq)]
+pub struct LastSeen {
+    pub addresses: BTreeMap<PublicKey, SocketAddr>,
+    pub later_takeover: Option<LaterTakeover>,
+}
+
+impl LastSeen {
+    fn by(directory: &Directory) -> Self {
+        Self { addresses: directory.last_seen(), later_takeover: directory.later_takeover() }
+    }
+}
+
+pub fn read(folder: &dyn Disk) -> LastSeen {
     let read = || {
         let file = folder.open(FILE_NAME)?;
         file.read(0, (file.size()?.min(MOST_BYTES) as usize).next_multiple_of(BLOCK_BYTES))
@@ -33,7 +47,17 @@ pub fn read(folder: &dyn Disk) -> Addresses {
         let (key, address) = line.split_once(' ')?;
         Some((key.parse().ok()?, address.parse().ok()?))
     };
-    String::from_utf8_lossy(&read().unwrap_or_default()).lines().filter_map(parse).collect()
+    let parse_later = |line: &str| {
+        let mut words = line.strip_prefix(LATER)?.split(' ');
+        let (identity, number) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        Some(LaterTakeover { identity, number, address: words.next()?.parse().ok() })
+    };
+    let bytes = read().unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    LastSeen {
+        addresses: text.lines().filter_map(parse).collect(),
+        later_takeover: text.lines().find_map(parse_later),
+    }
 }
 
 pub struct LastSeenFile(Task<Writer>);
@@ -41,12 +65,12 @@ pub struct LastSeenFile(Task<Writer>);
 struct Writer {
     folder: Arc<dyn Disk>,
     directory: Arc<Directory>,
-    stored: Addresses,
+    stored: LastSeen,
 }
 
 impl LastSeenFile {
     pub fn new(folder: Arc<dyn Disk>, directory: Arc<Directory>) -> Self {
-        let stored = directory.last_seen();
+        let stored = LastSeen::by(&directory);
         Self(Task::new(Writer { folder, directory, stored }, Writer::step))
     }
 
@@ -57,7 +81,7 @@ impl LastSeenFile {
 
 impl Writer {
     fn step(&mut self) -> Option<Duration> {
-        let latest = self.directory.last_seen();
+        let latest = LastSeen::by(&self.directory);
         if latest != self.stored && self.write(&latest).is_err() {
             return Some(RETRY_AFTER);
         }
@@ -65,8 +89,12 @@ impl Writer {
         None
     }
 
-    fn write(&self, addresses: &Addresses) -> io::Result<()> {
+    fn write(&self, LastSeen { addresses, later_takeover }: &LastSeen) -> io::Result<()> {
         let mut text: String = addresses.iter().map(|(key, at)| format!("{key} {at}\n")).collect();
+        if let Some(LaterTakeover { identity, number, address }) = later_takeover {
+            let address = address.map_or("unknown".into(), |at| at.to_string());
+            text += &format!("{LATER}{identity} {number} {address}\n");
+        }
         text += &"\n".repeat(BLOCK_BYTES - text.len() % BLOCK_BYTES);
         let file = self.folder.open_or_create(NEXT_FILE_NAME)?;
         file.truncate(0)?;

@@ -66,6 +66,7 @@ impl Member {
             }
             None => configured.clone(),
         };
+        let seen = last_seen::read(&*core.folder.disk);
         let membership = Membership {
             takeover: stored.filter(|it| it.identity == signer.public()).map_or(0, |it| it.number),
             doubtful_takeover: match record {
@@ -73,7 +74,8 @@ impl Member {
                 _ => 0,
             },
             is_new: matches!(record, Record::NewFolder),
-            last_seen: last_seen::read(&*core.folder.disk),
+            last_seen: seen.addresses,
+            later_takeover: seen.later_takeover,
             endpoint: endpoint(core, signer),
             list,
             primary: settings.primary,
@@ -201,6 +203,7 @@ impl Member {
             member_address: it.member_address.to_string(),
             listed_address: it.listed_address.to_string(),
             spares: placement.spares.iter().map(ToString::to_string).collect(),
+            unreached_spares: it.unreached_spares.iter().map(ToString::to_string).collect(),
             moved_members: it.moved_members as u32,
             stakes_fingerprint: format!("{:016x}", placement.list.fingerprint(tip..=tip)),
             differing_peers: it.differing_peers.iter().map(ToString::to_string).collect(),

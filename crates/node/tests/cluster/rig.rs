@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use keelway_log::SimDisk;
 use keelway_node::proto::PeerStatus;
 use keelway_node::settings::TipSource;
-use keelway_node::{Host, Keypair, Node, NodeError, Schedule, Settings};
+use keelway_node::{Host, Keypair, Node, NodeError, Refusal, Schedule, Settings, Start};
 use keelway_peers::net::Endpoint;
 use keelway_peers::{Peer, PeerList};
 use tempfile::TempDir;
@@ -152,9 +152,14 @@ impl Rig {
         UdpSocket::bind((self.peers[0].address.ip(), 0)).unwrap()
     }
 
-    /// Checks that each running node delivers exactly `block`.
+    /// Checks that each running node delivers exactly `block`, once it has caught up.
     pub async fn all_deliver(&self, block: &Block) {
         for node in self.nodes.values() {
+            let since = Instant::now();
+            while let Err(Refusal::CatchingUp(why)) = node.subscribe(Start::Oldest).await {
+                assert!(since.elapsed() < PATIENCE, "{why}");
+                tokio::time::sleep(Duration::from_millis(2)).await;
+            }
             let bytes = delivered(&events_until(node, is_block(block.slot)).await, block.slot);
             assert!(bytes == block.bytes, "slot {} has other bytes", block.slot);
         }

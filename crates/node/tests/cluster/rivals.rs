@@ -52,6 +52,10 @@ async fn an_old_primary_only_stands_in_while_a_later_takeover_is_down() {
     net.rig.stop(SPARE);
     net.start_as(PRIMARY, PRIMARY);
     net.rig.until_role(PRIMARY, "member").await;
+    net.rig.until_moved(&[0, 1], 0).await;
+    net.restart_with_the_members_key(PRIMARY);
+    net.rig.until_role(PRIMARY, "member").await;
+    assert!(net.rig.member(PRIMARY).stands_in);
     net.start_as(SPARE, PRIMARY);
     net.until_roles(["spare", "member"]).await;
     net.rig.until_moved(&[0, 1], 1).await;

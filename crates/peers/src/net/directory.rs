@@ -43,6 +43,19 @@ pub struct Membership {
     pub is_new: bool,
     /// Where moved members and spares last were. A member is tried there if it is not at its location.
     pub last_seen: BTreeMap<PublicKey, SocketAddr>,
+    /// A takeover for which the node only stands in. Peers forget it once they follow the node.
+    pub later_takeover: Option<LaterTakeover>,
+}
+
+/// A takeover of a node's key by another node, as peers have reported it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaterTakeover {
+    /// The key.
+    pub identity: PublicKey,
+    /// See [`Role::Member`].
+    pub number: u64,
+    /// Where that node was, if most of the peers that were asked agree.
+    pub address: Option<SocketAddr>,
 }
 
 impl Membership {
@@ -58,6 +71,7 @@ impl Membership {
             doubtful_takeover: 0,
             is_new: false,
             last_seen: BTreeMap::new(),
+            later_takeover: None,
         }
     }
 
@@ -109,6 +123,8 @@ pub struct Summary {
     pub listed_address: SocketAddr,
     /// It is the member, but a peer has reported a later takeover, which wins if it runs again.
     pub stands_in: bool,
+    /// Spares that ask to follow this node, but do not answer when it calls them back.
+    pub unreached_spares: Vec<SocketAddr>,
     /// Listed peers besides this node.
     pub other_members: usize,
     /// Members that are not at their listed address.
@@ -217,6 +233,11 @@ impl Directory {
         self.state().membership.last_seen.clone()
     }
 
+    /// [`Membership::later_takeover`] for the next run.
+    pub fn later_takeover(&self) -> Option<LaterTakeover> {
+        self.state().membership.later_takeover
+    }
+
     /// The present addresses and role, and their changes.
     pub fn placement(&self) -> watch::Receiver<Placement> {
         self.placement.subscribe()
@@ -267,6 +288,7 @@ impl Directory {
             member_address: state.location(&state.member).map_or(Peer::UNKNOWN, |at| at.address),
             listed_address: listed(&state.member),
             stands_in: state.stands_in(),
+            unreached_spares: state.unreached_spares(),
             other_members: list.peers().len() - usize::from(state.member == state.identity()),
             moved_members: state.moves.iter().filter(|(key, at)| listed(key) != at.address).count(),
             differing_peers: state.differing.iter().copied().collect(),

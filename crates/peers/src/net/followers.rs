@@ -2,6 +2,7 @@
 //!
 //! Several can have one key, as demoted primaries do. So a follower is known by its address.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ const LEASE: Duration = Duration::from_secs(3);
 const MOST_FED: usize = 4;
 /// The others are still asked for blocks that only they may hold.
 const MOST_KNOWN: usize = 16;
+/// A spare that goes on asking is called back, and fails, more often than this.
+const UNREACHED_FOR: Duration = Duration::from_secs(8);
 
 /// One node among those that have a key.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,13 +34,17 @@ impl Holder {
     }
 }
 
-/// Each follower and the end of its lease, in the order in which they came.
 #[derive(Default)]
-pub(super) struct Followers(Vec<(Holder, Instant)>);
+pub(super) struct Followers {
+    /// Each follower and the end of its lease, in the order in which they came.
+    leases: Vec<(Holder, Instant)>,
+    /// Where a spare asked to follow and did not answer the call-back, and when.
+    unreached: BTreeMap<SocketAddr, Instant>,
+}
 
 impl Followers {
     pub fn all(&self) -> impl Iterator<Item = Holder> {
-        self.0.iter().map(|(follower, _)| *follower)
+        self.leases.iter().map(|(follower, _)| *follower)
     }
 
     /// Those that are sent fragments.
@@ -47,20 +54,33 @@ impl Followers {
 
     /// Returns whether that changed who follows.
     pub fn renew(&mut self, follower: Holder) -> bool {
-        let (lease, has_room) = ((follower, Instant::now() + LEASE), self.0.len() < MOST_KNOWN);
-        match self.0.iter_mut().find(|(it, _)| it.address == follower.address) {
+        self.unreached.remove(&follower.address);
+        let (lease, has_room) =
+            ((follower, Instant::now() + LEASE), self.leases.len() < MOST_KNOWN);
+        match self.leases.iter_mut().find(|(it, _)| it.address == follower.address) {
             Some(known) => std::mem::replace(known, lease).0 != follower,
             None => {
-                self.0.extend(has_room.then_some(lease));
+                self.leases.extend(has_room.then_some(lease));
                 has_room
             }
         }
     }
 
+    pub fn note_unreached(&mut self, address: SocketAddr) {
+        self.unreached.retain(|at, when| *at != address && when.elapsed() < UNREACHED_FOR);
+        if self.unreached.len() < MOST_KNOWN && self.all().all(|it| it.address != address) {
+            self.unreached.insert(address, Instant::now());
+        }
+    }
+
+    pub fn unreached(&self) -> impl Iterator<Item = SocketAddr> {
+        self.unreached.iter().filter(|it| it.1.elapsed() < UNREACHED_FOR).map(|it| *it.0)
+    }
+
     /// Returns whether any had lapsed.
     pub fn end_lapsed(&mut self) -> bool {
-        let (before, now) = (self.0.len(), Instant::now());
-        self.0.retain(|(_, end)| *end > now);
-        self.0.len() < before
+        let (before, now) = (self.leases.len(), Instant::now());
+        self.leases.retain(|(_, end)| *end > now);
+        self.leases.len() < before
     }
 }

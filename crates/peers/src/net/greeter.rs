@@ -307,13 +307,12 @@ impl Greeter {
         {
             let (this, instance) = (self.clone(), call.instance);
             tokio::spawn(async move {
-                if this
-                    .greet(key, address, Speech::Probe)
-                    .await
-                    .is_ok_and(|it| it.instance == instance)
-                {
+                let reply = this.greet(key, address, Speech::Probe).await;
+                if reply.is_ok_and(|it| it.instance == instance) {
                     this.directory.update(|state| state.renew_lease(follower));
                     this.claims.lock().note_move(&key);
+                } else {
+                    this.directory.update(|state| state.note_unreached(follower));
                 }
             });
         }
@@ -327,11 +326,13 @@ impl Greeter {
                 if known.address == address && takeover > known.takeover {
                     state.set_location(peer, Location { address, takeover });
                 }
-                if peer == state.identity()
-                    && state.role != Role::Spare
-                    && theirs.rank().outranks(state.rank())
-                {
-                    state.step_down(takeover);
+                let is_rival = peer == state.identity() && state.role != Role::Spare;
+                let hidden = match theirs.credentials {
+                    None if is_rival => state.meet_unranked(theirs.instance, address),
+                    _ => None,
+                };
+                if is_rival && (hidden.is_some() || theirs.rank().outranks(state.rank())) {
+                    state.step_down(takeover.max(hidden.unwrap_or(0)));
                     state.membership.last_seen.insert(peer, address);
                     self.directory.role_changed.notify_one();
                 }

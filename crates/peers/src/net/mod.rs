@@ -20,7 +20,7 @@ mod tls;
 mod wire;
 
 pub use self::admission::Admission;
-pub use self::directory::{Directory, Membership, Placement, Role, Summary};
+pub use self::directory::{Directory, LaterTakeover, Membership, Placement, Role, Summary};
 pub use self::greeter::Greeter;
 pub use self::greeting::{Credentials, Greeting, Postscript};
 pub use self::permits::Permits;

@@ -11,6 +11,9 @@ const PROOF_PREFIX: &[u8] = b"keelway rank of a running node 1";
 pub(super) const NOT_ELECTED: u64 = 0;
 /// The same for one that only a minority has. It may be on the small side of a cut.
 pub(super) const BY_A_MINORITY: u64 = 1;
+/// Added to the time in [`Rank::since`], unless the node has inherited its takeover in this run. Peers
+/// can't tell a pause from a death, so the node that it was to replace may never have stopped.
+pub(super) const UNINHERITED: u64 = 1 << 62;
 
 /// A node's claim to its key. It never falls while the node runs with that key, so the highest of
 /// the running nodes never gives way.
@@ -19,7 +22,8 @@ pub struct Rank {
     /// See [`Role::Member`](super::Role::Member). It counts first, and outlasts a restart.
     pub takeover: u64,
     /// When most peers first followed the node in this run, in Unix milliseconds. They did so because
-    /// no earlier member answered them, so the later time wins.
+    /// no earlier member answered them, so the later time wins, except that a node which has just
+    /// inherited its takeover comes after all that have not.
     pub since: u64,
     /// Random for each run. It breaks ties.
     pub instance: u64,

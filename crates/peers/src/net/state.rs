@@ -9,9 +9,9 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 
-use super::directory::{Membership, Placement, Role};
+use super::directory::{LaterTakeover, Membership, Placement, Role};
 use super::followers::{Followers, Holder};
-use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank};
+use super::rank::{BY_A_MINORITY, NOT_ELECTED, Rank, UNINHERITED};
 use super::tls::Tie;
 use crate::list::{Peer, PeerList, PeerListError};
 
@@ -49,6 +49,11 @@ pub(super) struct Tenure {
     pub displaced: Option<SocketAddr>,
     /// The latest takeover that a peer has reported, which may be a lie.
     pub reported_takeover: u64,
+    /// Where each voter first had a later takeover than this node's, if it had one.
+    reported_at: BTreeMap<PublicKey, Option<SocketAddr>>,
+    /// The last run that this node has met of one with its key and of release 0.5.0 or earlier.
+    unranked_rival: Option<u64>,
+    has_inherited: bool,
     /// The takeover of the node to which this one gave way.
     winners_takeover: u64,
 }
@@ -92,6 +97,10 @@ impl State {
             is_changed: false,
         };
         state.membership.is_new &= is_listed;
+        let Membership { takeover, doubtful_takeover, is_new, .. } = state.membership;
+        state.membership.later_takeover.take_if(|it| {
+            it.identity != member || is_new || it.number <= takeover.max(doubtful_takeover)
+        });
         state.forget_strangers();
         Ok(state)
     }
@@ -108,7 +117,10 @@ impl State {
         }
         let latest_known = self.rank().takeover.max(self.tenure.winners_takeover);
         let latest_known = latest_known.max(self.membership.doubtful_takeover);
+        let later = self.membership.later_takeover.filter(|it| it.identity == member);
+        let latest_known = latest_known.max(later.map_or(0, |it| it.number));
         let old = std::mem::replace(&mut self.membership, new).list;
+        self.membership.later_takeover = later.filter(|_| takes_over_at.is_none());
         let new = &self.membership.list;
         let address_in = |list: &PeerList, key| list.find(&key).map(|peer| peer.address);
         self.moves.retain(|key, _| address_in(&old, *key) == address_in(new, *key));
@@ -122,7 +134,8 @@ impl State {
             self.membership.takeover = now.max(next);
             self.role = Role::Member { takeover: self.membership.takeover };
             let displaced = known.map(|at| at.address);
-            self.tenure = Tenure { since: now, is_followed: true, displaced, ..Tenure::default() };
+            let since = now + UNINHERITED;
+            self.tenure = Tenure { since, is_followed: true, displaced, ..Tenure::default() };
         } else if !was_listed {
             self.role = Role::Joining;
         }
@@ -251,7 +264,8 @@ impl State {
             self.membership.takeover = self.membership.takeover.max(confirmed);
         }
         self.tenure.since = match (self.tenure.since, majority_at) {
-            (NOT_ELECTED | BY_A_MINORITY, Some(now)) => now,
+            (NOT_ELECTED | BY_A_MINORITY, Some(now)) if self.tenure.has_inherited => now,
+            (NOT_ELECTED | BY_A_MINORITY, Some(now)) => now + UNINHERITED,
             (since, _) => since.max(BY_A_MINORITY),
         };
         self.set_role(Role::Member { takeover: self.membership.takeover });
@@ -262,8 +276,40 @@ impl State {
     pub fn inherit_takeover(&mut self) {
         if std::mem::take(&mut self.membership.is_new) {
             self.membership.takeover = self.tenure.reported_takeover;
+            self.tenure.has_inherited = self.membership.takeover > 0;
             self.is_changed = true;
         }
+    }
+
+    /// Takes a voter's word on the last takeover of this node's key, until most peers follow the node.
+    pub fn note_report(&mut self, voter: PublicKey, report: Option<Location>) {
+        if self.tenure.since > BY_A_MINORITY {
+            return;
+        }
+        let Tenure { reported_takeover, reported_at, .. } = &mut self.tenure;
+        *reported_takeover = report.map_or(0, |it| it.takeover).max(*reported_takeover);
+        let own = self.membership.takeover.max(self.membership.doubtful_takeover);
+        let later = report.filter(|it| it.takeover > own && !self.membership.is_new);
+        let said = reported_at.entry(voter).or_default();
+        *said = said.or(later.map(|it| it.address));
+        let Some(Location { address, takeover }) = later else { return };
+        let votes = reported_at.values().filter(|at| **at == Some(address)).count();
+        let known = self.membership.later_takeover;
+        let by_most = Some(address).filter(|_| 2 * votes > reported_at.len());
+        self.membership.later_takeover = Some(LaterTakeover {
+            identity: self.identity(),
+            number: known.map_or(0, |it| it.number).max(takeover),
+            address: by_most.or(known.and_then(|it| it.address).filter(|at| *at != address)),
+        });
+        self.is_changed |= self.membership.later_takeover != known;
+    }
+
+    /// The takeover to give way to, if this is where a later one was. A node of release 0.5.0 hides
+    /// its own while it joins. Only the first meeting counts, since that node gives way to a member.
+    pub fn meet_unranked(&mut self, instance: u64, address: SocketAddr) -> Option<u64> {
+        let is_first = self.tenure.unranked_rival.replace(instance) != Some(instance);
+        let later = self.membership.later_takeover.filter(|it| it.address == Some(address));
+        later.filter(|_| is_first).map(|it| it.number)
     }
 
     pub fn set_role(&mut self, role: Role) {
@@ -274,6 +320,7 @@ impl State {
     pub fn step_down(&mut self, winners_takeover: u64) {
         tracing::warn!("another node is the member with this key; following it as a spare");
         (self.membership.is_new, self.tenure.winners_takeover) = (false, winners_takeover);
+        self.membership.later_takeover = None;
         self.set_role(Role::Spare);
     }
 
@@ -284,8 +331,7 @@ impl State {
 
     /// Whether the node is the member only until a later takeover answers again.
     pub fn stands_in(&self) -> bool {
-        matches!(self.role, Role::Member { takeover } if takeover < self.tenure.reported_takeover)
-            && !self.membership.is_new
+        matches!(self.role, Role::Member { .. }) && self.membership.later_takeover.is_some()
     }
 
     /// The other keys that may follow this node.
@@ -321,6 +367,14 @@ impl State {
             }
             self.is_changed = true;
         }
+    }
+
+    pub fn note_unreached(&mut self, follower: Holder) {
+        self.followers.note_unreached(follower.address);
+    }
+
+    pub fn unreached_spares(&self) -> Vec<SocketAddr> {
+        self.followers.unreached().collect()
     }
 
     pub fn end_lapsed_leases(&mut self) {

@@ -49,6 +49,7 @@ pub fn findings(interval: &Interval) -> Vec<Finding> {
         reload_refused(status),
         other_stakes(status),
         stands_in(status),
+        spare_unreached(status),
     ];
     let general = [Some(schedule), traffic(interval)].into_iter().chain(troubles).flatten();
     general.chain(super::validator::findings(status)).collect()
@@ -157,6 +158,14 @@ fn stands_in(status: &NodeStatus) -> Option<Finding> {
         "a peer reports that another node took this key over; that one wins if it runs again";
     let fix = "start that node, or run `keelway set-identity` here to keep the place";
     status.member.as_ref()?.stands_in.then(|| Finding::warn("stands_in", detail, fix))
+}
+
+fn spare_unreached(status: &NodeStatus) -> Option<Finding> {
+    let spares = status.member.as_ref()?.unreached_spares.join(", ");
+    let detail =
+        format!("the spare at {spares} does not answer this node, so it gets no fragments");
+    let fix = "open that TCP port to this node, or set `advertise` on the spare";
+    (!spares.is_empty()).then(|| Finding::warn("spare_unreached", detail, fix))
 }
 
 fn traffic(interval: &Interval) -> Option<Finding> {

@@ -225,18 +225,68 @@ async fn a_second_node_takes_nothing_from_a_member_that_stalls_for_a_moment() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_says_that_it_only_stands_in_until_it_takes_over() {
-    let mut world = settled(3).await;
+    let mut world = failed_over().await;
+    world.stop((1, SPARE));
+    world.start((1, LISTED));
+    sleep(DRAIN).await;
+    let stands_in = |world: &World| world.directory((1, LISTED)).unwrap().summary().stands_in;
+    for expected in [true, false] {
+        assert_eq!(stands_in(&world), expected);
+        world.start((1, LISTED));
+        sleep(DRAIN).await;
+        assert_eq!(stands_in(&world), expected);
+        world.take_over((1, LISTED));
+    }
+}
+
+/// Member 1's spare has taken over, and its primary is down.
+async fn failed_over() -> World {
+    let mut world = settled(4).await;
     world.stop((1, LISTED));
     world.start((1, SPARE));
     world.take_over((1, SPARE));
     sleep(DRAIN).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_on_a_new_folder_gives_the_place_back_to_a_takeover_that_was_only_paused() {
+    for has_restarted in [false, true] {
+        let mut world = failed_over().await;
+        if has_restarted {
+            world.start((1, SPARE));
+            sleep(DRAIN).await;
+        }
+        world.folders.clear();
+        world.network.lock().hung.insert(address((1, SPARE)));
+        world.start((1, LISTED));
+        sleep(2 * DRAIN).await;
+        assert_eq!(world.role_names(1), ["member", "member"]);
+        world.network.lock().hung.clear();
+        sleep(2 * DRAIN).await;
+        assert_eq!(world.role_names(1), ["spare", "member"]);
+        assert_eq!(world.looks_at((0, LISTED), 1), address((1, SPARE)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins() {
+    let mut world = failed_over().await;
+    world.network.lock().cut_pairs.insert([(1, LISTED), (1, SPARE)].map(address));
     world.stop((1, SPARE));
-    world.start((1, LISTED));
-    sleep(DRAIN).await;
-    let primary = world.directory((1, LISTED)).unwrap();
-    assert!(primary.summary().stands_in);
-    world.take_over((1, LISTED));
-    assert!(!primary.summary().stands_in);
+    for _ in 0..2 {
+        world.start((1, LISTED));
+        sleep(2 * DRAIN).await;
+    }
+    assert_eq!(world.role_names(1), ["member"]);
+    let answer_to = async |machine: Machine| {
+        let ends = Ends { local: address((1, LISTED)).ip(), remote: address(machine).ip() };
+        let call =
+            Greeting { instance: machine.1.into(), ..call(Role::Member { takeover: 0 }, machine) };
+        world.greeter((1, LISTED)).unwrap().answer(key(1), ends, call).await.unwrap().role
+    };
+    assert_eq!(answer_to((1, 1)).await, Role::Member { takeover: 0 });
+    assert_eq!(answer_to((1, SPARE)).await, Role::Spare);
 }
 
 #[tokio::test(start_paused = true)]
@@ -253,14 +303,12 @@ async fn a_replaced_member_gives_way_within_five_seconds_of_reaching_the_new_one
             world.start((1, SPARE));
         }
         sleep(DRAIN + ms(wait_ms)).await;
-        let roles =
-            |world: &World| Vec::from_iter(world.roles(1).iter().map(|it| it.1.to_string()));
-        assert_eq!(roles(&world), ["member", "member"]);
+        assert_eq!(world.role_names(1), ["member", "member"]);
         let cuts = [0, 2].map(|peer| [(1, LISTED), (peer, LISTED)].map(address));
         world.network.lock().cut_pairs.extend(cuts);
         world.network.lock().far_side.clear();
         sleep(ms(5000)).await;
-        assert_eq!(roles(&world), ["spare", "member"]);
+        assert_eq!(world.role_names(1), ["spare", "member"]);
     }
 }
 
@@ -325,7 +373,7 @@ async fn of_two_nodes_that_start_together_one_becomes_the_member() {
         world.stop((1, LISTED));
         [1, 2].into_iter().for_each(|machine| world.start((1, machine)));
         sleep(2 * DRAIN).await;
-        let mut roles = Vec::from_iter(world.roles(1).iter().map(|it| it.1.to_string()));
+        let mut roles = world.role_names(1);
         roles.sort();
         assert_eq!(roles, ["member", "spare"], "seed {seed}");
         (0..5).flat_map(|it| [(it, LISTED), (it, 1), (it, 2)]).for_each(|it| world.stop(it));

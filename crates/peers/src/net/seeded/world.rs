@@ -203,6 +203,10 @@ impl World {
         (LISTED..=SPARE).filter_map(|machine| role((member, machine))).collect()
     }
 
+    pub fn role_names(&self, member: u16) -> Vec<String> {
+        self.roles(member).iter().map(|it| it.1.to_string()).collect()
+    }
+
     /// Starts it again if it runs.
     pub fn start(&mut self, machine @ (member, number): Machine) {
         self.stop(machine);

@@ -205,3 +205,12 @@ fn late_sets_and_other_stakes_are_named() {
     };
     assert_eq!(names(&[HONEST], change), ["receiving", "much_repair", "other_stakes"]);
 }
+
+#[test]
+fn a_spare_that_can_not_be_called_back_is_named() {
+    let change = |status: &mut NodeStatus| {
+        block_of(TIP)(status);
+        status.member.get_or_insert_default().unreached_spares = vec!["192.0.2.1:8002".into()];
+    };
+    assert_eq!(names(&[HONEST], change), ["receiving", "spare_unreached"]);
+}

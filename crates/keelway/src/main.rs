@@ -26,7 +26,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    run(Cli::parse()).unwrap_or_else(|error| {
+    parse().and_then(run).unwrap_or_else(|error| {
         // Any other broken pipe comes with the name of its file.
         let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
         if outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
@@ -37,6 +37,18 @@ fn main() -> ExitCode {
             true => ExitCode::FAILURE,
             false => ExitCode::from(BAD_INPUT),
         }
+    })
+}
+
+/// The parser quotes a word that it refuses, which may be a keypair in place of a public key.
+fn parse() -> anyhow::Result<Cli> {
+    Cli::try_parse().map_err(|error| {
+        let said = error.to_string();
+        let shown = keelway_signature::without_secrets(&said);
+        if shown == said || !error.use_stderr() || error.context().next().is_none() {
+            error.exit();
+        }
+        anyhow::anyhow!("{}", shown.trim_start_matches("error: ").trim_end())
     })
 }
 

@@ -237,6 +237,33 @@ fn no_command_prints_a_key_that_is_given_in_place_of_another_file() {
 }
 
 #[test]
+fn no_command_prints_a_key_that_is_pasted_in_place_of_its_path() {
+    let folder = set_up(50_000);
+    let secret = [[203; 32], Keypair::from_seed([203; 32]).public().0].concat();
+    let (numbers, base58) = (format!("{secret:?}"), keelway_signature::PublicKey([203; 32]));
+    let in_base64 = "y8vLy8vLy8vLy8vL/8vLy8vLy8vLy8vLy8vLy8vLy8s=".into();
+    let config = "--config=my node/keelway.toml";
+    for pasted in [hex::encode(&secret), numbers, base58.to_string(), in_base64] {
+        let (identity, primary) = (format!("--identity={pasted}"), format!("--primary={pasted}"));
+        let mut commands = vec![
+            vec!["run", config, &identity],
+            vec!["doctor", config, &identity],
+            vec!["set-identity", config, &pasted],
+        ];
+        if pasted.len() > 64 {
+            commands.push(vec!["run", config, &primary]);
+            commands.push(vec!["init", "other", &identity]);
+        }
+        for command in commands {
+            let output = run(folder.path(), &command);
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(!output.status.success() && !said.contains(&pasted[1..13]), "{said}");
+            assert!(said.contains("keypair file") || said.contains("--primary"), "{said}");
+        }
+    }
+}
+
+#[test]
 fn an_old_log_is_no_room_for_the_new_one() {
     let folder = set_up(1);
     let old = folder.path().join("my node/data/old-1");

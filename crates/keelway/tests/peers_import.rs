@@ -26,6 +26,7 @@ fn gossip(nodes: &[(u8, u8)]) -> Value {
     nodes.iter().map(node).collect()
 }
 
+/// Returns the list without its comments.
 fn import(folder: &TempDir, files: &[Value], flags: &str) -> Result<String, String> {
     let mut words = vec!["peers".to_string(), "import".into()];
     for (number, file) in files.iter().enumerate() {
@@ -36,7 +37,10 @@ fn import(folder: &TempDir, files: &[Value], flags: &str) -> Result<String, Stri
     words.extend(flags.split_whitespace().map(String::from));
     let output = support::keelway(folder.path(), words).output().unwrap();
     match output.status.code().unwrap() {
-        0 => Ok(String::from_utf8(output.stdout).unwrap()),
+        0 => {
+            let lines = str::from_utf8(&output.stdout).unwrap().split_inclusive('\n');
+            Ok(lines.filter(|line| !line.starts_with('#')).collect())
+        }
         2 => Err(String::from_utf8(output.stderr).unwrap()),
         code => panic!("exit code {code}"),
     }
@@ -121,6 +125,28 @@ fn an_update_keeps_the_changes_that_are_still_to_come() {
     std::fs::write(folder.path().join("list"), &list).unwrap();
     let stakes = validators(&[(2, 5), (3, 8)]);
     assert_eq!(import(&folder, &[stakes], "--update list --from-slot 864000"), Ok(list));
+}
+
+#[test]
+fn an_update_replaces_an_import_whose_slot_was_too_high_and_keeps_a_planned_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let list = format!("{} unknown 5\n{} unknown 0@900000\n", key(1), key(9));
+    let update = |second, slot: u64| {
+        let flags = format!("--update list --from-slot {slot} --out list");
+        import(&folder, &[validators(&[(1, 6), (second, 7)])], &flags).unwrap();
+        std::fs::read_to_string(folder.path().join("list")).unwrap()
+    };
+    let [corrected, right] = [true, false].map(|is_mistaken| {
+        std::fs::write(folder.path().join("list"), &list).unwrap();
+        if is_mistaken {
+            update(3, 864_001);
+        }
+        update(4, 864_000)
+    });
+    assert!(corrected == right && right.contains("0@900000"), "{corrected}");
+    // The next epoch's import is no mistake.
+    update(3, 1_296_000);
+    assert!(update(4, 864_000).contains(&format!("{} unknown 7@1296000", key(3))));
 }
 
 #[test]

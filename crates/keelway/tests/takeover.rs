@@ -52,10 +52,12 @@ async fn a_spare_that_took_over_restarts_as_the_member_until_it_has_given_way() 
     let verify =
         || support::keelway(folder, ["log", "verify", "--data-dir", "3"]).output().unwrap();
     let mut bytes = std::fs::read(&file).unwrap();
-    std::fs::write(&file, &bytes[..90]).unwrap();
-    let cut_short = verify();
-    assert!(!cut_short.status.success());
-    assert!(String::from_utf8(cut_short.stdout).unwrap().contains("takeover is damaged"));
+    for length in [90, 0] {
+        std::fs::write(&file, &bytes[..length]).unwrap();
+        let cut_short = verify();
+        assert!(!cut_short.status.success());
+        assert!(String::from_utf8(cut_short.stdout).unwrap().contains("takeover is damaged"));
+    }
     // One flipped bit in the sealed key costs nothing.
     bytes[90] ^= 1;
     std::fs::write(&file, bytes).unwrap();
@@ -134,11 +136,40 @@ async fn a_takeover_outlasts_a_config_that_gets_the_spares_own_key_back() {
     let node = start().await;
     configure(OWN);
     node.client.force_identity(key(MEMBER).seed()).await.unwrap();
-    until(async || is_sealed()).await;
+    assert!(is_sealed());
     configure(MEMBER);
     until(async || !is_sealed()).await;
     configure(OWN);
     until(async || is_sealed()).await;
     drop(node);
     assert_eq!(start().await.client.status().await.unwrap().identity, member.to_string());
+}
+
+#[tokio::test]
+async fn a_restart_is_not_called_safe_while_a_start_would_refuse_the_settings() {
+    const OWN: u8 = 8;
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, at, own) = (folder.path(), own_address(OWN), key(OWN).public());
+    Schedule::from_leaders([(100, own)]).write_file(folder.join("schedule.json")).unwrap();
+    std::fs::write(folder.join("peers"), format!("{own} {at} 5\n")).unwrap();
+    for number in [OWN, 1] {
+        key(number).write_new(folder.join(format!("{number}.json"))).unwrap();
+    }
+    let configure = |text| std::fs::write(folder.join("config"), text).unwrap();
+    let sound = "identity = '8.json'";
+    configure(sound);
+    let node = Node::start(folder, "node", at, 100, "--peers peers --config config").await;
+    for (text, cause) in [
+        ("identity = 'missing.json'", "missing.json"),
+        ("identity = '1.json'", "no line"),
+        ("", "identity"),
+        ("identity = '8.json'\ndedicated-cores = '1023'", "dedicated-cores"),
+    ] {
+        for (text, is_refused) in [(text, true), (sound, false)] {
+            configure(text);
+            node.client.reload().await.unwrap();
+            let risk = node.client.status().await.unwrap().restart_risk;
+            assert_eq!(risk.contains("would fail") && risk.contains(cause), is_refused, "{risk}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ use keelway_fragment::{Keypair, Root, Signer, Verifier};
 use crate::cluster::Cluster;
 use crate::core::Core;
 use crate::monitor::status;
-use crate::reload::{LastRefusal, Reloads};
+use crate::reload::Reloads;
 use crate::{History, NodeError, fetch};
 
 /// A running node's controls. Clones are cheap, and work from any thread.
@@ -77,9 +77,9 @@ impl NodeHandle {
 
     /// Counts, latencies and state. It never waits for the disk.
     pub fn status(&self) -> NodeStatus {
-        let LastRefusal { text: reload_refusal, stops_a_start } = self.reloads.last_refusal();
+        let (reload_refusal, start_risk) = self.reloads.outcome();
         let status = self.cluster.status(NodeStatus { reload_refusal, ..status::of(&self.core) });
-        status::with_turn(&self.core, status, stops_a_start)
+        status::with_turn(&self.core, status, start_risk)
     }
 
     /// Whether the node can log, or else why not.

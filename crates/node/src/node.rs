@@ -85,7 +85,7 @@ impl Node {
         let metrics = settings.metrics.map(|address| listen_on("metrics", address)).transpose()?;
         let identity = signer.as_ref().map(|signer| signer.public());
         let identity_source = host.settings.clone().filter(|_| host.signer.is_none());
-        let reloads = Arc::new(Reloads::new(host.settings.clone()));
+        let reloads = Arc::new(Reloads::new(host.settings.clone(), host.signer.is_none()));
         let (core, ledger) = open(settings, plan, identity, host)?;
         let (cluster, serve_peers) = Cluster::new(core.clone(), signer)?;
         identity_source.into_iter().for_each(|source| cluster.watch_identity(source));

@@ -1,10 +1,12 @@
 //! Reads a running node's files again. If any of them is bad, nothing changes.
 
+use std::error::Error;
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelway_api::proto::ReloadReply;
-use keelway_fragment::ScheduleError;
+use keelway_fragment::{Keypair, ScheduleError};
 use keelway_peers::PeerList;
 use keelway_pool::Queue;
 use parking_lot::Mutex;
@@ -27,7 +29,11 @@ type Caller = oneshot::Sender<Result<ReloadReply, String>>;
 
 pub struct Reloads {
     source: Option<SettingsSource>,
+    /// A start reads the `identity` file, unless the host gives a signer.
+    reads_key: bool,
     last_refusal: Mutex<LastRefusal>,
+    /// Why a start would refuse the settings that the last reload read.
+    start_fault: Mutex<Option<String>>,
     /// Those who wait for the next reload to begin. `None` while no thread is reloading.
     callers: Mutex<Option<Vec<Caller>>>,
     /// When that thread began its current turn.
@@ -36,24 +42,29 @@ pub struct Reloads {
 
 /// Why the last reload was refused. Empty if it was not.
 #[derive(Clone, Default)]
-pub struct LastRefusal {
-    pub text: String,
+struct LastRefusal {
+    text: String,
     /// Whether the files are bad in themselves, and not only for the node as it runs.
-    pub stops_a_start: bool,
+    stops_a_start: bool,
 }
 
 impl Reloads {
-    pub fn new(source: Option<SettingsSource>) -> Self {
+    pub fn new(source: Option<SettingsSource>, reads_key: bool) -> Self {
         Self {
             source,
+            reads_key,
             last_refusal: Mutex::default(),
+            start_fault: Mutex::default(),
             callers: Mutex::default(),
             began: Mutex::default(),
         }
     }
 
-    pub fn last_refusal(&self) -> LastRefusal {
-        self.last_refusal.lock().clone()
+    /// Why the last reload was refused, or else nothing, and what it found against a restart.
+    pub fn outcome(&self) -> (String, Option<String>) {
+        let LastRefusal { text, stops_a_start } = self.last_refusal.lock().clone();
+        let bad_file = "the last reload found a bad file, on which a start may fail";
+        (text, stops_a_start.then(|| bad_file.into()).or(self.start_fault.lock().clone()))
     }
 
     pub fn note_refusal(&self, why: impl ToString, stops_a_start: bool) {
@@ -128,6 +139,11 @@ impl NodeHandle {
         let (old, reloads) = (&self.core.settings, &self.reloads);
         let note_bad_file = |error: &NodeError| reloads.note_refusal(error, true);
         let (new, new_files) = self.read_files(files).inspect_err(note_bad_file)?;
+        // The node can run on with such settings, and must still get its next schedule.
+        *reloads.start_fault.lock() = self.check_start(&new).err().map(|why| {
+            tracing::warn!("a start would fail: {why}");
+            format!("the last reload found that a start would fail: {why}")
+        });
         let schedule = new_files.applied_to(&self.core).map_err(|clash| {
             let cause = format!("{clash}; restart the node to change the first to the second");
             let path = new.schedule.first().cloned().unwrap_or_default();
@@ -146,6 +162,38 @@ impl NodeHandle {
         let schedule = status::schedule(&self.core);
         tracing::info!(schedule.last_slot, ?need_restart, "reloaded");
         Ok(ReloadReply { schedule: Some(schedule), peers, need_restart })
+    }
+
+    /// Tries what only a start applies, as far as that can be done beside the running node.
+    fn check_start(&self, new: &Settings) -> Result<(), Box<dyn Error>> {
+        let old = &self.core.settings;
+        new.validate().and_then(|()| new.check_machine())?;
+        if new.chain_version != old.chain_version && new.data_dir == old.data_dir {
+            return Err("`chain-version` is not that of the log".into());
+        }
+        let addresses = [
+            ("listen", Some(new.listen)),
+            ("peer-listen", new.peer_listen),
+            ("metrics", new.metrics),
+        ];
+        for (setting, address) in addresses.into_iter().filter_map(|it| Some((it.0, it.1?))) {
+            let mut any_port = address;
+            any_port.set_port(0);
+            UdpSocket::bind(any_port).map_err(|cause| NodeError::Bind {
+                setting,
+                address,
+                cause,
+            })?;
+        }
+        if !self.reloads.reads_key {
+            return Ok(());
+        }
+        let key = new.identity.as_ref().map(Keypair::read).transpose()?;
+        let Some(path) = &new.peers else { return Ok(()) };
+        let (key, list) = (key.ok_or(NodeError::NoIdentity)?.public(), PeerList::from_file(path)?);
+        let mut names = [Some(key), new.primary, self.cluster.taken_key()].into_iter().flatten();
+        let is_listed = names.any(|name| list.find(&name).is_some());
+        Ok(is_listed.then_some(()).ok_or(format!("`peers` has no line for {key} or a primary"))?)
     }
 
     /// Fails where a start would.

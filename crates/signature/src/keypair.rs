@@ -11,6 +11,7 @@ use std::{fmt, fs};
 
 use ed25519_dalek::SigningKey;
 
+use crate::secrets::path_without_secret;
 use crate::{PublicKey, Signature};
 
 /// Far more than 64 numbers take in any layout.
@@ -32,7 +33,7 @@ pub struct Keypair(SigningKey);
 #[derive(Debug, thiserror::Error)]
 #[error("keypair file {}: {cause}", path.display())]
 pub struct KeypairError {
-    /// The file.
+    /// The file, less any part that does not exist and may be a secret.
     pub path: PathBuf,
     /// What is wrong with it. Bad contents have the kind `InvalidData`.
     pub cause: io::Error,
@@ -52,13 +53,15 @@ impl Keypair {
     /// Reads a keypair file.
     pub fn read(path: impl AsRef<Path>) -> Result<Self, KeypairError> {
         let path = path.as_ref();
-        Self::read_file(path).map_err(|cause| KeypairError { path: path.into(), cause })
+        Self::read_file(path)
+            .map_err(|cause| KeypairError { path: path_without_secret(path), cause })
     }
 
     /// Writes a keypair file that only its owner can read, and syncs it. Never replaces a file.
     pub fn write_new(&self, path: impl AsRef<Path>) -> Result<(), KeypairError> {
         let path = path.as_ref();
-        self.write_file(path).map_err(|cause| KeypairError { path: path.into(), cause })
+        self.write_file(path)
+            .map_err(|cause| KeypairError { path: path_without_secret(path), cause })
     }
 
     /// The secret half, for [`Self::from_seed`].

@@ -1,8 +1,12 @@
 //! Keeps secret keys out of error messages. A parser quotes what it can't read, and the file that it was
 //! given may be a keypair file.
 
+use std::path::{Path, PathBuf};
+
 /// A public key has at most 44 characters. A secret has 64 or more in hex, and a keypair 86 in base58.
 const LONGEST_WORD: usize = 60;
+/// In base58 or base64, a secret without its public half is as short as a public key.
+const SHORTEST_SECRET: usize = 43;
 const HIDDEN: &str = "...";
 /// How serde quotes the first number of a list that should have held something else.
 const WRONG_NUMBER: &str = "invalid type: integer `";
@@ -26,6 +30,17 @@ pub fn without_secrets(message: impl ToString) -> String {
         rest = &rest[secret.len().max(first.len_utf8())..];
     }
     shown
+}
+
+/// A keypair file's path as an error may show it. What does not exist of it may be the key itself,
+/// pasted in the path's place. No form of a key has a dot.
+pub(crate) fn path_without_secret(path: &Path) -> PathBuf {
+    let found = path.ancestors().find(|it| it.symlink_metadata().is_ok()).unwrap_or(Path::new(""));
+    match path.strip_prefix(found).unwrap_or(path).to_string_lossy() {
+        rest if rest.is_empty() => path.into(),
+        rest if rest.len() >= SHORTEST_SECRET && !rest.contains('.') => found.join(HIDDEN),
+        rest => found.join(without_secrets(rest)),
+    }
 }
 
 #[cfg(test)]

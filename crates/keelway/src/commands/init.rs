@@ -59,6 +59,9 @@ pub fn run(Args { folder, settings }: Args) -> anyhow::Result<ExitCode> {
     }
     let kept_key = identity.exists();
     if !kept_key {
+        let name = identity.file_name().unwrap_or_default().to_string_lossy();
+        let is_key = keelway_signature::without_secrets(&name) != name;
+        anyhow::ensure!(!is_key, "`identity` must be the path of a keypair file, and not a key");
         Keypair::generate().write_new(&identity)?;
     }
     let public = Keypair::read(&identity)?.public();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::proto::{MemberStatus, PeerReport, PeerStatus};
-use keelway_fragment::{Keypair, Signer};
+use keelway_fragment::{Keypair, PublicKey, Signer};
 use keelway_peers::net::{Directory, Endpoint, Membership, Placement, Role, Takeover};
 use keelway_peers::{Counter, Counters, PeerList, PeerListError};
 use keelway_pool::Queue;
@@ -35,6 +35,7 @@ pub struct Member {
     pub room_ahead: Arc<tokio::sync::Semaphore>,
     stop: Arc<Notify>,
     takeover: TakeoverFile,
+    has_taken_over: Notify,
     last_seen: LastSeenFile,
 }
 
@@ -117,6 +118,7 @@ impl Member {
             room_ahead,
             stop,
             takeover,
+            has_taken_over: Notify::new(),
             last_seen,
         };
         member.note_placement();
@@ -166,8 +168,8 @@ impl Member {
         }
         let key = (signer.public(), seed);
         let endpoint = endpoint(core, signer);
-        self.takeover
-            .store(key, || self.directory.take_over(endpoint).map_err(in_list(&core.settings)))
+        let take_over = || self.directory.take_over(endpoint).map_err(in_list(&core.settings));
+        self.takeover.store(key, take_over).inspect(|_| self.has_taken_over.notify_one())
     }
 
     /// Stores what the next run needs of the placement. Call it whenever that has changed.
@@ -179,16 +181,24 @@ impl Member {
         self.last_seen.note_change();
     }
 
+    pub fn taken_key(&self) -> Option<PublicKey> {
+        self.takeover.depends_on_config().then(|| self.directory.identity())
+    }
+
+    /// From now on a takeover is confirmed only once [`Self::watch_identity`] has looked at the config.
+    pub fn await_config(&self) {
+        self.takeover.await_config();
+    }
+
     /// Follows the key that the config names, under which a takeover is sealed. A spare does so in advance.
     pub async fn watch_identity(&self, source: SettingsSource) {
         loop {
-            tokio::time::sleep(IDENTITY_READ_EVERY).await;
+            _ = tokio::time::timeout(IDENTITY_READ_EVERY, self.has_taken_over.notified()).await;
             if self.takeover.depends_on_config() || self.directory.summary().role == Role::Spare {
-                let source = source.clone();
+                let (source, takeovers) = (source.clone(), self.takeover.count());
                 let read = move || Keypair::read(source().ok()?.identity?).ok();
-                if let Some(key) = keelway_pool::run(Queue::Upkeep, read).await {
-                    self.takeover.note_configured(Arc::new(key));
-                }
+                let key = keelway_pool::run(Queue::Upkeep, read).await;
+                self.takeover.note_config_read(key.map(|it| Arc::new(it) as _), takeovers);
             }
         }
     }
@@ -228,12 +238,12 @@ impl Member {
         task
     }
 
-    pub fn peers_to_ask(&self) -> Vec<keelway_fragment::PublicKey> {
+    pub fn peers_to_ask(&self) -> Vec<PublicKey> {
         self.service.peers_to_ask(None)
     }
 
     pub fn peer_reports(&self) -> Vec<PeerReport> {
-        let report = |(name, record): (keelway_fragment::PublicKey, PeerRecord)| {
+        let report = |(name, record): (PublicKey, PeerRecord)| {
             let (identity, address) = self.directory.resolve(&name)?;
             let (age, why) = record.last_failure.unwrap_or_default();
             Some(PeerReport {

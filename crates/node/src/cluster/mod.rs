@@ -95,6 +95,7 @@ impl Cluster {
     pub fn watch_identity(self: &Arc<Self>, source: SettingsSource) {
         let Some(member) = &self.member else { return };
         let cluster = self.clone();
+        member.await_config();
         member.runtime.spawn(async move {
             if let Some(member) = &cluster.member {
                 member.watch_identity(source).await;
@@ -112,6 +113,11 @@ impl Cluster {
         let member = self.member.as_ref().ok_or(NodeError::NoPeers)?;
         let receipt = member.set_identity(&self.core, signer, seed, force)?;
         Ok((self.place(member, self.core.window().tip), receipt))
+    }
+
+    /// The key that the next start takes from the data folder, in place of the configured one.
+    pub fn taken_key(&self) -> Option<PublicKey> {
+        self.member.as_ref()?.taken_key()
     }
 
     /// Adds the cluster's part to `status`.

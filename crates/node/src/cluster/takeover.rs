@@ -65,8 +65,7 @@ impl Record {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::NewFolder),
             Err(error) => return Err(fault(&format!("can't be read ({error})"))),
         };
-        // A full disk lets a file be made, but not written.
-        match if file.is_empty() { Some("") } else { Takeover::line_in(&file) } {
+        match Takeover::line_in(&file) {
             Some("") => Ok(Self::NoTakeover),
             Some(NEW_FOLDER) => Ok(Self::NewFolder),
             line => {
@@ -107,6 +106,9 @@ struct Contents {
     fresh_seed: Option<[u8; 32]>,
     /// The takeover as it was sealed before the config named its key. That edit may be undone.
     former_seal: Option<Takeover>,
+    /// How many takeovers this run has had, and how many came before the last read of the config.
+    takeovers: u64,
+    takeovers_read: Option<u64>,
     /// How many times the record has changed, and how many of those changes are durable.
     changes: u64,
     stored: u64,
@@ -116,7 +118,6 @@ struct Contents {
 /// A change of the file that may not be durable yet.
 pub struct Receipt {
     contents: Arc<Mutex<Contents>>,
-    change: u64,
     deadline: Instant,
 }
 
@@ -134,6 +135,8 @@ impl TakeoverFile {
             configured: configured.clone(),
             fresh_seed: None,
             former_seal: None,
+            takeovers: 0,
+            takeovers_read: None,
             changes: 1,
             stored: 0,
             last_error: None,
@@ -146,7 +149,7 @@ impl TakeoverFile {
             has_renewed: false,
         };
         let file = Self { writer: Task::new(writer, Writer::step), contents };
-        file.note_configured(configured);
+        file.note_configured(&mut file.contents.lock(), configured);
         file.writer.wake_after(Duration::ZERO);
         file
     }
@@ -160,9 +163,10 @@ impl TakeoverFile {
         let mut contents = self.contents.lock();
         let takeover = Takeover::new(identity, take_over()?, seed, &*contents.configured);
         (contents.fresh_seed, contents.former_seal) = (seed, None);
+        contents.takeovers += 1;
         self.set(&mut contents, Record::Takeover(takeover));
         let deadline = Instant::now() + PATIENCE;
-        Ok(Receipt { contents: self.contents.clone(), change: contents.changes, deadline })
+        Ok(Receipt { contents: self.contents.clone(), deadline })
     }
 
     /// `look` gives the node's key, whether it is a spare, and its takeover once it has had a role.
@@ -199,10 +203,28 @@ impl TakeoverFile {
             || contents.former_seal.is_some()
     }
 
+    /// Promises that [`Self::note_config_read`] is called after each takeover that has a seed.
+    pub fn await_config(&self) {
+        self.contents.lock().takeovers_read = Some(0);
+    }
+
+    /// How many takeovers this run has had.
+    pub fn count(&self) -> u64 {
+        self.contents.lock().takeovers
+    }
+
+    /// A read that began after so many `takeovers` found this key in the config, or none.
+    pub fn note_config_read(&self, key: Option<Arc<dyn Signer>>, takeovers: u64) {
+        let mut contents = self.contents.lock();
+        if takeovers == contents.takeovers {
+            contents.takeovers_read = Some(takeovers);
+            key.into_iter().for_each(|key| self.note_configured(&mut contents, key));
+        }
+    }
+
     /// The config now names this key. The one before may have been retired because it leaked, so
     /// nothing stays sealed under it.
-    pub fn note_configured(&self, key: Arc<dyn Signer>) {
-        let mut contents = self.contents.lock();
+    fn note_configured(&self, contents: &mut Contents, key: Arc<dyn Signer>) {
         let before = std::mem::replace(&mut contents.configured, key.clone());
         let fresh_seed = contents.fresh_seed.take();
         let Some(takeover) = contents.record.takeover() else { return };
@@ -218,7 +240,7 @@ impl TakeoverFile {
         } else {
             return;
         };
-        self.set(&mut contents, Record::Takeover(resealed));
+        self.set(contents, Record::Takeover(resealed));
     }
 
     fn set(&self, contents: &mut Contents, record: Record) {
@@ -250,10 +272,14 @@ impl Receipt {
 
     fn outcome(&self) -> Option<Result<(), NodeError>> {
         let contents = self.contents.lock();
-        if contents.stored >= self.change {
+        // The next start opens the key with the one that the config names by now.
+        let awaits_config = contents.fresh_seed.is_some()
+            && contents.takeovers_read.is_some_and(|read| read < contents.takeovers);
+        if contents.stored >= contents.changes && !awaits_config {
             return Some(Ok(()));
         }
-        let cause = || contents.last_error.clone().unwrap_or("the disk does not answer".into());
+        let silent = if awaits_config { "the config's disk" } else { "the disk" };
+        let cause = || contents.last_error.clone().unwrap_or(format!("{silent} does not answer"));
         (Instant::now() >= self.deadline).then(|| Err(NodeError::TakeoverNotStored(cause())))
     }
 }
@@ -290,7 +316,14 @@ impl Writer {
 
     fn write(&self, name: &str, line: &str) -> io::Result<()> {
         let block = Takeover::file_with(line);
-        self.folder.open_for_overwriting(name)?.write_durably(0, &Blocks::holding(block.as_bytes()))
+        let file = self.folder.open_for_overwriting(name)?;
+        // A full disk lets a file be made, but not written, and an empty one reads as damaged.
+        let remove_if_empty = |_: &_| {
+            if file.size().is_ok_and(|bytes| bytes == 0) {
+                _ = self.folder.remove(name);
+            }
+        };
+        file.write_durably(0, &Blocks::holding(block.as_bytes())).inspect_err(remove_if_empty)
     }
 }
 

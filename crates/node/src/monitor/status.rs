@@ -62,15 +62,15 @@ pub fn of(core: &Core) -> NodeStatus {
 }
 
 /// Adds when the node leads next, and whether it may restart. `status` must have the cluster's part.
-pub fn with_turn(core: &Core, mut status: NodeStatus, has_bad_file: bool) -> NodeStatus {
+pub fn with_turn(core: &Core, mut status: NodeStatus, start_risk: Option<String>) -> NodeStatus {
     let is_spare = status.member.as_ref().is_some_and(|member| member.role == "spare");
     let key = status.identity.parse().ok().filter(|_| !is_spare);
     let (tip, schedule) = (status.window.unwrap_or_default().tip, core.schedule());
     let next_turn = core.history.lock().next_turn.clone();
     status.next_own_slot = key.and_then(|key| next_turn.lock().of(key, tip, &schedule));
     let is_tip_known = core.tip.lock().is_tip_known();
-    status.restart_risk = if has_bad_file {
-        "the last reload found a bad file, on which a start may fail".into()
+    status.restart_risk = if let Some(risk) = start_risk {
+        risk
     } else if !is_tip_known {
         "unknown: the host has set no tip".into()
     } else {

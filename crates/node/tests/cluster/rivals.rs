@@ -91,7 +91,7 @@ async fn a_node_that_gave_way_does_not_win_again_with_its_old_takeover() {
     net.rig.stop(SPARE);
     // As in a copy of the folder from before the fail back.
     net.rig.stop(PRIMARY);
-    std::fs::write(net.rig.folder.path().join(format!("{PRIMARY}/takeover")), "").unwrap();
+    std::fs::write(net.rig.folder.path().join(format!("{PRIMARY}/takeover")), "\n").unwrap();
     net.start_as(PRIMARY, PRIMARY);
     net.rig.until_role(PRIMARY, "member").await;
     net.start_as(SPARE, PRIMARY);

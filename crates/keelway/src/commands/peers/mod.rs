@@ -3,6 +3,7 @@
 //! Who is listed, and with what stake, depends on the stakes alone. So operators who import the same
 //! epoch agree on the relay tree, whatever their gossip showed at the time.
 
+mod imports;
 mod solana;
 
 use std::cmp::Reverse;
@@ -18,6 +19,7 @@ use keelway_fragment::Schedule;
 use keelway_peers::{Peer, PeerList, StakeChange};
 use keelway_signature::{PublicKey, without_secrets};
 
+use self::imports::Imports;
 use self::solana::Snapshot;
 
 /// An update keeps the stakes of this many epochs, its own included.
@@ -76,7 +78,14 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
 
     let old = args.update.as_deref().map(PeerList::from_file).transpose()?;
     let from_slot = args.from_slot.unwrap_or(0);
-    let mut peers = with_stakes(old.as_ref().map_or(&[], PeerList::peers), &stakes, from_slot);
+    let mut imports = args.update.as_deref().map(Imports::in_file).transpose()?.unwrap_or_default();
+    let replaced = imports.add(from_slot);
+    let mut old = old.map(|list| list.peers().to_vec()).unwrap_or_default();
+    for peer in &mut old {
+        let kept = peer.stakes.iter().filter(|change| !replaced.contains(&change.from_slot));
+        peer.stakes = kept.copied().collect();
+    }
+    let mut peers = with_stakes(&old, &stakes, from_slot);
     set_addresses(&mut peers, from_slot, |peer| {
         let contact = snapshot.contacts.get(&peer.identity)?;
         let port = match peer.address {
@@ -86,9 +95,12 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         Some(contact.tvu.filter(|_| args.tvu).unwrap_or((contact.ip, port).into()))
     });
     let list = PeerList::new(peers)?;
+    let changes = list.peers().iter().flat_map(|peer| &peer.stakes);
+    let change_slots: BTreeSet<_> = changes.map(|change| change.from_slot).collect();
+    let text = format!("{}{list}", imports.comment(&change_slots));
     match &args.out {
-        Some(path) => super::whole_file::write(path, &[list.to_string()])?,
-        None => write!(io::stdout(), "{list}")?,
+        Some(path) => super::whole_file::write(path, &[text])?,
+        None => write!(io::stdout(), "{text}")?,
     }
     let lacks_address = |key| list.find(key).is_some_and(|peer| peer.address == Peer::UNKNOWN);
     _ = writeln!(
@@ -98,6 +110,16 @@ pub fn run(Args { action: Action::Import(args) }: Args) -> anyhow::Result<ExitCo
         stakes.keys().filter(|key| lacks_address(key)).count(),
         list.fingerprint(from_slot..=from_slot),
     );
+    for slot in replaced {
+        _ = writeln!(io::stderr(), "this replaces the import at slot {slot}");
+    }
+    for &slot in change_slots.iter().filter(|slot| **slot > from_slot) {
+        let fingerprint = list.fingerprint(slot..=slot);
+        _ = writeln!(
+            io::stderr(),
+            "kept a change at slot {slot}, with the fingerprint {fingerprint:016x}"
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -35,3 +35,6 @@ A `status` right after a move may build the routes itself.
 ## Under load
 
 With six runs of all tests of roles on three cores, `the_old_primary_of_a_list_of_one_follows_the_new_member` failed 4 times in 24. It subscribed to a node that was a spare already, and still catching up. `all_deliver` now waits for that.
+
+With 120 tests at once on three cores, three more failed, 4 times in 30 runs. One asked a question once that a real spare repeats. Two took for granted that the member answers a challenge within 0.6 s.
+On real nodes they now check only how it ends. `a_node_that_starts_out_of_the_members_reach_becomes_a_spare_and_never_says_member` checks who wins, in virtual time.

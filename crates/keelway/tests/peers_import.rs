@@ -26,7 +26,11 @@ fn gossip(nodes: &[(u8, u8)]) -> Value {
     nodes.iter().map(node).collect()
 }
 
-/// Returns the list without its comments.
+fn without_comments(list: Vec<u8>) -> String {
+    let lines = str::from_utf8(&list).unwrap().split_inclusive('\n');
+    lines.filter(|line| !line.starts_with('#')).collect()
+}
+
 fn import(folder: &TempDir, files: &[Value], flags: &str) -> Result<String, String> {
     let mut words = vec!["peers".to_string(), "import".into()];
     for (number, file) in files.iter().enumerate() {
@@ -37,10 +41,7 @@ fn import(folder: &TempDir, files: &[Value], flags: &str) -> Result<String, Stri
     words.extend(flags.split_whitespace().map(String::from));
     let output = support::keelway(folder.path(), words).output().unwrap();
     match output.status.code().unwrap() {
-        0 => {
-            let lines = str::from_utf8(&output.stdout).unwrap().split_inclusive('\n');
-            Ok(lines.filter(|line| !line.starts_with('#')).collect())
-        }
+        0 => Ok(without_comments(output.stdout)),
         2 => Err(String::from_utf8(output.stderr).unwrap()),
         code => panic!("exit code {code}"),
     }
@@ -89,7 +90,7 @@ fn each_epoch_is_added_at_its_slot_and_old_ones_go() {
     std::fs::write(&path, first).unwrap();
     let update = |files: &[Value], slot: u64| {
         import(&folder, files, &format!("--update list --from-slot {slot} --out list")).unwrap();
-        std::fs::read_to_string(&path).unwrap()
+        without_comments(std::fs::read(&path).unwrap())
     };
     let next = [validators(&[(1, 7), (3, 8)]), gossip(&[(3, 3)])];
     let expected = format!(
@@ -192,7 +193,7 @@ fn a_validator_that_changes_its_identity_keeps_its_address_under_both() {
     for (nodes, slot) in [(&[(1, 1), (2, 1)][..], 9), (&[(2, 1)], 9), (&[(2, 1)], 19)] {
         let flags = format!("--update list --from-slot {slot} --out list");
         import(&folder, &[validators(&[(2, 5)]), gossip(nodes)], &flags).unwrap();
-        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+        assert_eq!(without_comments(std::fs::read(&path).unwrap()), expected);
     }
 }
 

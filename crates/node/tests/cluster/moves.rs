@@ -220,7 +220,15 @@ async fn a_key_that_is_not_listed_learns_nothing_unless_its_primary_names_it() {
     };
     assert_eq!(ask(9, 2).await, None);
     assert_eq!(ask(9, 1).await, None);
-    assert_eq!(ask(3, 2).await, Some((Some(rig.address(6)), Vec::new())));
+    // A spare that is turned away, as when its primary is slow to confirm it, asks again.
+    let told = async {
+        loop {
+            if let Some(answer) = ask(3, 2).await {
+                break answer;
+            }
+        }
+    };
+    assert_eq!(timeout(PATIENCE, told).await.unwrap(), (Some(rig.address(6)), Vec::new()));
 }
 
 #[tokio::test]

@@ -35,13 +35,14 @@ async fn two_members_that_each_have_a_peer_settle_on_one() {
     net.rig.until_moved(&[0, 1], (net.rig.member(TWIN).role == "member").into()).await;
 }
 
+/// A member that a busy machine stalls for 0.6 s loses the place, so a seeded test says which one wins.
 #[tokio::test]
-async fn a_second_node_out_of_the_members_reach_becomes_its_spare() {
+async fn of_two_nodes_that_can_not_reach_each_other_one_becomes_a_spare() {
     let mut net = Cuttable::new().await;
     net.cut_primary_from(&[TWIN]);
     net.start_as(TWIN, PRIMARY);
-    net.rig.until_role(TWIN, "spare").await;
-    assert_eq!(net.rig.member(PRIMARY).role, "member");
+    let says = |role: &str| [PRIMARY, TWIN].iter().any(|&it| net.rig.member(it).role == role);
+    until("one has given way", || says("spare") && says("member")).await;
 }
 
 #[tokio::test]

@@ -25,7 +25,6 @@ async fn a_primary_that_restarts_out_of_the_members_reach_becomes_a_spare() {
     net.fail_over().await;
     net.cut_primary_from(&[SPARE]);
     net.restart_with_the_members_key(PRIMARY);
-    net.primary_never_says_member().await;
     net.until_roles(["spare", "member"]).await;
     net.rig.until_moved(&[0, 1], 1).await;
 }

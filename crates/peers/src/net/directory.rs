@@ -37,7 +37,8 @@ pub struct Membership {
     pub advertised_ip: Option<IpAddr>,
     /// The node's takeover of its key, in this run or an earlier one, or 0.
     pub takeover: u64,
-    /// An earlier takeover that the node may have given up since. It counts once most peers follow the node.
+    /// An earlier takeover that the node may have given up since. It counts once most peers follow the node, or
+    /// another node stands in for it.
     pub doubtful_takeover: u64,
     /// The node's data folder has never been that of a member or a spare.
     pub is_new: bool,

@@ -331,7 +331,7 @@ impl Greeter {
                     None if is_rival => state.meet_unranked(theirs.instance, address),
                     _ => None,
                 };
-                if is_rival && (hidden.is_some() || theirs.rank().outranks(state.rank())) {
+                if is_rival && (hidden.is_some() || state.loses_to(theirs.rank())) {
                     state.step_down(takeover.max(hidden.unwrap_or(0)));
                     state.membership.last_seen.insert(peer, address);
                     self.directory.role_changed.notify_one();
@@ -392,6 +392,7 @@ impl Greeter {
         let rank = state.rank();
         let credentials = Some(Credentials {
             since: rank.since,
+            stands_in_for: rank.stands_in_for,
             had_votes: state.tenure.had_votes,
             nonce: if let Speech::Canvass(nonce) = speech { Some(nonce) } else { None },
             rivals_nonce: if let Speech::Challenge(nonce) = speech { nonce } else { None },

@@ -61,6 +61,8 @@ pub struct Postscript {
 pub struct Credentials {
     /// The speaker's [`Rank::since`].
     pub since: u64,
+    /// The speaker's [`Rank::stands_in_for`].
+    pub stands_in_for: u64,
     /// Peers have looked for the member at the speaker, so a node that outranks it must greet them.
     pub had_votes: bool,
     /// In a call: asks for a proof from the node that the callee follows in the caller's place.
@@ -90,7 +92,8 @@ impl Greeting {
     /// The speaker's claim to its key.
     pub(super) fn rank(&self) -> Rank {
         let since = self.credentials.as_ref().map_or(NOT_ELECTED, |it| it.since);
-        Rank { takeover: self.role.takeover(), since, instance: self.instance }
+        let stands_in_for = self.credentials.as_ref().map_or(0, |it| it.stands_in_for);
+        Rank { takeover: self.role.takeover(), since, instance: self.instance, stands_in_for }
     }
 
     /// Whether the speaker must give way to `other`. Without credentials only its takeover is known.

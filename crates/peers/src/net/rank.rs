@@ -27,6 +27,9 @@ pub struct Rank {
     pub since: u64,
     /// Random for each run. It breaks ties.
     pub instance: u64,
+    /// The later takeover for which the node only stands in, if most voters reported it, or else 0. It
+    /// is no part of the order.
+    pub stands_in_for: u64,
 }
 
 impl Rank {
@@ -61,7 +64,8 @@ impl RankProof {
 }
 
 fn signed_text(rank: Rank, nonce: u64, own: &Endpoint) -> Vec<u8> {
-    let numbers = [own.chain_version.into(), nonce, rank.takeover, rank.since, rank.instance];
+    let Rank { takeover, since, instance, stands_in_for } = rank;
+    let numbers = [own.chain_version.into(), nonce, takeover, since, instance, stands_in_for];
     [PROOF_PREFIX, numbers.map(u64::to_le_bytes).as_flattened()].concat()
 }
 
@@ -76,7 +80,7 @@ mod tests {
     #[test]
     fn a_proof_holds_only_for_its_key_chain_nonce_and_rank() {
         let end = |seed, chain| Endpoint::new(Arc::new(Keypair::from_seed([seed; 32])), chain);
-        let rank = Rank { takeover: 1, since: 2, instance: 3 };
+        let rank = Rank { takeover: 1, since: 2, instance: 3, stands_in_for: 4 };
         let proof = RankProof::new(rank, 9, &end(1, 7));
         assert_eq!(proof.check(9, &end(1, 7)), Some(rank));
         assert_eq!(proof.check(8, &end(1, 7)), None);

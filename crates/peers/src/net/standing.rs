@@ -355,7 +355,7 @@ impl Greeter {
         let rival = proof.and_then(|proof| proof.check(nonce, &endpoint));
         self.directory.update(|state| {
             (state.identity() == me && state.role != Role::Spare).then_some(())?;
-            if let Some(rival) = rival.filter(|it| it.outranks(state.rank())) {
+            if let Some(rival) = rival.filter(|it| state.loses_to(*it)) {
                 state.step_down(rival.takeover);
                 self.directory.role_changed.notify_one();
                 return None;

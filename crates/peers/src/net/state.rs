@@ -250,18 +250,37 @@ impl State {
     }
 
     pub fn rank(&self) -> Rank {
+        let by_most = self.membership.later_takeover.filter(|it| it.address.is_some());
         Rank {
             takeover: self.membership.takeover,
             since: self.tenure.since,
             instance: self.instance,
+            stands_in_for: by_most.map_or(0, |it| it.number),
         }
+    }
+
+    /// Whether this node must give way. A rival that stands in for its doubtful takeover shows that
+    /// peers followed that one last, so it was never given up.
+    pub fn loses_to(&mut self, rival: Rank) -> bool {
+        if rival.stands_in_for > 0 && rival.stands_in_for == self.membership.doubtful_takeover {
+            self.confirm_takeover();
+        }
+        rival.outranks(self.rank())
+    }
+
+    fn confirm_takeover(&mut self) {
+        let confirmed = std::mem::take(&mut self.membership.doubtful_takeover);
+        self.membership.takeover = self.membership.takeover.max(confirmed);
+        if let Role::Member { takeover } = &mut self.role {
+            *takeover = self.membership.takeover;
+        }
+        self.is_changed |= confirmed > 0;
     }
 
     /// Makes the node the member. `majority_at` is the time, if most of its peers follow it.
     pub fn elect(&mut self, majority_at: Option<u64>) {
         if majority_at.is_some() {
-            let confirmed = std::mem::take(&mut self.membership.doubtful_takeover);
-            self.membership.takeover = self.membership.takeover.max(confirmed);
+            self.confirm_takeover();
         }
         self.tenure.since = match (self.tenure.since, majority_at) {
             (NOT_ELECTED | BY_A_MINORITY, Some(now)) if self.tenure.has_inherited => now,

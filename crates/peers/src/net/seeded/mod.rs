@@ -270,9 +270,41 @@ async fn a_node_on_a_new_folder_gives_the_place_back_to_a_takeover_that_was_only
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_takeover_from_before_an_upgrade_wins_against_the_node_that_stands_in_for_it() {
+    for is_cut in [false, true] {
+        let mut world = failed_over().await;
+        world.stop((1, SPARE));
+        let folder = world.folders.get_mut(&(1, SPARE)).unwrap();
+        folder.doubtful_takeover = std::mem::take(&mut folder.takeover);
+        world.cut_if(is_cut, [(1, LISTED), (1, SPARE)]);
+        for machine in [LISTED, SPARE] {
+            world.start((1, machine));
+            sleep(3 * DRAIN).await;
+        }
+        assert_eq!(world.role_names(1), ["spare", "member"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_starts_out_of_the_members_reach_becomes_a_spare_and_never_says_member() {
+    for (mut world, member, starter) in
+        [(failed_over().await, SPARE, LISTED), (settled(3).await, LISTED, 1)]
+    {
+        world.cut_if(true, [(1, member), (1, starter)]);
+        world.start((1, starter));
+        let role = |machine| world.directory((1, machine)).unwrap().summary().role.to_string();
+        for _ in 0..2000 {
+            assert!(role(starter) != "member" && role(member) == "member");
+            sleep(ms(5)).await;
+        }
+        assert_eq!(role(starter), "spare");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins() {
     let mut world = failed_over().await;
-    world.network.lock().cut_pairs.insert([(1, LISTED), (1, SPARE)].map(address));
+    world.cut_if(true, [(1, LISTED), (1, SPARE)]);
     world.stop((1, SPARE));
     for _ in 0..2 {
         world.start((1, LISTED));

@@ -203,6 +203,10 @@ impl World {
         (LISTED..=SPARE).filter_map(|machine| role((member, machine))).collect()
     }
 
+    pub fn cut_if(&self, is_cut: bool, pair: [Machine; 2]) {
+        self.network.lock().cut_pairs.extend(is_cut.then(|| pair.map(address)));
+    }
+
     pub fn role_names(&self, member: u16) -> Vec<String> {
         self.roles(member).iter().map(|it| it.1.to_string()).collect()
     }

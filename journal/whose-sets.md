@@ -18,6 +18,23 @@ Only the chosen one was built, so the figures are counts and not measurements.
 
 A read checks only the signature of the root. The bytes gave that root when they were logged, in 0.4.0 too, and a checksum covers them since. Sets that were logged under the schedule in force are not checked again, so live delivery checks nothing.
 
-To void a slot, a new kind of record would have done for the sequencer and the archive. But a cursor resumes at an event, and would step over any other record. So it is an event, with the reason `diverged`, which clients already know may be followed by `late`.
-
 Listings come from metas, and checking them would cost a read for each slot of each survey. So a wrong block is listed until its first read fails, and not after.
+
+## One rule for a changed leader
+
+The first fix voided a slot's records with an `abandoned` event, even after its `block`. But a node sees the same after a correction as after a slip, so whatever it can't undo is wrong in one of the two (bugs 160 to 163).
+
+| Option | Verdict |
+| --- | --- |
+| Void, and copy the old block back when the schedule returns | Fetch says `not_found` until the copy is done, and a slip over a long log would log all of it again. |
+| Log each refusal, and announce the block again after a correction | A kill between a consumer's refusal and that record loses the block. |
+| Keep every version, and choose when reading | Chosen. Nothing is logged until the scheduled leader has signed something, and nothing is ever void. |
+
+- The sequencer knows only a slot's newest version. `NewLeader` begins the next, which ends in `late`.
+- The archive holds all that concerns several versions in one file, so other look-ups pay only for a look into an empty map.
+- The `late` of a later version names one of its sets, so that a subscription can check it with no search.
+- A refusal is one consumer's, so its cursor keeps it.
+
+A set can be checked before a reload and logged after it, as when its packets were put aside. So once a reload has changed a leader, every read of that slot or a lower one is checked for the rest of the run. A reload changes only expired slots, so live delivery still checks nothing. This came from reading, and no real node has shown it.
+
+**Limits.** The sets of two unfinished versions by the same key are not joined, so such a block must come again whole. `keelway slot` tells of the newest version. The `late` of a slot's first version is replayed unchecked, though its bytes are refused.

@@ -44,4 +44,9 @@ The other proposal was to keep a void slot's sets in every index. That would hav
 
 **Test.** `a_start_with_a_wrong_schedule_voids_no_block`, beside the others. I saw it fail with the start voiding at once, as before. The script that showed the loss passes on one node and on three.
 
-**Cost.** One look into a set, nearly always empty, for each claim and each recovered set. Two cases stay open: [160](160-strangers-whole-block-gets-no-late.md) and [161](161-wrong-leader-voids-block.md).
+**Cost.** One look into a set, nearly always empty, for each claim and each recovered set.
+
+## The void was then taken out
+
+It left bugs [160](160-strangers-whole-block-gets-no-late.md) and [161](161-wrong-leader-voids-block.md), and its `abandoned` after `block` broke the contract. [One rule](../whose-sets.md#one-rule-for-a-changed-leader) has replaced it.
+The first test above now asks for `late` with `maybe_had` after a `block`, and for no second ending.

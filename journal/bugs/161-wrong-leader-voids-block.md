@@ -1,6 +1,6 @@
 # 161: under a wrong schedule, the key that it names can void an honest block
 
-Status: open
+Status: fixed
 
 **Found by** reading, while mending the fix of [bug 12](012-changed-leader-accused.md). It came with that fix.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause.** At that moment the node sees just what it sees after a true correction, and the void is final for every reader of the log.
 
-**Proposed fix.** Keep each signer's sets of a slot apart in the indexes, and serve those of the present leader. Nobody has tried it yet.
+**Fix.** Nothing is void any more. A `NewLeader` record only begins another version of the slot, and the archive serves the version that the present leader signed. See [whose sets](../whose-sets.md#one-rule-for-a-changed-leader).
 
-**Test.** `schedule_slips.py how=liar`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Tests.** `the_key_that_a_wrong_schedule_names_voids_no_block`, in the window and after it. It failed before the fix. `schedule_slips.py how=liar` passes on real processes.
+
+**Cost.** A look-up in a slot with two versions reads one set, or the slot's records if the version in memory is not the leader's.

@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use keelway_log::LogReader;
 use keelway_pool::Queue;
 use keelway_proto::{ConsumerStatus, Refusal, Start, SubscribeRequest};
-use keelway_stream::{IfTooOld, Present, Signers, Subscription};
+use keelway_stream::archive::Archive;
+use keelway_stream::{IfTooOld, Present, Subscription};
 use tokio::sync::watch;
 
 use crate::client::Caller;
@@ -30,7 +31,7 @@ pub(crate) struct EndedBelow {
 #[derive(Clone)]
 pub struct Feed {
     log: LogReader,
-    signers: Signers,
+    archive: Archive,
     /// Also what wakes subscribers: any send means "look at the log again".
     ended_below: watch::Sender<EndedBelow>,
     /// Kept apart, so that those who only wait for this are not woken by each commit.
@@ -47,8 +48,8 @@ impl Feed {
     /// A feed that refuses consumers until [`set_readiness`](Self::set_readiness) says otherwise.
     pub fn new(log: LogReader) -> Self {
         Self {
+            archive: Archive::new(log.clone()),
             log,
-            signers: Signers::default(),
             ended_below: watch::Sender::default(),
             serving: watch::Sender::new(Err(Refusal::CatchingUp(
                 "catching up: the node is starting".into(),
@@ -66,8 +67,8 @@ impl Feed {
     }
 
     /// See [`Subscription::checked_by`].
-    pub fn checked_by(self, signers: Signers) -> Self {
-        Self { signers, ..self }
+    pub fn checked_by(self, archive: Archive) -> Self {
+        Self { archive, ..self }
     }
 
     /// Wakes subscribers. Call it after each commit that holds an event.
@@ -181,11 +182,11 @@ impl Feed {
         let consumer = self.consumers.admit(caller)?;
         self.wait_out_delays().await?;
         let (log, present) = (self.log.clone(), self.present.clone());
-        let signers = self.signers.clone();
+        let archive = self.archive.clone();
         let opening = keelway_pool::run(Queue::Host, move || {
             let now = present.get().map(|present| present()).unwrap_or_default();
             let mut subscription =
-                Subscription::open_at(log, &start, if_too_old, now)?.checked_by(signers);
+                Subscription::open_at(log, &start, if_too_old, now)?.checked_by(archive);
             filled.iter().for_each(|block| subscription.note_filled(block.slot, block.parent_slot));
             Ok::<_, Refusal>(subscription)
         });

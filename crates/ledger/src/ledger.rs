@@ -185,8 +185,12 @@ impl Ledger {
         }
         ledger.read_old_segments(OLD_RECORDS_AT_START);
         if let Some(schedule) = schedule.cloned().map(Arc::new) {
-            ledger.follow_schedule(move || schedule.clone());
+            let end = reader.end();
+            ledger.journal.signers = Signers::new(reader, move || schedule.clone());
             ledger.sequencer.doubt_unsigned(&ledger.journal);
+            for slot in ledger.sequencer.doubted_slots() {
+                ledger.journal.signers.note_lacking(slot, end);
+            }
             ledger.write_receipts();
         }
         // This comes first, so that the tick spares the slots whose events an earlier run still owed.
@@ -202,7 +206,7 @@ impl Ledger {
         &mut self,
         schedule: impl Fn() -> Arc<Schedule> + Send + Sync + 'static,
     ) -> Signers {
-        self.journal.signers = Signers::new(self.log().reader(), schedule);
+        self.journal.signers = self.journal.signers.following(self.log().reader(), schedule);
         self.journal.signers.clone()
     }
 
@@ -214,6 +218,7 @@ impl Ledger {
     /// Closes what has left the window. While reports may be waiting, call [`Ledger::tick_beside`].
     pub fn tick(&mut self, window: impl Into<WindowState>, now: Now) {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
+        self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);
     }
 

@@ -5,16 +5,18 @@
 //! So a set is served or compared only if the leader that its slot has now signed it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::ops::RangeBounds;
+use std::sync::Arc;
 
 use keelway_fragment::{Authentic, Fragment, PublicKey, Schedule, WholeSet};
 use keelway_log::{LogReader, Position};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Checkpoint, LedgerError};
 
 /// A refusal that is forgotten costs only another check.
-const MOST_REFUSALS: usize = 16_384;
+const MOST_REFUSED_SLOTS: usize = 16_384;
+const MOST_REFUSALS_PER_SLOT: usize = 4;
 
 /// Says which of a log's records may be used. The default has no schedule, and admits all.
 #[derive(Clone, Default)]
@@ -26,16 +28,28 @@ struct Shared {
     known: Mutex<Known>,
 }
 
-/// What holds for as long as the schedule stays the same.
 #[derive(Default)]
 struct Known {
-    schedule: Weak<Schedule>,
+    schedule: Arc<Schedule>,
+    /// Counts the schedules.
+    number: u64,
+    /// No slot from this one on has changed its leader in this run. A set of a lower one may have been
+    /// checked before that change, and logged after it.
+    unchanged_from: u64,
     /// The records from here on were checked under that schedule.
     checked_from: Position,
-    /// For each slot, the latest of its records that has failed a check.
-    refused: BTreeMap<u64, Position>,
+    refused: BTreeMap<u64, Refused>,
     /// The segment last asked about, and whether its late blocks were checked when they were logged.
     last_segment: Option<(u64, bool)>,
+}
+
+/// What has failed of one slot.
+struct Refused {
+    leader: PublicKey,
+    /// The latest records that did.
+    records: Vec<Position>,
+    /// See [`Signers::note_lacking`].
+    lacking_at: Option<Position>,
 }
 
 impl Signers {
@@ -44,25 +58,46 @@ impl Signers {
         log: LogReader,
         schedule: impl Fn() -> Arc<Schedule> + Send + Sync + 'static,
     ) -> Self {
-        let shared = Shared { log, schedule: Box::new(schedule), known: Mutex::default() };
-        shared.schedule_if_newer_than(Position::default());
+        Self::default().following(log, schedule)
+    }
+
+    /// The same, and it takes over what these have found.
+    pub(crate) fn following(
+        &self,
+        log: LogReader,
+        schedule: impl Fn() -> Arc<Schedule> + Send + Sync + 'static,
+    ) -> Self {
+        let known = self.0.as_ref().map(|it| std::mem::take(&mut *it.known.lock()));
+        let known = Mutex::new(known.unwrap_or_default());
+        let shared = Shared { log, schedule: Box::new(schedule), known };
+        drop(shared.known());
         Self(Some(Arc::new(shared)))
+    }
+
+    /// Changes whenever the schedule does.
+    pub fn schedule_number(&self) -> u64 {
+        self.0.as_deref().map_or(0, |shared| shared.known().number)
+    }
+
+    /// Whether sets of this slot can be told apart by their signers.
+    pub fn knows_leader(&self, slot: u64) -> bool {
+        self.0.as_deref().is_none_or(|shared| shared.known().schedule.leader(slot).is_some())
     }
 
     /// Whether the record was logged under an earlier schedule, or in an earlier run.
     pub fn needs_check(&self, at: Position) -> bool {
-        self.doubting(at).is_some()
+        self.doubting(at, u64::MAX).is_some()
     }
 
     /// Whether the set at this position may be used. It may if its slot has no known leader.
     pub fn admits_set(&self, at: Position, set: &WholeSet) -> bool {
-        let Some((shared, schedule)) = self.doubting(at) else { return true };
+        let Some((shared, schedule)) = self.doubting(at, set.key().slot) else { return true };
         shared.admits(&schedule, at, set.key().slot, |leader| set.root_is_signed_by(leader))
     }
 
     /// The same for a set of a late block, which is held back if it may never have been checked.
     pub fn admits_late_set(&self, at: Position, set: &WholeSet) -> Result<bool, LedgerError> {
-        let Some((shared, schedule)) = self.doubting(at) else { return Ok(true) };
+        let Some((shared, schedule)) = self.doubting(at, set.key().slot) else { return Ok(true) };
         match schedule.leader(set.key().slot) {
             Some(_) => Ok(self.admits_set(at, set)),
             None => shared.were_late_blocks_checked(at.segment()),
@@ -71,36 +106,65 @@ impl Signers {
 
     /// Whether the fragments of the proof or the remnant at this position may be used.
     pub fn admits_fragments(&self, at: Position, fragments: &[Vec<u8>]) -> bool {
-        let Some((shared, schedule)) = self.doubting(at) else { return true };
+        let Some(shared) = &self.0 else { return true };
         let chain_version = shared.log.chain_version();
         fragments.iter().filter_map(|it| Fragment::parse(it, chain_version).ok()).all(|it| {
-            shared.admits(&schedule, at, it.key().slot, |leader| {
-                Authentic::check(it, leader).is_some()
+            self.doubting(at, it.slot()).is_none_or(|(_, schedule)| {
+                shared.admits(&schedule, at, it.slot(), |leader| {
+                    Authentic::check(it, leader).is_some()
+                })
             })
         })
     }
 
-    /// Whether a check has already failed for a record of the slot from `first` on. It reads nothing.
-    pub fn has_refused(&self, slot: u64, first: Position) -> bool {
-        self.doubting(first)
-            .is_some_and(|(shared, _)| shared.known.lock().refused.get(&slot) >= Some(&first))
+    /// Whether a check has already failed for one of the slot's records among these. It reads nothing.
+    pub fn has_refused(&self, slot: u64, records: impl RangeBounds<Position>) -> bool {
+        self.0.as_deref().is_some_and(|shared| {
+            let known = shared.known();
+            known
+                .refused
+                .get(&slot)
+                .is_some_and(|it| it.records.iter().any(|at| records.contains(at)))
+        })
     }
 
-    fn doubting(&self, at: Position) -> Option<(&Shared, Arc<Schedule>)> {
+    /// Notes that up to this position, the log has no other version of a slot than what has been refused.
+    pub fn note_lacking(&self, slot: u64, at: Position) {
+        if let Some(shared) = &self.0
+            && let Some(refused) = shared.known().refused.get_mut(&slot)
+        {
+            refused.lacking_at = refused.lacking_at.max(Some(at));
+        }
+    }
+
+    /// Those slots, each with its position.
+    pub(crate) fn lacking(&self) -> Vec<(u64, Position)> {
+        let Some(known) = self.0.as_deref().map(Shared::known) else { return Vec::new() };
+        known.refused.iter().filter_map(|(&slot, it)| Some((slot, it.lacking_at?))).collect()
+    }
+
+    fn doubting(&self, at: Position, slot: u64) -> Option<(&Shared, Arc<Schedule>)> {
         let shared = self.0.as_deref()?;
-        Some((shared, shared.schedule_if_newer_than(at)?))
+        let known = shared.known();
+        (at < known.checked_from || slot < known.unchanged_from)
+            .then(|| (shared, known.schedule.clone()))
     }
 }
 
 impl Shared {
-    fn schedule_if_newer_than(&self, at: Position) -> Option<Arc<Schedule>> {
+    /// Brought up to date with the schedule.
+    fn known(&self) -> MutexGuard<'_, Known> {
         let mut known = self.known.lock();
         let schedule = (self.schedule)();
-        if known.schedule.as_ptr() != Arc::as_ptr(&schedule) {
-            let (schedule, checked_from) = (Arc::downgrade(&schedule), self.log.end());
-            *known = Known { schedule, checked_from, ..Known::default() };
+        if !Arc::ptr_eq(&known.schedule, &schedule) {
+            let changed = known.schedule.last_change_in(&schedule);
+            known.unchanged_from =
+                known.unchanged_from.max(changed.map_or(0, |slot| slot.saturating_add(1)));
+            known.refused.retain(|&slot, it| schedule.leader(slot) == Some(&it.leader));
+            (known.schedule, known.checked_from) = (schedule, self.log.end());
+            known.number += 1;
         }
-        (at < known.checked_from).then_some(schedule)
+        known
     }
 
     fn admits(
@@ -114,16 +178,19 @@ impl Shared {
             return true;
         };
         let mut known = self.known.lock();
-        if !std::ptr::eq(known.schedule.as_ptr(), schedule) {
+        if known.schedule.leader(slot) != Some(leader) {
             return false;
         }
-        if known.refused.len() >= MOST_REFUSALS {
+        let is_first = !known.refused.contains_key(&slot);
+        if is_first && known.refused.len() >= MOST_REFUSED_SLOTS {
             known.refused.pop_first();
         }
-        let earlier = known.refused.remove(&slot);
-        known.refused.insert(slot, earlier.unwrap_or(at).max(at));
+        let new = Refused { leader: *leader, records: Vec::new(), lacking_at: None };
+        let records = &mut known.refused.entry(slot).or_insert(new).records;
+        records.insert(0, at);
+        records.truncate(MOST_REFUSALS_PER_SLOT);
         drop(known);
-        if earlier.is_none() {
+        if is_first {
             tracing::warn!(slot, %leader, "the log has sets that the slot's leader did not sign; they are not used");
         }
         false

@@ -359,6 +359,7 @@ fn open(
         let schedule = schedule.clone();
         move || schedule.lock().clone()
     });
+    let archive = Archive::new(reader.clone()).checked_by(signers);
 
     let room = Room::new(plan, settings.memory_limit.0);
     room.note_rows(ledger.sequencer().rows_in_use());
@@ -386,8 +387,8 @@ fn open(
         jobs: Channel::new(Semaphore::MAX_PERMITS),
         history: Mutex::new(History::new(limit)),
         commits: watch::Sender::new(()),
-        feed: Feed::new(reader.clone()).checked_by(signers.clone()),
-        archive: Archive::new(reader.clone()).checked_by(signers),
+        feed: Feed::new(reader.clone()).checked_by(archive.clone()),
+        archive,
         reader,
         readiness: Mutex::new(Readiness {
             mark_is_logged: false,

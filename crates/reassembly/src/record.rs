@@ -88,6 +88,12 @@ pub enum Record {
         /// The segment of the block's first `LateSet`. `None` before a `conflict`.
         first_segment: Option<u64>,
     },
+    /// The slot has a new *version*, which another key signed than the last. That is its records from here
+    /// on, or the late block whose `LateEnd` comes next. Readers use the version of the present leader.
+    NewLeader {
+        /// The slot, which has ended.
+        slot: u64,
+    },
 }
 
 /// A recovered set without its bytes.
@@ -150,7 +156,8 @@ pub enum Event {
         /// Exclusive.
         end: u64,
     },
-    /// A whole block of a slot that had already ended is now in the log.
+    /// A whole block of a slot that had already ended is now in the log. After a [`Record::NewLeader`], the
+    /// blob is the [`Position`] of one of its sets.
     Late { slot: u64, id: Root, parent_slot: u64, parent_id: Root },
 }
 
@@ -175,8 +182,7 @@ pub enum AbandonReason {
     Expired,
     /// It has more than [`MAX_SETS_PER_SLOT`](crate::MAX_SETS_PER_SLOT) sets.
     TooManySets,
-    /// Its logged sets are not by the leader that the schedule names now. Its earlier records are void,
-    /// its ending among them.
+    /// Its logged sets are not by the leader that the schedule names now, who has begun another block.
     Diverged,
 }
 
@@ -222,17 +228,6 @@ impl Record {
         borsh::from_slice(meta)
     }
 
-    /// The slot whose earlier records this one makes void, if any.
-    pub fn disowned_slot(&self) -> Option<u64> {
-        match *self {
-            Self::Event {
-                event: Event::Abandoned { slot, reason: AbandonReason::Diverged },
-                ..
-            } => Some(slot),
-            _ => None,
-        }
-    }
-
     /// The one slot that the record is about, if any.
     pub fn slot(&self) -> Option<u64> {
         match self {
@@ -241,7 +236,7 @@ impl Record {
             }
             Self::LateSet { set, .. } => Some(set.claim.key.slot),
             Self::Closed { slot } | Self::Parked { slot } | Self::Resumed { slot } => Some(*slot),
-            Self::LateEnd { slot, .. } => Some(*slot),
+            Self::LateEnd { slot, .. } | Self::NewLeader { slot } => Some(*slot),
             Self::Event { event, .. } => event.slot(),
             Self::Started { .. } | Self::Stopped => None,
             Self::Floor { .. } | Self::GivenUp { .. } | Self::Host { .. } => None,

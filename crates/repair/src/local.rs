@@ -82,6 +82,11 @@ impl LocalLog {
         held.flat_map(|page| page.slots).map(|(slot, held)| (slot, to_wire(held))).collect()
     }
 
+    /// See [`Archive::check_signer`].
+    pub(crate) fn check_signer(&self, slot: u64) {
+        self.read(self.archive.check_signer(slot));
+    }
+
     fn holding(&self, slot: u64) -> Option<Holding> {
         self.archive.holdings(slot).map(to_wire).filter(|held| !held.is_empty())
     }
@@ -133,9 +138,12 @@ impl Store for LocalLog {
             (RangeSet::from_iter(slots.iter().cloned()), self.lacking.lock().clone());
         let asked =
             slots.first().zip(slots.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        // The sequencer knows only a slot's newest version, and an older one may be its leader's.
+        let with_versions = self.archive.slots_with_versions();
         lacking
             .ranges(asked.start)
             .take_while(|it| it.start < asked.end)
+            .flat_map(|it| with_versions.holes(it))
             .for_each(|it| slots.remove(it));
         // A log that can't be read must not pass for one that lacks the slots.
         let Some(page) = self.read(self.archive.held_among(&Vec::from_iter(slots))) else {

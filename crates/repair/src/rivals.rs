@@ -53,6 +53,15 @@ fn disputes(
 ) -> Vec<(u64, Root, Request)> {
     // Without a slot's schedule, nothing of it can be checked.
     let slots = theirs.keys().copied().filter(|&slot| chain.leader(slot).is_some());
+    let differs = |(slot, mine): &(u64, Holding)| {
+        theirs
+            .get(slot)
+            .is_some_and(|it| (it.id, it.is_conflicted()) != (mine.id, mine.is_conflicted()))
+    };
+    let differing =
+        Vec::from_iter(log.held_among(slots).into_iter().filter(differs).map(|it| it.0));
+    // The log's version may be another key's. It is then no longer listed, and proves nothing.
+    differing.iter().for_each(|&slot| log.check_signer(slot));
     let dispute = |(slot, mine): (u64, Holding)| {
         let (theirs, id) = (theirs.get(&slot)?, mine.id.filter(|_| !mine.is_conflicted())?);
         let request = match theirs.id.filter(|&root| root != id) {
@@ -65,7 +74,7 @@ fn disputes(
         };
         Some((slot, id, request))
     };
-    log.held_among(slots).into_iter().filter_map(dispute).collect()
+    log.held_among(differing.into_iter()).into_iter().filter_map(dispute).collect()
 }
 
 /// The proof against the log's block that the answer gives, unless the log has one of that slot

@@ -14,6 +14,7 @@ mod slot_index;
 mod slots;
 mod summary;
 mod summary_store;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -69,7 +70,7 @@ pub struct Proof {
 #[derive(Clone)]
 pub struct Archive {
     reader: LogReader,
-    signers: Signers,
+    pub(crate) signers: Signers,
     /// `None` until the first refresh.
     slots: Arc<Mutex<Option<Slots>>>,
 }
@@ -148,7 +149,7 @@ impl Archive {
     pub fn holdings(&self, slot: u64) -> Option<Holdings> {
         let oldest = self.oldest();
         let holdings = |index: &SlotIndex| match index.first >= oldest
-            && !self.signers.has_refused(slot, index.first)
+            && !self.signers.has_refused(slot, index.first..=index.last_set)
         {
             true => index.holdings(),
             false => Holdings { ending: index.ending(), ..Holdings::default() },
@@ -169,8 +170,15 @@ impl Archive {
             let (begun, oldest) = (self.begun_among(ranges)?, self.oldest());
             let next = begun.get(MOST_SLOTS_PER_LOOK_UP - 1).map_or(u64::MAX, |last| last + 1);
             let (mut held, mut on_disk) = (Held { next, ..Held::default() }, BTreeSet::new());
+            let mut with_one_version = Vec::new();
+            for slot in begun {
+                match self.signed_version(slot)? {
+                    Some(index) => _ = held.slots.insert(slot, index.holdings()),
+                    None => with_one_version.push(slot),
+                }
+            }
             self.with_slots(|slots| {
-                for slot in begun {
+                for slot in with_one_version {
                     let is_whole = |it: &&SlotIndex| it.first >= oldest && !it.lacks_late_conflicts;
                     match slots.get(slot).filter(is_whole) {
                         Some(index) => _ = held.slots.insert(slot, self.usable(slot, index)),
@@ -196,10 +204,11 @@ impl Archive {
     }
 
     fn usable(&self, slot: u64, index: &SlotIndex) -> Holdings {
-        match self.signers.has_refused(slot, index.first) {
-            true => Holdings::default(),
-            false => index.holdings(),
+        if self.signers.has_refused(slot, index.first..=index.last_set) {
+            self.signers.note_lacking(slot, index.first);
+            return Holdings::default();
         }
+        index.holdings()
     }
 
     /// The log holds nothing of any lower slot. `None` if it holds no slot at all.
@@ -229,8 +238,6 @@ impl Archive {
         let late = self.with_slots(|slots| {
             wanted.iter().filter_map(|&slot| Some((slot, slots.late.segment_of(slot)?))).collect()
         });
-        let is_disowned = |slots: &mut Slots| wanted.iter().any(|&it| slots.late.is_disowned(it));
-        let need = if self.with_slots(is_disowned) == Some(true) { Need::Everything } else { need };
         let mut indexes = index_slots(&self.reader, wanted, need)?;
         read_late(&self.reader, late.unwrap_or_default(), |slot, late: SlotIndex| {
             let index = late.following(indexes.remove(&slot));
@@ -274,13 +281,11 @@ impl Archive {
         let reader = self.reader.reading_ahead();
         reader.will_read(sets.iter().map(|set| (set.position, set.most_image_bytes())));
         let signers = self.signers.clone();
-        let read = move |ArchivedSet { position, is_late, .. }| {
-            let set = WholeSet::from_image(reader.blob(position)?)
-                .map_err(|_| LedgerError::Undecodable(position))?;
-            let is_admitted = match is_late {
-                true => signers.admits_late_set(position, &set)?,
-                false => signers.admits_set(position, &set),
-            };
+        let read = move |logged| {
+            let (set, is_admitted) = read_set(&reader, &signers, logged)?;
+            if !is_admitted {
+                signers.note_lacking(set.key().slot, logged.position);
+            }
             Ok(is_admitted.then_some(set))
         };
         sets.into_iter().map(read).filter_map(Result::transpose)
@@ -294,6 +299,8 @@ impl Archive {
             let fragments = read_fragments(&self.reader, position)?;
             if self.signers.admits_fragments(position, &fragments) {
                 proofs.push(Proof { kind, fragments });
+            } else if kind.abandons() {
+                self.signers.note_lacking(slot, position);
             }
         }
         Ok(proofs)
@@ -364,6 +371,9 @@ impl Archive {
         answer: impl Fn(&SlotIndex) -> Option<T>,
     ) -> Result<T, LedgerError> {
         self.refresh()?;
+        if let Some(index) = unless_overtaken(|| self.signed_version(slot))? {
+            return Ok(answer(&index).unwrap_or_default());
+        }
         let (oldest, mut was_closed) = (self.oldest(), false);
         let from_memory = self.with_slots(|slots| {
             was_closed = slots.closed.contains(slot);
@@ -394,6 +404,21 @@ fn unless_overtaken<T>(mut read: impl FnMut() -> Result<T, LedgerError>) -> Resu
             outcome => return outcome,
         }
     }
+}
+
+/// A set, and whether it may be used.
+fn read_set(
+    reader: &LogReader,
+    signers: &Signers,
+    ArchivedSet { position, is_late, .. }: ArchivedSet,
+) -> Result<(WholeSet, bool), LedgerError> {
+    let set = WholeSet::from_image(reader.blob(position)?)
+        .map_err(|_| LedgerError::Undecodable(position))?;
+    let is_admitted = match is_late {
+        true => signers.admits_late_set(position, &set)?,
+        false => signers.admits_set(position, &set),
+    };
+    Ok((set, is_admitted))
 }
 
 /// The fragments in the blob of a conflict's record.

@@ -10,6 +10,7 @@
 mod blockless;
 mod moves;
 mod owed;
+mod refused;
 mod text;
 mod watched;
 mod writer;
@@ -25,6 +26,7 @@ use self::blockless::Blockless;
 use self::moves::Moves;
 pub(crate) use self::moves::Wait;
 pub(crate) use self::owed::{Loss, finished_runs};
+pub(crate) use self::refused::Refused;
 use self::watched::Watched;
 pub(crate) use self::writer::CursorWriter;
 
@@ -63,6 +65,8 @@ pub struct Cursor {
     conflicts: Watched<BTreeMap<u64, ConflictKinds>>,
     blockless: Watched<Blockless>,
     moves: Watched<Moves>,
+    /// The slots for each kind of [`Refused`].
+    refused: Watched<[SlotSet; 3]>,
     /// No fill has given a block of this slot or a higher one. `None` if that is not known.
     unfilled_from: Option<u64>,
     /// The text lacked the part that says which slots ended without a block.

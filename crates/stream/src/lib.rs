@@ -8,6 +8,7 @@ mod cursor;
 mod fault;
 mod head;
 mod lookahead;
+mod recheck;
 mod select;
 mod start;
 mod subscription;

@@ -9,14 +9,14 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use keelway_fragment::{Root, WholeSet};
+use keelway_fragment::{Root, SetKey, WholeSet};
 use keelway_ledger::Signers;
 use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{self as proto, Kind};
 use keelway_reassembly::{AbandonReason, ConflictKind, Event, decode_fragments};
 
 use crate::{
-    cursor::{Backlog, Cursor, Fit, Loss, OpenSlot},
+    cursor::{Backlog, Cursor, Fit, Loss, OpenSlot, Refused},
     fault::{Fault, oldest_checkpoint},
 };
 
@@ -154,8 +154,14 @@ fn note_links(cursor: &mut Cursor, kind: &Kind) {
 
 /// An event of the consumer's own, which ends these slots for it whatever the log goes on to say.
 fn end_alone(cursor: &mut Cursor, slots: RangeInclusive<u64>, kind: Kind) -> proto::Event {
-    note_links(cursor, &kind);
+    let event = own_event(cursor, kind);
     cursor.close_slots(slots);
+    event
+}
+
+/// An event that the log has no number for.
+pub(crate) fn own_event(cursor: &mut Cursor, kind: Kind) -> proto::Event {
+    note_links(cursor, &kind);
     proto::Event { seq: 0, unix_us: cursor.unix_us, cursor: String::new(), kind: Some(kind) }
 }
 
@@ -215,18 +221,13 @@ fn choose(
     logged: &Logged,
 ) -> Result<Choice, Fault> {
     Ok(Choice::Give(match logged.event {
-        // The consumer must discard even a whole block, and then wants the true one.
-        Event::Abandoned { slot, reason: AbandonReason::Diverged } if cursor.has_had(slot) => {
-            cursor.open.put(slot, OpenSlot::default());
-            Kind::Abandoned(proto::Abandoned {
-                slot,
-                reason: DIVERGED.into(),
-                ..Default::default()
-            })
-        }
+        // Only its sets can show whose block it is, so `recheck` tells of it.
         Event::Block { slot, .. }
-            if cursor.is_closed(slot) && signers.has_refused(slot, Position::default()) =>
+            if cursor.is_closed(slot)
+                && (cursor.was_refused(Refused::Range, slot)
+                    || signers.has_refused(slot, ..logged.position)) =>
         {
+            cursor.note_refused(Refused::Range, slot);
             return Ok(Choice::Skip);
         }
         Event::Range { slot, .. } | Event::Abandoned { slot, .. } if cursor.is_closed(slot) => {
@@ -241,7 +242,15 @@ fn choose(
         }
         Event::Block { slot, id, parent_slot, parent_id, .. }
         | Event::Late { slot, id, parent_slot, parent_id } => {
-            let Some(maybe_had) = cursor.wants_block(slot) else { return Ok(Choice::Skip) };
+            let wanted = match is_another_block_signed(log, signers, logged)? {
+                None => cursor.wants_block(slot),
+                Some(true) => cursor.wants_another_block(slot),
+                Some(false) => {
+                    cursor.note_refused(Refused::Late, slot);
+                    None
+                }
+            };
+            let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
             Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had })
         }
@@ -274,6 +283,7 @@ fn choose(
             let whole = WholeSet::from_image(image).ok().filter(|whole| *whole.root() == root);
             let whole = whole.ok_or_else(|| log.damaged(set))?;
             if !signers.admits_set(set, &whole) {
+                cursor.note_refused(Refused::Range, slot);
                 return Ok(Choice::Abandon { slot, reason: DIVERGED });
             }
             cursor.open.put(slot, OpenSlot::after(end, &root));
@@ -301,17 +311,11 @@ fn choose(
             let proof = decode_fragments(&log.blob(logged.position)?)
                 .map_err(|_| log.damaged(logged.position))?;
             if !signers.admits_fragments(logged.position, &proof) {
+                cursor.note_refused(Refused::Proof, slot);
                 return Ok(Choice::Skip);
             }
-            if kind != ConflictKind::ParentRoot {
-                cursor.rule_out_late(slot);
-            }
             let maybe_had = cursor.doubts_conflicts_of(slot);
-            if !proof.is_empty() {
-                cursor.note_conflict(slot, kind as u8);
-            }
-            let proof = proof.into_iter().map(Bytes::from).collect();
-            Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had })
+            conflict(cursor, SetKey { slot, index: set }, kind, proof, maybe_had)
         }
         Event::Drop { slot, set, reason, held, k } => Kind::Drop(proto::DroppedSet {
             slot,
@@ -334,6 +338,41 @@ fn choose(
     }))
 }
 
-fn bytes_of(root: Root) -> Bytes {
+/// Notes that the consumer is given this conflict.
+pub(crate) fn conflict(
+    cursor: &mut Cursor,
+    SetKey { slot, index: set }: SetKey,
+    kind: ConflictKind,
+    proof: Vec<Vec<u8>>,
+    maybe_had: bool,
+) -> Kind {
+    if kind != ConflictKind::ParentRoot {
+        cursor.rule_out_late(slot);
+    }
+    if !proof.is_empty() {
+        cursor.note_conflict(slot, kind as u8);
+    }
+    let proof = proof.into_iter().map(Bytes::from).collect();
+    Kind::Conflict(proto::Conflict { slot, set, kind: kind.to_string(), proof, maybe_had })
+}
+
+/// For the `late` of a slot that has had a new leader: whether the present one signed its block.
+fn is_another_block_signed(
+    log: &LogReader,
+    signers: &Signers,
+    logged: &Logged,
+) -> Result<Option<bool>, Fault> {
+    let Event::Late { .. } = logged.event else { return Ok(None) };
+    let Ok(at) = borsh::from_slice::<Position>(&log.blob(logged.position)?) else {
+        return Ok(None);
+    };
+    let set = match log.blob(at) {
+        Err(LogError::Trimmed { .. }) => return Ok(Some(true)),
+        image => WholeSet::from_image(image?).map_err(|_| log.damaged(at))?,
+    };
+    Ok(Some(signers.admits_set(at, &set)))
+}
+
+pub(crate) fn bytes_of(root: Root) -> Bytes {
     Bytes::copy_from_slice(&root)
 }

@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use keelway_ancestry::SlotSet;
-use keelway_ledger::Signers;
 use keelway_log::{LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_reassembly::{Record, SLOT_DURATION, SequencerSnapshot};
 use prost::Message;
 
 use crate::{
+    archive::Archive,
     cursor::{Cursor, CursorWriter, Loss, Wait, finished_runs},
     fault::{Fault, oldest_checkpoint},
     head::Head,
     lookahead::Lookahead,
+    recheck::Recheck,
     select::{Logged, end_condemned, leave_out_the_past, precede, select, tell_loss},
     start::{IfTooOld, Place, Present, locate, past_trim},
 };
@@ -23,6 +24,8 @@ use crate::{
 const BATCH_BYTES: usize = 96 << 10;
 /// Bounds a poll that skips what it reads.
 const LISTINGS_PER_POLL: usize = 4;
+/// Each can take a search of the log, during which live events wait.
+const RECHECKS_PER_POLL: usize = 4;
 
 /// What a poll of memory alone found.
 #[derive(Debug)]
@@ -51,7 +54,7 @@ pub struct ParentTimer {
 /// Opening one from any cursor that it gave out yields the events that followed that cursor.
 pub struct Subscription {
     log: LogReader,
-    signers: Signers,
+    recheck: Recheck,
     cursor: Cursor,
     lookahead: Lookahead,
     /// A batch that is given out even if it stays empty. The first is one, since it carries the first cursor.
@@ -128,6 +131,13 @@ impl Filling {
     }
 }
 
+fn text_of(writer: &mut Option<CursorWriter>, cursor: &mut Cursor) -> String {
+    let Some(writer) = writer else { return String::new() };
+    let text = writer.text_of(cursor);
+    debug_assert_eq!(text, cursor.to_string());
+    text.into()
+}
+
 impl Subscription {
     /// Finds `start` in the log. It reads the disk.
     pub fn open(log: LogReader, start: &Start) -> Result<Self, Refusal> {
@@ -155,7 +165,7 @@ impl Subscription {
         let greeting = Some(EventBatch { log_changed, ..EventBatch::default() });
         Ok(Self {
             log: log.reading_ahead(),
-            signers: Signers::default(),
+            recheck: Recheck::new(Archive::new(log.clone())),
             cursor,
             lookahead: Lookahead::starting_at(position),
             greeting,
@@ -174,9 +184,10 @@ impl Subscription {
         })
     }
 
-    /// Gives no range or proof that `signers` refuse. A slot with such a range ends as `diverged`.
-    pub fn checked_by(self, signers: Signers) -> Self {
-        Self { signers, ..self }
+    /// Gives no range or proof that the signers of this log's `archive` refuse. A slot with such a range ends
+    /// as `diverged`, and its block comes as `late` if a later schedule admits it.
+    pub fn checked_by(self, archive: Archive) -> Self {
+        Self { recheck: Recheck::new(archive), ..self }
     }
 
     /// Leaves every cursor empty, for a reader that never resumes. A cursor grows with each open slot.
@@ -244,7 +255,24 @@ impl Subscription {
             skipped_to = Some(log.segments().start);
             read = self.skip_what_was_trimmed(&log).and_then(|()| self.read_batch(&log));
         }
-        read.map_err(|fault| fault.into_refusal(&log))
+        Ok(read.map_err(|fault| fault.into_refusal(&log))?.or_else(|| self.recheck_refused()))
+    }
+
+    /// Runs at the log's end, where the cursor has had every event that the log has of these slots.
+    fn recheck_refused(&mut self) -> Option<EventBatch> {
+        let (mut batch, writer) = (Filling::default(), &mut self.writer);
+        for _ in 0..RECHECKS_PER_POLL {
+            let Some(slot) = self.recheck.next_slot(&self.cursor) else { break };
+            _ = self.recheck.look_at(slot, &mut self.cursor, |event, cursor| {
+                batch.push(event, text_of(writer, cursor));
+            });
+            if batch.is_full() {
+                break;
+            }
+        }
+        let has_news = !batch.events.is_empty() || self.recheck.next_slot(&self.cursor).is_some();
+        let events = has_news.then_some(batch.events)?;
+        Some(EventBatch { events, cursor: self.cursor_text(), ..EventBatch::default() })
     }
 
     fn skip_what_was_trimmed(&mut self, log: &LogReader) -> Result<(), Fault> {
@@ -269,16 +297,13 @@ impl Subscription {
     pub fn poll_memory(&mut self) -> Polled {
         match self.read_batch(&self.log.memory_only()) {
             Ok(Some(batch)) => Polled::Batch(batch),
-            Ok(None) => Polled::CaughtUp,
-            Err(_) => Polled::NeedsDisk,
+            Ok(None) if self.recheck.next_slot(&self.cursor).is_none() => Polled::CaughtUp,
+            Ok(None) | Err(_) => Polled::NeedsDisk,
         }
     }
 
     fn cursor_text(&mut self) -> String {
-        let Some(writer) = &mut self.writer else { return String::new() };
-        let text = writer.text_of(&mut self.cursor);
-        debug_assert_eq!(text, self.cursor.to_string());
-        text.into()
+        text_of(&mut self.writer, &mut self.cursor)
     }
 
     fn read_batch(&mut self, log: &LogReader) -> Result<Option<EventBatch>, Fault> {
@@ -385,7 +410,9 @@ impl Subscription {
                         return Ok(false);
                     }
                 }
-                if let Some(event) = select(log, &self.signers, &mut self.cursor, &logged)? {
+                event.slot().inspect(|&slot| self.recheck.look_again(slot));
+                let signers = &self.recheck.archive.signers;
+                if let Some(event) = select(log, signers, &mut self.cursor, &logged)? {
                     batch.push(event, self.cursor_text());
                 }
             }

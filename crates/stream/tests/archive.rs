@@ -311,7 +311,8 @@ fn an_audit_goes_down_to_the_signatures() {
     let sound = node.audit(&schedule_of(&leader()));
     assert_eq!((sound.sets, sound.proofs, sound.unscheduled, sound.faults.len()), (40, 1, 0, 0));
     assert_eq!(node.audit(&Schedule::from_leaders([])).unscheduled, 41);
-    assert_eq!(node.audit(&schedule_of(&Keypair::from_seed([2; 32]))).faults.len(), 41);
+    let corrected = node.audit(&schedule_of(&Keypair::from_seed([2; 32])));
+    assert_eq!((corrected.sets, corrected.by_other_keys, corrected.faults.len()), (0, 41, 0));
 
     let spoiled = Archive::new(node.reader()).sets(2).unwrap()[1].position;
     let file = format!("{:010}.segment", spoiled.segment());

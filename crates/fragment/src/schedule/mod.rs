@@ -64,14 +64,18 @@ impl Span {
         }
     }
 
+    /// The slots to which the two give different leaders.
+    fn clashes(&self, later: &Self) -> impl DoubleEndedIterator<Item = u64> {
+        let first = self.first_slot.max(later.first_slot);
+        let is_same =
+            Arc::ptr_eq(&self.table, &later.table) && self.entry(first) == later.entry(first);
+        let shared = (!is_same).then_some(first..=self.last_slot.min(later.last_slot));
+        shared.into_iter().flatten().filter(|&slot| self.leader(slot) != later.leader(slot))
+    }
+
     /// Fails if the two give a slot different leaders.
     fn check_against(&self, later: &Self) -> Result<(), ScheduleError> {
-        let first = self.first_slot.max(later.first_slot);
-        if Arc::ptr_eq(&self.table, &later.table) && self.entry(first) == later.entry(first) {
-            return Ok(());
-        }
-        let mut shared = first..=self.last_slot.min(later.last_slot);
-        shared.find(|&slot| self.leader(slot) != later.leader(slot)).map_or(Ok(()), |slot| {
+        self.clashes(later).next().map_or(Ok(()), |slot| {
             Err(ScheduleError::TwoLeaders {
                 slot,
                 leaders: [*self.leader(slot), *later.leader(slot)],
@@ -114,6 +118,16 @@ impl Schedule {
     pub fn corrected_by(&self, other: &Self) -> Self {
         let Ok(joined) = self.join(other, |_, _| Ok::<_, std::convert::Infallible>(()));
         joined
+    }
+
+    /// The highest slot that has another leader in `other`.
+    pub fn last_change_in(&self, other: &Self) -> Option<u64> {
+        let changes = self.spans.iter().flat_map(|own| {
+            let from_here = other.spans_from(own.first_slot).iter();
+            let met = from_here.take_while(|later| later.first_slot <= own.last_slot);
+            met.filter_map(|later| own.clashes(later).next_back())
+        });
+        changes.max()
     }
 
     fn join<E>(

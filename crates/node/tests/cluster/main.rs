@@ -10,6 +10,7 @@ mod promises;
 mod rig;
 mod rivals;
 mod roles;
+mod signers;
 mod substitutes;
 #[path = "../support/mod.rs"]
 mod support;

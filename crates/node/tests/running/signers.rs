@@ -33,7 +33,7 @@ fn story(events: &[Kind], slot: u64) -> Vec<&str> {
     let told = events.iter().filter_map(|event| match event {
         Kind::Range(it) if it.slot == slot => Some("range"),
         Kind::Block(it) if it.slot == slot => Some("block"),
-        Kind::Late(it) if it.slot == slot => Some("late"),
+        Kind::Late(it) if it.slot == slot => Some(if it.maybe_had { "maybe_had" } else { "late" }),
         Kind::Abandoned(it) if it.slot == slot => Some(&it.reason[..]),
         Kind::Conflict(_) => Some("conflict"),
         _ => None,
@@ -70,11 +70,15 @@ async fn a_corrected_leader_is_not_accused_and_its_block_replaces_the_strangers(
             if is_first {
                 rig.send(&node, &right.fragments());
             }
-            for from in [Start::Cursor(cursor.clone()), Start::Oldest] {
+            // A slot has one ending, so after a `block` the true one is only announced.
+            let resumed = if had.is_empty() { &["diverged", "late"][..] } else { &["maybe_had"] };
+            for (from, expected) in
+                [(Start::Cursor(cursor.clone()), resumed), (Start::Oldest, &["diverged", "late"])]
+            {
                 let is_last = |it: &Kind| matches!(it, Kind::Late(_) | Kind::Conflict(_));
                 let mut subscriber = node.subscribe(from).await.unwrap();
                 let events = read_until(&mut subscriber, is_last).await.unwrap();
-                assert_eq!(story(&events, TIP), ["diverged", "late"]);
+                assert_eq!(story(&events, TIP), expected);
                 assert!(
                     events.iter().any(|it| matches!(it, Kind::Late(it) if it.id[..] == right.id()))
                 );
@@ -129,6 +133,81 @@ async fn a_closed_slot_of_another_leader_is_neither_served_nor_held_against_its_
     let events = events_until(&node, is_block(child.slot)).await;
     assert_eq!(story(&events, TIP), ["diverged"]);
     assert!(fetched(&node, &wrong).await.is_err());
+}
+
+/// The events up to the last that is wanted, and the cursor after them.
+async fn read_on(node: &Node, from: Start, is_last: impl Fn(&Kind) -> bool) -> (Vec<Kind>, Start) {
+    let (mut subscriber, mut events) = (node.subscribe(from).await.unwrap(), Vec::new());
+    loop {
+        let batch = tokio::time::timeout(PATIENCE, subscriber.next_batch()).await.unwrap().unwrap();
+        events.extend(batch.events.into_iter().filter_map(|event| event.kind));
+        if events.iter().any(&is_last) {
+            return (events, Start::Cursor(batch.cursor));
+        }
+    }
+}
+
+fn is_late(block: &Block) -> impl Fn(&Kind) -> bool {
+    move |event| matches!(event, Kind::Late(it) if it.id[..] == block.id())
+}
+
+#[tokio::test]
+async fn the_key_that_a_wrong_schedule_names_voids_no_block() {
+    let mut rig = Rig::new(1);
+    let (honest, liars) = (rig.block(TIP, 3), Block::signed_by(&stranger(), TIP, 2, 5));
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    node.submit_fragments(honest.fragments()).await.unwrap();
+    drop(node);
+
+    write_schedule(&rig, 0, Some(TIP));
+    let node = start(&rig);
+    node.submit_fragments(liars.fragments()).await.unwrap();
+    let (events, misled) = read_on(&node, Start::Oldest, is_late(&liars)).await;
+    assert_eq!(story(&events, TIP), ["diverged", "late"]);
+    drop(node);
+
+    write_schedule(&rig, 0, None);
+    rig.settings.window_behind = 2;
+    // The slot is in the window, and then closed.
+    for tip in [TIP + 1, TIP + 500] {
+        let node = start(&rig);
+        node.set_tip(Some(tip));
+        wait_for(&node, |_| tip == TIP + 1 || has_closed(&rig, TIP));
+        assert!(fetched(&node, &honest).await.unwrap() == honest.bytes);
+        assert!(fetched(&node, &liars).await.is_err());
+        let (events, _) = read_on(&node, misled.clone(), is_late(&honest)).await;
+        assert_eq!(story(&events, TIP), ["maybe_had"]);
+
+        node.submit_fragments(rig.block(tip, 1).fragments()).await.unwrap();
+        let events = events_until(&node, is_block(tip)).await;
+        assert_eq!(story(&events, TIP), ["range", "range", "range", "block"]);
+    }
+}
+
+#[tokio::test]
+async fn what_a_consumer_is_refused_under_a_wrong_schedule_comes_once_that_is_corrected() {
+    let rig = Rig::new(1);
+    let (block, rival) = (rig.block(TIP, 3), Block::signed_by(&rig.leader, TIP, 1, 9));
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    node.submit_fragments(block.fragments()).await.unwrap();
+    events_until(&node, is_block(TIP)).await;
+    node.submit_fragments(rival.fragments()[..1].to_vec()).await.unwrap();
+    node.submit_fragments(rig.block(TIP + 1, 1).fragments()).await.unwrap();
+    drop(node);
+
+    write_schedule(&rig, 0, Some(TIP));
+    let (events, cursor) = read_on(&start(&rig), Start::Oldest, is_block(TIP + 1)).await;
+    assert_eq!(story(&events, TIP), ["diverged"]);
+
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    let (events, cursor) = read_on(&node, cursor, |it| matches!(it, Kind::Conflict(_))).await;
+    assert_eq!(story(&events, TIP), ["late", "conflict"]);
+    node.submit_fragments(rig.block(TIP + 2, 1).fragments()).await.unwrap();
+    let (events, _) = read_on(&node, cursor, is_block(TIP + 2)).await;
+    assert_eq!(story(&events, TIP), [""; 0]);
 }
 
 fn has_closed(rig: &Rig, slot: u64) -> bool {

@@ -120,7 +120,7 @@ impl Sequencer {
         mut fragments: Vec<FragmentBuf>,
         turn: &mut Turn<'_>,
     ) {
-        // A start can't check a slot whose schedule comes later. The owner then knows the void sets, so the
+        // A start can't check a slot whose schedule comes later. The owner then knows the other key's sets, so the
         // slot is closed, and its block comes from a peer.
         let is_first = self.slots.get(&key.slot).is_some_and(|it| !it.conflicts.contains(&kind));
         if is_first && self.disown_if_unsigned(key.slot, turn) {

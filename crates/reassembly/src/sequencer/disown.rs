@@ -1,18 +1,17 @@
 //! Slots whose logged sets are not by the leader that the schedule names now.
 //!
-//! Such a slot is abandoned as `diverged`, even after its `block`, which voids all its earlier records.
-//! It then goes on like an expired slot that has no set yet, so the true leader's block comes as `late`.
-//!
-//! That can't be undone, and the schedule may be what is wrong. So it waits until the leader that the
-//! schedule names has signed something for the slot. Until then, the check at each read hides the sets.
+//! The schedule may be what is wrong, so nothing is logged on its word. Such a slot is only *doubted*, in
+//! memory, and repair looks for its block. Once the present leader has signed something for it, a
+//! `NewLeader` record begins another version, whose block comes as `late`. The earlier one stays in the log.
 
 use bytes::Bytes;
 use keelway_fragment::SetKey;
+use keelway_log::Position;
 
 use super::row::Logged;
 use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
-use crate::{AbandonReason, Event};
+use crate::{AbandonReason, Record};
 
 impl Sequencer {
     /// Notes each tracked slot that another key began. The owner is not told of its sets, and so takes the
@@ -23,20 +22,36 @@ impl Sequencer {
         self.restored.retain(|slot, _| !self.doubted.contains(slot));
     }
 
+    /// The slots that [`Sequencer::doubt_unsigned`] has found, and that are still tracked.
+    pub fn doubted_slots(&self) -> impl Iterator<Item = u64> {
+        self.doubted.iter().copied()
+    }
+
+    /// Takes the slots of which readers found no set by the present leader, each with how far they had
+    /// read, in place of the last ones. Those that are closed want a late block.
+    pub fn doubt_closed(&mut self, slots: impl IntoIterator<Item = (u64, Position)>) {
+        let holds = |&(slot, end): &(u64, Position)| {
+            self.is_retired(slot) && self.late.new_leader_at(slot) < Some(end)
+        };
+        self.doubted_closed = slots.into_iter().filter(holds).map(|(slot, _)| slot).collect();
+    }
+
     /// Runs when something that the slot's present leader signed has come, before it is filed.
     pub(super) fn disown_if_doubted(&mut self, slot: u64, turn: &mut Turn<'_>) {
-        if self.doubted.remove(&slot) {
+        if !self.doubted.is_empty()
+            && !self.closing.contains_key(&slot)
+            && self.doubted.remove(&slot)
+        {
             self.disown_if_unsigned(slot, turn);
         }
     }
 
-    /// Returns whether it did.
+    /// Returns whether it did. A slot that has had its ending gets no other.
     pub(super) fn disown_if_unsigned(&mut self, slot: u64, turn: &mut Turn<'_>) -> bool {
         let is_unsigned = self.is_unsigned(slot, turn.store);
         if is_unsigned {
-            self.counters.abandoned += 1;
-            let event = Event::Abandoned { slot, reason: AbandonReason::Diverged };
-            self.emit(event, Bytes::new(), turn);
+            self.abandon(slot, AbandonReason::Diverged, turn);
+            self.append(Record::NewLeader { slot }, Bytes::new(), turn);
         }
         is_unsigned
     }
@@ -51,8 +66,15 @@ impl Sequencer {
         first.is_some_and(|(at, is_whole)| !store.is_signed(at, is_whole))
     }
 
-    /// Forgets all of a disowned slot but where its records begin.
+    /// The blob of a slot's `late`, given where one of the block's sets is logged.
+    pub(super) fn late_blob(&self, slot: u64, set: Position) -> Bytes {
+        let stored = self.late.new_leader_at(slot).and_then(|_| borsh::to_vec(&set).ok());
+        stored.unwrap_or_default().into()
+    }
+
+    /// Forgets all of a slot's last version but where its records begin.
     pub(super) fn forget_sets(&mut self, slot: u64) {
+        self.doubted_closed.remove_slots(slot..=slot);
         self.restored.remove(&slot);
         let Some(state) = self.slots.get_mut(&slot) else { return };
         let old = std::mem::replace(state, Slot::new(slot));

@@ -117,10 +117,9 @@ pub struct LateBlocks {
     /// this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
     conflicts: BTreeMap<(u64, ConflictKind), Position>,
-    /// The slots whose earlier records are void, each with the segment of the record that says so. Empty if
-    /// the checkpoint ends before this field.
+    /// Each slot's latest [`Record::NewLeader`]. Empty if the checkpoint ends before this field.
     #[borsh(deserialize_with = "super::restore::read_if_present")]
-    disowned: BTreeMap<u64, u64>,
+    new_leaders: BTreeMap<u64, Position>,
 }
 
 impl LateBlocks {
@@ -143,9 +142,9 @@ impl LateBlocks {
             }
         }
         self.note_conflicts(record, position);
-        if let Some(slot) = record.disowned_slot() {
+        if let Record::NewLeader { slot } = *record {
             self.wanted.insert(slot);
-            self.disowned.insert(slot, position.segment());
+            self.new_leaders.insert(slot, position);
             self.conflicts.retain(|(of, _), at| *of != slot || *at > position);
         }
         match *record {
@@ -199,9 +198,14 @@ impl LateBlocks {
         kinds.filter_map(move |&kind| Some((kind, *self.conflicts.get(&(slot, kind))?)))
     }
 
-    /// Whether the slot's first records are void, so that a `block` among them is not its last word.
-    pub fn is_disowned(&self, slot: u64) -> bool {
-        self.disowned.contains_key(&slot)
+    /// Where the slot's latest [`Record::NewLeader`] is. `None` if it has only one version.
+    pub fn new_leader_at(&self, slot: u64) -> Option<Position> {
+        self.new_leaders.get(&slot).copied()
+    }
+
+    /// The slots that have several versions.
+    pub fn with_new_leaders(&self) -> impl Iterator<Item = u64> {
+        self.new_leaders.keys().copied()
     }
 
     /// For a checkpoint that was read: whether 0.5.0 or later wrote it. Those check every late block.
@@ -209,9 +213,15 @@ impl LateBlocks {
         !self.far_links.were_missing
     }
 
-    /// The segment in which a slot's late block, or the conflict that it showed, starts.
+    /// The segment in which a slot's latest late block, or the conflict that it showed, starts.
     pub fn segment_of(&self, slot: u64) -> Option<u64> {
-        self.by_segment.iter().find(|(_, slots)| slots.contains(slot)).map(|(&segment, _)| segment)
+        self.segments_of(slot).next_back()
+    }
+
+    /// The same for each of its versions.
+    pub fn segments_of(&self, slot: u64) -> impl DoubleEndedIterator<Item = u64> {
+        let with_slot = self.by_segment.iter().filter(move |(_, slots)| slots.contains(slot));
+        with_slot.map(|(&segment, _)| segment)
     }
 
     /// The segments with sets from tries at a slot's late block that were cut short.
@@ -230,7 +240,7 @@ impl LateBlocks {
         self.by_segment = self.by_segment.split_off(&segment);
         self.unfinished.retain(|_, segments| segments.last() >= Some(&segment));
         self.conflicts.retain(|_, position| position.segment() >= segment);
-        self.disowned.retain(|_, at| *at >= segment);
+        self.new_leaders.retain(|_, at| at.segment() >= segment);
         self.links.forget_before(segment);
     }
 }
@@ -248,6 +258,11 @@ impl Sequencer {
     /// Returns false if no further part is of use: the slot wants none, or the part is out of order.
     pub fn log_late(&mut self, part: LatePart, now: Now, store: &mut dyn Store) -> bool {
         let turn = &mut Turn { now, store };
+        let key = match &part {
+            LatePart::Set { set, .. } => set.key(),
+            LatePart::Conflict(proof) => proof.key(),
+        };
+        self.disown_if_doubted(key.slot, turn);
         match part {
             LatePart::Set { set, .. } if self.is_collecting_late(set.key().slot) => {
                 self.backlog.credit(set.key().slot, set.coding().shape.k.into());
@@ -299,7 +314,8 @@ impl Sequencer {
     }
 
     fn wants_late(&self, slot: u64) -> bool {
-        self.late.wanted.contains(slot) && !self.slots.contains_key(&slot)
+        (self.late.wanted.contains(slot) || self.doubted_closed.contains(slot))
+            && !self.slots.contains_key(&slot)
     }
 
     fn is_collecting_late(&self, slot: u64) -> bool {
@@ -339,7 +355,7 @@ impl Sequencer {
             let (parent_slot, parent_id) = (first.parent_slot()?, first.chained_root);
             self.end_late(slot, Some(first_segment), turn);
             let late = Event::Late { slot, id: claim.root, parent_slot, parent_id };
-            self.emit(late, Bytes::new(), turn);
+            self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);
             self.check_parent_root(slot, turn);
             self.check_children(slot, turn);
         }
@@ -347,6 +363,9 @@ impl Sequencer {
     }
 
     fn end_late(&mut self, slot: u64, first_segment: Option<u64>, turn: &mut Turn<'_>) {
+        if self.doubted_closed.contains(slot) {
+            self.append(Record::NewLeader { slot }, Bytes::new(), turn);
+        }
         // A slot of a gap has no record yet. Readers of the log find slots among the closed ones.
         if !self.closed.contains(slot) {
             self.append(Record::Closed { slot }, Bytes::new(), turn);

@@ -121,6 +121,8 @@ pub struct Sequencer {
     parked: BTreeSet<u64>,
     /// See [`Self::doubt_unsigned`].
     doubted: BTreeSet<u64>,
+    /// See [`Self::doubt_closed`].
+    doubted_closed: SlotSet,
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,
@@ -429,7 +431,12 @@ impl Sequencer {
         }
     }
 
-    fn emit(&mut self, event: Event, blob: Bytes, turn: &mut Turn<'_>) {
+    fn emit(&mut self, event: Event, mut blob: Bytes, turn: &mut Turn<'_>) {
+        if let Event::Late { slot, .. } = event
+            && let Some(first) = self.slots.get(&slot).and_then(|state| state.rows.get(0))
+        {
+            blob = self.late_blob(slot, first.position);
+        }
         if let Event::Conflict { slot, .. }
         | Event::Drop { slot, reason: DropReason::Pressure, .. } = event
         {

@@ -104,9 +104,7 @@ impl Sequencer {
     pub fn lacking(&self, window: Window) -> Lacking {
         let begins_at = self.missed.floor.map_or(u64::MAX, |floor| floor.max(self.begins_at));
         let decided = self.slots.iter().filter(|(_, state)| !state.may_complete());
-        // A slot that is still logging its drops can't take a late block yet.
         let mut ended = self.late.wanted.clone();
-        self.closing.keys().for_each(|&slot| ended.remove_run(slot..slot + 1));
         // In the regular window, repair goes on with an expired slot as with an open one.
         let mut gaps = self.missed.gaps.clone();
         for (&slot, state) in &self.slots {
@@ -114,6 +112,10 @@ impl Sequencer {
                 [&mut ended, &mut gaps].into_iter().for_each(|it| it.remove_run(slot..slot + 1));
             }
         }
+        self.doubted.iter().for_each(|&slot| ended.insert(slot));
+        self.doubted_closed.runs().for_each(|run| ended.insert_slots(run));
+        // A slot that is still logging its drops can't take a late block yet.
+        self.closing.keys().for_each(|&slot| ended.remove_run(slot..slot + 1));
         Lacking {
             slots: begins_at.min(window.first)..window.last.saturating_add(1),
             closed: self.closed.clone(),

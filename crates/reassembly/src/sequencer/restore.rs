@@ -143,7 +143,7 @@ impl Sequencer {
             }
         }
         self.late.note(record, position);
-        if let Some(slot) = record.disowned_slot() {
+        if let Record::NewLeader { slot } = *record {
             self.forget_sets(slot);
         }
         let closing =
@@ -155,6 +155,7 @@ impl Sequencer {
                 self.forget_root(row.root, SetKey { slot, index });
             }
             self.closed.insert(slot);
+            self.doubted.remove(&slot);
             return;
         }
         let is_tracked =

@@ -297,6 +297,7 @@ impl Slot {
                 self.later_remnants.push((claim.key.index, position));
             }
             Record::Event { event, .. } => self.note_event(event),
+            Record::NewLeader { .. } => self.end(Ending::Expired),
             _ => {}
         }
         self.pass_logged_sets();

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use keelway_fragment::{Schedule, WholeSet};
 use keelway_ledger::{Checkpoint, LedgerError, decode_record};
 use keelway_log::{Entry, LogError, LogReader, Position};
-use keelway_reassembly::{Claim, Event, ProofError, Record, decode_fragments, verify_proof};
+use keelway_reassembly::{
+    Claim, Event, ProofError, Record, SlotSet, decode_fragments, verify_proof,
+};
 
 /// What a check found.
 #[derive(Debug, Default)]
@@ -21,6 +23,10 @@ pub struct Audit {
     pub proofs: u64,
     /// Sets and proofs whose leader is not in the schedule.
     pub unscheduled: u64,
+    /// Sets and proofs that another key signed than their slot's leader. A node does not use them.
+    pub by_other_keys: u64,
+    /// The slots of those.
+    pub slots_of_other_keys: SlotSet,
     /// Each names a file and an offset.
     pub faults: Vec<String>,
 }
@@ -32,6 +38,8 @@ impl AddAssign for Audit {
         self.sets += other.sets;
         self.proofs += other.proofs;
         self.unscheduled += other.unscheduled;
+        self.by_other_keys += other.by_other_keys;
+        other.slots_of_other_keys.runs().for_each(|run| self.slots_of_other_keys.insert_slots(run));
         self.faults.extend(other.faults);
     }
 }
@@ -71,6 +79,11 @@ impl Audit {
         Some(())
     }
 
+    fn note_other_key(&mut self, slot: u64) {
+        self.by_other_keys += 1;
+        self.slots_of_other_keys.insert(slot);
+    }
+
     /// Checks a blob against its record and the schedule.
     fn judge(
         &mut self,
@@ -88,11 +101,8 @@ impl Audit {
                 }
                 match schedule.leader(slot) {
                     Some(leader) if set.is_signed_by(leader) => self.sets += 1,
-                    Some(leader) => {
-                        return Err(format!(
-                            "a set of slot {slot} is not signed by its scheduled leader, {leader}"
-                        ));
-                    }
+                    Some(leader) if !set.root_is_signed_by(leader) => self.note_other_key(slot),
+                    Some(_) => return Err(format!("a set of slot {slot} does not give its root")),
                     None => self.unscheduled += 1,
                 }
             }
@@ -101,6 +111,7 @@ impl Audit {
                 match verify_proof(kind, slot, &proof, schedule, chain_version) {
                     Ok(()) => self.proofs += 1,
                     Err(ProofError::Unscheduled(_)) => self.unscheduled += 1,
+                    Err(ProofError::NotAuthentic(_)) => self.note_other_key(slot),
                     Err(why) => return Err(format!("a proof fails: {why}")),
                 }
             }

@@ -157,6 +157,10 @@ pub trait SlotRecords {
 }
 
 impl<T: SlotRecords> LateRecords<T> {
+    pub fn is_under_way(&self) -> bool {
+        self.latest.is_some() || self.ending.is_some()
+    }
+
     /// Takes in any record. `Break` says that it was a late one, with the result if it was the last.
     pub fn note(&mut self, position: Position, record: &Record) -> ControlFlow<Option<(u64, T)>> {
         let (slot, starts, is_end) = match *record {
@@ -206,6 +210,6 @@ pub fn read_late<T: SlotRecords>(
     Ok(())
 }
 
-fn stop_if(is_last: bool) -> ControlFlow<()> {
+pub(super) fn stop_if(is_last: bool) -> ControlFlow<()> {
     if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }

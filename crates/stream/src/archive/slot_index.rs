@@ -104,9 +104,12 @@ struct SetRow {
 }
 
 /// One slot's records.
+#[derive(Clone)]
 pub struct SlotIndex {
     /// Its first record.
     pub first: Position,
+    /// Its last set, or else its first record.
+    pub last_set: Position,
     /// In index order. `None` once let go: the log's own indexes still have them.
     sets: Option<Vec<SetRow>>,
     /// One bit for each logged data index. Emptied when the block is complete.
@@ -119,12 +122,15 @@ pub struct SlotIndex {
     /// It takes in the slot's late block, or the conflict that this showed.
     pub is_late: bool,
     has_late_sets: bool,
+    /// Another key's version of the slot follows it.
+    pub is_replaced: bool,
 }
 
 impl SlotIndex {
     pub fn new(first: Position) -> Self {
         Self {
             first,
+            last_set: first,
             sets: Some(Vec::new()),
             covered: FixedBitSet::new(),
             facts: Holdings::default(),
@@ -132,6 +138,7 @@ impl SlotIndex {
             lacks_late_conflicts: false,
             is_late: false,
             has_late_sets: false,
+            is_replaced: false,
         }
     }
 
@@ -142,8 +149,9 @@ impl SlotIndex {
 
     /// Takes in one of the slot's records.
     pub fn note(&mut self, position: Position, record: &Record) {
-        if record.disowned_slot().is_some() {
+        if matches!(record, Record::NewLeader { .. }) {
             *self = Self { sets: self.sets.as_ref().map(|_| Vec::new()), ..Self::new(position) };
+            self.facts.ending = Some(Ending::Abandoned(AbandonReason::Diverged));
         }
         self.has_late_sets |= matches!(record, Record::LateSet { logged_at: None, .. });
         match record {
@@ -201,6 +209,7 @@ impl SlotIndex {
     }
 
     fn list_set(&mut self, position: Position, claim: &Claim) {
+        self.last_set = self.last_set.max(position);
         // A late block can reuse sets that were logged long before it.
         if position < self.first {
             let sooner = self.first.segment() - position.segment();

@@ -95,6 +95,9 @@ impl Slots {
         }
         let Some(slot) = record.slot() else { return };
         if self.closed.contains(slot) {
+            if matches!(record, Record::NewLeader { .. }) {
+                self.take_cached(slot);
+            }
             let cached = self.cached.get_mut(&slot).into_iter();
             return cached.for_each(|index| index.add_proofs(self.late.conflicts_of(slot)));
         }

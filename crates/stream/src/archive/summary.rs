@@ -170,8 +170,10 @@ impl Draft {
 
     /// Takes in one of the slot's records, and returns whether it is the last.
     pub fn note(&mut self, position: Position, record: &Record) -> bool {
-        if let Some(slot) = record.disowned_slot() {
+        if let Record::NewLeader { slot } = *record {
+            let ended_at = self.summary.ending.map_or(0, |(_, unix_us)| unix_us);
             *self = Self::new(slot, self.first_segment, false);
+            self.summary.ending = Some((Ending::Abandoned(AbandonReason::Diverged), ended_at));
         }
         let summary = &mut self.summary;
         match *record {

@@ -45,12 +45,6 @@ impl Cursor {
         self.blockless.before_start.extend(slot.map(|slot| 0..=slot));
     }
 
-    /// Whether the consumer was given an ending of this slot after which it awaits no block.
-    pub(crate) fn has_had(&self, slot: u64) -> bool {
-        let Blockless { slots, before_start, .. } = &*self.blockless;
-        self.is_closed(slot) && !slots.contains(&slot) && !before_start.contains(&slot)
-    }
-
     /// Whether the consumer wants to hear of a whole block of `slot`, and if so whether it may have had it.
     pub(crate) fn wants_block(&self, slot: u64) -> Option<bool> {
         let Blockless { slots, has_left_a_log, before_start } = &*self.blockless;

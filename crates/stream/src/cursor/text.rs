@@ -90,6 +90,10 @@ impl Cursor {
             &*self.moves,
         );
         let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
+        if self.refused.iter().any(|slots| !slots.is_empty()) {
+            let part = self.refused.each_ref().map(|slots| RunsOf(move || slots.runs()));
+            bytes = postcard::to_extend(&part, bytes).expect("every length is known");
+        }
         bytes.extend(self.unfilled_from.into_iter().flat_map(unfilled::part));
         bytes
     }
@@ -104,6 +108,7 @@ impl Cursor {
             self.unavailable.take_change(),
             self.blockless.take_change(),
             self.moves.take_change(),
+            self.refused.take_change(),
         ];
         changes.iter().any(|&change| change != Change::Nothing)
     }
@@ -128,6 +133,7 @@ impl Cursor {
             Some(moves) => *it.moves = moves,
             None => it.guess_moves(),
         }
+        *it.refused = take::<[Slots; 3]>(rest)?.unwrap_or_default().map(|slots| slots.set());
         let (owed_from, owed, timed, unavailable) = owed.unwrap_or_else(|| {
             // This cursor does not list its owed slots, so any of its holes may hold a missing parent.
             let lowest = lowest.into_iter().chain(it.open.keys().copied()).min();

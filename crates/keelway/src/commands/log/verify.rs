@@ -38,7 +38,8 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     for fault in log.faults.iter().take(MOST_FAULTS_SHOWN) {
         writeln!(out, "{fault}")?;
     }
-    let Audit { records, blob_bytes, sets, proofs, unscheduled, ref faults } = log;
+    let Audit { records, blob_bytes, sets, proofs, unscheduled, by_other_keys, ref faults, .. } =
+        log;
     let bytes = units::bytes(blob_bytes);
     writeln!(
         out,
@@ -50,10 +51,23 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
             "{unscheduled} more have only had their checksums checked: give their leaders with --schedule."
         )?;
     }
+    if let Some((first, last)) = log.slots_of_other_keys.first().zip(log.slots_of_other_keys.last())
+    {
+        writeln!(
+            out,
+            "{by_other_keys} more, in slots {first} to {last}, are not signed by their scheduled leaders. A node with this schedule does not use them."
+        )?;
+    }
+    // A corrected leader leaves some such sets. If there are no others, the schedule is more likely wrong.
+    let fits_schedule = by_other_keys == 0 || sets > 0;
     let takeover = keelway_node::takeover_fault(&RealDisk::open_read_only(&folder.data_dir)?);
     takeover.iter().try_for_each(|fault| writeln!(out, "{fault}"))?;
     match faults.len() {
         0 if takeover.is_some() => writeln!(out, "The log itself is sound.")?,
+        0 if !fits_schedule => writeln!(
+            out,
+            "No damage found, but no set fits the schedule. Check that it is the right one."
+        )?,
         0 => writeln!(out, "No damage found.")?,
         count if is_log_sound => writeln!(
             out,
@@ -64,7 +78,7 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
             "Faults found: {count}. To start again with an empty log, run `keelway log reset`."
         )?,
     }
-    Ok(verdict(faults.is_empty() && takeover.is_none()))
+    Ok(verdict(faults.is_empty() && takeover.is_none() && fits_schedule))
 }
 
 /// Checks all segments, several at a time.

@@ -1,0 +1,66 @@
+//! The slots that the consumer was refused because their leader had not signed them. The schedule may have
+//! been at fault, so they are looked at again under each later one.
+
+use keelway_ancestry::SlotSet;
+
+use super::Cursor;
+
+/// Past this many, runs are joined. A slot between them costs only a look.
+const MOST_RUNS: usize = 32;
+
+/// What was refused of a slot.
+#[derive(Clone, Copy)]
+pub(crate) enum Refused {
+    /// A range of its first version.
+    Range,
+    /// The `late` of a later version.
+    Late,
+    Proof,
+}
+
+impl Cursor {
+    pub(crate) fn note_refused(&mut self, what: Refused, slot: u64) {
+        let slots = &mut self.refused[what as usize];
+        slots.insert(slot);
+        slots.fill_narrowest_holes(MOST_RUNS);
+    }
+
+    pub(crate) fn was_refused(&self, what: Refused, slot: u64) -> bool {
+        self.refused[what as usize].contains(slot)
+    }
+
+    /// The lowest refused slot that has ended, and is none of these.
+    pub(crate) fn next_refused(&self, passed: &SlotSet) -> Option<u64> {
+        let first_of = |slots: &SlotSet| {
+            let left = slots.within(0..u64::MAX).flat_map(|run| passed.holes(run));
+            left.flat_map(|run| self.ancestry.ended().within(run)).next().map(|run| run.start)
+        };
+        self.refused.iter().filter_map(first_of).min()
+    }
+
+    /// Forgets a refusal, and with it the slots right below that never had an event.
+    pub(crate) fn clear_refused(&mut self, what: Refused, slot: u64) {
+        let first = self.ancestry.ended().last_below(slot).map_or(0, |below| below + 1);
+        let slots = &mut self.refused[what as usize];
+        slots.remove_slots(first..=slot);
+        slots.fill_narrowest_holes(MOST_RUNS);
+    }
+
+    /// Whether the consumer wants to hear of a block of a refused slot, and if so whether it may have had it.
+    pub(crate) fn wants_refused_block(&self, slot: u64) -> Option<bool> {
+        let is_awaited = self.blockless.slots.contains(&slot);
+        (self.is_closed(slot) && self.wants_block(slot).is_some()).then_some(!is_awaited)
+    }
+
+    /// The same for a block by another key than the slot's last, which is news even after a `block`.
+    pub(crate) fn wants_another_block(&self, slot: u64) -> Option<bool> {
+        let is_owed = slot >= self.from_slot && !self.blockless.before_start.contains(&slot);
+        is_owed.then(|| !self.blockless.slots.contains(&slot))
+    }
+
+    /// Whether the cursor knows that the consumer has a proof of this kind.
+    pub(crate) fn has_proof(&self, slot: u64, kind: u8) -> bool {
+        let kinds = self.conflicts.get(&slot).copied().unwrap_or_default();
+        (kinds.from_this_log | kinds.from_earlier_logs) & super::bit_of(kind) != 0
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use super::{Debt, Heard, SETTLING_US, debt, partition_over};
+use super::{Debt, Heard, debt};
 use crate::findings::{Findings, hold};
 use crate::proto::{Block, Late, event::Kind};
 use crate::record::{Conduct, Disk, FullDisk, Life, MS, NodeRecord, Record, SECOND};
@@ -11,10 +11,7 @@ use crate::scenario::Scenario;
 /// How far apart two sends must be before a node surely took them in that order.
 const QUEUEING_US: u64 = 200 * MS;
 
-/// Every node reports each lie that node 0 reported or was surely told. But beyond the window a node
-/// asks only for slots that it lacks. So after a partition that outlasted the window, it is not owed
-/// the proof of a block that it has, nor a `parent_root`, which leaves its block sound. The same holds
-/// for a block that it delivered just before an outage that outlasted the window.
+/// Every node reports each lie that node 0 reported or was surely told, after any outage or partition.
 /// A `parent_root` is a conflict only at a node that has the parent's block.
 pub(super) fn conflicts_owed(
     record: &Record,
@@ -27,7 +24,6 @@ pub(super) fn conflicts_owed(
         conflicts.filter_map(|(got, _)| got.slot()).collect()
     };
     let reported: Vec<_> = record.nodes.iter().map(conflicted).collect();
-    let blocks: Vec<_> = record.nodes.iter().map(|node| node.prompt().blocks()).collect();
     let whole: Vec<_> = record.nodes.iter().map(|node| node.prompt().whole_blocks()).collect();
     for (slot, signed) in &record.sent.slots {
         let Conduct::Lie(kind) = signed.conduct else { continue };
@@ -39,24 +35,10 @@ pub(super) fn conflicts_owed(
         if heard.all_of(signed) && evident || reported.len() > 1 && reported[0].contains(slot) {
             for (number, reported) in reported.iter().enumerate() {
                 let node = &record.nodes[number];
-                let is_apart = |slot| {
-                    partition_over(record, slot, scenario)
-                        .is_some_and(|it| it.side.contains(&number) != it.side.contains(&0))
-                };
-                let owed = debt(record, node, *slot, scenario);
-                let had_block_at_once = || {
-                    let by_us = signed.sending().map_or(0, |it| it.end + SETTLING_US);
-                    let mut early = node.prompt().kinds().filter(|(got, _)| got.unix_us < by_us);
-                    early.any(|(_, kind)| matches!(kind, Kind::Block(it) if it.slot == *slot))
-                };
                 let kept = reported.contains(slot)
-                    || owed == Debt::OnlyNamed
+                    || debt(record, node, *slot, scenario) == Debt::OnlyNamed
                     || kind == "parent_root"
-                        && !whole[number].contains_key(&signed.sets[0].parent_slot)
-                    || owed == Debt::AfterOutage && had_block_at_once()
-                    || is_apart(*slot) && blocks[number].contains_key(slot)
-                    || kind == "parent_root"
-                        && [*slot, signed.sets[0].parent_slot].into_iter().any(is_apart);
+                        && !whole[number].contains_key(&signed.sets[0].parent_slot);
                 hold!(findings, "conflicts", kept, "node {number} kept quiet on {kind} in {slot}");
             }
         }

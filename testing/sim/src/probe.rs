@@ -18,17 +18,18 @@ pub(crate) struct Probe {
     node: usize,
     /// The number of its filling consumer.
     consumer: usize,
-    /// The blocks that honest nodes were serving when it began.
-    held: BTreeSet<BlockName>,
+    /// The blocks that honest nodes were serving when it began, each with its holder.
+    held: BTreeSet<(BlockName, usize)>,
     fetched: Vec<BlockName>,
 }
 
-/// Each version of a slot that a ready node has completed, and still has whole.
-fn served(honest: &[Node], at: &Moment<'_>) -> BTreeSet<BlockName> {
+/// Each version of a slot that a ready node has completed and still has whole, with that node.
+fn served(honest: &[Node], at: &Moment<'_>) -> BTreeSet<(BlockName, usize)> {
     let of_node = |node: &Node| {
         let blocks = at.truth.blocks.iter().filter_map(|(&slot, block)| {
             let id = node.history.block_id(slot)?;
-            node.history.keeps_version(block, id, &node.segments()).then_some((slot, id))
+            let is_whole = node.history.keeps_version(block, id, &node.segments());
+            is_whole.then_some(((slot, id), node.index))
         });
         blocks.collect::<Vec<_>>()
     };
@@ -44,7 +45,8 @@ impl Probe {
         let node = honest.iter_mut().filter(|node| node.is_ready()).choose(at.rng)?;
         let (fetcher, requests) = node.api.as_mut()?;
         let is_lacked = |&(slot, id): &BlockName| node.history.block_id(slot) != Some(id);
-        let fetched = held.iter().copied().filter(is_lacked).choose_multiple(at.rng, FETCHES);
+        let blocks = BTreeSet::from_iter(held.iter().map(|(block, _)| *block));
+        let fetched = blocks.into_iter().filter(is_lacked).choose_multiple(at.rng, FETCHES);
         *requests = Requests::default();
         requests.retries_history = is_alone;
         fetched.iter().for_each(|&block| requests.ask_by_id(fetcher, block));
@@ -62,7 +64,7 @@ impl Probe {
             anyhow::bail!("node {}: History or a fetch has not ended", self.node);
         };
         let consumer = &node.consumers[self.consumer];
-        for block @ (slot, _) in served(honest, at).intersection(&self.held) {
+        for (block @ (slot, _), _) in served(honest, at).intersection(&self.held) {
             let is_fetched = requests.by_id.contains(block) || !self.fetched.contains(block);
             ensure!(is_fetched, "node {}: block {slot} was not found by its id", self.node);
             let is_given = requests.from_history.contains(block);

@@ -71,6 +71,8 @@ pub struct Cursor {
     unfilled_from: Option<u64>,
     /// The text lacked the part that says which slots ended without a block.
     pub(crate) is_of_older_version: bool,
+    /// The text lacked the part that says where the consumer began.
+    lacks_moves: bool,
 }
 
 /// A stretch of the log that is read only for the sake of slots, because it is not news to the consumer.

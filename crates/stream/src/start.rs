@@ -12,7 +12,7 @@ use keelway_proto::{Refusal, Start};
 use keelway_reassembly::{Event, Record, SequencerSnapshot, Window};
 
 use crate::{
-    cursor::{Backlog, Cursor, finished_runs},
+    cursor::{Cursor, finished_runs},
     fault::{Fault, oldest_checkpoint},
     head::Head,
     walk::{last_segment_where, scan},
@@ -228,6 +228,7 @@ fn at_cursor(
         cursor.doubt_old_gaps();
     }
     let (oldest, trimmed) = oldest_checkpoint(log)?;
+    cursor.name_run_of_start(head);
     if head.end_of_run(cursor.mark).is_some_and(|end| cursor.assumes_until_seq() <= end) {
         if cursor.is_of_older_version {
             recall_gaps(log, oldest, &mut cursor)?;
@@ -238,14 +239,7 @@ fn at_cursor(
         return seek_seq(log, cursor.next_seq, cursor);
     }
 
-    let shared_until_seq = cursor.change_log(head.next_seq, |mark| head.end_of_run(mark));
-    // Without a run in common, this is another log or an older copy of the same one. Only the clock can
-    // tell which events of its earlier runs the consumer has had. The run now going is new either way.
-    cursor.backlog = shared_until_seq.is_none().then(|| Backlog::Shared {
-        until_seq: head.run().first_seq,
-        until_unix_us: cursor.unix_us,
-    });
-    let from_seq = shared_until_seq.unwrap_or(0).max(trimmed.sequencer.next_seq);
+    let from_seq = cursor.change_log(head).max(trimmed.sequencer.next_seq);
     let place = match cursor.lacks_slots_before(&trimmed.sequencer) {
         true => past_trim(log, cursor, from_seq, if_too_old, now.tip),
         false => seek_seq(log, from_seq, cursor),

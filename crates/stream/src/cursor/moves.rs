@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Backlog, Cursor};
+use crate::head::Head;
 
 /// Enough for a consumer that takes five nodes in turn.
 const MOST_LOGS_LEFT: usize = 4;
@@ -78,13 +79,19 @@ impl Cursor {
         }
     }
 
-    /// Goes to another log, which ends at `end_seq`. `end_of_run` says how much it has of a run.
-    /// Returns the number below which the consumer has read that log, if it has read any of it.
-    pub(crate) fn change_log(
-        &mut self,
-        end_seq: u64,
-        end_of_run: impl Fn(u64) -> Option<u64>,
-    ) -> Option<u64> {
+    /// Version 0.5.0 named the run that a live cursor was reading back. This names the one in which it began.
+    pub(crate) fn name_run_of_start(&mut self, head: &Head) {
+        let has_run = head.end_of_run(self.mark).is_some_and(|end| self.next_seq <= end);
+        if std::mem::take(&mut self.lacks_moves) && has_run {
+            let mut later = head.marks.iter().skip_while(|run| run.mark != self.mark);
+            let reaches = |mark| head.end_of_run(mark) >= Some(self.assumes_until_seq());
+            self.mark = later.find(|run| reaches(run.mark)).map_or(self.mark, |run| run.mark);
+        }
+    }
+
+    /// Goes to another log, and returns the number below which the consumer has read that one.
+    pub(crate) fn change_log(&mut self, head: &Head) -> u64 {
+        let end_of_run = |mark| head.end_of_run(mark);
         self.leave_log();
         // No block has borne out its start, so a fast clock may have put that in the future.
         if self.owed_from.is_none() {
@@ -94,10 +101,16 @@ impl Cursor {
         let Moves { logs_left, arrived_at_seq, live_tip, .. } = &mut *self.moves;
         logs_left.insert(0, (self.mark, self.next_seq));
         let shared = logs_left.iter().filter_map(|&(mark, seq)| Some(end_of_run(mark)?.min(seq)));
-        let read_until_seq = shared.max();
+        let (read_until_seq, known) = (shared.max().unwrap_or(0), logs_left.len());
         logs_left.retain(|&(mark, seq)| end_of_run(mark).is_none_or(|end| end < seq));
+        // All the rest is news if the consumer was last in this run, or comes back to a log that it
+        // left. Any other may be a copy of the last one, and only the clock can tell which events of
+        // its earlier runs the consumer has had. The run now going is new either way.
+        let is_rest_new = end_of_run(self.mark).is_some() || logs_left.len() < known;
+        let (until_seq, until_unix_us) = (head.run().first_seq, self.unix_us);
+        self.backlog = (!is_rest_new).then_some(Backlog::Shared { until_seq, until_unix_us });
         logs_left.truncate(MOST_LOGS_LEFT);
-        (*arrived_at_seq, *live_tip) = (end_seq, None);
+        (*arrived_at_seq, *live_tip) = (head.next_seq, None);
         read_until_seq
     }
 

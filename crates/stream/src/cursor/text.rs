@@ -168,6 +168,7 @@ impl Cursor {
 
     /// For a text that does not say when its consumer began. That was no later than its last event.
     fn guess_moves(&mut self) {
+        self.lacks_moves = true;
         self.moves.began_unix_us = if self.from_slot == 0 { self.unix_us } else { 0 };
         if let Some(Backlog::Shared { until_seq, .. }) = self.backlog {
             self.moves.arrived_at_seq = until_seq;
@@ -323,7 +324,7 @@ mod tests {
             bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
             if let Some(mut cursor) = Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes)) {
                 cursor.leave_log();
-                cursor.is_of_older_version = false;
+                (cursor.is_of_older_version, cursor.lacks_moves) = (false, false);
                 assert_eq!(cursor.to_string().parse(), Ok(cursor));
             }
         }

@@ -261,3 +261,20 @@ fn a_trim_during_the_rereading_of_a_rolled_back_log_costs_nothing() {
     drain(&mut subscription).unwrap().iter().for_each(|event| consumer.take(event));
     consumer.assert_has_blocks(slots(1..215));
 }
+
+#[test]
+fn a_second_rollback_repeats_no_restart_of_the_runs_since_the_first() {
+    let (mut node, mut consumer) = midway();
+    let copy = node.disk.snapshot();
+    node.send_blocks(3..=5);
+    consumer.catch_up(&node);
+    node.restart(|disk| disk.rollback(&copy));
+    node.restart(|_| {});
+    let copy = node.disk.snapshot();
+    node.restart(|_| {});
+    consumer.catch_up(&node);
+    assert_eq!(consumer.restarts, 3);
+    node.restart(|disk| disk.rollback(&copy));
+    consumer.catch_up(&node);
+    assert_eq!(consumer.restarts, 4);
+}

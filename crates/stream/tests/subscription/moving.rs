@@ -215,3 +215,23 @@ fn a_fast_clock_at_a_start_on_an_empty_log_hides_no_block_of_another() {
     step_through(&mut consumer, &other);
     consumer.assert_has_blocks([1, 3]);
 }
+
+#[test]
+fn a_live_cursor_of_version_0_5_0_from_before_a_restart_goes_on_in_the_same_log() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let mut node = TestNode::new(ROOMY_BYTES);
+    node.send(&block(1).sets[..1]);
+    node.restart(|_| {});
+    node.send_blocks([2]);
+    let end = node.read(&Start::Oldest).unwrap().last().unwrap().seq as u8 + 1;
+    // It names the first run, and is about to read slot 1 back. It lists slot 2 as ended.
+    let (place, backlog, open) = ([7, 1, 1, 0, 0], [1, 0, end], [1, 1, 0]);
+    let mut bytes = [&place[..], &backlog, &open, &[0; 21], &[0], &[1, 2, 0], &[0]].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let start = Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)));
+    assert!(!says_log_changed(&node, &start));
+    let events = node.read(&start).unwrap();
+    assert!(matches!(&events[..], [event] if matches!(event.kind, Some(Kind::Range(_)))));
+    node.send_blocks([3]);
+    assert!(!says_log_changed(&node, &Start::Cursor(events[0].cursor.clone())));
+}

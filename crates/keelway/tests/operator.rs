@@ -89,6 +89,30 @@ fn doctor_gives_the_fix_for_each_mistake() {
     }
 }
 
+#[test]
+fn doctor_fails_a_folder_or_a_socket_that_a_start_refuses() {
+    let folder = set_up(50_000);
+    let path = |name: &str| folder.path().join(name);
+    let node = start(&folder, &[]);
+    statuses_when_ready(&folder).next().unwrap();
+    assert_eq!(doctor(&folder, &[], "log").1["level"], "ok");
+    drop(node);
+    fs::create_dir_all(path("hurt/log")).unwrap();
+    fs::write(path("hurt/log/identity"), [7; 4096]).unwrap();
+    std::os::unix::fs::symlink("unmounted/data", path("link")).unwrap();
+    for (flag, name) in [
+        ("--chain-version=9", "log"),
+        ("--data-dir=hurt", "log"),
+        ("--data-dir=link", "disk_room"),
+        (&format!("--api-socket={}", "s".repeat(120)), "limits"),
+    ] {
+        let refused = run(folder.path(), &[&["run"], &CONFIG[..], &[flag]].concat());
+        let (code, finding) = doctor(&folder, &[flag], name);
+        assert_eq!((refused.status.code(), code), (Some(2), 1), "{flag}");
+        assert_eq!(finding["level"], "fail", "{finding}");
+    }
+}
+
 fn consumer(folder: &TempDir) -> Running {
     let mut tail = keelway(folder.path(), [&["tail"], &CONFIG[..]].concat());
     Running(tail.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())

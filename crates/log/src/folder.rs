@@ -104,16 +104,14 @@ impl Folder {
             Err(LogError::NoLog { .. }) => Self::create(disk, chain_version)?,
             opened => opened?,
         };
-        if folder.chain_version != chain_version {
-            let file = folder.disk.folder().join(IDENTITY);
-            return Err(LogError::WrongChain {
-                file,
-                found: folder.chain_version,
-                expected: chain_version,
-            });
-        }
+        folder.check_chain(chain_version)?;
         folder.sync()?;
         Ok(folder)
+    }
+
+    pub fn check_chain(&self, expected: u16) -> Result<(), LogError> {
+        let (file, found) = (self.disk.folder().join(IDENTITY), self.chain_version);
+        if found == expected { Ok(()) } else { Err(LogError::WrongChain { file, found, expected }) }
     }
 
     fn create(disk: Arc<dyn Disk>, chain_version: u16) -> Result<Self, LogError> {

@@ -154,6 +154,11 @@ impl LogReader {
         self.shared.folder.chain_version
     }
 
+    /// Fails as a writer of this chain would, if the log belongs to another.
+    pub fn check_chain(&self, chain_version: u16) -> Result<(), LogError> {
+        self.shared.folder.check_chain(chain_version)
+    }
+
     /// The segments that are kept. Empty only for a new log.
     pub fn segments(&self) -> Range<u64> {
         self.shared.durable.lock().segments.clone()

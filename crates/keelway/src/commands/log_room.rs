@@ -28,8 +28,9 @@ pub fn describe_cover(log_limit_bytes: u64) -> String {
     format!("covers an outage of {outage} at full load")
 }
 
+/// A link to nowhere counts, since no folder can be made in its place.
 pub fn nearest_existing(path: &Path) -> &Path {
-    path.ancestors().find(|folder| folder.exists()).unwrap_or(Path::new("."))
+    path.ancestors().find(|folder| folder.symlink_metadata().is_ok()).unwrap_or(Path::new("."))
 }
 
 fn bytes_under(folder: &Path) -> u64 {

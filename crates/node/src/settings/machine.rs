@@ -8,6 +8,9 @@ use rustix::fs::{Access, AtFlags, CWD, accessat};
 
 use super::{Settings, SettingsError};
 
+/// A socket's path has 107 bytes, and the node and its clients reach one as `/proc/self/fd/N/NAME`.
+const LONGEST_SOCKET_NAME: usize = 107 - "/proc/self/fd/9/".len();
+
 impl Settings {
     /// Refuses cores and paths that a start on this machine could not use. It changes nothing.
     pub fn check_machine(&self) -> Result<(), SettingsError> {
@@ -22,6 +25,9 @@ impl Settings {
     fn check_socket(&self, socket: &Path) -> io::Result<()> {
         if socket.symlink_metadata().is_ok_and(|found| !found.file_type().is_socket()) {
             return Err(io::Error::other("it exists and is not a socket"));
+        }
+        if socket.file_name().is_some_and(|name| name.len() > LONGEST_SOCKET_NAME) {
+            return Err(io::Error::other(format!("its name is over {LONGEST_SOCKET_NAME} bytes")));
         }
         let socket = absolute(socket)?;
         let folder = socket.parent().unwrap_or(&socket);

@@ -3,8 +3,11 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keelway_ledger::LOG_FOLDER;
+use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_node::Settings;
 use rustix::fs::statfs;
 
@@ -42,6 +45,20 @@ pub fn room(settings: &Settings) -> Finding {
         fix += &format!(", or set log-limit = \"{fitting_mib}MiB\"");
     }
     Finding::warn("disk_room", format!("only {detail}"), fix)
+}
+
+/// Opens the log as a start does, but changes nothing.
+pub fn log(settings: &Settings, chain_version: Option<u16>) -> Finding {
+    let disk = RealDisk::open_read_only(settings.data_dir.join(LOG_FOLDER));
+    let log = disk.and_then(|disk| LogReader::open(Arc::new(disk)));
+    match log.and_then(|log| chain_version.map_or(Ok(()), |version| log.check_chain(version))) {
+        Ok(()) => Finding::ok("log", "it opens; `keelway log verify` reads all of it"),
+        Err(LogError::NoLog { .. }) => Finding::ok("log", "there is none yet"),
+        Err(error @ LogError::WrongChain { .. }) => {
+            Finding::fail("log", error, "correct chain-version, or run `keelway log reset`")
+        }
+        Err(error) => Finding::fail("log", error, "run `keelway log verify` as the node's user"),
+    }
 }
 
 pub fn sync_latency(data_dir: &Path) -> Finding {

@@ -55,6 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     report(machine::socket_buffers())?;
     report(machine::cpu())?;
     if given("data-dir") {
+        report(disk::log(&settings, given("chain-version").then_some(settings.chain_version)))?;
         report(disk::room(&settings))?;
         report(disk::sync_latency(&settings.data_dir))?;
     }

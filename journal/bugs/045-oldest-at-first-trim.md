@@ -15,4 +15,4 @@ Status: fixed
 **Script.** oldest_too_old_at_first_trim passes.
 
 **Cost.** In a log that is nearly full and has yet to trim, `oldest` leaves out the first few percent. A start from a slot still gets them.
-A model testing the fix showed that this skips blocks silently on a node that never goes on to trim. That is [still open](170-oldest-skips-untrimmed-blocks.md).
+A model testing the fix showed that this skips blocks silently on a node that never goes on to trim. That is [bug 170](170-oldest-skips-untrimmed-blocks.md), whose fix ended this cost.

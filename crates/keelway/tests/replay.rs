@@ -225,6 +225,24 @@ fn a_later_run_gives_the_blocks_of_holes_however_many_there_are() {
 }
 
 #[test]
+fn a_set_that_is_released_by_the_commit_that_trims_it_is_still_written() {
+    let folder = Folder::new();
+    let mut early = Vec::from_iter((1000..1100).map(|slot| fragments(slot, &payload(1, 4_500))));
+    let mut packets = Vec::new();
+    early.iter_mut().for_each(|block| packets.extend(block.split_off(FRAGMENTS_PER_SET)));
+    // The early blocks get their first sets one by one, while the log fills and wraps.
+    let block = payload(2, 40_000);
+    for (slot, first_set) in (1100..).zip(early) {
+        packets.extend(fragments(slot, &block).into_iter().chain(first_set));
+    }
+    folder.capture(&packets);
+    folder.lines(&[&REPLAY[..], &["--log-limit", "4MiB"]].concat());
+    for slot in 1100..1200 {
+        assert!(fs::read(folder.path(&format!("out/{slot}.block"))).unwrap() == block);
+    }
+}
+
+#[test]
 fn the_events_of_a_runs_own_start_are_printed() {
     let folder = Folder::new();
     let begun = |slot| fragments(slot, &payload(1, 100_000)).split_off(FRAGMENTS_PER_SET);

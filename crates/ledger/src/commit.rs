@@ -16,10 +16,20 @@ impl Ledger {
     /// After an error that [is a full disk](LedgerError::is_disk_full), call it again later, and
     /// apply no more than [`Ledger::commit_is_due`] allows meanwhile. Any other error is final.
     pub fn commit(&mut self, now: Now) -> Result<Vec<Logged>, LedgerError> {
+        self.commit_and_read(now, || Ok(()))
+    }
+
+    /// Like [`Ledger::commit`], but calls `read` after each write and before the trim that follows it.
+    /// A new event may name a set in the very segment that its commit pushes out.
+    pub fn commit_and_read<E: From<LedgerError>>(
+        &mut self,
+        now: Now,
+        mut read: impl FnMut() -> Result<(), E>,
+    ) -> Result<Vec<Logged>, E> {
         // No record may follow the mark of a clean stop.
         if self.journal.appended.last().is_some_and(|last| last.record == Record::Stopped) {
             // Without the seal, damage to the last commit would pass for a torn tail.
-            self.journal.log.seal()?;
+            self.journal.log.seal().map_err(LedgerError::from)?;
             return Ok(self.take_durable());
         }
         match self.is_retrying {
@@ -28,7 +38,8 @@ impl Ledger {
             false => self.prepare_commit(now),
         }
         while self.has_undurable() || self.released.is_some() {
-            self.write_all(now)?;
+            self.write_all(now).map_err(LedgerError::from)?;
+            read()?;
             self.tidy_up()?;
             self.release_oldest(now);
         }

@@ -1,7 +1,7 @@
 //! Why a read of the log stopped, and what the consumer is told of it.
 
 use keelway_ledger::{Checkpoint, LedgerError};
-use keelway_log::{LogError, LogReader};
+use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::Refusal;
 
 pub(crate) enum Fault {
@@ -37,6 +37,15 @@ impl From<LedgerError> for Fault {
 }
 
 impl Fault {
+    /// For a consumer that needs events from before the segment that [`oldest_checkpoint`] gave. If that
+    /// passed over a damaged one, they may still be there, and a later read may succeed.
+    pub fn lacking_before(log: &LogReader, oldest: u64) -> Self {
+        match log.segments().start {
+            kept if kept < oldest => log.damaged(Position::start_of(kept)).into(),
+            _ => Self::Trimmed { seq: 0 },
+        }
+    }
+
     /// May read the disk, to name the oldest position kept.
     pub fn into_refusal(self, log: &LogReader) -> Refusal {
         let unservable_seq = match self {

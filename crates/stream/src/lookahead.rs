@@ -33,6 +33,11 @@ impl Lookahead {
         Self { records: VecDeque::new(), next }
     }
 
+    /// The segment that is listed next.
+    pub fn segment(&self) -> u64 {
+        self.next.segment()
+    }
+
     /// Lists more if few are left. Returns false if none is left, here or in the log.
     pub fn refill(&mut self, log: &LogReader, cursor: &Cursor) -> Result<bool, Fault> {
         if let Some(&(first, _)) = self.records.front()

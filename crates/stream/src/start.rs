@@ -18,8 +18,8 @@ use crate::{
     walk::{last_segment_where, scan},
 };
 
-/// In a full log the oldest segment can go at any moment, so [`Start::Oldest`] leaves this share of the
-/// segments as a head start: 5 s of the default log at full load.
+/// In a full log the oldest segment can go at any moment, so this share of the segments is a consumer's
+/// head start: 5 s of the default log at full load.
 const HEAD_START_ONE_IN: u64 = 32;
 /// A log that has yet to trim counts as full once less than this share of it is free.
 const NEARLY_FULL_ONE_IN: u64 = 16;
@@ -117,9 +117,15 @@ fn oldest_lasting(log: &LogReader, log_bytes: u64) -> Result<(u64, SequencerSnap
     Ok((segment, Checkpoint::read(log, segment)?.sequencer))
 }
 
+/// Nobody knows whether a trim will come before the consumer has read the oldest segment. So it begins
+/// there, and is told of a trim of its head start by a `gap`.
 fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
-    let (segment, before) = oldest_lasting(log, now.log_bytes)?;
+    let (segment, Checkpoint { sequencer: before, .. }) = oldest_checkpoint(log)?;
     let mut cursor = Cursor::new(log.chain_version());
+    let (lasting, before_lasting) = oldest_lasting(log, now.log_bytes)?;
+    if lasting > segment {
+        cursor.give_head_start(before_lasting.next_seq);
+    }
     before.open.runs().for_each(|run| cursor.close_slots(run));
     cursor.note_ended(finished_runs(&before).filter_map(|run| now.passed_of(run)));
     cursor.start_after(before.highest_begun().map(|slot| slot.min(now.last_passed())));
@@ -150,15 +156,40 @@ pub(crate) fn past_trim(
     if_too_old: IfTooOld,
     tip: Option<u64>,
 ) -> Result<Place, Fault> {
-    if if_too_old == IfTooOld::Refuse {
-        return Err(Fault::Trimmed { seq: 0 });
+    let (oldest, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
+    if if_too_old == IfTooOld::Refuse && !cursor.is_in_head_start(trimmed.next_seq) {
+        return Err(Fault::lacking_before(log, oldest));
     }
-    let (_, Checkpoint { sequencer: trimmed, .. }) = oldest_checkpoint(log)?;
     cursor.skip_slots_before(&trimmed, tip);
     if cursor.lacks_slots_before(&trimmed) {
         cursor.skip_slots_before(&oldest_lasting(log, 0)?.1, tip);
     }
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
+}
+
+/// Goes on after a `segment` that can't be read, if the consumer needs nothing of it. One that comes from
+/// another log reads this one from its start, and has had nearly all of that.
+pub(crate) fn past_damage(
+    log: &LogReader,
+    cursor: &Cursor,
+    segment: u64,
+    fault: Fault,
+) -> Result<Place, Fault> {
+    if !matches!(fault, Fault::Refused(Refusal::DamagedLog(_))) {
+        return Err(fault);
+    }
+    for next in segment + 1..log.segments().end {
+        let checkpoint = match Checkpoint::read(log, next) {
+            Err(error) if error.is_damage() => continue,
+            checkpoint => checkpoint?,
+        };
+        let (mut cursor, position) = (cursor.clone(), Position::start_of(next));
+        if cursor.step_over_damage(next, &checkpoint) {
+            return Ok(Place { cursor, position, log_changed: false });
+        }
+        break;
+    }
+    Err(fault)
 }
 
 /// A slot that its leader signed before its time is no part of the past, even if it has ended. It
@@ -263,13 +294,16 @@ fn recall_gaps(log: &LogReader, oldest: u64, cursor: &mut Cursor) -> Result<(), 
 }
 
 /// Moves the cursor to an event that was kept a moment ago.
-fn seek_seq(log: &LogReader, seq: u64, cursor: Cursor) -> Result<Place, Fault> {
-    let place = seek(
-        log,
-        last_segment_where(log, log.segments(), |before| before.next_seq <= seq)?,
-        seq,
-        cursor,
-    )?;
+fn seek_seq(log: &LogReader, seq: u64, mut cursor: Cursor) -> Result<Place, Fault> {
+    let readable = oldest_checkpoint(log)?.0..log.segments().end;
+    let segment = last_segment_where(log, readable, |before| before.next_seq <= seq)?;
+    let place = match seek(log, segment, seq, cursor.clone()) {
+        Ok(place) => place,
+        Err(fault) => {
+            cursor.next_seq = seq;
+            return past_damage(log, &cursor, segment, fault);
+        }
+    };
     if place.cursor.next_seq == seq {
         Ok(place)
     } else if oldest_checkpoint(log)?.1.sequencer.next_seq > seq {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keelway_ancestry::SlotSet;
-use keelway_log::{LogReader, Position};
+use keelway_ledger::{Checkpoint, LedgerError};
+use keelway_log::{LogError, LogReader, Position};
 use keelway_proto::{Event, EventBatch, Refusal, Start};
 use keelway_reassembly::{Record, SLOT_DURATION, SequencerSnapshot};
 use prost::Message;
@@ -16,7 +17,7 @@ use crate::{
     lookahead::Lookahead,
     recheck::Recheck,
     select::{Logged, end_condemned, leave_out_the_past, precede, select, tell_loss},
-    start::{IfTooOld, Place, Present, locate, past_trim},
+    start::{IfTooOld, Place, Present, locate, past_damage, past_trim},
 };
 
 /// A batch ends with the event that takes it past this. Sending one holds up other consumers, and
@@ -91,7 +92,13 @@ struct Unread {
 impl Unread {
     /// A trim may have overtaken the cursor since it was placed. Its next read then finds that out.
     fn by(cursor: &Cursor, log: &LogReader) -> Result<Self, Fault> {
-        let trimmed = oldest_checkpoint(log)?.1.sequencer;
+        let trimmed = match oldest_checkpoint(log)? {
+            (oldest, checkpoint) if oldest >= cursor.stepped_to_segment() => checkpoint.sequencer,
+            _ => match Checkpoint::read(log, cursor.stepped_to_segment()) {
+                Err(LedgerError::Log(LogError::Trimmed { .. })) => return Self::by(cursor, log),
+                checkpoint => checkpoint?.sequencer,
+            },
+        };
         Ok(if trimmed.next_seq <= cursor.next_seq {
             Self::before(trimmed)
         } else {
@@ -248,9 +255,9 @@ impl Subscription {
         let log = self.log.clone();
         let (mut read, mut skipped_to) = (self.read_batch(&log), None);
         // A second skip can help only after a further trim.
-        while self.if_too_old == IfTooOld::Gap
-            && matches!(read, Err(Fault::Trimmed { .. } | Fault::Overtaken))
+        while matches!(read, Err(Fault::Trimmed { .. } | Fault::Overtaken))
             && skipped_to < Some(log.segments().start)
+            && self.accepts_trim(&log)
         {
             skipped_to = Some(log.segments().start);
             read = self.skip_what_was_trimmed(&log).and_then(|()| self.read_batch(&log));
@@ -275,9 +282,19 @@ impl Subscription {
         Some(EventBatch { events, cursor: self.cursor_text(), ..EventBatch::default() })
     }
 
+    fn accepts_trim(&self, log: &LogReader) -> bool {
+        self.if_too_old == IfTooOld::Gap
+            || oldest_checkpoint(log)
+                .is_ok_and(|(_, oldest)| self.cursor.is_in_head_start(oldest.sequencer.next_seq))
+    }
+
     fn skip_what_was_trimmed(&mut self, log: &LogReader) -> Result<(), Fault> {
         let place =
             past_trim(log, self.cursor.clone(), self.cursor.next_seq, self.if_too_old, self.tip)?;
+        self.move_to(log, place)
+    }
+
+    fn move_to(&mut self, log: &LogReader, place: Place) -> Result<(), Fault> {
         self.unread = Unread::by(&place.cursor, log)?;
         (self.cursor, self.lookahead) = (place.cursor, Lookahead::starting_at(place.position));
         Ok(())
@@ -352,7 +369,10 @@ impl Subscription {
                     return Ok(true);
                 }
                 Err(Fault::Overtaken) => self.step_over_trim(log)?,
-                Err(fault) => return Err(fault),
+                Err(fault) => {
+                    let place = past_damage(log, &self.cursor, self.lookahead.segment(), fault)?;
+                    self.move_to(log, place)?;
+                }
             }
             while let Some(&(position, record)) = self.lookahead.records.front() {
                 match self.take(log, position, record, batch) {

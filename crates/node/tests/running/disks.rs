@@ -105,6 +105,8 @@ fn the_limit_is_lowered_to_a_small_disk() {
     let node = rig.start();
     for slot in TIP - 20..TIP {
         rig.send(&node, &rig.block(slot, 20).fragments());
+        // Blocks that wait together are logged in turns, and these would not all fit.
+        wait_for(&node, |status| status.last_block_slot == Some(slot));
     }
     let status = wait_for(&node, |status| status.blocks == 20);
     assert_eq!(status.log.unwrap().limit_bytes, 7 << 20);
@@ -206,6 +208,8 @@ async fn a_folder_that_comes_over_the_path_is_left_alone_and_the_status_says_so(
     std::fs::write(path.join("api.sock"), "").unwrap();
     for slot in TIP - 20..TIP {
         node.submit_fragments(rig.block(slot, 10).fragments()).await.unwrap();
+        // Blocks that wait together are logged in turns, and these would not all fit.
+        wait_for(&node, |status| status.last_block_slot == Some(slot));
     }
     wait_for(&node, |it| it.blocks == 20 && it.not_ready_reason.contains("no longer leads"));
     node.stop().unwrap();

@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use keelway_ledger::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 use super::{Backlog, Cursor};
@@ -29,6 +30,11 @@ pub(super) struct Moves {
     logs_left: Vec<(u64, u64)>,
     /// The wait for a parent that only the cursor knows to be missing.
     pub wait: Option<Wait>,
+    /// The consumer began on a part of this log that was about to go. A trim of the events before this
+    /// one gives it a `gap`, and no refusal.
+    head_start_until_seq: u64,
+    /// The consumer has stepped over damage before this segment of the log, as over a trim.
+    stepped_to_segment: u64,
 }
 
 /// A subscription's [`ParentTimer`](crate::ParentTimer), so that the next one need not start it again.
@@ -50,6 +56,29 @@ impl Cursor {
             Some(slot) => self.owe_from(slot),
             None => self.moves.first_tip = tip,
         }
+    }
+
+    /// Notes that the consumer begins on events that the log is about to trim, up to this one.
+    pub(crate) fn give_head_start(&mut self, until_seq: u64) {
+        self.moves.head_start_until_seq = until_seq;
+    }
+
+    /// Whether trimming has got no further than the consumer's head start, given the oldest event kept.
+    pub(crate) fn is_in_head_start(&self, oldest_seq: u64) -> bool {
+        oldest_seq <= self.moves.head_start_until_seq
+    }
+
+    /// Moves on to the checkpoint of `segment`, unless the consumer needs events from the damage before it.
+    pub(crate) fn step_over_damage(&mut self, segment: u64, checkpoint: &Checkpoint) -> bool {
+        self.step_over_trim(checkpoint) && {
+            self.moves.stepped_to_segment = segment;
+            true
+        }
+    }
+
+    /// The consumer may not have read the endings before this segment, though the log keeps them.
+    pub(crate) fn stepped_to_segment(&self) -> u64 {
+        self.moves.stepped_to_segment
     }
 
     /// Notes that the log will give no slot below `floor`, so that a lower first tip was wrong.
@@ -98,6 +127,7 @@ impl Cursor {
             self.moves.began_unix_us = 0;
         }
         self.moves.first_tip.take().inspect(|&tip| self.owe_from(tip));
+        (self.moves.head_start_until_seq, self.moves.stepped_to_segment) = (0, 0);
         let Moves { logs_left, arrived_at_seq, live_tip, .. } = &mut *self.moves;
         logs_left.insert(0, (self.mark, self.next_seq));
         let shared = logs_left.iter().filter_map(|&(mark, seq)| Some(end_of_run(mark)?.min(seq)));

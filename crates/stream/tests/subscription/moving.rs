@@ -235,3 +235,64 @@ fn a_live_cursor_of_version_0_5_0_from_before_a_restart_goes_on_in_the_same_log(
     node.send_blocks([3]);
     assert!(!says_log_changed(&node, &Start::Cursor(events[0].cursor.clone())));
 }
+
+/// Cuts a segment short while its node is down.
+fn cut(node: &mut TestNode, segment: u64, len: u64) {
+    use keelway_log::Disk;
+    node.restart(|disk| {
+        disk.open(&format!("{segment:010}.segment")).unwrap().truncate(len).unwrap()
+    });
+}
+
+#[test]
+fn damage_in_what_the_consumer_had_from_another_log_costs_nothing() {
+    let chain = Chain::of(1..=45);
+    for (segment, len) in (0..4).flat_map(|it| [(it, 0), (it, 20 << 10)]) {
+        let (young, mut consumer) = with_slots(&chain, &[1..=40]);
+        let mut old = TestNode::beside(&young, ROOMY_BYTES);
+        chain.send(&mut old, 1..=45);
+        old.expire_below(41);
+        chain.send(&mut old, 1..=45);
+        old.send(&block_of(900, &[(4, 0); 20]).sets[1..]);
+        cut(&mut old, segment, len);
+        step_through(&mut consumer, &old);
+        assert!(consumer.ended.keys().copied().eq(1..=45) && consumer.gaps.is_empty());
+
+        // One that lacks those blocks is refused.
+        let (_, behind) = with_slots(&chain, &[1..=1]);
+        assert!(matches!(old.read(&behind.start), Err(Refusal::DamagedLog(_))), "{segment}");
+    }
+}
+
+#[test]
+fn a_parent_whose_ending_is_in_damage_that_was_stepped_over_gets_a_gap() {
+    let fork = child_of((1, [9; 32]), 5, &[(4, 0)]);
+    let child = child_of((5, fork.sets[0].root), 60, &[(4, 0)]);
+    let mut old = TestNode::new(ROOMY_BYTES);
+    let (mut young, mut consumer) = (younger_than(&old), Consumer::default());
+    young.send_blocks((1..=40).filter(|&slot| slot != 5));
+    consumer.catch_up(&young);
+    old.send_blocks(1..=4);
+    old.send(&fork.sets);
+    let segment = old.log().segments().end - 1;
+    old.send_blocks(6..=40);
+    old.expire_below(41);
+    old.send_blocks(41..=50);
+    cut(&mut old, segment, 4 << 10);
+    consumer.read_on(&old);
+    old.send(&child.sets);
+    consumer.read_on(&old);
+    assert!(consumer.ended.contains_key(&60) && consumer.gaps == [5..=5], "{:?}", consumer.gaps);
+}
+
+#[test]
+fn a_cursor_behind_an_unreadable_oldest_checkpoint_is_not_called_too_old() {
+    let mut node = TestNode::new(6 * SEGMENT_BYTES);
+    node.send_blocks(1..=40);
+    let start = Consumer::starting(&node, Start::Oldest, 40).start;
+    let (events, oldest) = (node.read(&start).unwrap(), node.log().segments().start);
+    node.disk.fail_reads_at(&format!("{oldest:010}.segment"), 0);
+    assert!(matches!(node.read(&start), Err(Refusal::DamagedLog(_))));
+    node.disk.fail_reads_at("", 0);
+    assert!(node.read(&start).unwrap() == events);
+}

@@ -138,3 +138,40 @@ fn a_start_at_the_oldest_survives_the_first_trim_too() {
     assert!(consumer.ended.len() as u64 > slot - 10);
     consumer.assert_has_blocks(slot + 1 - consumer.ended.len() as u64..=slot);
 }
+
+#[test]
+fn a_start_at_the_oldest_gives_every_whole_slot_of_a_full_log() {
+    let mut node = TestNode::new(32 * SEGMENT_BYTES);
+    for slot in 1..=80 {
+        node.send_blocks([slot]);
+        let trimmed = keelway_ledger::Checkpoint::read(&node.log(), node.log().segments().start);
+        let first = trimmed.unwrap().sequencer.highest_begun().map_or(1, |slot| slot + 1);
+        let mut consumer = Consumer::starting(&node, Start::Oldest, slot);
+        consumer.catch_up(&node);
+        consumer.assert_has_blocks(first..=slot);
+    }
+    assert!(node.log().segments().start > 0);
+}
+
+#[test]
+fn a_trim_of_the_head_start_is_named_in_a_gap_and_a_later_one_is_too_old() {
+    let (mut node, mut slots) = (TestNode::new(32 * SEGMENT_BYTES), 101..);
+    node.send_blocks(1..=100);
+    let mut open = Subscription::open(node.log(), &Start::Oldest).unwrap();
+    let (saved, oldest) = (Start::Cursor(open.cursor()), node.log().segments().start);
+    let first = node.read(&saved).unwrap()[0].kind.as_ref().unwrap().slot().unwrap();
+    while node.log().segments().start == oldest {
+        node.send_blocks(slots.next());
+    }
+    let [mut live, mut resumed] = [(); 2].map(|()| Consumer::default());
+    live.take_all(&mut open);
+    resumed.start = saved.clone();
+    step_through(&mut resumed, &node);
+    for consumer in [live, resumed] {
+        let [gap] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
+        assert_eq!(*gap.start(), first);
+        consumer.assert_has_blocks(gap.end() + 1..slots.start);
+    }
+    node.send_blocks(slots.take(10));
+    assert!(matches!(node.read(&saved), Err(keelway_stream::Refusal::TooOld { .. })));
+}

@@ -158,13 +158,14 @@ impl Replay {
         Ok((pipeline.counters(), blocks))
     }
 
-    /// Events are read back before the next commit, so trimming can't overtake them.
+    /// Events are read back before each trim, so that none can overtake them.
     fn commit(&mut self) -> anyhow::Result<()> {
-        while self.playback.pipeline.books.has_pending() {
-            self.playback.pipeline.books.commit(self.playback.now)?;
-            self.output.take_from(&mut self.events)?;
+        let Playback { pipeline, now } = &mut self.playback;
+        let mut read = || self.output.take_from(&mut self.events);
+        while pipeline.books.has_pending() {
+            pipeline.books.commit_and_read(*now, &mut read)?;
         }
-        self.output.take_from(&mut self.events)
+        read()
     }
 }
 

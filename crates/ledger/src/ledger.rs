@@ -276,6 +276,7 @@ impl Ledger {
     /// Marks a clean stop, after the owner's last reports. Commit, and then do nothing more.
     pub fn stop(&mut self) {
         self.sequencer.finish_closing(self.last_commit, &mut self.journal);
+        self.sequencer.stop_timers(self.last_commit, &mut self.journal);
         self.journal.append(Record::Stopped, Bytes::new());
     }
 

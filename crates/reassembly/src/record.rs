@@ -94,6 +94,15 @@ pub enum Record {
         /// The slot, which has ended.
         slot: u64,
     },
+    /// How long a slot has waited for its ending, in this run and earlier ones.
+    Timer {
+        /// The slot. The record does not count as one of its own.
+        slot: u64,
+        /// A slot's timer starts again once it is owed.
+        is_owed: bool,
+        /// It is 0 once the timer has stopped.
+        ran_ms: u64,
+    },
 }
 
 /// A recovered set without its bytes.
@@ -238,7 +247,7 @@ impl Record {
             Self::Closed { slot } | Self::Parked { slot } | Self::Resumed { slot } => Some(*slot),
             Self::LateEnd { slot, .. } | Self::NewLeader { slot } => Some(*slot),
             Self::Event { event, .. } => event.slot(),
-            Self::Started { .. } | Self::Stopped => None,
+            Self::Started { .. } | Self::Stopped | Self::Timer { .. } => None,
             Self::Floor { .. } | Self::GivenUp { .. } | Self::Host { .. } => None,
         }
     }

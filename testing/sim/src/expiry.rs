@@ -70,18 +70,29 @@ impl Expiry {
         Ok(())
     }
 
-    /// A window's length of monotonic time must have passed since the slot could first be seen. It
-    /// must also be behind the window, or else be past and have a later block that is that old.
-    pub fn check(&self, slot: u64, later_block_at: Option<Duration>) -> Result<()> {
-        let WindowSettings { behind, ahead } = self.window;
-        let restored_at = (self.newest_at_start > Some(slot)).then_some(self.started);
+    /// The node must have run for a window's length since the slot could first be seen, in this run and
+    /// the `earlier` ones. The slot must also be behind the window, or else be past and have a later block
+    /// that is that old.
+    pub fn check(
+        &self,
+        slot: u64,
+        later_block_at: Option<Duration>,
+        earlier: &[Self],
+    ) -> Result<()> {
+        let (behind, runs) = (self.window.behind, || earlier.iter().chain([self]));
+        let restored_at = runs().find(|it| it.newest_at_start > Some(slot)).map(|it| it.started);
         let later_block_at = later_block_at.into_iter().chain(restored_at).min();
         let is_owed = later_block_at.is_some_and(|at| self.now >= at + SLOT_DURATION * behind);
         let margin = if is_owed { 0 } else { behind.into() };
         ensure!(slot + margin < self.tip, "slot {slot} expired in the window");
-        let admitted = self.first_current.range(slot.saturating_sub(ahead.into())..).next();
-        let open_for = self.now - admitted.map_or(self.now, |(_, &at)| at);
+        let open_for: Duration = runs().map(|run| run.time_admitted(slot)).sum();
         ensure!(open_for >= SLOT_DURATION * behind, "slot {slot} expired after only {open_for:?}");
         Ok(())
+    }
+
+    fn time_admitted(&self, slot: u64) -> Duration {
+        let admitted =
+            self.first_current.range(slot.saturating_sub(self.window.ahead.into())..).next();
+        self.now - admitted.map_or(self.now, |(_, &at)| at)
     }
 }

@@ -182,6 +182,7 @@ impl Node {
     pub fn wipe(&mut self, until: Duration) {
         self.kill(until);
         self.disk.wipe();
+        self.earlier_runs.clear();
         self.history = History::fresh(self.history.lineage + 1, false);
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Node {
     pub first_ready_at: Option<Duration>,
     /// When it first logged each block, late or not.
     pub block_times: BTreeMap<u64, Duration>,
+    /// The runs since the last wipe, in which the slots' timers have run too.
+    pub earlier_runs: Vec<crate::expiry::Expiry>,
     largest_commit_bytes: u64,
     /// How many bytes it has committed in each slot of the chain.
     written: BTreeMap<u64, u64>,
@@ -81,6 +83,7 @@ impl Node {
             first_logged_in: None,
             first_ready_at: None,
             block_times: BTreeMap::new(),
+            earlier_runs: Vec::new(),
             largest_commit_bytes: 0,
             written: BTreeMap::new(),
         }
@@ -296,7 +299,8 @@ impl Node {
     }
 
     fn go_down(&mut self, until: Duration) {
-        (self.run, self.api) = (None, None);
+        self.earlier_runs.extend(self.run.take().map(|run| run.expiry));
+        self.api = None;
         self.ailments.down_until = until;
         self.consumers.iter_mut().for_each(Consumer::disconnect);
     }
@@ -437,7 +441,7 @@ impl Node {
                     ..
                 } if !was_stalled && !self.history.may_have_been_trimmed(slot, &segments) => {
                     let later = self.block_times.range(slot + 1..).map(|(_, &at)| at).min();
-                    run.expiry.check(slot, later)?;
+                    run.expiry.check(slot, later, &self.earlier_runs)?;
                 }
                 Record::Host { slots, .. } => run.expiry.root = slots.root,
                 // A conflict that a late block shows is logged after its slot's closing.

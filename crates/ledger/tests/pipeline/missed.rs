@@ -92,6 +92,59 @@ fn downtime_is_a_gap_only_once_a_block_shows_it_and_is_reported_once() {
 }
 
 #[test]
+fn restarts_put_no_ending_off() {
+    // A crash may lose half of a run, and the last run has 2 s for its peers.
+    for (restart, most_seconds) in
+        [(Rig::stop_and_start as fn(&mut Rig), 62), (Rig::crash_and_start, 122)]
+    {
+        for run_seconds in [3, 7, 25] {
+            let window = |waited| Window {
+                waited: Duration::from_secs(waited),
+                patience: WINDOW,
+                ..Window::around(1_300)
+            };
+            let mut rig = rig_at(1_000);
+            lead(&mut rig, 1_000..1_001);
+            rig.send(&block(1_010, &[SMALL; 2])[0].fragments);
+            send_child(&mut rig, 1_005, 1_004);
+            rig.move_window(window(0));
+            let mut ended = [None; 2];
+            for second in 1..=most_seconds {
+                let waited = (second - 1) % run_seconds + 1;
+                rig.move_window(window(waited));
+                let has_ended = [gaps(&rig) == [(1_001, 1_005)], rig.story(1_010).contains('A')];
+                (0..2)
+                    .filter(|&it| has_ended[it])
+                    .for_each(|it| _ = ended[it].get_or_insert(second));
+                if waited == run_seconds {
+                    rig.setup.window = window(0);
+                    restart(&mut rig);
+                }
+            }
+            assert!(ended.iter().all(|&it| it >= Some(60)), "{ended:?} in runs of {run_seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_timer_that_ran_before_its_slots_time_is_not_carried_over() {
+    let window = |tip, waited| Window { waited, patience: WINDOW, ..Window::around(tip) };
+    let mut rig = rig_at(1_000);
+    rig.send(&block(1_010, &[SMALL; 2])[0].fragments);
+    // The clock is fast for most of a window, and is right at the next start.
+    rig.move_window(window(1_020, Duration::ZERO));
+    rig.move_window(window(1_020, WINDOW - SLOT_DURATION));
+    for tip in [1_000, 1_300] {
+        rig.setup.window = window(tip, Duration::ZERO);
+        rig.crash_and_start();
+    }
+    rig.move_window(window(1_300, WINDOW - SLOT_DURATION));
+    assert!(!rig.story(1_010).contains('A'));
+    rig.move_window(window(1_300, WINDOW));
+    assert!(rig.story(1_010).contains('A'));
+}
+
+#[test]
 fn a_gap_gives_no_ranges_though_the_window_comes_back_and_its_block_comes_late_once() {
     let mut rig = rig_at(1_000);
     [1_000, 1_005].iter().for_each(|&slot| lead(&mut rig, slot..slot + 1));

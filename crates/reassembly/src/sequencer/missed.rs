@@ -154,6 +154,7 @@ impl Sequencer {
         let earlier = |slot| self.timers.get(&slot).copied().filter(|_| slot <= current);
         let started = |&slot| (slot, earlier(slot).unwrap_or(window.waited));
         self.timers = self.slots.keys().map(started).collect();
+        self.carry_timers(window, false, turn);
         self.end_overdue(window, turn);
     }
 
@@ -161,7 +162,7 @@ impl Sequencer {
     pub(super) fn is_overdue(&self, slot: u64, window: Window) -> bool {
         let started =
             self.ancestry.debt(slot).map_or(self.timers.get(&slot).copied(), |it| it.since);
-        started.is_some_and(|started| window.waited >= started + window.patience)
+        started.is_some_and(|started| window.waited >= started + self.patience_for(slot, window))
             && !self.is_coming(slot)
     }
 
@@ -251,7 +252,7 @@ impl Sequencer {
         }
     }
 
-    fn is_open(&self, slot: u64) -> bool {
+    pub(super) fn is_open(&self, slot: u64) -> bool {
         self.slots.get(&slot).is_some_and(|state| state.ending == Ending::Open)
     }
 

@@ -8,6 +8,7 @@
 //! the fact that it was there. An ended slot still logs its sets and reports conflicts. One that
 //! expired or was in a gap can still get a *late* block, from its fragments or whole from a peer.
 
+mod carried;
 mod close;
 mod conflicts;
 mod deliver;
@@ -130,6 +131,7 @@ pub struct Sequencer {
     ancestry: Ancestry,
     /// When each tracked slot was first seen, as a [`Window::waited`](crate::Window::waited).
     timers: BTreeMap<u64, Duration>,
+    carried: BTreeMap<u64, carried::Carried>,
     held_open: SlotSet,
     /// See [`Self::spare`].
     spared: SlotSet,

@@ -119,6 +119,7 @@ impl Sequencer {
             Record::Set(LoggedSet { claim, .. }) => self.restore_set(&claim, true),
             Record::Remnant { claim, failed } => self.restore_set(&claim, failed),
             Record::Closed { slot } => _ = self.restored.remove(&slot),
+            Record::Timer { slot, is_owed, ran_ms } => self.restore_timer(slot, is_owed, ran_ms),
             Record::Parked { slot } => _ = self.parked.insert(slot),
             Record::Resumed { slot } => _ = self.parked.remove(&slot),
             _ => {}

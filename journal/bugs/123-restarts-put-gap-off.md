@@ -18,7 +18,7 @@ Each run leaves a timer at least 2 s, so that a peer can begin to deliver the sl
 | Log each timer at growing steps | Chosen. It costs about a dozen. |
 
 **Tests.** `restarts_put_no_ending_off`, which I saw fail without the fix, and `a_timer_that_ran_before_its_slots_time_is_not_carried_over`.
-The simulator's check that no slot expires early counted only the present run. It now adds up the runs since the last wipe.
+The simulator's check that no slot expires early counted only the present run. It now adds up the runs that wrote the log.
 
 **Script.** `restarts_put_gap_off.py` passes.
 

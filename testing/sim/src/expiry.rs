@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use keelway_reassembly::{Now, SLOT_DURATION, WindowSettings};
 
 /// The tips that one run has been shown, by its wall clock or its host.
+#[derive(Clone)]
 pub(crate) struct Expiry {
     window: WindowSettings,
     started: Duration,

@@ -87,10 +87,11 @@ impl Node {
             }
             Fault::SlowDisk => self.ailments.slow_until = until,
             Fault::Rollback => {
-                if let Some((disk, history)) = self.snapshot.clone() {
+                if let Some((disk, history, runs)) = self.snapshot.clone() {
                     at.tally.note("disk rolled back");
                     self.kill(until);
                     self.disk.rollback(&disk);
+                    self.earlier_runs = runs;
                     let lineage = self.history.lineage + 1;
                     self.history = history;
                     self.history.lineage = lineage;
@@ -176,7 +177,8 @@ impl Node {
     }
 
     pub fn take_snapshot(&mut self) {
-        self.snapshot = Some((self.disk.snapshot(), self.history.clone()));
+        let runs = self.earlier_runs.iter().chain(self.run.as_ref().map(|run| &run.expiry));
+        self.snapshot = Some((self.disk.snapshot(), self.history.clone(), runs.cloned().collect()));
     }
 
     pub fn wipe(&mut self, until: Duration) {

@@ -24,6 +24,7 @@ use rand::seq::SliceRandom;
 use crate::consumer::{Consumer, Surroundings};
 use crate::crowding::{self, Crowding};
 use crate::epochs::Loaded;
+use crate::expiry::Expiry;
 use crate::faults::Ailments;
 use crate::fetch::Fetcher;
 use crate::history::History;
@@ -44,7 +45,7 @@ pub(crate) struct Node {
     pub peers: Option<Arc<PeerList>>,
     pub disk: SimDisk,
     pub history: History,
-    pub snapshot: Option<(Snapshot, History)>,
+    pub snapshot: Option<(Snapshot, History, Vec<Expiry>)>,
     pub ailments: Ailments,
     pub crowding: Crowding,
     /// All but the first may stall.
@@ -58,8 +59,8 @@ pub(crate) struct Node {
     pub first_ready_at: Option<Duration>,
     /// When it first logged each block, late or not.
     pub block_times: BTreeMap<u64, Duration>,
-    /// The runs since the last wipe, in which the slots' timers have run too.
-    pub earlier_runs: Vec<crate::expiry::Expiry>,
+    /// The runs that wrote this log, in which the slots' timers have run too.
+    pub earlier_runs: Vec<Expiry>,
     largest_commit_bytes: u64,
     /// How many bytes it has committed in each slot of the chain.
     written: BTreeMap<u64, u64>,

@@ -1,15 +1,13 @@
-# 96: some attacks make the relay late
+**What was mended.** With the wait in the sockets counted, attack `396` took 52 ms: 25 ms of burst and a round of 15 were on the link, and a fragment could wait 15 more for the next round.
+No round now fills the link over 36 ms ahead. `396` is within its bound again, and its test fails without that.
 
-Status: open
+**What is left, and why.**
 
-It was a known limit of 0.5.0, and a model showed it on real nodes. The search found the attacks.
+- `2009.2108` can't be mended by any order. Seven liars can each send just what an honest 10 MB block without parity does. The eight slots then need 416,000 fragments a second of a link that carries 274,000.
+  Only another plan of duty, or not relaying rebuilt parity, would end it.
+- In `5008.5132.5171`, a trace showed the honest slot at 2.4 times the price just after a run of its own, with the link only 10 ms ahead. It waited 39 ms for the shared turns. Limits of 25 and 30 ms on the link left it at 54 ms.
+  To forgive each slot one run, which takes 10 ms there, would let 55 liars put 570 ms ahead of it.
+- In `50`, honest 2:2 sets are dear by themselves, and share what is spare with a liar's 2:1. They wait 107 ms beyond twice their own wait.
 
-**Trigger.** A liar sends small sets while a member's upload is nearly full, or one relay is slow.
-
-**How it showed.** Honest fragments are passed on after over 50 ms, and rebuilt parity after up to 1 s.
-
-**Cause, by reading.** The search's attack `2009.2108` asks for more than the link carries. In `5008.5132.5171` the honest slot seems to count as dear for a moment. See [what a member costs](../member-cost.md), which lists the orders of sending that did not help.
-
-**Proposed fix.** None has been worked out beyond those. Nobody has tried another yet.
-
-**Test.** `relay_duty_beside_liar.py`, in testing/known-issues/scripts. CI runs it and expects it to fail. No script shows the slow relay. The search's own tests assert that attack 2009.2108 is late.
+**Test.** `relay_duty_beside_liar.py`, in testing/known-issues/scripts. CI runs it and expects it to fail. It shows the bug only on a busy machine: an idle one gave a p99 of 14 and 40 ms, and a most of 53 and 64.
+`small_sets_that_cost_the_relay_less_than_blocks_without_parity` runs `2009.2108` as an expected failure. No script shows the slow relay.

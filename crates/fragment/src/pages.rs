@@ -6,6 +6,9 @@
 //!
 //! While a page is in use, it is cut into [`Buffer`]s of one size. Each is a whole number of
 //! sectors at a sector's address, so a socket can be read into it and a disk written from it.
+//!
+//! One fragment keeps a whole page. So fragments share no page with anything else, and dropping
+//! incomplete sets always brings their [idle cells](idle_fragment_bytes) back.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::BTreeSet;
@@ -33,55 +36,70 @@ struct Page {
     taken: u128,
 }
 
-/// A buffer's place: its size in cells, its page, and its number there.
+/// What a page is cut into.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Cut {
+    cells: u8,
+    is_for_fragments: bool,
+}
+
+const FRAGMENTS: Cut = Cut { cells: 1, is_for_fragments: true };
+
+/// A buffer's place: its kind, its page, and its number there.
 #[derive(Clone, Copy)]
 struct Place {
-    cells: u8,
+    cut: Cut,
     page: u32,
     number: u8,
 }
 
 struct Pages {
     in_use: Slab<Page>,
-    /// The pages that have a free buffer, by its size. The first is filled first, so others can empty.
-    with_room: BTreeSet<(u8, u32)>,
+    /// The pages that have a free buffer, by its kind. The first is filled first, so others can empty.
+    with_room: BTreeSet<(Cut, u32)>,
     spare: Vec<MmapRaw>,
+    /// The free cells in pages of fragments.
+    idle_cells: usize,
 }
 
 impl Pages {
     const fn new() -> Self {
-        Self { in_use: Slab::new(), with_room: BTreeSet::new(), spare: Vec::new() }
+        Self { in_use: Slab::new(), with_room: BTreeSet::new(), spare: Vec::new(), idle_cells: 0 }
     }
 
     /// `None` if it needs a spare page first.
-    fn take(&mut self, cells: u8) -> Option<(Place, *mut u8)> {
-        let page = match self.with_room.range((cells, 0)..).next() {
-            Some(&(size, page)) if size == cells => page,
+    fn take(&mut self, cut: Cut) -> Option<(Place, *mut u8)> {
+        let page = match self.with_room.range((cut, 0)..).next() {
+            Some(&(other, page)) if other == cut => page,
             _ => {
                 let page = self.in_use.insert(Page { memory: self.spare.pop()?, taken: 0 }) as u32;
-                self.with_room.insert((cells, page));
+                self.with_room.insert((cut, page));
+                self.idle_cells += PAGE_CELLS * usize::from(cut.is_for_fragments);
                 page
             }
         };
+        self.idle_cells -= usize::from(cut.is_for_fragments);
         let Page { memory, taken } = &mut self.in_use[page as usize];
         let number = taken.trailing_ones() as u8;
         *taken |= 1 << number;
-        if is_full(*taken, cells) {
-            self.with_room.remove(&(cells, page));
+        if is_full(*taken, cut.cells) {
+            self.with_room.remove(&(cut, page));
         }
-        let offset = usize::from(number) * usize::from(cells) * CELL_BYTES;
-        Some((Place { cells, page, number }, memory.as_mut_ptr().wrapping_add(offset)))
+        let offset = usize::from(number) * usize::from(cut.cells) * CELL_BYTES;
+        Some((Place { cut, page, number }, memory.as_mut_ptr().wrapping_add(offset)))
     }
 
     /// Returns a page that should go back to the system.
-    fn give_back(&mut self, Place { cells, page, number }: Place) -> Option<MmapRaw> {
+    fn give_back(&mut self, Place { cut, page, number }: Place) -> Option<MmapRaw> {
         let taken = &mut self.in_use[page as usize].taken;
-        if is_full(*taken, cells) {
-            self.with_room.insert((cells, page));
+        if is_full(*taken, cut.cells) {
+            self.with_room.insert((cut, page));
         }
+        self.idle_cells += usize::from(cut.is_for_fragments);
         *taken &= !(1 << number);
         if *taken == 0 {
-            self.with_room.remove(&(cells, page));
+            self.with_room.remove(&(cut, page));
+            self.idle_cells -= PAGE_CELLS * usize::from(cut.is_for_fragments);
             self.spare.push(self.in_use.remove(page as usize).memory);
         }
         if self.spare.len() > MOST_SPARE_PAGES { self.spare.pop() } else { None }
@@ -100,6 +118,11 @@ fn map_page(options: &mut MmapOptions) -> MmapMut {
 /// How much can be taken without asking the system.
 pub fn spare_page_bytes() -> usize {
     PAGES.lock().spare.len() * PAGE_BYTES
+}
+
+/// What the pages of fragments hold beyond those fragments. Only other fragments can use it.
+pub fn idle_fragment_bytes() -> usize {
+    PAGES.lock().idle_cells * CELL_BYTES
 }
 
 /// Makes spare pages ready, so that nobody waits for the system later, while holding a lock.
@@ -122,19 +145,27 @@ impl Buffer {
     pub fn with_capacity(bytes: usize) -> Self {
         assert!(bytes <= PAGE_BYTES);
         let cells = bytes.div_ceil(CELL_BYTES).max(1) as u8;
-        let taken = PAGES.lock().take(cells);
+        Self::empty(Cut { cells, is_for_fragments: false })
+    }
+
+    fn empty(cut: Cut) -> Self {
+        let taken = PAGES.lock().take(cut);
         let (place, start) = taken.unwrap_or_else(|| {
             // Other threads don't wait for the system call.
             let (page, mut pages) = (map_page(&mut MmapOptions::new()), PAGES.lock());
             pages.spare.push(page.into());
-            pages.take(cells).expect("there is a spare page")
+            pages.take(cut).expect("there is a spare page")
         });
         Self { start: NonNull::new(start).expect("it is in a mapping"), len: 0, place }
     }
 
-    /// A buffer that holds a copy of these parts, one after another.
+    /// A buffer that holds a copy of these parts, one after another. If they fit in a cell, they
+    /// count as a fragment.
     pub fn holding(parts: &[&[u8]]) -> Self {
-        let mut buffer = Self::with_capacity(parts.iter().map(|part| part.len()).sum());
+        let mut buffer = match parts.iter().map(|part| part.len()).sum() {
+            ..=CELL_BYTES => Self::empty(FRAGMENTS),
+            bytes => Self::with_capacity(bytes),
+        };
         parts.iter().for_each(|part| buffer.extend_from_slice(part));
         buffer
     }
@@ -143,7 +174,7 @@ impl Buffer {
     #[inline]
     #[expect(unsafe_code, reason = "a mapping can't be split into owned parts otherwise")]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
-        let capacity = usize::from(self.place.cells) * CELL_BYTES;
+        let capacity = usize::from(self.place.cut.cells) * CELL_BYTES;
         // SAFETY: these cells are initialised, are this buffer's alone, and stay mapped until it is dropped.
         let cells = unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), capacity) };
         cells[self.len as usize..][..bytes.len()].copy_from_slice(bytes);
@@ -240,10 +271,29 @@ mod tests {
     fn an_empty_page_serves_any_size_and_all_but_a_few_go_back() {
         let mut pages = Pages::new();
         pages.spare.extend((0..100).map(|_| map_page(&mut MmapOptions::new()).into()));
-        let fragments: Vec<_> = std::iter::from_fn(|| pages.take(1)).collect();
+        let fragments: Vec<_> = std::iter::from_fn(|| pages.take(FRAGMENTS)).collect();
         assert_eq!(fragments.len(), 100 * PAGE_CELLS);
         fragments.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));
         assert_eq!((pages.in_use.len(), pages.spare.len()), (0, MOST_SPARE_PAGES));
-        assert_eq!(std::iter::from_fn(|| pages.take(21)).count(), MOST_SPARE_PAGES * 6);
+        let sets = Cut { cells: 21, is_for_fragments: false };
+        assert_eq!(std::iter::from_fn(|| pages.take(sets)).count(), MOST_SPARE_PAGES * 6);
+    }
+
+    #[test]
+    fn only_fragments_keep_a_page_of_fragments_and_its_idle_cells_are_counted() {
+        let mut pages = Pages::new();
+        pages.spare.extend((0..11).map(|_| map_page(&mut MmapOptions::new()).into()));
+        let mut pins = Vec::new();
+        for _ in 0..10 {
+            pins.extend(std::iter::from_fn(|| pages.take(FRAGMENTS)).take(PAGE_CELLS));
+        }
+        assert_eq!(pages.idle_cells, 0);
+        for (place, _) in pins.extract_if(.., |(place, _)| place.number > 0) {
+            pages.give_back(place);
+        }
+        assert_eq!(pages.idle_cells, 10 * (PAGE_CELLS - 1));
+        pages.take(Cut { cells: 1, is_for_fragments: false });
+        pins.into_iter().for_each(|(place, _)| drop(pages.give_back(place)));
+        assert_eq!((pages.idle_cells, pages.in_use.len(), pages.spare.len()), (0, 1, 10));
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use keelway_log::{CommitWrite, Position};
 use keelway_reassembly::{Command, Now, Outcome, Report, SLOT_DURATION, Shared, WindowState};
 
+use crate::cache_loan::CacheLoan;
 use crate::overlap::Overlap;
 use crate::waiting::Waiting;
 use crate::{Ledger, LedgerError, Logged};
@@ -83,6 +84,7 @@ pub(crate) struct Pace {
     reports_due: Option<Duration>,
     waiting: Waiting,
     overlap: Overlap,
+    pub cache_loan: CacheLoan,
     next_measurement: Duration,
     /// The log's durable end after the last step, and when to seal it if that is still to do.
     end: Position,
@@ -156,6 +158,7 @@ impl Ledger {
         self.pace.reports_due = self.exchange(shared, now, true, |ledger, bytes| {
             has_room && bytes < most.max(LEAST_STEP_BYTES) && !ledger.commit_is_due()
         });
+        self.review_cache_loan(now.monotonic);
         let is_caught_up = self.pace.reports_due.is_none_or(|due| due > now.monotonic);
         self.pace.waiting.note_step(is_caught_up, now.monotonic);
         let ticked = (now.monotonic >= self.pace.next_tick)

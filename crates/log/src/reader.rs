@@ -76,6 +76,8 @@ struct Durable {
     index: Index,
     /// The newest blobs, in order.
     blobs: Recent<(Position, Bytes)>,
+    /// From [`LogReader::lend_to_cache`].
+    lent_bytes: usize,
 }
 
 #[derive(Default)]
@@ -107,7 +109,7 @@ impl LogReader {
             segments: oldest..end.segment() + 1,
             end: end.offset(),
             index,
-            blobs: Recent::default(),
+            ..Durable::default()
         });
         let told_of_trims = access == Access::Write;
         Self {
@@ -435,15 +437,23 @@ impl LogReader {
                 durable.blobs.push((position, blob.clone()), blob.len(), now);
             }
         }
-        let cache_bytes = self.shared.cache_bytes;
-        durable.blobs.shrink(
-            2 * cache_bytes - read_ahead_bytes(cache_bytes),
-            cache_bytes / 256,
-            now,
-        );
+        self.shrink_cache(&mut durable, now);
         drop(durable);
         self.shared.read_ahead.take_back_from_stalled();
         sealed
+    }
+
+    /// Lets the newest blobs take so much more memory than the log's options give them.
+    pub fn lend_to_cache(&self, bytes: usize) {
+        let (now, mut durable) = (self.shared.folder.disk.now(), self.shared.durable.lock());
+        durable.lent_bytes = bytes;
+        self.shrink_cache(&mut durable, now);
+    }
+
+    fn shrink_cache(&self, durable: &mut Durable, now: std::time::Duration) {
+        let cache_bytes = self.shared.cache_bytes;
+        let most_bytes = 2 * cache_bytes - read_ahead_bytes(cache_bytes) + durable.lent_bytes;
+        durable.blobs.shrink(most_bytes, cache_bytes / 256, now);
     }
 
     pub(crate) fn trim_to(&self, oldest: u64) {

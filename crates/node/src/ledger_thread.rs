@@ -149,8 +149,10 @@ impl LedgerThread {
             Some(write) => write.run(),
             None => {}
         }
+        core.room.note_cache_loan(self.ledger.cache_loan_bytes());
         if let Some(window) = ticked {
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
+            self.ledger.offer_cache_loan(core.room.can_lend_to_cache());
             let feed = core.feed.clone();
             self.once_durable(Box::new(move || {
                 feed.heartbeat();

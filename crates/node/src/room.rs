@@ -5,23 +5,34 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelway_ledger::CACHE_LOAN_BYTES;
 use keelway_reassembly::{ROW_BYTES, SetMemory};
 
 use crate::settings::MemoryPlan;
 
 /// The sets leave this part of the limit free, for what the rest takes between two measurements.
 const MARGIN_ONE_IN: u64 = 16;
+/// Clients of the API can take nearly this much at once, even at the smallest limit.
+const LEAST_MARGIN_BYTES: u64 = 16 << 20;
+/// A larger part would have sets dropped while a quarter of the limit is free.
+const MOST_MARGIN_ONE_IN: u64 = 6;
 /// Rows that full load can add from one tick to the next. A set that waits for an earlier one takes two.
 const NEW_ROWS_PER_TICK: usize = 256 << 10;
 /// Beyond their part of the plan: 56 connections with an answer each (20 MB), 32 small late blocks
 /// (9 MB), and 24 blocks that History has begun (3 MB).
 const TRANSFER_LOAN_BYTES: usize = 32 << 20;
 
+fn margin_bytes(limit: u64) -> u64 {
+    LEAST_MARGIN_BYTES.clamp(limit / MARGIN_ONE_IN, limit / MOST_MARGIN_ONE_IN)
+}
+
 pub struct Room {
     plan: MemoryPlan,
     limit_bytes: u64,
     /// Freed rows stay in the heap, so only those that were never used are lent.
     most_rows_used: AtomicUsize,
+    /// What the log's cache has borrowed of those.
+    cache_loan_bytes: AtomicUsize,
     /// Without `/proc`, the sets keep to what is reserved.
     statm: Option<File>,
 }
@@ -29,7 +40,8 @@ pub struct Room {
 impl Room {
     pub fn new(plan: MemoryPlan, limit_bytes: u64) -> Self {
         let statm = File::open("/proc/self/statm").ok();
-        Self { plan, limit_bytes, most_rows_used: AtomicUsize::new(0), statm }
+        let (most_rows_used, cache_loan_bytes) = Default::default();
+        Self { plan, limit_bytes, most_rows_used, cache_loan_bytes, statm }
     }
 
     /// Call it at each tick.
@@ -39,10 +51,11 @@ impl Room {
 
     /// A host that embeds the node is usually past the limit by itself. Its sets keep to what is reserved.
     pub fn measure(&self) -> SetMemory {
-        let usable = self.limit_bytes - self.limit_bytes / MARGIN_ONE_IN;
+        let usable = self.limit_bytes - margin_bytes(self.limit_bytes);
         SetMemory {
             reserved_bytes: self.reserved_bytes(),
             free_bytes: self.resident_bytes().map(|resident| usable as isize - resident),
+            idle_bytes: keelway_fragment::idle_fragment_bytes(),
         }
     }
 
@@ -52,9 +65,25 @@ impl Room {
             || self.measure().free_bytes >= Some(TRANSFER_LOAN_BYTES as isize)
     }
 
+    /// Whether the log's cache may borrow: unused rows cover the loan, and the sets have no use for it.
+    pub fn can_lend_to_cache(&self) -> bool {
+        let wanted = 2 * CACHE_LOAN_BYTES - self.cache_loan_bytes.load(Relaxed);
+        self.unused_row_bytes() >= CACHE_LOAN_BYTES
+            && self.measure().free_bytes >= Some(wanted as isize)
+    }
+
+    pub fn note_cache_loan(&self, bytes: usize) {
+        self.cache_loan_bytes.store(bytes, Relaxed);
+    }
+
     fn reserved_bytes(&self) -> usize {
+        let lent = self.cache_loan_bytes.load(Relaxed);
+        self.plan.sets.set_bytes + self.unused_row_bytes().saturating_sub(lent)
+    }
+
+    fn unused_row_bytes(&self) -> usize {
         let rows = self.most_rows_used.load(Relaxed) + NEW_ROWS_PER_TICK;
-        self.plan.sets.set_bytes + self.plan.sets.rows.saturating_sub(rows) * ROW_BYTES
+        self.plan.sets.rows.saturating_sub(rows) * ROW_BYTES
     }
 
     fn resident_bytes(&self) -> Option<isize> {
@@ -83,5 +112,33 @@ mod tests {
         assert!(room.measure().reserved_bytes > plan.sets.set_bytes + (120 << 20));
         [plan.sets.rows, 0].into_iter().for_each(|rows| room.note_rows(rows));
         assert_eq!(room.measure().reserved_bytes, plan.sets.set_bytes);
+    }
+
+    #[test]
+    fn the_cache_borrows_only_free_memory_and_unused_rows_which_the_sets_then_lack() {
+        let plan = MemoryPlan::new(&Settings::default()).unwrap();
+        assert!(!Room::new(plan, 1 << 20).can_lend_to_cache());
+        let room = Room::new(plan, 16 << 30);
+        let before = room.measure().reserved_bytes;
+        room.note_cache_loan(CACHE_LOAN_BYTES);
+        assert_eq!(room.measure().reserved_bytes, before - CACHE_LOAN_BYTES);
+        assert!(room.can_lend_to_cache());
+        room.note_rows(plan.sets.rows);
+        assert!(!room.can_lend_to_cache());
+    }
+
+    #[test]
+    fn at_the_smallest_limit_the_sets_leave_free_all_that_the_api_may_take() {
+        let (memory_limit, owners) = (crate::settings::Size::mib(98), Some(1));
+        let settings = Settings {
+            memory_limit,
+            owners,
+            window_behind: 6,
+            window_ahead: 1,
+            ..Settings::default()
+        };
+        let with_a_request = MemoryPlan::new(&settings).unwrap().api_bytes as u64 + (4 << 20);
+        assert!(margin_bytes(memory_limit.0) >= with_a_request);
+        assert_eq!(margin_bytes(512 << 20), 32 << 20);
     }
 }

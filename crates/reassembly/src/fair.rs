@@ -5,6 +5,9 @@
 //! Work that a leader multiplies, or saves up and sets off at once, has few recent packets behind
 //! it, and gets only what is spare. How near a slot is to the tip counts for nothing.
 //!
+//! An honest leader sends more of a set than it takes, so those packets count for its slot's place too.
+//! Anyone can send repeats, so they count only up to the positions that its sets did not need.
+//!
 //! Costs are only a model, and an honest slot can look a little dearer than a liar's. So an eighth
 //! of all service goes to the waiting slot that has lately had the least, and none is starved.
 
@@ -34,11 +37,19 @@ struct Lane<T> {
     recent_service: usize,
     recent_packets: usize,
     recent_duplicates: Cell<usize>,
+    /// The positions that its sets did not need.
+    recent_spare: usize,
 }
 
 impl<T> Lane<T> {
     fn cost_per_packet(&self) -> f32 {
         self.recent_cost.max(self.held) as f32 / (self.recent_packets + FREE_PACKETS) as f32
+    }
+
+    /// The lowest goes first.
+    fn rank(&self) -> f32 {
+        let packets = self.recent_packets + self.recent_duplicates.get().min(self.recent_spare);
+        self.recent_cost.max(self.held) as f32 / (packets + FREE_PACKETS) as f32
     }
 
     /// What is held does not count, or a slow sync would make an honest slot dear as its packets fade.
@@ -86,6 +97,7 @@ impl<T> FairQueue<T> {
                 lane.recent_service >>= more.min(63);
                 lane.recent_packets >>= more.min(63);
                 *lane.recent_duplicates.get_mut() >>= more.min(63);
+                lane.recent_spare >>= more.min(63);
                 lane.items.len() + lane.recent_cost + lane.recent_service + lane.recent_packets > 0
             });
             self.recent_packets = self.lanes.values().map(|lane| lane.recent_packets).sum();
@@ -99,11 +111,16 @@ impl<T> FairQueue<T> {
         self.recent_packets += packets;
     }
 
-    /// Notes packets that the slot did not need. They pay for room only.
+    /// Notes packets that the slot did not need. They pay for room, and never for pace.
     pub fn note_duplicates(&self, slot: u64, count: usize) {
         if let Some(lane) = self.lanes.get(&slot) {
             lane.recent_duplicates.update(|packets| packets + count);
         }
+    }
+
+    /// Notes positions that a set did not need. So many duplicates pay for the slot's place too.
+    pub fn note_spare(&mut self, slot: u64, positions: usize) {
+        self.lane(slot).recent_spare += positions;
     }
 
     /// Notes a cost that is no item's.
@@ -129,7 +146,7 @@ impl<T> FairQueue<T> {
     pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
         let rank = |lane: &Lane<T>| match self.is_shared_turn() {
             true => lane.recent_service as f32,
-            false => lane.cost_per_packet(),
+            false => lane.rank(),
         };
         let allowed = self.waiting().filter(|&(slot, _)| may_go(slot));
         let ranked = allowed.map(|(slot, lane)| (slot, rank(lane)));
@@ -244,6 +261,7 @@ impl<T> FairQueue<T> {
             recent_service: 0,
             recent_packets: 0,
             recent_duplicates: Cell::new(0),
+            recent_spare: 0,
         };
         self.lanes.entry(slot).or_insert_with(new)
     }

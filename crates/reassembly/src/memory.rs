@@ -27,4 +27,6 @@ pub struct SetMemory {
     /// How much the process may still grow, if that is known. It is negative past the limit.
     /// Incomplete sets borrow this, and the oldest are dropped when others take it back.
     pub free_bytes: Option<isize>,
+    /// What the pages of fragments hold beyond those fragments. It takes from the reserved part.
+    pub idle_bytes: usize,
 }

@@ -21,6 +21,10 @@ const QUEUED_FRAGMENTS: usize = 16_384;
 /// A member sends no faster than its listed upload, except for a burst of this long.
 const BURST: Duration = Duration::from_millis(25);
 
+/// No round fills the upload further ahead, since nothing can pass what was sent. Beyond a burst, this
+/// still holds a run for 2,500 members.
+const LONGEST_AHEAD: Duration = Duration::from_millis(36);
+
 /// A slot is dear if the upload could not carry full load's packets at its cost for each. So the
 /// others can't fill it.
 const PAYING_PACKETS_PER_S: u64 = 300_000;
@@ -120,7 +124,7 @@ impl RelayQueue {
             return (fragments, dropped);
         }
         self.duty.cap(BURST, now);
-        let round_ends = self.duty.debt(now) + LONGEST_ROUND;
+        let round_ends = (self.duty.debt(now) + LONGEST_ROUND).min(LONGEST_AHEAD);
         while fragments.len() < FRAGMENTS_PER_ROUND
             && let Some(lane) = self.fragments.next(|_| true)
         {

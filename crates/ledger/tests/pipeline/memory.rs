@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Packet};
+use keelway_reassembly::{DropReason, Load, MemoryLimits, Origin, Outcome, Packet};
 use rand::Rng;
 
 use crate::rig::*;
@@ -80,6 +80,25 @@ fn reordered_chains_leave_no_backlog() {
         rig.assert_delivered(&sets);
         assert_eq!(rig.pipeline.books.sequencer().needs(rig.setup.window), []);
     }
+}
+
+#[test]
+fn a_host_that_fills_the_memory_is_refused_new_sets_and_loses_none_that_were_taken() {
+    let (own, mut rig) = (block(9, &[EVEN; 100]), Rig::with(tight()));
+    let submit = |rig: &mut Rig, fragments: &[Vec<u8>]| {
+        let packets =
+            fragments.iter().map(|bytes| Packet { origin: Origin::Host, ..from_network(bytes) });
+        rig.pipeline.ingest(&packets.collect::<Vec<_>>(), rig.now, Load::Normal);
+        rig.commit();
+    };
+    own.iter().for_each(|set| submit(&mut rig, &set.parity()[1..]));
+    let taken = rig.pipeline.counters()[Outcome::Accepted] as usize / 31;
+    assert!((10..100).contains(&taken), "{taken} sets were taken");
+    send_slowly(&mut rig, &block(20, &[EVEN; 20]));
+    assert_eq!(rig.story(9), "");
+    own[..taken].iter().for_each(|set| submit(&mut rig, &set.parity()[..1]));
+    own[taken..].iter().for_each(|set| submit(&mut rig, set.parity()));
+    rig.assert_delivered(&own);
 }
 
 #[test]

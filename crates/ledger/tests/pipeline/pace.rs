@@ -72,7 +72,7 @@ fn drops_that_wait_for_their_pace_leave_room_for_a_block() {
     let mut rig = rig_with(64);
     rig.send(&first_parity(&block(950, &[PAIR; 7_500])));
     // Most of their memory is now borrowed, and no later measurement is due.
-    let memory = SetMemory { reserved_bytes: 8 << 20, free_bytes: Some(8 << 20) };
+    let memory = SetMemory { reserved_bytes: 8 << 20, free_bytes: Some(8 << 20), idle_bytes: 0 };
     rig.pipeline.shared.owner().note_memory(memory, Duration::from_secs(3_600));
     rig.pass(SLOT_DURATION);
     // These packets pay for their reports, and each set pushes out seven of the small ones.
@@ -129,6 +129,23 @@ fn a_backlog_of_scattered_sets_goes_no_faster_than_a_disk_reads_them() {
         (6_100..7_900).contains(&in_order) && scattered < 1_500,
         "{in_order} and {scattered} ranges"
     );
+}
+
+#[test]
+fn a_full_block_whose_parity_comes_last_waits_in_borrowed_memory_which_is_then_given_back() {
+    let mut rig = Rig::with(Setup { window: at(TIP), ..Setup::default() });
+    rig.pipeline.books.offer_cache_loan(true);
+    let sets = block(TIP + 1, &[EVEN; 1_298]);
+    let data: Vec<_> = sets.iter().flat_map(Set::data).skip(1).cloned().collect();
+    run(&mut rig, 210, &[(&data, 208)]);
+    run(&mut rig, 100, &[(sets[0].parity(), 1)]);
+    let reads = rig.disk.reads();
+    rig.assert_delivered(&sets);
+    assert_eq!(rig.disk.reads(), reads);
+
+    run(&mut rig, 1_000, &[]);
+    rig.assert_delivered(&sets);
+    assert!(rig.pipeline.books.cache_loan_bytes() == 0 && rig.disk.reads() > reads);
 }
 
 #[test]

@@ -20,7 +20,11 @@ fn rig_with(set_bytes: usize) -> Rig {
 fn measure(rig: &Rig, spare: usize) {
     let mut owner = rig.pipeline.shared.owner();
     let free = spare as isize - (owner.incomplete_bytes() + owner.report_bytes()) as isize;
-    let memory = SetMemory { reserved_bytes: rig.setup.memory.set_bytes, free_bytes: Some(free) };
+    let memory = SetMemory {
+        reserved_bytes: rig.setup.memory.set_bytes,
+        free_bytes: Some(free),
+        idle_bytes: 0,
+    };
     owner.note_memory(memory, rig.now.monotonic);
 }
 
@@ -56,6 +60,28 @@ fn a_block_whose_parity_comes_last_borrows_free_memory_and_gives_it_back() {
     assert_eq!(rig.drops(DropReason::Pressure).first(), Some(&(11, 0)));
 }
 
+#[test]
+fn old_sets_that_pin_pages_go_once_the_process_needs_them_and_young_sets_stay() {
+    let (mut rig, pins, honest) =
+        (rig_with(16 * MIB), block(20, &[SMALL; 80]), block(9, &[EVEN; 4]));
+    let measure = |rig: &mut Rig, free_bytes| {
+        let memory = SetMemory { reserved_bytes: 16 * MIB, free_bytes, idle_bytes: 16 * MIB };
+        rig.pipeline.shared.owner().note_memory(memory, rig.now.monotonic);
+        rig.feed(&[b"noise".to_vec()], Load::Normal);
+    };
+    pins.iter().for_each(|set| rig.feed(&set.parity()[..1], Load::Normal));
+    rig.now.monotonic += Duration::from_secs(1);
+    measure(&mut rig, Some(1 << 20));
+    assert_eq!(rig.drops(DropReason::Pressure), []);
+    assert!(rig.pipeline.shared.owner().measure_due().is_some(), "the pages are not watched");
+
+    honest.iter().for_each(|set| rig.feed(&set.parity()[..16], Load::Normal));
+    measure(&mut rig, Some(-1 << 20));
+    honest.iter().for_each(|set| rig.feed(&set.parity()[16..], Load::Normal));
+    assert_eq!(rig.story(20), "d".repeat(80));
+    rig.assert_delivered(&honest);
+}
+
 /// Sends blocks at an eighth of full load while the disk does nothing. Each block's first set
 /// comes 200 ms after its last. Returns the most that waited for the disk.
 fn ride_out_a_sync(mut rig: Rig, slots: u64, spare: usize) -> usize {
@@ -86,6 +112,21 @@ fn a_sync_of_over_a_second_costs_no_block() {
 #[test]
 fn in_a_longer_one_sets_wait_in_borrowed_memory_and_reports_keep_within_the_reserved() {
     assert!(ride_out_a_sync(rig_with(50 * MIB), 10, 100 * MIB) < 44 * MIB);
+}
+
+#[test]
+fn blocks_without_parity_wait_out_a_long_sync_in_borrowed_memory() {
+    let (mut rig, blocks) = (rig_with(4 * MIB), [9, 11, 13].map(|slot| block(slot, &[EVEN; 160])));
+    for set in blocks.iter().flatten() {
+        measure(&rig, 40 * MIB);
+        work(&mut rig, set.data(), Duration::from_micros(2_500));
+    }
+    for _ in 0..1_000 {
+        rig.now.monotonic += Duration::from_millis(1);
+        measure(&rig, 40 * MIB);
+        rig.feed(&[b"noise".to_vec()], Load::Normal);
+    }
+    blocks.iter().for_each(|sets| rig.assert_delivered(sets));
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{Fragment, Shape};
-use keelway_reassembly::{DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Outcome};
+use keelway_reassembly::{
+    DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Outcome, Report,
+};
 
 use crate::rig::*;
 
@@ -137,6 +139,59 @@ fn filling_sockets_put_off_the_smallest_sets_first_and_a_pause_puts_off_none() {
         rig.send(&[]);
         rig.assert_delivered(&tiny);
     }
+}
+
+#[test]
+fn workers_that_fall_behind_put_off_dear_slots_for_a_cheap_one_until_they_have_caught_up() {
+    let (honest, lies) = (block(9, &[EVEN; 8]), block(20, &[Shape { k: 8, m: 8 }; 400]));
+    let lies: Vec<_> = lies.iter().flat_map(|set| set.parity()[1..].to_vec()).collect();
+    let note = |rig: &Rig, ms| {
+        rig.pipeline.shared.owner().note_sockets(0.0, Duration::from_millis(ms));
+    };
+    for has_cheap_slot in [false, true] {
+        let mut rig = Rig::new();
+        step(&mut rig, &lies[..700]);
+        step(&mut rig, &everything(&honest[..4 * usize::from(has_cheap_slot)]));
+        [3, 12].into_iter().for_each(|ms| note(&rig, ms));
+        step(&mut rig, &lies[700..1_400]);
+        // The wait is shorter now, but it would grow again.
+        note(&rig, 3);
+        step(&mut rig, &lies[1_400..]);
+        assert_eq!(packets_aside(&rig), if has_cheap_slot { 2_100 } else { 0 });
+        rig.feed(&everything(&honest), Load::Normal);
+        rig.assert_delivered(&honest);
+        note(&rig, 0);
+        rig.send(&[]);
+        assert_eq!(rig.pipeline.shared.owner().sets_opened(), 408);
+    }
+}
+
+#[test]
+fn the_spare_packets_of_a_set_pay_for_its_turn_and_repeats_of_an_unfinished_one_do_not() {
+    let (honest, mut rig) = (block(9, &[EVEN; 40]), Rig::new());
+    let lies = block(20, &[Shape { k: 8, m: 8 }; 200]);
+    // Only three packets of each set's late half are needed.
+    honest.iter().for_each(|set| rig.feed(&set.parity()[3..], Load::Normal));
+    rig.pass(Duration::from_millis(200));
+    for set in &lies[1..] {
+        (0..10).for_each(|_| rig.feed(&set.parity()[6..], Load::Normal));
+    }
+    step(&mut rig, &lies[0].parity()[6..]);
+    honest.iter().for_each(|set| step(&mut rig, set.data()));
+    let first = rig.pipeline.shared.owner().take_reports(1, None);
+    assert!(matches!(first[0][0], Report::Recovered { .. }));
+}
+
+#[test]
+fn wide_sets_that_come_whole_are_recovered_before_narrower_ones_that_come_as_one_packet() {
+    let (honest, mut rig) = (block(9, &[Shape { k: 1, m: 17 }; 100]), Rig::new());
+    for slot in 20..30 {
+        rig.feed(&first_parity(&block(slot, &[Shape { k: 1, m: 8 }; 300])), Load::Normal);
+    }
+    honest.iter().for_each(|set| rig.feed(set.parity(), Load::Normal));
+    // Their own 1,800 leaves take 3.6 ms at the pace.
+    rig.pass(Duration::from_millis(6));
+    rig.assert_delivered(&honest);
 }
 
 #[test]

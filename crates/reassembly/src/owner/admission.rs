@@ -24,8 +24,18 @@ const USUAL_COST: f32 = 512.0;
 impl Owner {
     /// Whether the packets of this set must wait, since its slot is out of time or room.
     pub(super) fn must_wait(&self, key @ SetKey { slot, .. }: SetKey) -> bool {
-        let has_time = self.sockets.has_room(|| self.recent(slot)) || self.sets.is_incomplete(key);
-        !has_time || !self.has_room_for_work(slot)
+        let opened = || self.sets.slots.get(&slot).map_or(0, |it| it.rows.len());
+        let has_time = self.sockets.has_room(|| self.recent(slot))
+            && !self.sockets.gives_way(opened, || self.recent(slot), || self.aside.has(slot));
+        !(has_time || self.sets.is_incomplete(key)) || !self.has_room_for_work(slot)
+    }
+
+    /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
+    pub fn note_sockets(&mut self, fullness: f32, delay: Duration) {
+        self.sockets.note(fullness, delay);
+        let recent = (self.sets.slots.iter())
+            .map(|(&slot, it)| (it.recent_openings, self.reports.queue.arrivals(slot)));
+        self.sockets.compare(recent, self.aside.packets() > 0);
     }
 
     /// Whether late workers put this fragment aside if it comes alone. Its set has never been seen, and
@@ -83,7 +93,10 @@ impl Owner {
     /// packets are, the smaller the part of the memory that all such sets may have taken. So a liar runs
     /// out of room before an honest slot does. A replay refuses no set.
     fn has_room_to_wait(&self, slot: u64) -> bool {
-        let (all, limit) = (self.sets.waiting_bytes(), self.sets.limit_bytes);
+        let (all, limit) = (
+            self.sets.waiting_bytes(),
+            self.sets.limit_bytes.saturating_sub(self.sets.hosts_bytes()),
+        );
         let is_within = |part: f32| all as f32 <= part * limit as f32;
         if is_within(LEAST_PART) || self.sets.least_life.is_zero() {
             return true;

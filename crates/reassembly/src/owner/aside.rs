@@ -75,6 +75,10 @@ impl Aside {
         self.packets
     }
 
+    pub fn has(&self, slot: u64) -> bool {
+        self.lanes.contains_key(&slot)
+    }
+
     pub fn slots(&self) -> impl Iterator<Item = u64> {
         self.lanes.keys().copied()
     }

@@ -5,7 +5,8 @@
 //! the rule of the other queues: the dearer a slot is, the sooner it has no room for new sets.
 //!
 //! Their packets are [put aside](super::aside). That delays a block, so it waits for a real backlog.
-//! Lone parity is usually spare, and is put aside much sooner.
+//! Lone parity is usually spare, and is put aside much sooner. So are the sets of a slot that is far
+//! dearer than another, since that one would otherwise wait in the sockets behind them.
 
 use std::time::Duration;
 
@@ -17,6 +18,10 @@ const MOST_PACKETS_PER_SET: f32 = 6.0;
 /// for each set as 32:32 sets do may then open more.
 const HALF_FULL: f32 = 0.5;
 const PACKETS_PER_SET_WHEN_HALF_FULL: f32 = 48.0;
+/// Once the wait has grown by this much, dear slots give way to the cheapest.
+const GROWTH_TO_GIVE_WAY: Duration = Duration::from_millis(8);
+/// Only a slot that has opened more sets in all does so. Its first packets are spread over many sets.
+const FIRST_SETS: usize = 64;
 /// Emptier sockets are no backlog.
 const LEAST_FULLNESS: f32 = 0.05;
 /// A slot may always have opened so many lately. That is about 400 a second.
@@ -48,6 +53,11 @@ impl Filling {
 pub(super) struct SocketBacklog {
     filling: Filling,
     least_packets_per_set: f32,
+    /// The same as `filling`, however empty the sockets are.
+    falling_behind: Filling,
+    is_falling_behind: bool,
+    /// Slots with fewer packets for each set give way.
+    gives_way_below: f32,
     is_late: bool,
     last_spare_work: Duration,
 }
@@ -60,6 +70,34 @@ impl SocketBacklog {
         self.least_packets_per_set =
             if is_nearly_over { PACKETS_PER_SET_WHEN_HALF_FULL } else { least };
         self.is_late = delay > LATE;
+        self.is_falling_behind = self.falling_behind.note(self.is_late, delay) > GROWTH_TO_GIVE_WAY;
+    }
+
+    /// Finds the slots that give way: those with under half of the cheapest one's packets for each set.
+    /// `recent` is as below, for each slot.
+    pub fn compare(&mut self, recent: impl Iterator<Item = (usize, usize)>, has_aside: bool) {
+        if self.is_falling_behind {
+            let each = recent.map(|(sets, packets)| packets as f32 / (sets + 1) as f32);
+            self.gives_way_below =
+                each.fold(0.0, f32::max).min(PACKETS_PER_SET_WHEN_HALF_FULL) / 2.0;
+        } else if !has_aside {
+            self.gives_way_below = 0.0;
+        }
+    }
+
+    /// Whether a slot that has `opened` so many sets leaves its new ones to spare time. It goes on doing
+    /// so while it has packets aside, or it would fill the sockets again as soon as they were empty.
+    pub fn gives_way(
+        &self,
+        opened: impl Fn() -> usize,
+        recent: impl Fn() -> (usize, usize),
+        has_aside: impl Fn() -> bool,
+    ) -> bool {
+        let is_dear = |(sets, packets)| sets as f32 * self.gives_way_below > packets as f32;
+        self.gives_way_below > 0.0
+            && (self.is_falling_behind || has_aside())
+            && opened() > FIRST_SETS
+            && is_dear(recent())
     }
 
     /// `recent` gives the sets that a slot has lately opened, and its packets.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::{
-    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, SignedSet,
-    Workspace,
+    Authentic, Fragment, FragmentBuf, Hashed, Offer, PartialSet, Positions, SetKey, Shape,
+    SignedSet, Workspace,
 };
 
 use super::sets::{Incomplete, Keep, State};
@@ -67,12 +67,19 @@ impl Owner {
     }
 
     /// Half of an honest slot's packets come after their sets are recovered. If only the others paid
-    /// for relaying and for room, a liar who sends just k of each set would be cheaper.
+    /// for relaying, room and turns, a liar who sends just k of each set would be cheaper.
     pub(crate) fn note_duplicates(&self, slot: u64, count: usize) {
         self.reports.queue.note_duplicates(slot, count);
+        self.recoverable.note_duplicates(slot, count);
         if let Some(slot) = self.relay_filter.as_ref().and_then(|_| self.sets.slots.get(&slot)) {
             slot.packets_since_relay.update(|packets| packets + count);
         }
+    }
+
+    /// Notes that a set has k positions, so that its other m may come as duplicates.
+    pub(super) fn note_enough(&mut self, slot: u64, shape: Shape) {
+        self.reports.queue.note_spare(slot, shape.m.into());
+        self.recoverable.note_spare(slot, shape.m.into());
     }
 
     /// Whether an incomplete set has the fragment's key and signature.
@@ -236,6 +243,7 @@ impl Owner {
         let Some(coding) = partial.and_then(|partial| partial.coding()) else { return 0 };
         let leaves = coding.shape.total();
         self.recoverable.push(key.slot, leaves, key.index);
+        self.note_enough(key.slot, coding.shape);
         // Charge for a set that has to wait. Otherwise its slot would look cheap, and get more room, just
         // because its sets are not being logged.
         if !self.reports.has_room(key.slot, self.coming_bytes) {

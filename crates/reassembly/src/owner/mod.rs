@@ -98,6 +98,8 @@ pub struct Owner {
     pool_bytes: usize,
     /// `None` if nobody measures the memory.
     measured_at: Option<Duration>,
+    /// What the sets' pages held then, idle cells included.
+    measured_bytes: usize,
     closed: SlotSet,
     pub(crate) sets: Sets,
     /// Under the same lock as the sets, so that no packet stays here once its set is open.
@@ -143,18 +145,16 @@ impl Owner {
         let used = self.used_bytes();
         let with_loan = memory.free_bytes.map_or(0, |free| used.saturating_add_signed(free));
         self.pool_bytes = memory.reserved_bytes.max(with_loan);
+        let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
+        self.sets.pinned_bytes = self.pool_bytes - by_pages;
+        self.measured_bytes = used + memory.idle_bytes;
         (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
     }
 
     /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
     pub fn measure_due(&self) -> Option<Duration> {
-        let is_in_use = self.used_bytes() > self.reports.limit / 4;
+        let is_in_use = self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4;
         self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
-    }
-
-    /// Takes how full a batch has left the sockets, from 0 to 1, and how long it had waited there.
-    pub fn note_sockets(&mut self, fullness: f32, delay: Duration) {
-        self.sockets.note(fullness, delay);
     }
 
     /// For a replay: when memory is short, always drop the oldest set and never refuse a new one.
@@ -237,6 +237,11 @@ impl Owner {
         self.aside.packets()
     }
 
+    /// How often a set was opened since the start. Each time took a signature check.
+    pub fn sets_opened(&self) -> u64 {
+        self.sets.opened
+    }
+
     /// Bytes in incomplete sets.
     pub fn incomplete_bytes(&self) -> usize {
         self.sets.bytes()
@@ -309,7 +314,8 @@ impl Owner {
     fn keep_within_pool(&mut self, now: Duration) {
         self.sets.limit_bytes = self.pool_bytes.saturating_sub(self.report_bytes());
         while self.sets.must_drop(now) && self.drop_oldest(DropReason::Pressure) {}
-        let usable = self.sets.limit_bytes - self.sets.limit_bytes / ASIDE_MARGIN_ONE_IN;
+        self.reports.hosts_bytes = self.sets.hosts_bytes();
+        let usable = self.sets.unpinned_bytes() - self.sets.unpinned_bytes() / ASIDE_MARGIN_ONE_IN;
         self.shrink_aside_to(usable.saturating_sub(self.sets.bytes()));
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Reports {
     pub queue: FairQueue<Vec<Report>>,
     /// The part of the pool that is reserved.
     pub limit: usize,
+    /// What the host's incomplete sets take of the pool. Reports must not push those out.
+    pub hosts_bytes: usize,
     /// See [`forced_bytes`].
     forced: usize,
     /// The same for each slot that has any.
@@ -75,7 +77,8 @@ impl Reports {
 
     /// Recovered sets leave a sixteenth of the limit to the claims of incomplete ones.
     pub fn has_room(&self, slot: u64, coming_bytes: usize) -> bool {
-        self.queue.has_room(slot, coming_bytes, self.limit / 16 * 15, PRICE)
+        let limit = self.limit - self.hosts_bytes.min(self.limit / 2);
+        self.queue.has_room(slot, coming_bytes, limit / 16 * 15, PRICE)
     }
 
     /// A slot whose sets wait to be recovered still collects others, in borrowed memory. That adds next

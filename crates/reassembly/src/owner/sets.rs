@@ -181,6 +181,11 @@ impl Incomplete {
     }
 }
 
+/// The rest of the limit is kept for slots that are within their share.
+fn short_from(limit_bytes: usize) -> usize {
+    limit_bytes / 8 * 7
+}
+
 #[derive(Default)]
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
@@ -196,9 +201,12 @@ pub(crate) struct Sets {
     holders: usize,
     /// When the last batch ended.
     batch_ended: Duration,
-    opened: u64,
+    pub opened: u64,
     /// What the reports leave of the pool.
     pub limit_bytes: usize,
+    /// The part of that which is idle cells in pages that a few fragments keep. Young sets can use
+    /// those cells, so only old sets are dropped to get the pages back.
+    pub pinned_bytes: usize,
 }
 
 impl Sets {
@@ -213,6 +221,15 @@ impl Sets {
     /// The part of those in sets that have k positions.
     pub fn waiting_bytes(&self) -> usize {
         self.bytes[Keep::UntilRecovered as usize]
+    }
+
+    /// The part of those in the host's sets.
+    pub fn hosts_bytes(&self) -> usize {
+        self.bytes[Keep::ForHost as usize]
+    }
+
+    pub fn unpinned_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.pinned_bytes)
     }
 
     pub fn row(&mut self, key: SetKey) -> Option<&mut Row> {
@@ -259,9 +276,9 @@ impl Sets {
         origin: Origin,
         packets: impl Fn() -> (usize, usize),
     ) -> bool {
-        let is_exempt = origin == Origin::Host || self.least_life.is_zero();
+        let is_exempt = self.least_life.is_zero();
         let Some(slot) = self.slots.get(&key.slot).filter(|_| !is_exempt) else { return true };
-        let (held, short) = (slot.incomplete_bytes, self.short_from_bytes());
+        let (held, short) = (slot.incomplete_bytes, short_from(self.limit_bytes));
         let is_over_share = || {
             let (own, all) = packets();
             let share = (short / self.holders.max(1))
@@ -272,7 +289,14 @@ impl Sets {
         };
         // Otherwise the end of this batch makes room, by dropping sets that are old.
         let is_short = self.bytes() > short && !self.has_old_set(self.batch_ended);
-        let is_refused = is_short && is_over_share();
+        let is_refused = is_short
+            && match origin {
+                // The host hears of a refusal, and would not hear of a drop.
+                Origin::Host => {
+                    self.hosts_bytes() > self.limit_bytes / 2 && !self.is_incomplete(key)
+                }
+                Origin::Network(_) | Origin::Repair => is_over_share(),
+            };
         let is_worn =
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)
@@ -348,11 +372,12 @@ impl Sets {
     /// Whether the oldest incomplete set has to go.
     pub fn must_drop(&self, now: Duration) -> bool {
         self.bytes() > self.limit_bytes
-            || (self.bytes() > self.short_from_bytes() && self.has_old_set(now))
+            || (self.bytes() > short_from(self.unpinned_bytes()) && self.has_old_set(now))
     }
 
     fn has_old_set(&self, now: Duration) -> bool {
-        self.oldest_to_spare().is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
+        let oldest = self.by_age[Keep::WhileYoung as usize].first_key_value();
+        oldest.is_some_and(|(&(opened, _), _)| opened + self.least_life <= now)
     }
 
     /// Drops the oldest incomplete set, and hands over what it had. It can still be completed.
@@ -372,21 +397,11 @@ impl Sets {
         self.slots.remove(&slot);
     }
 
-    /// The rest is kept for slots that are within their share.
-    fn short_from_bytes(&self) -> usize {
-        self.limit_bytes / 8 * 7
-    }
-
     /// Sets that are kept more firmly go only at a stop, or if the pool has shrunk below what they alone hold.
     fn next_to_drop(&self) -> Option<(&Age, &SetKey)> {
-        self.oldest_to_spare().or_else(|| self.by_age.iter().find_map(BTreeMap::first_key_value))
-    }
-
-    /// The host's sets go only if they alone fill half of the memory.
-    fn oldest_to_spare(&self) -> Option<(&Age, &SetKey)> {
-        let is_hosts_turn = self.bytes[Keep::ForHost as usize] > self.limit_bytes / 2;
-        let keep = if is_hosts_turn { Keep::ForHost } else { Keep::WhileYoung };
-        self.by_age[keep as usize].first_key_value()
+        let is_hosts_turn = self.hosts_bytes() > self.limit_bytes;
+        let first = if is_hosts_turn { Keep::ForHost } else { Keep::WhileYoung };
+        self.by_age[first as usize..].iter().find_map(BTreeMap::first_key_value)
     }
 
     fn remove(&mut self, key: SetKey) -> Option<Box<Incomplete>> {

@@ -77,6 +77,7 @@ impl Owner {
                 count(Outcome::Accepted);
             }
         }
+        self.note_enough(key.slot, whole.coding().shape);
         let set = self.take_to_recover(key);
         self.finish_recovery(&set, Ok(whole), workspace);
         true

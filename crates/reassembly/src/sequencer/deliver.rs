@@ -67,7 +67,12 @@ impl Sequencer {
         self.backlog.items() > 0
     }
 
-    /// The monotonic time from which it has.
+    /// The logged sets that wait for an earlier one, or for their turn.
+    pub fn undelivered_sets(&self) -> usize {
+        self.slots.values().map(|slot| slot.undelivered.len()).sum()
+    }
+
+    /// The monotonic time from which [`Sequencer::prepare_commit`] has work.
     pub fn backlog_due(&self) -> Option<Duration> {
         self.next_turn(Duration::ZERO)
             .map(|(due, _)| if due.is_zero() { due } else { due + LEAST_RELEASE })

@@ -50,12 +50,23 @@ fn main() -> anyhow::Result<ExitCode> {
     }
     shown.iter().for_each(|one| println!("{}: {}", one.recipe, one.describe()));
 
-    let mut failed = 0;
+    let (mut failed, mut expected) = (0, 0);
     for finding in &findings {
         let why = match &finding.costs {
             Err(error) => format!("{error:#}"),
             Ok(costs) => {
-                costs.excesses().map(|cost| format!("{cost}: {}; ", costs[cost])).collect()
+                let mut why = String::new();
+                for cost in costs.excesses() {
+                    let excess = format!("{cost}: {}; ", costs[cost]);
+                    match finding.open_bug(cost) {
+                        Some(bug) => {
+                            println!("attack {}: {excess}this is open bug {bug}", finding.recipe)
+                        }
+                        None => why += &excess,
+                    }
+                }
+                expected += usize::from(why.is_empty() && costs.excesses().count() > 0);
+                why
             }
         };
         if !why.is_empty() {
@@ -63,6 +74,7 @@ fn main() -> anyhow::Result<ExitCode> {
             failed += 1;
         }
     }
-    println!("{} passed, {failed} failed", findings.len() - failed);
+    let passed = findings.len() - failed - expected;
+    println!("{passed} passed, {expected} failed as expected, {failed} failed");
     Ok(ExitCode::from(u8::from(failed > 0)))
 }

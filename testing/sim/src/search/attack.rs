@@ -162,6 +162,9 @@ impl Attack {
         let changes = changes.iter().map(|&change| Seed(change).rng("change", *first));
         if matches!(first % 16, 1 | 2 | 8 | 12 | 14) {
             let mut rivals = Rivals::draw_any_honest(rng);
+            if matches!(first % 32, 8 | 14 | 17 | 18 | 28) {
+                rivals.blocks.jitter_ms = Some(pick(rng, &[5, 20, 100]));
+            }
             changes.for_each(|mut rng| rivals.change_any_honest(&mut rng));
             return Self::Rivals(rivals);
         }

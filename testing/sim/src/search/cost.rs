@@ -71,9 +71,9 @@ pub enum Cost {
     /// consumer. It is measured only where it can be long: for other shapes than 32:32.
     #[strum(to_string = "honest block's wait for itself, ms")]
     OwnWaitMs,
-    /// The longest of all those delays, for honest sets of four data fragments or fewer.
-    #[strum(to_string = "small honest sets' delay, ms")]
-    SmallSetDelayMs,
+    /// Packets that the sockets had no room for, or that the node turned away.
+    #[strum(to_string = "packets turned away")]
+    TurnedAway,
 }
 
 impl Cost {
@@ -85,8 +85,8 @@ impl Cost {
             // No order shortens it. The tree gives one relay a position of every small set in a run, and
             // a block with little parity, sent last, becomes deliverable all at once.
             Self::OwnWaitMs => return None,
-            // Real nodes lack the CPU to give these 50 ms at full load. They must still lose no block.
-            Self::SmallSetDelayMs => return None,
+            // They may all be a liar's. If they are not, a block is lost or late.
+            Self::TurnedAway => return None,
             Self::BlocksLost => 0,
             Self::ConsumerDelayMs | Self::RelayDelayMs | Self::SentRelayDelayMs => 50,
             // The backlog of the longest sync must clear in less time than it took to build up.

@@ -1,5 +1,7 @@
 //! The space of honest blocks: their size and shape, and the order in which they reach a node.
 
+use std::time::Duration;
+
 use keelway_fragment::{END_OF_BLOCK, Shape};
 use keelway_reassembly::{MAX_SETS_PER_SLOT, SLOT_DURATION};
 use keelway_testnet::traffic::{BlockPlan, Chain, Shapes, Timeline, Weather};
@@ -30,12 +32,19 @@ pub(super) struct Honest {
     /// The shape of every set, in place of those of `shapes`, which still says whether parity is sent.
     shape: Option<Shape>,
     pub sending: Sending,
+    /// The longest delay, if every packet has one of its own.
+    pub jitter_ms: Option<u64>,
 }
 
 impl Honest {
     /// The blocks of full load.
-    pub const FULL: Self =
-        Self { bytes: 40_000_000, shapes: Shapes::Even, shape: None, sending: Sending::BySet };
+    pub const FULL: Self = Self {
+        bytes: 40_000_000,
+        shapes: Shapes::Even,
+        shape: None,
+        sending: Sending::BySet,
+        jitter_ms: None,
+    };
 
     /// Blocks as the testnet sends them.
     pub fn draw_usual(rng: &mut impl Rng) -> Self {
@@ -58,6 +67,7 @@ impl Honest {
             shapes: if sends_parity { Shapes::Even } else { Shapes::DataOnly },
             shape: Some(Shape { k, m }),
             sending: pick(rng, Sending::VARIANTS),
+            jitter_ms: None,
         }
     }
 
@@ -95,7 +105,9 @@ impl Honest {
 
     /// Its packets, with full load's loss, duplicates and delays.
     pub fn timeline(&self, plan: &BlockPlan, rng: &mut impl Rng) -> Timeline {
-        let mut timeline = Weather::FULL.timeline(plan, SLOT_DURATION, rng);
+        let with_jitter = |ms| Weather::FULL.with_jitter(Duration::from_millis(ms));
+        let weather = self.jitter_ms.map_or(Weather::FULL, with_jitter);
+        let mut timeline = weather.timeline(plan, SLOT_DURATION, rng);
         match self.sending {
             Sending::BySet => {}
             Sending::AsRelays => timeline.gather_runs(plan, SLOT_DURATION),

@@ -45,6 +45,17 @@ impl Finding {
         }
     }
 
+    /// The open bug that is known to take attacks of this kind past that bound.
+    pub fn open_bug(&self, cost: Cost) -> Option<u32> {
+        let Attack::Rivals(rivals) = Attack::new(&self.recipe) else { return None };
+        let is_relay = matches!(cost, Cost::RelayDelayMs | Cost::SentRelayDelayMs);
+        match rivals.blocks.shape().k {
+            ..=4 if is_relay && rivals.has_liars() => Some(96),
+            ..=4 if cost == Cost::DelayAfterSlowSyncMs => Some(242),
+            _ => None,
+        }
+    }
+
     /// One of its costs, or 0 after a wrong answer.
     pub fn cost(&self, cost: Cost) -> u64 {
         self.costs.as_ref().map_or(0, |costs| costs[cost])

@@ -79,8 +79,8 @@ pub(super) struct Rivals {
 #[derive(Default)]
 pub(super) struct Lies {
     pub plans: BTreeMap<u64, BlockPlan>,
-    /// Each with its time of arrival, and whether it is the first of its set.
-    pub packets: Vec<(Duration, bool, Bytes)>,
+    /// Each with its time of arrival.
+    pub packets: Vec<(Duration, Bytes)>,
     /// The fragments in a set, on average.
     pub set_width: usize,
 }
@@ -159,6 +159,10 @@ impl Rivals {
         mix!(self, other, rng, slots place is_together trigger open_among blocks honest_late_ms duty is_small);
     }
 
+    pub fn has_liars(&self) -> bool {
+        self.slots > 0
+    }
+
     /// The host's root, if the slots that are left open need it to hold the window's tail.
     pub fn root(&self) -> Option<u64> {
         (self.open_among > 150).then(|| FIRST_SLOT - self.open_among)
@@ -212,7 +216,7 @@ impl Rivals {
                 };
                 let order = if self.is_together { (turn, number) } else { (number, turn) };
                 let packets = if is_live { &mut live } else { &mut saved };
-                packets.push((order, slot, sent[set] == 1, bytes));
+                packets.push((order, slot, bytes));
             }
             lies.plans.insert(slot, plan);
         }
@@ -223,9 +227,9 @@ impl Rivals {
             _ => start_of(FIRST_SLOT) - REST - gap * saved.len() as u32,
         };
         saved.sort_by_key(|(order, ..)| *order);
-        for (_, _, is_first, bytes) in saved {
+        for (_, _, bytes) in saved {
             at += gap;
-            lies.packets.push((at, is_first, bytes));
+            lies.packets.push((at, bytes));
         }
         self.leave_open(chain, &slots.iter().copied().collect(), &mut lies);
 
@@ -234,7 +238,7 @@ impl Rivals {
         let late = Duration::from_millis(self.honest_late_ms);
         at = start_of(FIRST_SLOT) + late + SLOT_DURATION / 2;
         live.sort_by_key(|(order, ..)| *order);
-        for (_, slot, is_first, bytes) in live {
+        for (_, slot, bytes) in live {
             at = gap
                 + if self.is_together {
                     at.max(start_of(slots[0] - 1))
@@ -242,7 +246,7 @@ impl Rivals {
                     at.max(start_of(slot - 1))
                 };
             if at < start_of(chain.slots.end) + late {
-                lies.packets.push((at, is_first, bytes));
+                lies.packets.push((at, bytes));
             }
         }
         lies
@@ -256,7 +260,7 @@ impl Rivals {
             plan.sets[0].last_flags = 0;
             let mut block = plan.sign(&chain.leader(slot), CHAIN_VERSION, [0xbb; 32]);
             let at = start_of(FIRST_SLOT) - REST + Duration::from_millis(number);
-            lies.packets.push((at, true, block.sets[0].fragments.remove(1).into()));
+            lies.packets.push((at, block.sets[0].fragments.remove(1).into()));
             lies.plans.insert(slot, block.plan);
         }
     }

@@ -4,6 +4,7 @@
 //! for as long as real ones would be. docs/worst-cases.md says how each cost was measured.
 
 use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
@@ -15,8 +16,8 @@ use keelway_fragment::{Schedule, SetKey, Shape, Verifier};
 use keelway_ledger::{Ledger, LedgerSettings, Logged, Pipeline, PipelineSettings};
 use keelway_log::{CommitWrite, Options, Position, SimDisk};
 use keelway_reassembly::{
-    Load, MemoryLimits, Now, Origin, Packet, Record, SLOT_DURATION, TipSource, WindowSettings,
-    WindowState, WindowTracker,
+    Load, MemoryLimits, Now, Origin, Outcome, Packet, Record, SLOT_DURATION, TipSource,
+    WindowSettings, WindowState, WindowTracker,
 };
 use keelway_testnet::traffic::{BlockPlan, Chain, Seed, SignedBlock, Timeline};
 
@@ -29,7 +30,11 @@ const TICK: Duration = Duration::from_micros(250);
 /// What has not come by this long after the last honest slot counts as coming then.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
-const WORKERS: f64 = 6.0;
+/// Of four cores, the workers get three.
+const WORKERS: f64 = 3.0;
+/// What a worker reads at once, and what sixteen sockets of 8 MiB hold.
+const BATCH_PACKETS: usize = 256;
+const SOCKET_PACKETS: usize = 58_000;
 const PACKET_NS: f64 = 1_700.0;
 const SIGNATURE_NS: f64 = 13_000.0;
 const REBUILT_FRAGMENT_NS: f64 = 900.0;
@@ -45,8 +50,6 @@ const LEDGER_READ_NS: f64 = 100_000.0;
 struct Arrival {
     at: Duration,
     number: usize,
-    /// Whether it needs a signature check.
-    is_first_of_set: bool,
     /// The fragments of the honest set that it completes.
     rebuilds: usize,
     bytes: Bytes,
@@ -57,6 +60,8 @@ struct Trial {
     schedule: Arc<Schedule>,
     plans: BTreeMap<u64, BlockPlan>,
     arrivals: BinaryHeap<Reverse<Arrival>>,
+    sockets: VecDeque<Arrival>,
+    lost_at_sockets: u64,
     /// From when each honest set and all before it could be recovered.
     ready_at: HashMap<SetKey, Duration>,
     lying_set_width: usize,
@@ -105,13 +110,6 @@ pub(super) fn run(rivals: &Rivals) -> Result<Costs> {
         let delay_ms = std::mem::take(&mut costs[Cost::ConsumerDelayMs]);
         costs[Cost::DelayAfterSlowSyncMs] = delay_ms.saturating_sub(sync_ms);
     }
-    if rivals.blocks.shape().k <= 4 {
-        use Cost::{ConsumerDelayMs, DelayAfterSlowSyncMs, RelayDelayMs, SentRelayDelayMs};
-        for cost in [ConsumerDelayMs, DelayAfterSlowSyncMs, RelayDelayMs, SentRelayDelayMs] {
-            let delay_ms = std::mem::take(&mut costs[cost]);
-            costs.raise(Cost::SmallSetDelayMs, delay_ms);
-        }
-    }
     Ok(costs)
 }
 
@@ -120,12 +118,13 @@ impl Trial {
     fn new(rivals: &Rivals, chain: Chain) -> Result<(Self, Duration)> {
         let lies = rivals.lies(&chain);
         let first =
-            lies.packets.iter().map(|(at, ..)| *at).fold(start_of(FIRST_SLOT), Duration::min);
+            lies.packets.iter().map(|(at, _)| *at).fold(start_of(FIRST_SLOT), Duration::min);
         let now = clock(first - SLOT_DURATION);
-        let arrivals =
-            lies.packets.into_iter().enumerate().map(|(number, (at, is_first_of_set, bytes))| {
-                Reverse(Arrival { at, number, is_first_of_set, rebuilds: 0, bytes })
-            });
+        let arrivals = lies
+            .packets
+            .into_iter()
+            .enumerate()
+            .map(|(number, (at, bytes))| Reverse(Arrival { at, number, rebuilds: 0, bytes }));
         let source = TipSource::Clock { genesis_unix: Duration::ZERO };
         let mut tracker = WindowTracker::new(WindowSettings::default(), source, now);
         tracker.set_root(rivals.root());
@@ -144,6 +143,7 @@ impl Trial {
             now,
         )?;
         ledger.commit(now)?;
+        ledger.offer_cache_loan(!rivals.is_small);
         let consumer = Consumer::new(ledger.log().reader(), disk.clone())?;
 
         let (relay, relayed) = (Relay::new(rivals.duty)?, Arc::<Mutex<BTreeMap<_, _>>>::default());
@@ -169,6 +169,8 @@ impl Trial {
             schedule,
             plans: lies.plans,
             arrivals: arrivals.collect(),
+            sockets: VecDeque::new(),
+            lost_at_sockets: 0,
             ready_at: HashMap::new(),
             lying_set_width: lies.set_width,
             disk,
@@ -200,13 +202,12 @@ impl Trial {
         for (number, packet) in timeline.packets.into_iter().enumerate() {
             let (set, at) =
                 (usize::from(packet.set), now + Duration::from_micros(packet.at_us.into()));
-            let is_first_of_set = completed_at[set].is_none();
-            if is_first_of_set || packet.completes {
+            if completed_at[set].is_none() || packet.completes {
                 completed_at[set] = Some(at);
             }
             let rebuilds = if packet.completes { fragments[set].len() } else { 0 };
             let bytes = fragments[set][usize::from(packet.position)].clone();
-            self.arrivals.push(Reverse(Arrival { at, number, is_first_of_set, rebuilds, bytes }));
+            self.arrivals.push(Reverse(Arrival { at, number, rebuilds, bytes }));
         }
         let mut ready_at = now;
         for (set, at) in plan.sets.iter().zip(completed_at.into_iter().flatten()) {
@@ -219,6 +220,12 @@ impl Trial {
     fn step(&mut self, now: Duration) -> Result<()> {
         self.disk.set_time(now);
         self.pipeline.worker.window = self.tracker.window(clock(now));
+        while let Some(next) = self.arrivals.peek_mut().filter(|next| next.0.at <= now) {
+            let (Reverse(next), has_room) =
+                (PeekMut::pop(next), self.sockets.len() < SOCKET_PACKETS);
+            self.lost_at_sockets += u64::from(!has_room);
+            self.sockets.extend(has_room.then_some(next));
+        }
         self.workers_free_at = self.workers_free_at.max(now);
         while self.workers_free_at < now + TICK && self.work(now) {}
         let has_reports = || std::mem::take(&mut self.pipeline.shared.owner().has_urgent_report);
@@ -231,11 +238,12 @@ impl Trial {
 
     /// One step of a worker. Returns whether it got anything done.
     fn work(&mut self, now: Duration) -> bool {
-        let mut arrived = Vec::new();
-        while self.arrivals.peek().is_some_and(|next| next.0.at <= now) {
-            arrived.extend(self.arrivals.pop().map(|next| next.0));
-        }
-        if arrived.is_empty() && self.pipeline.next_deadline().is_none_or(|due| due > now) {
+        let arrived: Vec<_> = self.sockets.drain(..self.sockets.len().min(BATCH_PACKETS)).collect();
+        let since = arrived.first().map_or(now, |first| first.at);
+        let fullness = self.sockets.len() as f32 / SOCKET_PACKETS as f32;
+        self.pipeline.shared.owner().note_sockets(fullness, now - since);
+        let is_due = self.pipeline.shared.owner().next_deadline().is_some_and(|due| due <= now);
+        if arrived.is_empty() && !is_due && self.pipeline.shared.unverified() == 0 {
             return false;
         }
         let origin = Origin::Network(SocketAddr::from((Ipv4Addr::LOCALHOST, 9)));
@@ -243,21 +251,31 @@ impl Trial {
             .iter()
             .map(|it| Packet { bytes: &it.bytes, origin, received_unix: it.at })
             .collect();
-        let before = self.pipeline.counters().recoveries;
-        self.pipeline.worker.step(&packets, clock(now), Load::Normal);
-        while self.pipeline.worker.check_unverified(clock(now)) {}
+        let before = self.work_so_far();
+        if is_due || !packets.is_empty() {
+            self.pipeline.worker.step(&packets, clock(now), Load::Busy);
+        } else {
+            self.pipeline.worker.check_unverified(clock(now));
+        }
 
-        let recoveries = (self.pipeline.counters().recoveries - before) as usize;
+        let after = self.work_so_far();
+        let [settled, signatures, recoveries] =
+            [0, 1, 2].map(|it| (after[it] - before[it]) as usize);
         let honest = arrived.iter().map(|it| it.rebuilds).filter(|&fragments| fragments > 0);
         let lying = recoveries.saturating_sub(honest.clone().count()) * self.lying_set_width;
-        let signatures = arrived.iter().filter(|it| it.is_first_of_set).count();
-        let work = packets.len() as f64 * PACKET_NS
+        let work = packets.len().max(settled) as f64 * PACKET_NS
             + signatures as f64 * SIGNATURE_NS
             + (honest.sum::<usize>() + lying) as f64 * REBUILT_FRAGMENT_NS;
         self.workers_free_at += nanos(work / WORKERS);
-        let since = arrived.first().map_or(now, |first| first.at);
         self.relay.pass_on(&mut self.pipeline.worker.relayed, &self.chain, since, now);
         work > 0.0
+    }
+
+    /// The packets that workers have settled, the sets that they have opened, and their recoveries.
+    fn work_so_far(&self) -> [u64; 3] {
+        let owner = self.pipeline.shared.owner();
+        let settled = owner.counters[Outcome::Accepted] + owner.counters[Outcome::Duplicate];
+        [settled, owner.sets_opened(), owner.counters.recoveries]
     }
 
     fn commit(&mut self, now: Duration) -> Result<()> {
@@ -308,6 +326,8 @@ impl Trial {
             .clone()
             .filter(|&slot| self.chain.is_honest(slot) && !rules.has_block(slot));
         costs[Cost::BlocksLost] = lost.count() as u64;
+        costs[Cost::TurnedAway] =
+            self.lost_at_sockets + self.pipeline.counters()[Outcome::TurnedAway];
         let spec = |key: &SetKey| {
             let sets = &self.plans[&key.slot].sets;
             &sets[sets.partition_point(|set| set.index < key.index)]

@@ -1,5 +1,7 @@
 //! What a test's options mean in blocks, lies and hostile packets.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +56,7 @@ pub(super) fn traffic(options: &Options, is_cluster: bool) -> anyhow::Result<(Ch
         weather = Weather::CALM;
     }
     if options.attack.contains(&Attack::Scatter) {
-        (weather.delayed, weather.longest_delay_us) = (1.0, 150_000);
+        weather = weather.with_jitter(Duration::from_millis(150));
     }
 
     let mut usual_lies = Vec::new();

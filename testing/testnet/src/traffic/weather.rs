@@ -123,6 +123,11 @@ impl Weather {
     pub const FULL: Self =
         Self { loss: 0.1, packets_per_fragment: 1.204, delayed: 0.05, longest_delay_us: 100_000 };
 
+    /// Gives every packet a delay of its own, up to `longest`.
+    pub fn with_jitter(self, longest: Duration) -> Self {
+        Self { delayed: 1.0, longest_delay_us: longest.as_micros() as u32, ..self }
+    }
+
     /// Spreads a block evenly over `span`. Delays and duplicates reach past its end.
     pub fn timeline(&self, plan: &BlockPlan, span: Duration, rng: &mut impl Rng) -> Timeline {
         let fragments: usize = plan.sets.iter().map(|spec| spec.sent.len()).sum();

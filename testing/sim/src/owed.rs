@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use keelway_testnet::traffic::Lie;
 
+use crate::crowding::log_options;
+use crate::faults::Fault;
 use crate::node::Node;
 use crate::world::Moment;
 
@@ -76,8 +78,13 @@ fn looks_for(node: &Node, slot: u64, at: &Moment<'_>) -> bool {
     let after_root = at.scenario.host.word(node.index, at).root.map(|root| root + 1);
     let first = node.history.first_slot().into_iter().chain(after_root).min();
     let has_room = node.segments().start == 0 && node.disk.used_bytes() < at.scenario.log_bytes / 2;
-    // A log that is full still has room for the slots of its newest half.
-    let has_room = has_room || node.written_since(slot) < at.scenario.log_bytes / 2;
+    // A log that is full still has room for the slots of its newest half. Another program on its disk
+    // can cut it down to its floor.
+    let least_bytes = match at.scenario.faults.contains(&Fault::FullDisk) {
+        true => log_options(at.scenario).least_kept_bytes,
+        false => at.scenario.log_bytes,
+    };
+    let has_room = has_room || node.written_since(slot) < least_bytes / 2;
     node.peers.is_some() && has_room && first.is_some_and(|first| first <= slot)
 }
 

@@ -393,10 +393,16 @@ fn check_replays(node: &mut Node, at: &mut Moment<'_>) -> Result<()> {
         if after_restart {
             node.kill(at.now);
         }
-        let slots = at.scenario.chain.slots.clone();
+        let (slots, known) = (at.scenario.chain.slots.clone(), node.history.sets_and_proofs());
         slots.for_each(|slot| senders::replay(slot, node.index, at));
         (0..3).try_for_each(|_| step(std::slice::from_mut(node), at, STEP))?;
-        let first = node.run.as_ref().context("the node is down")?.window.first;
+        let run = node.run.as_ref().context("the node is down")?;
+        // The sequencer would refuse a second report of a set, so only the owner's count shows this.
+        let (recoveries, first) = (run.pipeline.counters().recoveries, run.window.first);
+        ensure!(
+            !after_restart || recoveries == 0 || node.history.sets_and_proofs() > known,
+            "{recoveries} sets were recovered again"
+        );
         for slot in
             (first..at.scenario.chain.slots.end).filter(|&slot| at.scenario.chain.is_honest(slot))
         {

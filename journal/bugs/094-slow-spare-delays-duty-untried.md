@@ -1,6 +1,6 @@
 # 94: one slow spare holds up relay duty
 
-Status: open
+Status: fixed
 
 Found by a model testing the relay and moves.
 
@@ -8,8 +8,12 @@ Found by a model testing the relay and moves.
 
 **How it showed.** The member's relay duty leaves about 30 ms late.
 
-**Cause, by reading.** A round without duty has only that destination, so the uplink is taken to be full and the thread retries for up to 50 ms (relay/src/outlet.rs).
+**Cause.** A round without duty has only that destination, so the uplink is taken to be full and the thread retries for up to 50 ms (relay/src/outlet.rs).
 
-**Proposed fix.** Never wait for unpaced batches, and judge the uplink by recent destinations. Nobody has tried it yet.
+**Not taken.** Judging the uplink by recent destinations, which makes one send depend on how earlier ones fared.
 
-**Test.** `slow_spare_delays_duty.py`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Fix.** A member waits only if a share was refused for two other members, or for its only one, and stops once only spares' and `forward-to` batches are left. A node without duty waits as before. The duty now leaves after 5 ms at p90 beside a slow spare, as on its neighbour.
+
+**Test.** `neither_spares_nor_one_member_pass_for_a_full_uplink`.
+
+**Cost.** If a member's own uplink is full, its spares lose the fragments that it refuses, and repair them.

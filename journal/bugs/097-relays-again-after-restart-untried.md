@@ -1,15 +1,28 @@
-# 97: fragments are relayed again after a restart
+# 97: fragments are relayed again after a crash
 
 Status: open
 
-It was a known limit of 0.5.0, found by a model reading the code.
+It was a known limit of 0.5.0, found by a model reading the code. A clean restart is fixed. A crash and the second part are not.
 
-**Trigger.** Fragments come again after a restart, or nodes see different parts of a slot of over 16,384 sets.
+**Trigger.** Fragments of an unfinished set come again after a restart, or nodes see different parts of a slot of over 16,384 sets.
 
 **How it showed.** They are passed on twice. One node says `too_many_sets`, and another `expired`.
 
-**Cause, by reading.** What was relayed is noted only in memory (reassembly/src/owner/sets.rs). `too_many_sets` has no proof that a node could pass on.
+**Cause.** What was relayed was noted only in memory. `too_many_sets` has no proof that a node could pass on.
 
-**Proposed fix.** None has been worked out. Nobody has tried a fix yet.
+## A clean restart
 
-**Test.** `relays_again_after_restart.py`, in testing/known-issues/scripts. CI runs it and expects it to fail. No script shows that nodes differ on too_many_sets.
+A stop writes the marks of the slots that have an unfinished set to the file `relayed`, and the next start reads it. `a_fragment_of_an_unfinished_set_is_not_passed_on_again_after_a_restart` shows it. It costs such a stop one small write.
+
+## A crash
+
+To know after a power cut what it has sent, a node must make that durable before it sends. The options are all worse than a duplicate, which the receiver counts and drops:
+
+| Option | Why not |
+| --- | --- |
+| Sync the marks before each round | Every hop would wait for the disk, and a stalled disk would stop the node's duty |
+| After a crash, pass on nothing of the sets or slots that may have been open | A `forward-to` address would lose those blocks |
+
+Each run still passes an index on at most once, so loops die out.
+
+**Test.** `relays_again_after_restart.py how=kill`, in testing/known-issues/scripts. CI runs it and expects it to fail. No script shows that nodes differ on too_many_sets, and no fix of that was tried.

@@ -14,12 +14,12 @@ With a wait for the feed added, 2 of 48 runs had to wait, and both passed. So th
 Reading showed three more races of the kind:
 
 - Peers may not yet have followed a member that says `member`, as after `set-identity`.
-- Repair's count of fragments lags its work by a step, so an earlier block could spoil the baseline.
+- On a busy machine, repair can bring a relay a whole set before the tree does, and the relay then passes none of it on. By reading, that is why 2 of 30 runs under load still failed after the first fix.
 - In the product, `status` and `set-identity` told of a role or a spare a moment before the relay's routes had it.
 
 ## Fix
 
-`relays_to_all` waits for the first two, and for each spare to be fed. `status` and `set-identity` bring the routes up to date before they answer.
+`relays_to_all` waits until each spare is fed and each move is followed, and leads further blocks until the tree has brought each node one. `status` and `set-identity` bring the routes up to date before they answer.
 
 Three bounds in wall time moved to tests in virtual time, with the same limits: 5 s to say "cut off", 5 s to give way, and 2 s to follow a takeover after a claim that failed.
 A takeover whose disk stalls for 3 s is asked for again.

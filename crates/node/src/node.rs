@@ -34,7 +34,7 @@ use crate::settings::MemoryPlan;
 use crate::udp::{Batch, Port};
 use crate::wake::Channel;
 use crate::worker_thread::WorkerThread;
-use crate::{NodeError, NodeHandle, Settings, footprint, schedules};
+use crate::{NodeError, NodeHandle, Settings, footprint, relay_marks, schedules};
 
 /// Room for the signature tables of the host's own key and the base point.
 const HOST_TABLE_BYTES: usize = 512 << 10;
@@ -102,7 +102,8 @@ impl Node {
             metrics_addr: metrics.as_ref().map(TcpListener::local_addr).transpose()?,
             threads: Vec::new(),
         };
-        let workers = Arc::new(Workers(node.core.clone()));
+        relay_marks::restore(&node.core);
+        let workers = Arc::new(Workers(node.core.clone(), node.cluster.relay.clone()));
         node.start_ledger(ledger)?;
         node.start_workers(plan, workers)?;
         node.start_schedule_reader()?;
@@ -309,12 +310,17 @@ impl Drop for Node {
 }
 
 /// Shared by the worker threads. The last one to end lets the ledger finish.
-struct Workers(Arc<Core>);
+struct Workers(Arc<Core>, keelway_relay::Relay);
 
 impl Drop for Workers {
     fn drop(&mut self) {
+        // Taken before the ledger ends the sets, and written after it has been let go on.
+        let marks = self.0.shared.owner().relay_marks().filter(|_| !self.1.routes().is_empty());
         self.0.workers_have_ended.store(true, SeqCst);
         self.0.ledger_thread.unpark();
+        if let Some(Err(error)) = marks.map(|marks| relay_marks::save(&self.0, &marks)) {
+            tracing::warn!(%error, "can't store what was relayed; the next run may repeat some");
+        }
     }
 }
 

@@ -15,7 +15,8 @@ pub const FULL_LOAD_BITS_PER_S: u64 = 208_000 * WIRE_BYTES * 8;
 
 /// One part in this many of an upload is kept spare.
 const SPARE_ONE_IN: u64 = 5;
-/// Nobody relays more than one part in this many, so a 32:32 set outlasts any one relay.
+/// Nobody relays more than one part in this many, so a 32:32 set outlasts any one relay. That
+/// gives way where the others' uploads can't carry the rest.
 const MOST_ONE_IN: u64 = 3;
 
 /// For members with these stakes and uploads, their shares as relays and as substitutes. Each adds
@@ -30,12 +31,29 @@ pub fn shares(members: &[(u64, Upload)]) -> [Vec<u64>; 2] {
     let carried = |upload: Upload| u128::from(WHOLE) * u128::from(upload.bits_per_s()) / all_copies;
     let carried: Vec<_> = members.iter().map(|&(_, upload)| carried(upload) as u64).collect();
 
-    let caps = carried.iter().map(|all| (all - all / SPARE_ONE_IN).min(most));
-    let relays = fill(&stakes, &caps.collect::<Vec<_>>());
+    let usable = |(all, stake): (&u64, &u64)| if *stake > 0 { all - all / SPARE_ONE_IN } else { 0 };
+    let usable: Vec<_> = carried.iter().zip(&stakes).map(usable).collect();
+    let lifted = least_cap(&usable, most);
+    let relays = fill(&stakes, &Vec::from_iter(usable.iter().map(|&it| it.min(lifted))));
     let left = |(all, duty): (&u64, &u64)| all.saturating_sub(*duty).max(all / SPARE_ONE_IN);
     let caps = carried.iter().zip(&relays).map(|pair| left(pair).min(most));
     let substitutes = fill(&stakes, &caps.collect::<Vec<_>>());
     [relays, substitutes]
+}
+
+/// The least cap from `most` on under which members that can take these shares do all the duty.
+fn least_cap(usable: &[u64], most: u64) -> u64 {
+    let mut rising = usable.to_vec();
+    rising.sort_unstable();
+    let mut duty_left = WHOLE;
+    for (done, &share) in rising.iter().enumerate() {
+        let even = duty_left / (rising.len() - done) as u64;
+        if share >= even {
+            return even.max(most);
+        }
+        duty_left -= share;
+    }
+    WHOLE
 }
 
 /// Shares [`WHOLE`] by stake, with nobody over their cap. If the caps add up to less, all are

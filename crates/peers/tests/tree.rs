@@ -82,6 +82,20 @@ fn a_set_outlasts_the_largest_stake_of_a_small_cluster() {
 }
 
 #[test]
+fn a_fast_member_takes_over_a_third_only_as_far_as_the_others_uploads_need() {
+    let duties =
+        |gbit: [u32; 4]| Vec::from_iter(tree(gbit.map(|it| (1, it))).duties().map(|it| it.1));
+    let one_gbit = 1e9 / (3.0 * 208_000.0 * 1314.0 * 8.0);
+    let is_near =
+        |got: Vec<f64>, right: [f64; 4]| got.iter().zip(right).all(|it| (it.0 - it.1).abs() < 1e-6);
+    let slow = 0.8 * one_gbit;
+    assert!(is_near(duties([25, 1, 1, 1]), [1.0 - 3.0 * slow, slow, slow, slow]));
+    assert!(is_near(duties([25, 100, 1, 1]), [0.5 - slow, 0.5 - slow, slow, slow]));
+    // Together these can't carry a full load.
+    assert!(is_near(duties([4, 1, 1, 1]), [4.0, 1.0, 1.0, 1.0].map(|it| it / 7.0)));
+}
+
+#[test]
 fn a_band_of_stakes_gets_its_share_of_every_set() {
     let tree = uneven(|_| 10);
     let share: f64 = tree.duties().filter(|duty| duty.0 >= 900).map(|duty| duty.1).sum();

@@ -131,7 +131,7 @@ impl<S: Slots> Dispatcher<S> {
                 hops.entry((hop, fragment.key.slot)).or_default().push(fragment);
             }
         }
-        let mut round = Round::default();
+        let mut round = Round::new(routes.upload());
         if !routes.forward_to.is_empty() {
             round.add(
                 fragments.iter().map(|(_, it)| &it.bytes[..]).collect(),

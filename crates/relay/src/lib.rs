@@ -108,13 +108,16 @@ impl Shared {
 
     /// Sends shares of `round` until none is left.
     fn send(&self, round: &Round, outlet: &mut Outlet) {
-        let upload = self.routes.load().upload();
+        let routes = self.routes.load_full();
+        let upload = routes.upload();
         while let Some(share) = round.take_share() {
-            let paced = share.iter().filter(|(batch, _)| batch.is_paced);
-            let datagrams = paced.map(|(batch, _)| batch.datagrams() as u64).sum::<u64>();
-            let wait = self.uplink.lock().reserve(datagrams, upload, self.now());
-            std::thread::sleep(wait);
-            outlet.send(&share);
+            let mut refused = Vec::new();
+            for (sends, datagrams) in round::bursts(&share, upload) {
+                let wait = self.uplink.lock().wait_to_send(datagrams, upload, self.now());
+                std::thread::sleep(wait);
+                refused.extend(outlet.send(sends));
+            }
+            outlet.send_again(refused, &share, routes.other_members());
         }
     }
 }

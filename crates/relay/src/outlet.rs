@@ -13,7 +13,7 @@ use nix::errno::Errno;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::round::Batch;
+use super::round::{Batch, Send};
 use crate::departures::{DATAGRAMS_PER_SAMPLE, Departures, RECEIVE_BUFFER_BYTES, Stamped};
 use keelway_peers::Peer;
 use keelway_peers::{Counter, Counters};
@@ -28,8 +28,6 @@ const DRAIN_WAIT: Duration = Duration::from_micros(100);
 const UPLINK_PATIENCE: Duration = Duration::from_millis(50);
 /// An ICMP error for an earlier datagram fails the next send once, wherever that goes.
 const TRIES: usize = 3;
-
-type Send<'a> = (&'a Batch, SocketAddr);
 
 /// The kernel would ignore a batch's datagram length, and send it as one datagram that no peer takes.
 #[derive(Debug, thiserror::Error)]
@@ -96,15 +94,21 @@ impl Outlet {
         }
     }
 
-    /// Sends fragments, and counts each as sent or as lost.
-    pub fn send(&mut self, sends: &[Send]) {
+    /// Sends fragments, and counts each as sent or as lost, except for those that it returns. A full
+    /// queue has refused these, and they must go to [`Self::send_again`].
+    pub fn send<'a>(&mut self, sends: &[Send<'a>]) -> Vec<Send<'a>> {
         self.count_lost_samples();
-        let mut refused = self.offer_with_sample(sends);
-        // If only a few destinations are refused, the full queue is theirs and not the uplink's.
-        let count = |sends: &[Send]| sends.iter().map(|send| send.1).collect::<BTreeSet<_>>().len();
-        if !refused.is_empty() && count(&refused) > count(sends) / 2 {
+        self.offer_with_sample(sends)
+    }
+
+    /// Waits for the uplink, if that is what has `refused` a part of this `share`. The node has duty
+    /// towards so many `members`, and does not keep them waiting for a spare alone.
+    pub fn send_again(&mut self, mut refused: Vec<Send>, share: &[Send], members: usize) {
+        if !refused.is_empty() && is_uplink_full(&refused, share, members) {
             let since = Instant::now();
-            while !refused.is_empty() && since.elapsed() < UPLINK_PATIENCE {
+            while refused.iter().any(|(batch, _)| batch.is_paced || members == 0)
+                && since.elapsed() < UPLINK_PATIENCE
+            {
                 std::thread::sleep(DRAIN_WAIT);
                 refused = self.offer(&refused);
             }
@@ -217,6 +221,16 @@ impl Outlet {
     }
 }
 
+/// If only a few destinations are refused, the full queue is theirs. A share may have no others, as
+/// when it is only for spares or repeats a set to one relay, so it also takes two members.
+fn is_uplink_full(refused: &[Send], share: &[Send], members: usize) -> bool {
+    let count = |sends: &[Send], only_members: bool| {
+        let counted = sends.iter().filter(|(batch, _)| batch.is_paced || !only_members);
+        counted.map(|send| send.1).collect::<BTreeSet<_>>().len()
+    };
+    count(refused, false) > count(share, false) / 2 && count(refused, true) >= members.min(2)
+}
+
 fn any_address(is_ipv6: bool) -> IpAddr {
     if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() }
 }
@@ -272,4 +286,27 @@ fn send_batches(socket: &Socket, sends: &[Send]) -> Result<usize, Errno> {
     // `IoSlice` has the layout of an `iovec`.
     let sent = unsafe { libc::sendmmsg(socket.as_raw_fd(), first, count, 0) };
     Errno::result(sent).map(|sent| sent as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_spares_nor_one_member_pass_for_a_full_uplink() {
+        let [duty, stream] =
+            [true, false].map(|is_paced| Batch { bytes: vec![0], datagram_bytes: 1, is_paced });
+        let to = |batch, ports: std::ops::Range<u16>| {
+            Vec::from_iter(ports.map(|port| (batch, SocketAddr::from(([127, 0, 0, 1], port)))))
+        };
+        let (members, spares) = (to(&duty, 1..6), to(&stream, 6..10));
+        for only in [&spares[..1], &spares, &members[..1]] {
+            assert!(!is_uplink_full(only, only, 5));
+        }
+        assert!(!is_uplink_full(&members[..2], &members, 5));
+        assert!(is_uplink_full(&members[..3], &members, 5));
+        // These nodes have nobody else who could be kept waiting.
+        assert!(is_uplink_full(&members[..1], &members[..1], 1));
+        assert!(is_uplink_full(&spares[..1], &spares[..1], 0));
+    }
 }

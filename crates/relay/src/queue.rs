@@ -181,6 +181,22 @@ impl Uplink {
         wait
     }
 
+    /// Like [`Self::reserve`], and the wait is such that these too are within the burst.
+    pub(super) fn wait_to_send(
+        &mut self,
+        datagrams: u64,
+        upload: Upload,
+        now: Duration,
+    ) -> Duration {
+        self.reserve(datagrams, upload, now);
+        self.reserve(0, upload, now)
+    }
+
+    /// How many datagrams a burst may have. It is two at the least upload.
+    pub(super) fn burst(upload: Upload) -> usize {
+        (upload.bits_per_s() * BURST.as_millis() as u64 / (WIRE_BYTES * 8000)) as usize
+    }
+
     /// When it will have carried all that was sent.
     pub fn free_at(&self) -> Duration {
         self.0.due(Duration::ZERO)

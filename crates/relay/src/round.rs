@@ -5,6 +5,10 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelway_peers::Upload;
+
+use crate::Uplink;
+
 /// A batch must fit in 64 KiB.
 const BATCH_DATAGRAMS: usize = 48;
 const SENDS_PER_SHARE: usize = 32;
@@ -25,8 +29,11 @@ impl Batch {
     }
 }
 
-#[derive(Default)]
+pub(super) type Send<'a> = (&'a Batch, SocketAddr);
+
 pub(super) struct Round {
+    /// The most datagrams in a paced batch.
+    paced_batch: usize,
     batches: Vec<Batch>,
     sends: Vec<(usize, SocketAddr)>,
     /// How many shares the threads have taken.
@@ -34,11 +41,18 @@ pub(super) struct Round {
 }
 
 impl Round {
+    /// A batch leaves at once, so it must fit in a burst of this upload.
+    pub fn new(upload: Upload) -> Self {
+        let (batches, sends, taken) = Default::default();
+        Self { paced_batch: Uplink::burst(upload).min(BATCH_DATAGRAMS), batches, sends, taken }
+    }
+
     /// Sends each of `datagrams` to each address.
     pub fn add(&mut self, mut datagrams: Vec<&[u8]>, to: &[SocketAddr], is_paced: bool) {
         datagrams.sort_by_key(|datagram| datagram.len());
         let lengths = datagrams.chunk_by(|a, b| a.len() == b.len());
-        for batch in lengths.flat_map(|same| same.chunks(BATCH_DATAGRAMS)) {
+        let most = if is_paced { self.paced_batch } else { BATCH_DATAGRAMS };
+        for batch in lengths.flat_map(|same| same.chunks(most)) {
             self.sends.extend(to.iter().map(|&to| (self.batches.len(), to)));
             let (bytes, datagram_bytes) = (batch.concat(), batch[0].len());
             self.batches.push(Batch { bytes, datagram_bytes, is_paced });
@@ -52,12 +66,62 @@ impl Round {
     }
 
     /// The next few sends. Any number of threads may share a round in this way.
-    pub fn take_share(&self) -> Option<Vec<(&Batch, SocketAddr)>> {
+    pub fn take_share(&self) -> Option<Vec<Send<'_>>> {
         let (number, shares) =
             (self.taken.fetch_add(1, Relaxed), self.sends.len().div_ceil(SENDS_PER_SHARE));
         // They are equal, since a share of one send could not tell its peer's fault from the uplink's.
         let start = |number| number * self.sends.len() / shares;
         let share = (number < shares).then(|| &self.sends[start(number)..start(number + 1)])?;
         Some(share.iter().map(|&(at, to)| (&self.batches[at], to)).collect())
+    }
+}
+
+/// Cuts a share into parts that each fit in a burst of this upload, and counts their paced datagrams.
+pub(super) fn bursts<'a, 'b>(
+    mut share: &'a [Send<'b>],
+    upload: Upload,
+) -> impl Iterator<Item = (&'a [Send<'b>], u64)> {
+    let most = Uplink::burst(upload);
+    std::iter::from_fn(move || {
+        let (mut sends, mut datagrams) = (0, 0);
+        for (batch, _) in share {
+            let paced = if batch.is_paced { batch.datagrams() } else { 0 };
+            if sends > 0 && datagrams + paced > most {
+                break;
+            }
+            (sends, datagrams) = (sends + 1, datagrams + paced);
+        }
+        Some((share.split_off(..sends).filter(|_| sends > 0)?, datagrams as u64))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use keelway_peers::duty::WIRE_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn a_round_leaves_in_bursts_of_25_ms_of_the_upload() {
+        for upload in [1, 20, 200, 10_000].map(Upload::from_mbit) {
+            let (mut round, mut uplink, mut now) =
+                (Round::new(upload), Uplink::default(), Duration::ZERO);
+            let members =
+                Vec::from_iter((1..8).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
+            round.add(vec![&[0; 1228]; 512], &members, true);
+            let mut sent = 0;
+            while let Some(share) = round.take_share() {
+                for (sends, datagrams) in bursts(&share, upload) {
+                    now += uplink.wait_to_send(datagrams, upload, now);
+                    sent += sends.iter().map(|it| it.0.datagrams() as u64).sum::<u64>();
+                    let takes =
+                        Duration::from_micros(sent * WIRE_BYTES * 8_000_000 / upload.bits_per_s());
+                    assert!(takes <= now + Duration::from_micros(25_010), "{upload}");
+                }
+            }
+            assert_eq!(sent, 7 * 512);
+        }
     }
 }

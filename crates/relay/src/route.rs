@@ -162,6 +162,11 @@ impl Routes {
         self.list.as_ref().map_or(0, |list| list.tree(slot).members().len())
     }
 
+    /// How many members wait for this node's duty.
+    pub(super) fn other_members(&self) -> usize {
+        self.member().map_or(0, |(list, _)| list.peers().len() - 1)
+    }
+
     pub(super) fn own_entry(&self) -> Option<&Peer> {
         self.member().map(|(list, me)| list.peer(me))
     }

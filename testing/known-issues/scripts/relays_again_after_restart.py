@@ -1,7 +1,7 @@
 """A lone node with `forward-to` passes on three fragments of a set. It is restarted, and the same
 three come again.
 
-Exit 1 if it passes one on twice. control=1 leaves the restart out.
+Exit 1 if it passes one on twice. control=1 leaves the restart out. how=kill makes it a crash.
 """
 
 import signal
@@ -32,7 +32,7 @@ async def case(net):
     net.send(fragments, [node])
     assert await until(lambda: count() == 3, 10)
     if not opt("control", 0):
-        await node.stop(signal.SIGTERM)
+        await node.stop(signal.SIGKILL if opt("how", "stop") == "kill" else signal.SIGTERM)
         await net.start([node])
     net.send(fragments, [node])
     await sleep(3)

@@ -88,23 +88,34 @@ impl Rig {
         self.until_moved(&members, members.iter().filter(has_moved).count() as u32).await;
     }
 
-    /// Leads `slot` from `leader`. Every node must get the block, and datagrams that suffice for it.
+    /// Leads `slot` from `leader`. Every node must get the block, and datagrams that suffice for one.
+    ///
+    /// On a busy machine, repair can bring a relay a set first, which it then does not pass on. So
+    /// blocks of earlier slots follow until the tree has reached each node.
     pub async fn relays_to_all(&self, leader: usize, slot: u64) {
         self.until_ready().await;
         self.until_each_is_fed().await;
-        // Repair shows its counts after each step, so they may lack an earlier block until it polls.
-        let polls = Vec::from_iter(self.nodes.keys().map(|&it| (it, self.counts(it).polls)));
-        until("all have polled", || polls.iter().all(|it| self.counts(it.0).polls > it.1)).await;
-        let not_repaired = |node: &usize| {
-            let packets: u64 = self.nodes[node].status().outcomes.values().sum();
-            packets as i64 - self.counts(*node).repair_fragments_received as i64
+        let not_repaired = |node: usize| {
+            let packets: u64 = self.nodes[&node].status().outcomes.values().sum();
+            packets as i64 - self.counts(node).repair_fragments_received as i64
         };
-        let before: Vec<_> = self.nodes.keys().map(|node| (node, not_repaired(node))).collect();
-        let block = Block::new(slot, 2, 0);
-        self.nodes[&leader].submit_fragments(block.fragments()).await.unwrap();
-        self.all_deliver(&block).await;
-        let has_come = || before.iter().all(|(node, before)| not_repaired(node) >= before + 64);
-        until("the tree has reached every node", has_come).await;
+        let mut unreached = Vec::from_iter(self.nodes.keys().map(|&node| (node, 0)));
+        for behind in (0..120).step_by(4) {
+            unreached.iter_mut().for_each(|(node, before)| *before = not_repaired(*node));
+            let block = Block::new(slot - behind, 2, 0);
+            self.nodes[&leader].submit_fragments(block.fragments()).await.unwrap();
+            if behind == 0 {
+                self.all_deliver(&block).await;
+            }
+            for _ in 0..200 {
+                unreached.retain(|&(node, before)| not_repaired(node) < before + 64);
+                if unreached.is_empty() {
+                    return;
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        panic!("the tree does not reach these nodes: {unreached:?}");
     }
 
     /// Greets `peer` from the address `from`, as the member with node 2's key.

@@ -9,6 +9,7 @@ mod admission;
 mod aside;
 mod backlog;
 mod collect;
+mod relay_marks;
 mod reports;
 mod sets;
 mod shape_search;

@@ -71,7 +71,7 @@ const _: () = assert!(SetTable::<Row>::ROW_BYTES == 16);
 pub(crate) struct Slot {
     pub rows: SetTable<Row>,
     /// The parity indices and the data indices that have been offered to the relay.
-    relayed: [FixedBitSet; 2],
+    pub relayed: [FixedBitSet; 2],
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.

@@ -77,10 +77,23 @@ impl Greeter {
                 window.note(running.next().await.flatten());
             }
             if !self.announced.lock().as_ref().is_some_and(|it| it.callers.contains(&peer)) {
-                let (greeting, began) = (self.greet(peer, address, Speech::Call), Instant::now());
-                running.push(async move { greeting.await.ok().map(|_| began.elapsed()) });
+                running.push(self.greet_anywhere(peer, address));
             }
         }
         running.count().await;
+    }
+
+    /// Returns how long the greeting took. A node that was a spare may only have heard where the peer is.
+    async fn greet_anywhere(&self, peer: PublicKey, address: SocketAddr) -> Option<Duration> {
+        let greet = async |address| {
+            let began = Instant::now();
+            self.greet(peer, address, Speech::Call).await.ok().map(|_| began.elapsed())
+        };
+        let elsewhere = async {
+            let hint = self.directory.state().hint(&peer)?;
+            tokio::join!(greet(hint), self.follow_report(peer, hint)).0
+        };
+        let (here, elsewhere) = tokio::join!(greet(address), elsewhere);
+        here.or(elsewhere)
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use super::directory::Role;
 use super::greeter::{Greeter, Speech};
-use super::greeting::Greeting;
+use super::greeting::{Greeting, Move};
 use super::rank::BY_A_MINORITY;
 use super::state::Location;
 
@@ -127,7 +127,7 @@ impl Greeter {
     async fn round(self: &Arc<Self>) {
         if let Some((member, address)) = self.directory.following() {
             match self.answers(member, address, Speech::Call).await {
-                Some(_) => self.directory.state().tenure.had_votes = false,
+                Some(reply) => self.take_members_moves(reply.moves),
                 None => self.look_for(member).await,
             }
             return sleep(SHORT_ROUND).await;
@@ -152,12 +152,27 @@ impl Greeter {
         sleep(if is_settled { MEMBER_ROUND } else { SHORT_ROUND }).await;
     }
 
+    /// A spare meets no other peer, but must know where they are once it takes over. They answer only
+    /// a listed key, so until then any other spare can only note where to try.
+    fn take_members_moves(self: &Arc<Self>, mut moves: Vec<Move>) {
+        let is_listed = self.directory.update(|state| {
+            state.tenure.had_votes = false;
+            moves.retain(|it| it.0 != state.member.0);
+            moves.iter().for_each(|it| state.note_hint(PublicKey(it.0), it.1));
+            state.identity() == state.member
+        });
+        if is_listed && !moves.is_empty() {
+            tokio::spawn(self.clone().follow_moves(moves));
+        }
+    }
+
     /// A spare has lost its member. The nodes that were the member may know of the next, as peers do.
     async fn look_for(&self, member: PublicKey) {
         let guides = self.random_peers(GUIDES).into_iter().chain([member]);
         let mut guides: BTreeSet<_> = {
             let state = self.directory.state();
-            guides.filter_map(|key| Some((key, state.location(&key)?.address))).collect()
+            let places = |key| [state.location(&key).map(|at| at.address), state.hint(&key)];
+            guides.flat_map(|key| places(key).map(|at| Some((key, at?)))).flatten().collect()
         };
         guides.extend(self.directory.state().listed_address(&member).map(|at| (member, at)));
         let ask = async |(guide, address)| {

@@ -171,6 +171,17 @@ impl State {
         former.into_iter().filter(|at| !tried.contains(at)).flatten().collect()
     }
 
+    /// Where a member is said to be, or was in an earlier run, if that is not its location.
+    pub fn hint(&self, member: &PublicKey) -> Option<SocketAddr> {
+        self.membership.last_seen.get(member).copied().filter(|at| self.is_news(*member, *at))
+    }
+
+    pub fn note_hint(&mut self, member: PublicKey, address: SocketAddr) {
+        if self.membership.list.find(&member).is_some() {
+            self.is_changed |= self.membership.last_seen.insert(member, address) != Some(address);
+        }
+    }
+
     /// Whether `address` would be a move. Only a spare follows another node with its own key.
     pub fn is_news(&self, member: PublicKey, address: SocketAddr) -> bool {
         (member != self.identity() || self.role == Role::Spare)

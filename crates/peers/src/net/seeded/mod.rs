@@ -239,6 +239,45 @@ async fn a_node_says_that_it_only_stands_in_until_it_takes_over() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_spare_finds_its_peers_though_none_is_at_its_listed_address() {
+    for (members, machine) in [(2, SPARE), (12, SPARE), (2, 2), (12, 2)] {
+        let mut world = settled(members).await;
+        for peer in 1..members {
+            world.stop((peer, LISTED));
+            world.start((peer, 1));
+            sleep(DRAIN).await;
+        }
+        world.start((0, machine));
+        sleep(2 * DRAIN).await;
+        let knows_all = |world: &World| {
+            (1..members).all(|it| world.looks_at((0, machine), it) == address((it, 1)))
+        };
+        // With the member's key it repairs from its peers. With its own, it can't have them prove theirs.
+        assert_eq!(knows_all(&world), machine != SPARE);
+
+        world.stop((0, LISTED));
+        world.take_over((0, machine));
+        sleep(ms(1000)).await;
+        assert!(knows_all(&world));
+        assert!((1..members).all(|it| world.looks_at((it, 1), 0) == address((0, machine))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_asks_a_peer_that_has_moved_where_its_primary_went() {
+    let mut world = settled(2).await;
+    world.start((0, SPARE));
+    for member in [1, 0] {
+        world.stop((member, LISTED));
+        let folder = world.folders.remove(&(member, LISTED)).unwrap();
+        world.folders.insert((member, 1), folder);
+        world.start((member, 1));
+        sleep(2 * DRAIN).await;
+    }
+    assert_eq!(world.looks_at((0, SPARE), 0), address((0, 1)));
+}
+
 /// Member 1's spare has taken over, and its primary is down.
 async fn failed_over() -> World {
     let mut world = settled(4).await;

@@ -8,7 +8,7 @@ use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
 use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
-use keelway_transfer::{Limit, Plan, Report, Scope};
+use keelway_transfer::{FIRST_PATIENCE, Limit, Plan, Report, Scope};
 
 use crate::NodeHandle;
 use crate::core::Core;
@@ -41,9 +41,9 @@ async fn is_cut_off(node: &NodeHandle, slot: u64, report: &Report) -> Result<boo
         return Ok(true);
     }
     for peer in peers.into_iter().take(CONTACT_PEERS).filter(|_| !report.stalled.is_empty()) {
-        let listing =
-            node.cluster.list_blocks(peer, once(slot..slot.saturating_add(1)).collect()).await;
-        if listing.map_err(cannot_ask)?.is_some() {
+        let slots = once(slot..slot.saturating_add(1)).collect();
+        if node.cluster.list_blocks(peer, slots, FIRST_PATIENCE).await.map_err(cannot_ask)?.is_ok()
+        {
             return Ok(false);
         }
     }

@@ -11,7 +11,7 @@ use keelway_fragment::{PublicKey, Root};
 use keelway_pool::Queue;
 use keelway_reassembly::{FarLink, SlotSet};
 use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
-use keelway_transfer::{Plan, Report};
+use keelway_transfer::{Miss, Plan, Report};
 use parking_lot::Mutex;
 
 use self::proofs::Proofs;
@@ -131,12 +131,16 @@ impl Sources for LogAndPeers {
         &self,
         peer: Option<PublicKey>,
         first_slot: u64,
-    ) -> Result<Option<Vec<FarLink>>, Refusal> {
+        patience: Duration,
+    ) -> Result<Result<Vec<FarLink>, Miss>, Refusal> {
         match peer {
-            Some(peer) => {
-                self.node.cluster.far_links(peer, first_slot).await.map_err(fetch::cannot_ask)
-            }
-            None => Ok(Some(self.node.core.archive.far_links(first_slot))),
+            Some(peer) => self
+                .node
+                .cluster
+                .far_links(peer, first_slot, patience)
+                .await
+                .map_err(fetch::cannot_ask),
+            None => Ok(Ok(self.node.core.archive.far_links(first_slot))),
         }
     }
 
@@ -154,7 +158,8 @@ impl Sources for LogAndPeers {
         &self,
         peer: PublicKey,
         runs: Vec<Range<u64>>,
-    ) -> Result<Option<Listing>, Refusal> {
+        patience: Duration,
+    ) -> Result<Result<Listing, Miss>, Refusal> {
         // A peer's block is of no use without the key that must have signed it.
         let schedule = self.node.core.schedule();
         let first = schedule.first_slot().unwrap_or(u64::MAX);
@@ -162,10 +167,10 @@ impl Sources for LogAndPeers {
         let scheduled = runs.into_iter().map(|run| run.start.max(first)..run.end.min(end));
         let runs = Vec::from_iter(scheduled.filter(|run| !run.is_empty()));
         let Some(end) = runs.last().map(|run| run.end) else {
-            return Ok(Some(Listing { next: u64::MAX, ..Listing::default() }));
+            return Ok(Ok(Listing { next: u64::MAX, ..Listing::default() }));
         };
-        let listing = self.node.cluster.list_blocks(peer, runs).await.map_err(fetch::cannot_ask)?;
-        Ok(listing.map(|mut listing| {
+        let listing = self.node.cluster.list_blocks(peer, runs, patience).await;
+        Ok(listing.map_err(fetch::cannot_ask)?.map(|mut listing| {
             listing.blocks.retain(|slot, _| schedule.leader(*slot).is_some());
             self.proofs.note(Some(peer), &listing);
             Listing { next: if listing.next < end { listing.next } else { u64::MAX }, ..listing }

@@ -7,6 +7,7 @@
 //! No request is cut short because another peer might be quicker: a slow peer may finish its
 //! answer, and others are asked meanwhile. Only checked sets give a transfer more time.
 
+mod breadth;
 pub mod draft;
 pub mod fetch;
 pub mod history;
@@ -15,7 +16,7 @@ pub mod links;
 mod race;
 mod shared;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -71,7 +72,7 @@ pub struct Ask {
     pub root: Root,
     /// How many data indices to ask for.
     pub indices: u32,
-    /// How long its answer may stand still. It may take any time while its bytes keep coming.
+    /// See [`Query::patience`](crate::links::Query::patience).
     pub patience: Duration,
 }
 
@@ -82,12 +83,25 @@ pub enum Outcome {
     Gain(Gain),
     /// The peer refused the connection, or gave an answer of the wrong kind or size.
     Refused,
-    /// The peer could not be reached or hung up, which says nothing of what it holds.
+    /// Nothing came back from the peer's machine, which says nothing of what it holds.
     Interrupted,
+    /// The peer's machine took the connection, but the peer hung up or was too slow with its handshake.
+    Busy,
     /// The peer was reached, and its answer stood still for longer than the patience.
     Stalled,
     /// The node itself could not make the request, as when it has no descriptor left.
     Unsent,
+}
+
+/// Why a request got no answer. None of these says what the peer holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Miss {
+    /// The peer is down or catching up, or gave an answer of the wrong kind.
+    Refused,
+    /// Nothing came back from its machine.
+    Unreached,
+    /// Its machine took the connection, so it is up, and may answer if it is given time.
+    Busy,
 }
 
 /// What one answer was worth.
@@ -108,6 +122,8 @@ pub struct Report {
     pub givers: BTreeSet<PublicKey>,
     /// Those that left a request unanswered, and gave no set after it. They are what makes a transfer slow to fail.
     pub stalled: Vec<PublicKey>,
+    /// Those of them that did answer in the end, and how long they had kept it waiting.
+    pub answered_after: BTreeMap<PublicKey, Duration>,
     /// Its [`Limit`] ended it.
     pub is_out_of_time: bool,
     /// A request went out.

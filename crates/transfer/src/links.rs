@@ -20,6 +20,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::FIRST_PATIENCE;
+use crate::shared::BUSY_PATIENCE;
 
 /// A node of protocol 2 serves three connections for each peer, and repair has one of them.
 const LEAST_PER_PEER: usize = 2;
@@ -39,7 +40,6 @@ const LEAST_PROGRESS_BYTES: usize = 8 << 10;
 const RECHECK: Duration = Duration::from_millis(250);
 /// Answers that nobody waits for hold up the others no longer than this. Those move to a new connection.
 const MOST_UNWANTED: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
 /// The peer may well have closed an older one.
 const LONGEST_IDLE: Duration = Duration::from_secs(5);
 
@@ -49,6 +49,7 @@ pub struct Query {
     /// What is asked.
     pub request: Request,
     /// How long the answer may stand still. It may take any time while its bytes keep coming.
+    /// A handshake for it gets half of this, up to 8 s.
     pub patience: Duration,
     /// The size of the longest honest answer.
     pub most_bytes: usize,
@@ -67,6 +68,16 @@ pub struct Room {
 #[derive(Debug, thiserror::Error)]
 #[error("its answer stood still")]
 pub struct Stalled;
+
+/// The peer's machine took the connection, but the handshake did not end in time.
+#[derive(Debug, thiserror::Error)]
+#[error("it was too slow with its handshake")]
+pub struct SlowHandshake;
+
+/// The peer's protocol lacks the request.
+#[derive(Debug, thiserror::Error)]
+#[error("its protocol lacks the request")]
+pub struct TooOld;
 
 /// One node's connections for transfers.
 pub struct Links {
@@ -89,6 +100,8 @@ struct PeerLinks {
     links: Vec<Link>,
     /// How many it may have. 0 until a handshake has shown its version and its distance.
     most: Arc<AtomicUsize>,
+    /// Its first connection waits for one of the node's places.
+    is_queued: Arc<AtomicBool>,
 }
 
 struct Link {
@@ -120,6 +133,11 @@ impl Links {
         self.is_memory_short.store(is_short, Relaxed);
     }
 
+    /// Whether calls to this peer wait for other peers' connections to end, and so have not gone out.
+    pub fn is_queued(&self, peer: &PublicKey) -> bool {
+        self.peers.lock().get(peer).is_some_and(|it| it.is_queued.load(Relaxed))
+    }
+
     /// Makes one request that has a short answer. It does not wait long behind others.
     pub async fn call_briefly(
         &self,
@@ -132,7 +150,7 @@ impl Links {
         answered.ok()?.ok().map(|(answer, _)| answer)
     }
 
-    /// Makes one request. It fails with [`ErrorKind::Unsupported`] if the peer's protocol lacks it.
+    /// Makes one request. It fails with [`TooOld`] if the peer's protocol lacks it.
     pub async fn call(&self, peer: PublicKey, query: Query) -> io::Result<(Answer, Room)> {
         for _ in 0..2 {
             let (done, outcome) = oneshot::channel();
@@ -151,7 +169,7 @@ impl Links {
             it.links.retain(|link| !link.jobs.is_closed());
             !it.links.is_empty()
         });
-        let PeerLinks { links, most } = peers.entry(peer).or_default();
+        let PeerLinks { links, most, is_queued } = peers.entry(peer).or_default();
         let usable =
             if self.is_memory_short.load(Relaxed) { LEAST_PER_PEER } else { MOST_PER_PEER };
         let loads = links.iter().take(usable).map(|link| link.load.load(Relaxed)).enumerate();
@@ -161,8 +179,9 @@ impl Links {
         let extra = wants_more.then(|| self.extra.clone().try_acquire_owned().ok()).flatten();
         if links.is_empty() || extra.is_some() {
             let ((jobs, queued), load) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
-            let (shared, most) = (self.shared.clone(), most.clone());
-            tokio::spawn(Carrier { shared, peer, load: load.clone(), most, extra }.run(queued));
+            let (shared, most, is_queued) = (self.shared.clone(), most.clone(), is_queued.clone());
+            let carrier = Carrier { shared, peer, load: load.clone(), most, is_queued, extra };
+            tokio::spawn(carrier.run(queued, job.query.patience.min(BUSY_PATIENCE) / 2));
             at = links.len();
             links.push(Link { jobs, load });
         }
@@ -178,12 +197,13 @@ struct Carrier {
     peer: PublicKey,
     load: Arc<AtomicUsize>,
     most: Arc<AtomicUsize>,
+    is_queued: Arc<AtomicBool>,
     /// `None` for a peer's first connection.
     extra: Option<OwnedSemaphorePermit>,
 }
 
 impl Carrier {
-    async fn run(self, mut queued: mpsc::UnboundedReceiver<Job>) {
+    async fn run(self, mut queued: mpsc::UnboundedReceiver<Job>, handshake_time: Duration) {
         let Shared { first, crowded, .. } = &*self.shared;
         let _first = match self.extra {
             Some(_) => None,
@@ -191,11 +211,14 @@ impl Carrier {
                 Ok(permit) => Some(permit),
                 Err(_) => {
                     crowded.notify_one();
-                    first.acquire().await.ok()
+                    self.is_queued.store(true, Relaxed);
+                    let permit = first.acquire().await.ok();
+                    self.is_queued.store(false, Relaxed);
+                    permit
                 }
             },
         };
-        match self.connect().await {
+        match self.connect(handshake_time).await {
             Ok((version, sender, receiver)) => {
                 let (sent, open) = mpsc::unbounded_channel();
                 tokio::select! {
@@ -207,20 +230,21 @@ impl Carrier {
             Err(error) => {
                 queued.close();
                 while let Ok(job) = queued.try_recv() {
-                    let copy = error.raw_os_error().map(io::Error::from_raw_os_error);
-                    let copy =
-                        copy.unwrap_or_else(|| io::Error::new(error.kind(), error.to_string()));
-                    let _ = job.done.send(Err(copy));
+                    let _ = job.done.send(Err(copy_of(&error)));
                 }
             }
         }
     }
 
-    async fn connect(&self) -> io::Result<(u16, Sender<Call>, Receiver<Reply>)> {
+    async fn connect(&self, time: Duration) -> io::Result<(u16, Sender<Call>, Receiver<Reply>)> {
         self.check_callers()?;
-        let (began, connect) =
-            (Instant::now(), self.shared.directory.connect(self.peer, Protocol::Transfer));
-        let connection = timeout(HANDSHAKE_TIME, connect).await??;
+        let (began, mut is_reached) = (Instant::now(), false);
+        let directory = &self.shared.directory;
+        let connect = directory.connect_noting(self.peer, Protocol::Transfer, || is_reached = true);
+        let connection = match timeout(time, connect).await {
+            Err(_) if is_reached => return Err(io::Error::new(ErrorKind::TimedOut, SlowHandshake)),
+            connected => connected??,
+        };
         let by_distance = began.elapsed().div_duration_f32(HANDSHAKE_PER_LINK) as usize;
         let most = match connection.version {
             PROTOCOL_VERSION => MOST_PER_PEER.min(NEAR_PER_PEER + by_distance),
@@ -251,7 +275,7 @@ impl Carrier {
         loop {
             let job = queued.recv().await.ok_or(ErrorKind::Interrupted)?;
             if job.done.is_closed() || version < job.query.request.first_version() {
-                self.finish(job, Err(ErrorKind::Unsupported.into()));
+                self.finish(job, Err(io::Error::new(ErrorKind::Unsupported, TooOld)));
                 continue;
             }
             let call = Call { id: 0, request: job.query.request.clone() };
@@ -321,6 +345,19 @@ impl Carrier {
         self.load.fetch_sub(job.query.most_bytes, Relaxed);
         let _ = job.done.send(outcome);
     }
+}
+
+fn copy_of(error: &io::Error) -> io::Error {
+    match error.raw_os_error() {
+        Some(code) => io::Error::from_raw_os_error(code),
+        None if is_caused_by::<SlowHandshake>(error) => io::Error::new(error.kind(), SlowHandshake),
+        None => io::Error::new(error.kind(), error.to_string()),
+    }
+}
+
+/// Whether the error carries an `E`, such as [`Stalled`].
+pub fn is_caused_by<E: std::error::Error + 'static>(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<E>())
 }
 
 /// Whether the other end has closed the connection.

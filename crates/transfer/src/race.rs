@@ -12,13 +12,11 @@ use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 
-use super::limit::Progress;
+use super::breadth::{Breadth, MOST_AT_ONCE};
+use super::limit::{IDLE_TIME, Progress};
 use super::shared::{FIRST_PATIENCE, QUICK, Shared};
 use super::{Ask, Gain, Limit, Outcome, Plan, Report, Scope};
 
-const PEERS_AT_ONCE: usize = 8;
-/// Each peer that lacks the next set makes room for two, up to this. So 2,500 distant ones take 16 s.
-const MOST_PEERS_AT_ONCE: usize = 64;
 /// How long the first of a block's holders is asked alone.
 const HEAD_START: Duration = Duration::from_millis(250);
 /// How often a transfer looks at the time, and at what its peers have given to others.
@@ -38,6 +36,10 @@ struct Candidate {
     was_asked: bool,
     /// Its last request failed on this node.
     is_unsent: bool,
+    /// It is up, but its last request got no answer.
+    is_busy: bool,
+    /// The time of its requests that got no answer, and of the rests after them.
+    waited: Duration,
 }
 
 /// A request that has no outcome yet.
@@ -57,7 +59,7 @@ pub(super) struct Race<'a> {
     /// In the order in which they are asked.
     waiting: VecDeque<Candidate>,
     asked: Vec<Open>,
-    at_once: usize,
+    breadth: Breadth,
     /// Until then, only a peer that is ahead is asked.
     race_at: Duration,
     progress: Progress,
@@ -90,6 +92,8 @@ impl<'a> Race<'a> {
             is_stalled: false,
             was_asked: false,
             is_unsent: false,
+            is_busy: false,
+            waited: Duration::ZERO,
         };
         Self {
             shared,
@@ -97,7 +101,7 @@ impl<'a> Race<'a> {
             limit,
             waiting: peers.into_iter().enumerate().map(candidate).collect(),
             asked: Vec::new(),
-            at_once: PEERS_AT_ONCE,
+            breadth: Breadth::default(),
             race_at: if are_holders { now + HEAD_START } else { now },
             progress: Progress::new(now),
             due_at: now,
@@ -135,9 +139,11 @@ impl<'a> Race<'a> {
             && (self.waiting[next].is_ahead || self.has_room(root, now))
             && let Some(mut candidate) = self.waiting.remove(next)
         {
-            // Each peer gets its full time, however many were asked before it.
-            if !std::mem::replace(&mut candidate.was_asked, true) && self.is_awaited() {
-                self.progress.renewed_at = now;
+            // Each peer gets its full time, however many were asked before it or between its tries.
+            let is_first = !std::mem::replace(&mut candidate.was_asked, true);
+            if (is_first || candidate.is_busy) && self.is_awaited() {
+                let first_asked_at = now.saturating_sub(candidate.waited);
+                self.progress.renewed_at = self.progress.renewed_at.max(first_asked_at);
             }
             let ask = shared.open(candidate.peer, root, candidate.is_ahead, now);
             out.push(ask);
@@ -176,8 +182,8 @@ impl<'a> Race<'a> {
     /// since, make room. Otherwise a few liars could keep every other peer from being asked.
     fn has_room(&self, root: Root, now: Duration) -> bool {
         let counts = |it: &&Open| it.ask.root == root && now < it.asked_at + FIRST_PATIENCE;
-        self.asked.len() < MOST_PEERS_AT_ONCE
-            && self.asked.iter().filter(counts).count() < self.at_once
+        self.asked.len() < MOST_AT_ONCE
+            && self.asked.iter().filter(counts).count() < self.breadth.at_once()
     }
 
     /// Takes what came of the request to `peer`.
@@ -192,18 +198,30 @@ impl<'a> Race<'a> {
             Outcome::Refused => {
                 (Gain::default(), !self.report.givers.contains(&peer) || !candidate.is_ahead)
             }
-            Outcome::Interrupted | Outcome::Stalled | Outcome::Unsent => (Gain::default(), false),
+            Outcome::Interrupted | Outcome::Busy | Outcome::Stalled | Outcome::Unsent => {
+                (Gain::default(), false)
+            }
         };
+        let is_answer = matches!(outcome, Outcome::Gain(_));
+        candidate.is_busy = matches!(outcome, Outcome::Busy | Outcome::Stalled);
+        let is_miss = candidate.is_busy || matches!(outcome, Outcome::Interrupted);
+        if is_miss {
+            candidate.waited = IDLE_TIME.min(candidate.waited + (now - asked_at) + QUICK);
+        }
         candidate.is_unsent = matches!(outcome, Outcome::Unsent);
-        self.report.is_answered |= matches!(outcome, Outcome::Gain(_));
+        self.report.is_answered |= is_answer;
         self.report.givers.extend((gain.proven > 0).then_some(peer));
         self.progress.add(gain.added_bytes, now);
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
-            (self.progress.renewed_at, self.at_once) = (now, PEERS_AT_ONCE);
+            (self.progress.renewed_at, self.breadth) = (now, Breadth::default());
         }
         let had_stalled = candidate.is_stalled && gain.proven == 0;
-        candidate.is_stalled =
-            had_stalled || matches!(outcome, Outcome::Interrupted | Outcome::Stalled);
+        candidate.is_stalled = had_stalled || is_miss;
+        if had_stalled && is_answer {
+            self.report.answered_after.insert(peer, candidate.waited);
+        } else if is_miss {
+            self.report.answered_after.remove(&peer);
+        }
         candidate.lacks = lacks_root.then_some(ask.root);
         let is_good = gain.proven >= ask.indices && now < asked_at + QUICK;
         if std::mem::replace(&mut candidate.is_ahead, gain.added > 0) || candidate.is_ahead {
@@ -212,7 +230,9 @@ impl<'a> Race<'a> {
         if candidate.is_ahead {
             return self.waiting.push_front(candidate);
         }
-        self.at_once = (self.at_once + usize::from(gain.proven == 0)).min(MOST_PEERS_AT_ONCE);
+        if gain.proven == 0 {
+            self.breadth.note(is_answer.then(|| now - asked_at));
+        }
         self.waiting.push_back(Candidate { rests_until: now + QUICK, ..candidate });
     }
 

@@ -20,6 +20,8 @@ const MOST_OPEN_INDICES: u32 = 4096;
 /// TLS hands over 16 kB at a time, which takes 2 s at 64 kbit/s. The patience doubles whenever an
 /// answer stalls, since many nodes may be sharing such a link.
 pub const FIRST_PATIENCE: Duration = Duration::from_secs(4);
+/// It also doubles, up to this, for a peer that is busy or out of reach, since a handshake gets half of it.
+pub(super) const BUSY_PATIENCE: Duration = Duration::from_secs(16);
 const MOST_PATIENCE: Duration = Duration::from_secs(64);
 /// A peer that was not asked for this long is as good as new.
 const MEMORY: Duration = Duration::from_secs(120);
@@ -114,7 +116,7 @@ impl Shared {
         Ask { peer, root, indices, patience: standing.patience }
     }
 
-    /// Learns from a request that took this long. Returns whether the peer now gets more patience.
+    /// Learns from a request that took this long. Returns whether a stall has earned the peer more patience.
     pub fn close(&mut self, ask: Ask, outcome: Outcome, took: Duration, now: Duration) -> bool {
         let Some(standing) = self.release(ask) else { return false };
         let Gain { proven, added_bytes, .. } =
@@ -128,10 +130,12 @@ impl Shared {
         let before = standing.patience;
         standing.patience = match outcome {
             Outcome::Stalled => (ask.patience * 2).min(MOST_PATIENCE),
+            Outcome::Busy => before.max((2 * ask.patience).min(BUSY_PATIENCE)),
+            Outcome::Interrupted => before.max(2 * FIRST_PATIENCE),
             _ if is_quick && proven > 0 => FIRST_PATIENCE,
             _ => before,
         };
-        standing.patience > before
+        standing.patience > before && matches!(outcome, Outcome::Stalled)
     }
 
     /// Ends a request whose transfer is over.

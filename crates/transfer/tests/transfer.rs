@@ -31,6 +31,8 @@ enum Peer {
     Babbles,
     /// Hangs up on the first request after 2 s, and then gives a set at once for each.
     HangsUp,
+    /// Its handshake takes so many seconds. Then it gives a set, or has none.
+    Shakes(f64, u8),
     Dead,
     /// The node has no descriptor to call it with.
     Uncallable,
@@ -90,6 +92,11 @@ impl Route for Block<'_> {
                 sleep(secs(36.0)).await;
                 return Outcome::Refused;
             }
+            Peer::Shakes(time, _) if secs(time) > patience / 2 => {
+                sleep(patience / 2).await;
+                return Outcome::Busy;
+            }
+            Peer::Shakes(time, sets) => (sets, 64_000, time),
             Peer::Uncallable => return Outcome::Unsent,
             Peer::HangsUp if self.node.asked.borrow().len() > 1 => (1, 64_000, 0.0),
             Peer::Dead | Peer::HangsUp => {
@@ -228,6 +235,34 @@ async fn a_search_goes_on_until_every_peer_was_asked() {
     let mut peers = [Peer::Babbles; 250];
     peers[249] = Peer::Sends(1e8);
     assert!(Node::new(&peers).search(1).await.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_holder_gets_longer_for_each_handshake_however_many_others_are_busy() {
+    for members in [1, 250] {
+        let mut peers = vec![Peer::Shakes(1e6, 0); members];
+        peers[0] = Peer::Shakes(7.0, 1);
+        assert!(Node::new(&peers).search(1).await.0, "{members} members");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_asks_few_at_a_time_while_most_answers_are_slow_but_not_for_a_slow_third() {
+    let [slow, quick] = [1.5, 0.3].map(|time| Peer::Shakes(time, 0));
+    let at_once = async |peers: [Peer; 3]| {
+        let node = Node::new(&peers.repeat(80));
+        node.search(1).await;
+        let busy = peers.map(|peer| if let Peer::Shakes(time, _) = peer { time } else { 0.0 });
+        80.0 * busy.iter().sum::<f64>() / node.started.elapsed().as_secs_f64()
+    };
+    assert!(at_once([slow; 3]).await <= 8.0);
+    assert!(at_once([slow, quick, quick]).await > 20.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_peer_that_answers_in_the_end_is_not_blamed_for_a_dead_ones_time() {
+    let (_, report) = Node::new(&[Peer::Shakes(3.0, 0), Peer::Dead]).search(1).await;
+    assert!(report.answered_after.into_iter().eq([(PublicKey([0; 32]), secs(2.5))]));
 }
 
 #[tokio::test(start_paused = true)]

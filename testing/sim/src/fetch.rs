@@ -14,7 +14,7 @@ use keelway_stream::archive::Archive;
 use keelway_stream::proto::{Block, FetchedBlock};
 use keelway_transfer::draft::{Draft, Drafts, Found, Unfound};
 use keelway_transfer::history::{BlockName, Fetched, Listing, Sources};
-use keelway_transfer::{Ask, Outcome, Plan, Report, Route, Transfers};
+use keelway_transfer::{Ask, Miss, Outcome, Plan, Report, Route, Transfers};
 
 use crate::caller::Caller;
 use crate::epochs::Loaded;
@@ -95,6 +95,11 @@ impl Route for SimRoute<'_> {
     }
 }
 
+/// The simulated network has no handshakes, so a busy peer looks like one that is cut off.
+fn miss_of(outcome: Outcome) -> Miss {
+    if matches!(outcome, Outcome::Refused) { Miss::Refused } else { Miss::Unreached }
+}
+
 fn load((slot, id): BlockName, found: Result<Found, Unfound>) -> Option<FetchedBlock> {
     let Found { parent_slot, parent_id, bytes, batch_ends, sets, parts } = found.ok()?;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
@@ -136,20 +141,23 @@ impl Sources for Fetcher {
         &self,
         peer: PublicKey,
         slots: Vec<Range<u64>>,
-    ) -> Result<Option<Listing>, Refusal> {
-        let answer = self.caller.call(peer, Request::Blocks { slots: slots.clone() }).await;
-        Ok(answer.ok().and_then(|answer| Page::check(&slots, answer)).map(Listing::from))
+        patience: Duration,
+    ) -> Result<Result<Listing, Miss>, Refusal> {
+        let request = Request::Blocks { slots: slots.clone() };
+        let answer = self.caller.call_patiently(peer, request, patience).await.map_err(miss_of);
+        Ok(answer.and_then(|it| Page::check(&slots, it).map(Listing::from).ok_or(Miss::Refused)))
     }
 
     async fn far_links(
         &self,
         peer: Option<PublicKey>,
         first_slot: u64,
-    ) -> Result<Option<Vec<FarLink>>, Refusal> {
-        let Some(peer) = peer else { return Ok(Some(self.archive.far_links(first_slot))) };
-        match self.caller.call(peer, Request::FarLinks { first_slot }).await {
-            Ok(Answer::FarLinks(links)) => Ok(Some(links)),
-            _ => Ok(None),
+        patience: Duration,
+    ) -> Result<Result<Vec<FarLink>, Miss>, Refusal> {
+        let Some(peer) = peer else { return Ok(Ok(self.archive.far_links(first_slot))) };
+        match self.caller.call_patiently(peer, Request::FarLinks { first_slot }, patience).await {
+            Ok(Answer::FarLinks(links)) => Ok(Ok(links)),
+            other => Ok(Err(other.err().map_or(Miss::Refused, miss_of))),
         }
     }
 

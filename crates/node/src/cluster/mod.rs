@@ -22,7 +22,7 @@ use keelway_reassembly::Origin;
 use keelway_relay::{Relay, Routes};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::{BlockName, Listing};
-use keelway_transfer::{Plan, Report};
+use keelway_transfer::{Miss, Plan, Report};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -171,9 +171,11 @@ impl Cluster {
         &self,
         peer: PublicKey,
         slots: Vec<Range<u64>>,
-    ) -> std::io::Result<Option<Listing>> {
-        let Some(member) = &self.member else { return Ok(None) };
-        member.run(|service| service.list_blocks(peer, slots)).await.unwrap_or(Ok(None))
+        patience: Duration,
+    ) -> std::io::Result<Result<Listing, Miss>> {
+        let Some(member) = &self.member else { return Ok(Err(Miss::Refused)) };
+        let listing = member.run(|service| service.list_blocks(peer, slots, patience)).await;
+        listing.unwrap_or(Ok(Err(Miss::Refused)))
     }
 
     /// The peer's proof of this kind of conflict in a slot, if it gives one.
@@ -190,9 +192,11 @@ impl Cluster {
         &self,
         peer: PublicKey,
         first_slot: u64,
-    ) -> std::io::Result<Option<Vec<keelway_reassembly::FarLink>>> {
-        let Some(member) = &self.member else { return Ok(None) };
-        member.run(|service| service.far_links(peer, first_slot)).await.unwrap_or(Ok(None))
+        patience: Duration,
+    ) -> std::io::Result<Result<Vec<keelway_reassembly::FarLink>, Miss>> {
+        let Some(member) = &self.member else { return Ok(Err(Miss::Refused)) };
+        let links = member.run(|service| service.far_links(peer, first_slot, patience)).await;
+        links.unwrap_or(Ok(Err(Miss::Refused)))
     }
 
     /// Waits until one more peer may be called in a search of the whole cluster.

@@ -314,14 +314,28 @@ impl Directory {
     /// Connects to a member or a follower, wherever it is now. Has no timeout. The connection fails
     /// once that name stands for another node, or this node has another key.
     pub async fn connect(&self, name: PublicKey, protocol: Protocol) -> io::Result<Connection> {
+        self.connect_noting(name, protocol, || {}).await
+    }
+
+    /// Like [`Self::connect`], and calls `on_reached` once the other machine has taken the TCP
+    /// connection, which its kernel does however busy the node is.
+    pub async fn connect_noting(
+        &self,
+        name: PublicKey,
+        protocol: Protocol,
+        on_reached: impl FnOnce(),
+    ) -> io::Result<Connection> {
         let (node, mut tie, endpoint) = {
             let mut state = self.state();
             let node = state.node_named(&name);
             let node = node.ok_or_else(|| io::Error::other("it has left the list"))?;
             (node, state.tie(Purpose::Asking { name, node }), state.membership.endpoint.clone())
         };
-        let open =
-            async { endpoint.open(endpoint.dial(node.address).await?, node.key, protocol).await };
+        let open = async {
+            let stream = endpoint.dial(node.address).await?;
+            on_reached();
+            endpoint.open(stream, node.key, protocol).await
+        };
         let mut connection = tie.guard(open).await?;
         connection.tie = Some(tie);
         Ok(connection)

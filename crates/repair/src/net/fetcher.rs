@@ -1,6 +1,7 @@
 //! Runs transfers over real connections, and asks peers which blocks they have.
 
 use std::io;
+use std::mem::replace;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,11 +12,13 @@ use keelway_fragment::{MAX_SHARDS, PARITY_BYTES, Root};
 use keelway_pool::Queue;
 use keelway_reassembly::{CheckedProof, ConflictKind, FarLink};
 use keelway_signature::PublicKey;
-use keelway_transfer::links::{Query, Room, Stalled, is_hang_up};
+use keelway_transfer::links::{
+    Query, Room, SlowHandshake, Stalled, TooOld, is_caused_by, is_hang_up,
+};
 use rand::seq::SliceRandom;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Host, Service};
 use crate::Leaders;
@@ -24,7 +27,7 @@ use keelway_peers::checked::{CheckedReply, Page};
 use keelway_peers::{Answer, Call, Reply, Request};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::Listing;
-use keelway_transfer::{Ask, FIRST_PATIENCE, Outcome, Plan, Report, Route, Scope};
+use keelway_transfer::{Ask, FIRST_PATIENCE, Miss, Outcome, Plan, Report, Route, Scope};
 
 /// An answer's last set may reach this far beyond the indices asked for.
 const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
@@ -32,8 +35,11 @@ const OVERSHOOT: usize = MAX_SHARDS as usize - 1;
 const EXCESS_INDICES: usize = 384;
 /// Twice what a full page takes.
 const LARGEST_LISTING_BYTES: usize = 32 << 10;
-/// A short answer is waited for this long, and as long again whenever its peer has served others meanwhile.
-const SHORT_ANSWER_TIME: Duration = Duration::from_secs(12);
+/// A short answer is waited for this long on top of its patience, and as long again whenever its peer
+/// has served others meanwhile.
+const SHORT_ANSWER_TIME: Duration = Duration::from_secs(8);
+/// A miss that may pass takes at least this part of the patience, so that its peer is not called again at once.
+const BACK_OFF_PART: u32 = 8;
 const LARGEST_FAR_LINKS_BYTES: usize = 64 + FarLink::MOST * size_of::<FarLink>();
 
 /// Even a set of one index is shorter, as an image, than a parity fragment.
@@ -45,6 +51,18 @@ fn image_bytes(indices: usize) -> usize {
 fn is_own_trouble(error: &io::Error) -> bool {
     let own = [Errno::MFILE, Errno::NFILE, Errno::NOBUFS, Errno::NOMEM, Errno::ADDRINUSE];
     Errno::from_io_error(error).is_some_and(|errno| own.contains(&errno))
+}
+
+/// `EADDRNOTAVAIL` may be this node's lack of ports, so it is no refusal. But an IPv6 peer gives it for
+/// good on a host without IPv6, and as the node's own trouble it would let that peer fail every call.
+fn miss_of(error: &io::Error) -> Miss {
+    match error.kind() {
+        _ if is_caused_by::<Stalled>(error) || is_caused_by::<SlowHandshake>(error) => Miss::Busy,
+        _ if is_hang_up(error) => Miss::Busy,
+        io::ErrorKind::Interrupted => Miss::Busy,
+        io::ErrorKind::TimedOut | io::ErrorKind::AddrNotAvailable => Miss::Unreached,
+        _ => Miss::Refused,
+    }
 }
 
 struct NetRoute<'a, H> {
@@ -80,12 +98,13 @@ impl<H: Host> Route for NetRoute<'_, H> {
                 Outcome::Gain(keelway_pool::run(Queue::Host, add).await)
             }
             Ok(_) => Outcome::Refused,
-            Err(error) if error.get_ref().is_some_and(|it| it.is::<Stalled>()) => Outcome::Stalled,
-            Err(error) if error.kind() == io::ErrorKind::TimedOut || is_hang_up(&error) => {
-                Outcome::Interrupted
-            }
+            Err(error) if is_caused_by::<Stalled>(&error) => Outcome::Stalled,
             Err(error) if is_own_trouble(&error) => Outcome::Unsent,
-            Err(_) => Outcome::Refused,
+            Err(error) => match miss_of(&error) {
+                Miss::Refused => Outcome::Refused,
+                Miss::Unreached => Outcome::Interrupted,
+                Miss::Busy => Outcome::Busy,
+            },
         }
     }
 }
@@ -119,18 +138,18 @@ impl<H: Host> Service<H> {
         Ok(keelway_pool::run(Queue::Host, check).await)
     }
 
-    /// The links that the peer claims to parents from `first_slot` on. `None` if it does not say.
+    /// The links that the peer claims to parents from `first_slot` on.
     pub async fn far_links(
         self: Arc<Self>,
         peer: PublicKey,
         first_slot: u64,
-    ) -> io::Result<Option<Vec<FarLink>>> {
+        patience: Duration,
+    ) -> io::Result<Result<Vec<FarLink>, Miss>> {
         let request = Request::FarLinks { first_slot };
-        match self.ask(peer, request, LARGEST_FAR_LINKS_BYTES).await {
-            Ok(Answer::FarLinks(links)) => Ok(Some(links)),
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(Some(Vec::new())),
-            Err(error) if is_own_trouble(&error) => Err(error),
-            _ => Ok(None),
+        match self.ask(peer, request, LARGEST_FAR_LINKS_BYTES, patience).await {
+            Ok(Ok(Answer::FarLinks(links))) => Ok(Ok(links)),
+            Err(error) if is_caused_by::<TooOld>(&error) => Ok(Ok(Vec::new())),
+            other => Ok(other?.and(Err(Miss::Refused))),
         }
     }
 
@@ -149,38 +168,51 @@ impl<H: Host> Service<H> {
         keelway_pool::run(Queue::Host, check).await
     }
 
-    /// The first blocks that a peer says that it holds of these runs of slots. `None` if it does not
-    /// say, and an error if this node could not ask.
+    /// The first blocks that a peer says that it holds of these runs of slots. It is an error if this
+    /// node could not ask.
     pub async fn list_blocks(
         self: Arc<Self>,
         peer: PublicKey,
         slots: Vec<Range<u64>>,
-    ) -> io::Result<Option<Listing>> {
+        patience: Duration,
+    ) -> io::Result<Result<Listing, Miss>> {
         let request = Request::Blocks { slots: slots.clone() };
-        match self.ask(peer, request, LARGEST_LISTING_BYTES).await {
-            Ok(answer) => Ok(Page::check(&slots, answer).map(Listing::from)),
-            Err(error) if is_own_trouble(&error) => Err(error),
-            Err(_) => Ok(None),
-        }
+        let answer = self.ask(peer, request, LARGEST_LISTING_BYTES, patience).await?;
+        Ok(answer.and_then(|it| Page::check(&slots, it).map(Listing::from).ok_or(Miss::Refused)))
     }
 
     /// Makes a request that has a short answer, which may have to wait behind this node's transfers.
+    /// It is an error if it could not be sent.
     async fn ask(
         &self,
         peer: PublicKey,
         request: Request,
         most_bytes: usize,
-    ) -> io::Result<Answer> {
-        let query = Query { request, patience: FIRST_PATIENCE, most_bytes, excess: None };
-        let mut call = pin!(self.links.call(peer, query));
-        loop {
+        patience: Duration,
+    ) -> io::Result<Result<Answer, Miss>> {
+        let query = Query { request, patience, most_bytes, excess: None };
+        let (mut call, began) = (pin!(self.links.call(peer, query)), Instant::now());
+        let mut was_queued = false;
+        let miss = loop {
             let given = self.transfers.given_by(&peer);
-            match timeout(SHORT_ANSWER_TIME, &mut call).await {
-                Ok(answered) => return Ok(answered?.0),
-                Err(_) if self.transfers.given_by(&peer) > given => {}
-                Err(late) => return Err(late.into()),
+            match timeout(SHORT_ANSWER_TIME + patience, &mut call).await {
+                Ok(Ok((answer, _))) => return Ok(Ok(answer)),
+                Ok(Err(error)) if is_own_trouble(&error) => return Err(error),
+                Ok(Err(error)) if is_caused_by::<TooOld>(&error) => return Err(error),
+                Ok(Err(error)) => break miss_of(&error),
+                Err(_) => {
+                    // Time in this node's own queue is not the peer's.
+                    let had_waited = replace(&mut was_queued, self.links.is_queued(&peer));
+                    if !had_waited && !was_queued && self.transfers.given_by(&peer) <= given {
+                        break Miss::Busy;
+                    }
+                }
             }
+        };
+        if miss != Miss::Refused {
+            sleep_until(began + patience / BACK_OFF_PART).await;
         }
+        Ok(Err(miss))
     }
 
     /// Waits until one more peer may be called in a search of the whole cluster.

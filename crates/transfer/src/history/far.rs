@@ -9,6 +9,7 @@ use futures_util::future::try_join_all;
 use keelway_reassembly::FarLink;
 
 use super::holes::History;
+use super::search::FIRST_FOLLOWED;
 use super::{BlockName, Sources};
 use crate::Limit;
 
@@ -52,34 +53,55 @@ impl<S: Sources> History<S> {
         Ok(None)
     }
 
+    /// Asks each lister until it answers or counts as unreachable.
     async fn list_far_links(&mut self, end: u64) -> Result<FarLinks, S::Error> {
-        let (store, slots, now) = (&self.store, self.slots.clone(), self.store.now());
-        let asked = self.search.sources_where(|source| {
-            (source.is_followed || self.search.is_small())
-                && source.is_reachable(now)
-                && !source.is_silent
-        });
-        let asks = Vec::from_iter(asked.into_iter().map(|number| {
-            let peer = self.search.sources[number].peer;
-            async move {
-                match store.far_links(peer, slots.start).await? {
-                    None => Ok((number, store.far_links(peer, slots.start).await?)),
-                    links => Ok((number, links)),
-                }
-            }
-        }));
+        let slots = self.slots.clone();
         let is_of_use = |link: &FarLink| {
             (slots.start..end).contains(&link.parent.0)
                 && link.child.0 >= slots.end
                 && link.parent.1 != [0; 32]
         };
-        let mut all = FarLinks::new();
-        for (number, links) in try_join_all(asks).await? {
-            self.search.doubts_contact |= links.is_none();
-            for link in links.into_iter().flatten().filter(is_of_use) {
-                all.entry(link).or_default().insert(number);
+        let (mut all, mut unanswered) = (FarLinks::new(), self.far_listers());
+        while !unanswered.is_empty() {
+            let (store, first_slot) = (&self.store, slots.start);
+            let asks = Vec::from_iter(unanswered.drain(..).map(|number| {
+                let source = &self.search.sources[number];
+                let (links, began) =
+                    (store.far_links(source.peer, first_slot, source.patience()), store.now());
+                async move { Ok((number, links.await?, store.now() - began)) }
+            }));
+            for (number, links, took) in try_join_all(asks).await? {
+                let (source, now) = (&mut self.search.sources[number], store.now());
+                match links {
+                    Ok(links) => {
+                        source.note_answer();
+                        for link in links.into_iter().filter(is_of_use) {
+                            all.entry(link).or_default().insert(number);
+                        }
+                    }
+                    Err(miss) => {
+                        source.note_miss(miss, took, now);
+                        unanswered.extend(source.is_reachable(now).then_some(number));
+                        self.search.doubts_contact = true;
+                    }
+                }
             }
         }
         Ok(all)
+    }
+
+    /// A silent peer is waited for only if the range has an empty slot. In a large cluster, others stand
+    /// in for those that are no longer followed.
+    fn far_listers(&self) -> Vec<usize> {
+        let (search, now) = (&self.search, self.store.now());
+        let has_hole = self.holes(self.slots.clone()).next().is_some();
+        let mut listers =
+            search.sources_where(|it| it.is_reachable(now) && (has_hole || !it.is_silent()));
+        if !search.is_small() {
+            listers.sort_by_key(|&number| !search.sources[number].is_followed);
+            let followed = listers.partition_point(|&number| search.sources[number].is_followed);
+            listers.truncate(followed.max(1 + FIRST_FOLLOWED));
+        }
+        listers
     }
 }

@@ -218,7 +218,7 @@ impl<S: Sources> History<S> {
     }
 
     /// The runs among these slots that nothing was told of, as far as the call remembers.
-    fn holes(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_, S> {
+    pub(super) fn holes(&self, slots: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_, S> {
         let first = slots.start.max(self.ancestry.floor()).min(slots.end);
         self.ancestry.ended().holes(first..slots.end)
     }

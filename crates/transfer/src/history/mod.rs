@@ -26,7 +26,7 @@ use keelway_signature::PublicKey;
 
 pub use self::holes::History;
 pub use self::listing::Listing;
-use crate::{Plan, Report};
+use crate::{Miss, Plan, Report};
 
 /// A block's slot and id.
 pub type BlockName = (u64, Root);
@@ -53,23 +53,24 @@ pub trait Sources {
         &self,
         slots: Range<u64>,
     ) -> impl Future<Output = Result<Listing, Self::Error>> + Send;
-    /// Asks a peer about these runs of slots, which are in order. `None` if it does not answer.
+    /// Asks a peer about these runs of slots, which are in order.
     fn list_peer(
         &self,
         peer: PublicKey,
         slots: Vec<Range<u64>>,
-    ) -> impl Future<Output = Result<Option<Listing>, Self::Error>> + Send;
+        patience: Duration,
+    ) -> impl Future<Output = Result<Result<Listing, Miss>, Self::Error>> + Send;
     /// Waits until one more peer may be called in a search of the whole cluster.
     fn pace(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
     /// The far links that a peer, or with `None` the log, claims to parents from `first_slot` on.
-    /// `None` if it does not answer.
     fn far_links(
         &self,
         peer: Option<PublicKey>,
         first_slot: u64,
-    ) -> impl Future<Output = Result<Option<Vec<FarLink>>, Self::Error>> + Send;
+        patience: Duration,
+    ) -> impl Future<Output = Result<Result<Vec<FarLink>, Miss>, Self::Error>> + Send;
     /// The parent that a block of the log names, if that can be told without reading the block.
     fn logged_parent(&self, _: BlockName) -> impl Future<Output = Option<BlockName>> + Send {
         async { None }

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelway_reassembly::{ANCHOR_SLOTS, SlotSet};
 use keelway_signature::PublicKey;
@@ -16,13 +17,13 @@ use keelway_signature::PublicKey;
 use super::holes::History;
 use super::source::Source;
 use super::{Listing, Sources};
+use crate::Miss;
+use crate::breadth::Breadth;
 
 /// Each followed peer may be a page ahead. A node with no more peers than this follows all of them.
 const MOST_FOLLOWED: usize = 32;
 /// How many it follows at first if it has more.
-const FIRST_FOLLOWED: usize = 8;
-/// Peers that are asked at one time.
-const PEERS_AT_ONCE: usize = 64;
+pub(super) const FIRST_FOLLOWED: usize = 8;
 /// Before a large cluster is searched, the followed sources list this many blocks ahead.
 const STRETCH_BLOCKS: usize = 2048;
 /// The runs of empty slots in one request, which then stays under 4 KiB.
@@ -38,6 +39,7 @@ pub(super) struct Search {
     pub damaged: SlotSet,
     /// A peer has failed since [`History::check_contact`] last passed, so the node may be cut off.
     pub doubts_contact: bool,
+    breadth: Breadth,
 }
 
 impl Search {
@@ -47,7 +49,13 @@ impl Search {
         let sources =
             peers.map(|(number, peer)| Source::new(peer, slots.start, number <= followed));
         let (sources, damaged) = (sources.collect(), SlotSet::default());
-        Self { sources, end: slots.end, damaged, doubts_contact: false }
+        Self {
+            sources,
+            end: slots.end,
+            damaged,
+            doubts_contact: false,
+            breadth: Breadth::default(),
+        }
     }
 
     /// The numbers of the sources that pass the test.
@@ -76,8 +84,8 @@ struct Answer {
     source: usize,
     /// From the first slot that was asked about to the last.
     slots: Range<u64>,
-    /// `None` if the source did not answer, or its page does not lead on.
-    listing: Option<Listing>,
+    /// A page that does not lead on counts as refused.
+    listing: Result<Listing, Miss>,
     took: Duration,
 }
 
@@ -120,7 +128,7 @@ impl<S: Sources> History<S> {
         let behind = self.search.sources_where(|it| it.is_followed && it.next <= slot);
         let asks = behind.into_iter().map(|number| {
             let source = &self.search.sources[number];
-            ask(&self.store, number, source.peer, vec![rest(source.next)])
+            ask(&self.store, number, source, vec![rest(source.next)])
         });
         let answers = futures_util::future::try_join_all(Vec::from_iter(asks)).await?;
         let has_asked = !answers.is_empty();
@@ -140,12 +148,8 @@ impl<S: Sources> History<S> {
         self.ancestry.ended().within(first..end).for_each(|run| covered.insert_run(run));
         let (store, covered, is_found) = (&self.store, &covered, &AtomicBool::new(false));
         let is_paced = peers.len() > MOST_FOLLOWED;
-        let asks = Vec::from_iter(
-            peers
-                .into_iter()
-                .map(|number| (number, sources[number].peer, sources[number].next.max(first))),
-        );
-        let ask_one = move |(number, peer, first): (usize, Option<PublicKey>, u64)| async move {
+        let ask_one = move |number: usize| async move {
+            let (source, first) = (&sources[number], sources[number].next.max(first));
             if is_paced && !is_found.load(Relaxed) {
                 store.pace().await;
             }
@@ -154,13 +158,24 @@ impl<S: Sources> History<S> {
             }
             // It has an empty slot below the lowest wanted block, so there is at least one run.
             let runs = Vec::from_iter(covered.holes(first..end).take(MOST_RUNS));
-            let answer = ask(store, number, peer, runs).await?;
+            let answer = ask(store, number, source, runs).await?;
             let blocks = answer.listing.as_ref().map(|it| &it.blocks);
-            is_found.fetch_or(blocks.is_some_and(|it| !it.is_empty()), Relaxed);
+            is_found.fetch_or(blocks.is_ok_and(|it| !it.is_empty()), Relaxed);
             Ok(Some(answer))
         };
-        let answers = stream::iter(asks).map(ask_one).buffer_unordered(PEERS_AT_ONCE);
-        for answer in answers.try_collect::<Vec<_>>().await?.into_iter().flatten() {
+        let (mut peers, mut open, mut answers) =
+            (peers.into_iter(), FuturesUnordered::new(), vec![]);
+        loop {
+            let at_once = if is_paced { self.search.breadth.at_once() } else { MOST_FOLLOWED };
+            open.extend(peers.by_ref().take(at_once.saturating_sub(open.len())).map(ask_one));
+            let Some(answer) = open.try_next().await? else { break };
+            if let Some(answer) = answer {
+                self.search.breadth.note(answer.listing.is_ok().then_some(answer.took));
+                answers.push(answer);
+            }
+        }
+        drop(open);
+        for answer in answers {
             let number = answer.source;
             self.search.sources[number].has_skipped = true;
             if self.take_in(answer) && self.search.sources[number].is_prompt() {
@@ -173,12 +188,16 @@ impl<S: Sources> History<S> {
     /// Returns whether the answer lists a block that the caller has not been told of.
     fn take_in(&mut self, Answer { source: number, slots, listing, took }: Answer) -> bool {
         let (source, now) = (&mut self.search.sources[number], self.store.now());
-        let Some(Listing { mut blocks, damaged, next, .. }) = listing else {
-            source.note_silence(took, now);
-            self.search.doubts_contact = true;
-            return false;
+        let Listing { mut blocks, damaged, next, .. } = match listing {
+            Ok(listing) => listing,
+            Err(miss) => {
+                source.note_miss(miss, took, now);
+                self.search.doubts_contact = true;
+                return false;
+            }
         };
-        (source.next, source.is_silent) = (next.min(slots.end), false);
+        source.note_answer();
+        source.next = next.min(slots.end);
         blocks.retain(|slot, _| (slots.start..source.next).contains(slot));
         if next < slots.end {
             source.note_slow_answer(took, now);
@@ -197,13 +216,13 @@ impl<S: Sources> History<S> {
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
         let mut peers = self.search.sources_where(|it| it.peer.is_some() && it.is_reachable(now));
-        peers.sort_by_key(|&number| (sources[number].is_silent, !sources[number].is_followed));
-        let peers = Vec::from_iter(peers.into_iter().map(|number| (number, sources[number].peer)));
-        let ask_one =
-            move |(number, peer)| ask(store, number, peer, once(slot..slot + 1).collect());
+        peers.sort_by_key(|&number| (sources[number].is_silent(), !sources[number].is_followed));
+        let ask_one = move |number: usize| {
+            ask(store, number, &sources[number], once(slot..slot + 1).collect())
+        };
         let mut answers = pin!(stream::iter(peers).map(ask_one).buffer_unordered(FIRST_FOLLOWED));
         while sources.len() > 1
-            && answers.next().await.ok_or_else(|| store.cut_off())??.listing.is_none()
+            && answers.next().await.ok_or_else(|| store.cut_off())??.listing.is_err()
         {}
         // No peer is really asked about an unscheduled slot.
         self.search.doubts_contact &= store.leader(slot).is_none();
@@ -214,15 +233,16 @@ impl<S: Sources> History<S> {
 /// Asks one source about these runs of slots. The log is asked about one only.
 async fn ask<S: Sources>(
     store: &S,
-    source: usize,
-    peer: Option<PublicKey>,
+    number: usize,
+    source: &Source,
     runs: Vec<Range<u64>>,
 ) -> Result<Answer, S::Error> {
     let slots = runs[0].start..runs[runs.len() - 1].end;
     let began = store.now();
-    let listing = match peer {
-        Some(peer) => store.list_peer(peer, runs).await?.filter(|it| it.next > slots.start),
-        None => Some(store.list_log(slots.clone()).await?),
+    let leads_on = |it: Listing| (it.next > slots.start).then_some(it).ok_or(Miss::Refused);
+    let listing = match source.peer {
+        Some(peer) => store.list_peer(peer, runs, source.patience()).await?.and_then(leads_on),
+        None => Ok(store.list_log(slots.clone()).await?),
     };
-    Ok(Answer { source, slots, listing, took: store.now() - began })
+    Ok(Answer { source: number, slots, listing, took: store.now() - began })
 }

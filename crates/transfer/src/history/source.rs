@@ -1,13 +1,15 @@
 //! What one call of History knows of the log or of a peer.
 //!
 //! A peer's record decides only when it is asked. It is left out of an answer only while it counts
-//! as unreachable: it has failed to answer twice in a row, or has given no block for [`GIVEN_UP_AFTER`].
+//! as unreachable: it is down or out of reach at two tries in a row, or has given no block for
+//! [`GIVEN_UP_AFTER`]. A busy peer always gets that time.
 
 use std::time::Duration;
 
 use keelway_signature::PublicKey;
 
-use crate::FIRST_PATIENCE;
+use crate::shared::BUSY_PATIENCE;
+use crate::{FIRST_PATIENCE, Miss};
 
 /// A peer that has cost this much time for nothing is asked only about slots that seem empty.
 const UNFOLLOWED_AFTER: Duration = Duration::from_secs(3);
@@ -36,8 +38,10 @@ pub(super) struct Source {
     pub has_held_up: bool,
     /// The listed blocks that it has failed to give since it last gave one.
     pub failures: u32,
-    /// It did not answer when it was last asked.
-    pub is_silent: bool,
+    /// The requests that it has not answered since it last answered one.
+    misses: u32,
+    /// One of those showed that it is up.
+    is_busy: bool,
     waste: Duration,
     rests: u32,
     rests_until: Duration,
@@ -53,7 +57,8 @@ impl Source {
             has_skipped: false,
             has_held_up: false,
             failures: 0,
-            is_silent: false,
+            misses: 0,
+            is_busy: false,
             waste: Duration::ZERO,
             rests: 0,
             rests_until: Duration::ZERO,
@@ -66,13 +71,30 @@ impl Source {
 
     /// Whether the call may wait for it when it does not have to.
     pub fn is_prompt(&self) -> bool {
-        !self.is_silent && self.waste < UNFOLLOWED_AFTER
+        !self.is_silent() && self.waste < UNFOLLOWED_AFTER
     }
 
-    pub fn note_silence(&mut self, took: Duration, now: Duration) {
-        self.is_followed = false;
-        self.note_slow_answer(took, now);
-        if std::mem::replace(&mut self.is_silent, true) && self.is_reachable(now) {
+    /// Whether it did not answer when it was last asked.
+    pub fn is_silent(&self) -> bool {
+        self.misses > 0
+    }
+
+    /// For its next request. More tries of the same length would not help a peer that is slow.
+    pub fn patience(&self) -> Duration {
+        let most = if self.is_busy { BUSY_PATIENCE } else { 2 * FIRST_PATIENCE };
+        FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(self.misses)).min(most)
+    }
+
+    pub fn note_answer(&mut self) {
+        (self.misses, self.is_busy) = (0, false);
+    }
+
+    pub fn note_miss(&mut self, miss: Miss, took: Duration, now: Duration) {
+        self.charge(took.min(FIRST_PATIENCE.max(self.patience() / 2)), now);
+        (self.is_followed, self.misses) = (false, self.misses + 1);
+        // A busy machine whose queue of connections is full lets some go unanswered.
+        self.is_busy = miss == Miss::Busy || (self.is_busy && miss == Miss::Unreached);
+        if self.misses > 1 && !self.is_busy && self.is_reachable(now) {
             self.rest(now);
         }
     }
@@ -98,7 +120,8 @@ impl Source {
     pub fn note_block(&mut self, has_given: bool) {
         self.waste = self.waste.saturating_sub(PAID_PER_BLOCK);
         if has_given {
-            (self.waste, self.failures, self.is_silent) = (Duration::ZERO, 0, false);
+            (self.waste, self.failures) = (Duration::ZERO, 0);
+            self.note_answer();
         }
     }
 

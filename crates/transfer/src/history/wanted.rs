@@ -160,8 +160,10 @@ impl<S: Sources> History<S> {
         }
         self.search.doubts_contact = true;
         for source in &mut self.search.sources {
-            if source.peer.is_some_and(|it| report.stalled.contains(&it)) {
-                source.charge(took, now);
+            if let Some(peer) = source.peer.filter(|it| report.stalled.contains(it)) {
+                // One that answered in the end is not to blame for the time that others took.
+                source
+                    .charge(report.answered_after.get(&peer).map_or(took, |&it| it.min(took)), now);
             }
         }
         Ok((None, report, took))

@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_reassembly::{ANCHOR_SLOTS, FarLink, SlotSet};
 use keelway_signature::PublicKey;
 use keelway_transfer::history::{BlockName, Fetched, History, Listing, Sources, Step};
-use keelway_transfer::{Limit, Plan, Report, Scope};
+use keelway_transfer::{Limit, Miss, Plan, Report, Scope};
 
 const PAGE: usize = 32;
 
@@ -45,6 +45,8 @@ pub enum Peer {
     Leaves(Blocks, usize),
     /// Is dead until this second, and then holds these blocks.
     Returns(Blocks, usize),
+    /// Holds these blocks, but its handshakes take so many seconds once the call has made so many requests.
+    Busy(Blocks, usize, usize),
     /// Answers listings, and lets each fetch wait for its timeout.
     Stalls,
     /// Lists these blocks, and gives one signed set in each fetch, which then runs out of time.
@@ -111,15 +113,21 @@ impl Sources for &Cluster {
         self.paced.fetch_add(1, Relaxed);
     }
 
-    async fn far_links(&self, peer: Option<PublicKey>, _: u64) -> Result<Option<Vec<FarLink>>, ()> {
+    async fn far_links(
+        &self,
+        peer: Option<PublicKey>,
+        _: u64,
+        patience: Duration,
+    ) -> Result<Result<Vec<FarLink>, Miss>, ()> {
         let blocks = match peer.map(|key| self.peer(&key)) {
-            Some(Peer::Holds(blocks)) => blocks,
-            Some(Peer::Trickles(_)) => return Ok(Some(self.false_links.clone())),
-            _ => return Ok(Some(Vec::new())),
+            Some(peer) if self.is_too_slow(peer, patience) => return Ok(Err(Miss::Busy)),
+            Some(Peer::Holds(blocks) | Peer::Busy(blocks, ..)) => blocks,
+            Some(Peer::Trickles(_)) => return Ok(Ok(self.false_links.clone())),
+            _ => return Ok(Ok(Vec::new())),
         };
         let far = blocks.iter().filter(|(child, parent)| child.0 - parent.0 > ANCHOR_SLOTS);
         let far = far.map(|(&child, &parent)| FarLink { parent, child });
-        Ok(Some(far.chain(self.false_links.clone()).collect()))
+        Ok(Ok(far.chain(self.false_links.clone()).collect()))
     }
 
     fn far_parents(&self) -> SlotSet {
@@ -136,16 +144,20 @@ impl Sources for &Cluster {
         &self,
         key: PublicKey,
         runs: Vec<Range<u64>>,
-    ) -> Result<Option<Listing>, ()> {
+        patience: Duration,
+    ) -> Result<Result<Listing, Miss>, ()> {
         self.calls.fetch_add(1, Relaxed);
         let (peer, first) = (self.peer(&key), runs[0].start);
+        if self.is_too_slow(peer, patience) {
+            return Ok(Err(Miss::Busy));
+        }
         let seconds = match peer {
             Peer::Mute => 2,
             Peer::Dawdles(_) => 4,
             _ => 0,
         };
         self.seconds.fetch_add(seconds, Relaxed);
-        Ok(match peer {
+        let listing = match peer {
             &Peer::Invents(count) => {
                 let blocks = (first..first + count).map(|slot| name(slot, 99)).collect();
                 Some(Listing { blocks, next: first + count.max(1), ..Listing::default() })
@@ -155,7 +167,8 @@ impl Sources for &Cluster {
             _ => self.held_by(peer).map(|(blocks, oldest)| {
                 page(blocks.keys().copied().filter(|(slot, _)| *slot >= oldest), &runs)
             }),
-        })
+        };
+        Ok(listing.ok_or(if matches!(peer, Peer::Mute) { Miss::Unreached } else { Miss::Refused }))
     }
 
     fn fetch_ahead(&self, _: BlockName, _: Plan) {
@@ -208,12 +221,22 @@ impl Cluster {
         &self.peers[usize::from(key.0[0])]
     }
 
+    /// Lets a busy peer's handshake take its time, and returns whether that was too long.
+    fn is_too_slow(&self, peer: &Peer, patience: Duration) -> bool {
+        let &Peer::Busy(_, seconds, calls) = peer else { return false };
+        let seconds = if self.calls.load(Relaxed) >= calls { seconds } else { 0 };
+        let allowed = patience.as_secs() as usize / 2;
+        self.seconds.fetch_add(seconds.min(allowed), Relaxed);
+        seconds > allowed
+    }
+
     /// The blocks of a peer that answers just now, and the oldest slot that it keeps of them.
     fn held_by<'a>(&self, peer: &'a Peer) -> Option<(&'a Blocks, u64)> {
         match peer {
-            Peer::Holds(blocks) | Peer::Unlisted(blocks) | Peer::Dawdles(blocks) => {
-                Some((blocks, 0))
-            }
+            Peer::Holds(blocks)
+            | Peer::Unlisted(blocks)
+            | Peer::Dawdles(blocks)
+            | Peer::Busy(blocks, ..) => Some((blocks, 0)),
             Peer::Trims(blocks, oldest) => {
                 Some((blocks, if self.fetches.load(Relaxed) > 0 { *oldest } else { 0 }))
             }

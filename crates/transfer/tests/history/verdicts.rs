@@ -36,6 +36,39 @@ async fn a_fork_block_that_one_peer_keeps_comes_in_a_cluster_of_any_size() {
 }
 
 #[tokio::test]
+async fn a_fork_block_comes_though_its_only_holder_is_too_busy_for_a_quick_handshake() {
+    for members in [3, 250] {
+        let log = chain((1..10).chain(20..100));
+        let mut peers = vec![Peer::Holds(log.clone()); members];
+        peers[members - 1] = Peer::Busy(chain([9, 12]), 7, 0);
+        let steps = Cluster::new(log, peers).history(10..21).await;
+        assert_eq!(steps, [name(12, 0), name(20, 0)].map(Step::Block), "{members} members");
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_gets_busy_at_any_moment_still_names_its_far_parent() {
+    let log = chain((1..10).chain(13..200));
+    let child = Blocks::from([(name(190, 1), name(12, 0))]);
+    for calls in 0..20 {
+        let peers = [Peer::Holds(log.clone()), Peer::Busy(child.clone(), 5, calls)];
+        let steps = Cluster::new(log.clone(), peers).history(10..13).await;
+        assert_eq!(steps, [missing(10..13, Some(name(12, 0)))], "busy after {calls} calls");
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_is_busy_for_ever_costs_a_call_its_stated_time_and_only_for_an_empty_slot() {
+    let log = chain((1..100).filter(|slot| slot % 10 > 0));
+    for (slots, seconds) in [(1..10, 2), (1..60, 22)] {
+        let peers = [Peer::Busy(Blocks::new(), usize::MAX, 0), Peer::Holds(log.clone())];
+        let cluster = Cluster::new(log.clone(), peers);
+        assert_eq!(cluster.history(slots.clone()).await, given(&log, slots));
+        assert_eq!(cluster.seconds.load(Relaxed), seconds);
+    }
+}
+
+#[tokio::test]
 async fn a_second_version_that_any_peer_of_a_small_cluster_keeps_comes_too() {
     let mut peers = vec![Peer::Holds(chain(1..100)); 31];
     peers[30] = Peer::Holds(Blocks::from([(name(5, 1), name(4, 0))]));

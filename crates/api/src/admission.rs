@@ -16,9 +16,11 @@ use tower::ServiceExt;
 
 use crate::client::Caller;
 use crate::connection::holding;
+use crate::fetches::Fetches;
 use crate::memory::{BULK_BYTE, CALL, method_bytes};
 use crate::quota::{Permit, Quota};
 use crate::request_body::RequestBody;
+use crate::seats::OpenCall;
 use crate::subscriber::Opened;
 
 /// How many calls may be open at once, streams included. A small memory limit allows fewer.
@@ -36,6 +38,7 @@ pub(crate) struct Admission {
     method_bytes: Arc<Quota>,
     calls: Arc<Quota>,
     request_bytes: Arc<Quota>,
+    fetches: Fetches,
 }
 
 impl Admission {
@@ -49,6 +52,7 @@ impl Admission {
                 BULK_BYTE,
             ),
             method_bytes: memory.of_things("bytes for streams", usize::MAX, BULK_BYTE),
+            fetches: Fetches::new(),
         }
     }
 
@@ -56,16 +60,18 @@ impl Admission {
     pub fn admit(
         self: &Arc<Self>,
         caller: Caller,
+        open: OpenCall,
         request: Request<RequestBody>,
     ) -> Result<BoxFuture<'static, Result<Response<Body>, Refusal>>, Refusal> {
         let (call, admission) = (self.calls.take(&caller.client, 1)?, self.clone());
-        Ok(Box::pin(async move { admission.call(caller, call, request).await }))
+        Ok(Box::pin(async move { admission.call(caller, call, open, request).await }))
     }
 
     async fn call(
         &self,
         caller: Caller,
         call: Permit,
+        open: OpenCall,
         request: Request<RequestBody>,
     ) -> Result<Response<Body>, Refusal> {
         let client = caller.client.clone();
@@ -82,7 +88,10 @@ impl Admission {
         } else {
             (Body::new(Limited::new(body, SMALL_REQUEST_BYTES)), method_bytes(method, &[]))
         };
-        let permits = Arc::new([call, self.method_bytes.take(&client, more_bytes?)?]);
+        let is_fetch = matches!(method, "FetchBlock" | "History");
+        let turn = if is_fetch { Some(self.fetches.take_turn(&client).await?) } else { None };
+        let memory = self.fetches.take(&self.method_bytes, &client, more_bytes?).await?;
+        let permits = Arc::new([call, memory]);
         let Ok(mut response) = self.routes.clone().oneshot(Request::from_parts(head, body)).await;
         // The library's own refusals, such as of a message that it can't decode. No retry cures them.
         if let Some(status) = response.extensions().get::<Status>()
@@ -94,9 +103,15 @@ impl Admission {
         Ok(response.map(|body| {
             let body = subscriber.map_or(body, |it| Body::new(StreamBody::new(it.into_frames())));
             // An answer takes memory until it is written, though its call may have ended.
-            Body::new(
-                body.map_frame(move |frame| frame.map_data(|it| holding(it, permits.clone()))),
-            )
+            let body =
+                body.map_frame(move |frame| frame.map_data(|it| holding(it, permits.clone())));
+            match turn {
+                Some(turn) => self.fetches.watch(client, open, turn, Body::new(body)),
+                None => Body::new(body.map_frame(move |frame| {
+                    let _held_while_the_answer_is = &open;
+                    frame
+                })),
+            }
         }))
     }
 }

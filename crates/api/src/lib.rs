@@ -7,6 +7,7 @@ mod admission;
 mod client;
 mod connection;
 mod feed;
+mod fetches;
 mod latency;
 mod memory;
 mod progress;

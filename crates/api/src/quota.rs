@@ -53,6 +53,19 @@ impl Quota {
         Arc::new(Self { what, limit, held: Mutex::default(), memory: Some((self.clone(), weight)) })
     }
 
+    /// Whether only what other clients hold could keep `client` from taking this much more.
+    pub fn is_within_share(&self, client: &Client, amount: usize) -> bool {
+        let own = self.held.lock().get(client).copied().unwrap_or(0);
+        let fits = |(memory, weight): &(Arc<Self>, Weight)| {
+            memory.is_within_share(client, amount * weight.bytes + weight.leaves_bytes)
+        };
+        own + amount <= self.share() && self.memory.as_ref().is_none_or(fits)
+    }
+
+    fn share(&self) -> usize {
+        self.limit - self.limit / 4
+    }
+
     pub fn take(self: &Arc<Self>, client: &Client, amount: usize) -> Result<Permit, Refusal> {
         let memory = self.memory.as_ref().map(|(memory, _)| memory.take(client, 0)).transpose()?;
         let memory = memory.map(Box::new);
@@ -69,7 +82,7 @@ impl Permit {
     fn grow_leaving(&mut self, amount: usize, leaves: usize) -> Result<(), Refusal> {
         let Quota { what, limit, held, memory } = &*self.quota;
         let (more, mut held) = (amount.saturating_sub(self.amount), held.lock());
-        let (total, share) = (held.values().sum::<usize>(), limit - limit / 4);
+        let (total, share) = (held.values().sum::<usize>(), self.quota.share());
         let own = held.entry(self.client.clone()).or_default();
         if more > 0 && *own + more + leaves > share {
             return Err(Refusal::Busy(format!("one process may hold at most {share} {what}")));

@@ -29,6 +29,24 @@ pub(crate) struct Seat {
     state: Mutex<(Client, Result<Permit, Refusal>)>,
     was_refused: Notify,
     must_make_way: Notify,
+    must_close: Notify,
+    /// Each [`OpenCall`] holds a reference.
+    calls: Arc<()>,
+}
+
+/// A call on a connection, until its answer has ended.
+pub(crate) struct OpenCall {
+    seat: Weak<Seat>,
+    calls: Arc<()>,
+}
+
+impl OpenCall {
+    /// Only that frees what the connection has buffered for a caller that does not read.
+    pub fn close_connection_if_alone(self) {
+        if let Some(seat) = self.seat.upgrade().filter(|_| Arc::strong_count(&self.calls) == 2) {
+            seat.must_close.notify_one();
+        }
+    }
 }
 
 impl Seats {
@@ -43,6 +61,8 @@ impl Seats {
             state: Mutex::new((client, permit)),
             was_refused: Notify::new(),
             must_make_way: Notify::new(),
+            must_close: Notify::new(),
+            calls: Arc::default(),
         });
         self.note_if_refused(&seat);
         seat
@@ -83,10 +103,17 @@ impl Seat {
         self.state.lock().1.is_err()
     }
 
-    /// Resolves when the connection must be closed, which is never if it keeps a seat.
+    pub fn open_call(self: &Arc<Self>) -> OpenCall {
+        OpenCall { seat: Arc::downgrade(self), calls: self.calls.clone() }
+    }
+
+    /// Resolves when the connection must be closed: it has no seat, or its only call has made way.
     pub async fn closing_time(&self) {
         loop {
-            self.was_refused.notified().await;
+            tokio::select! {
+                () = self.was_refused.notified() => {}
+                () = self.must_close.notified() => return,
+            }
             _ = timeout(REFUSAL_TIME, self.must_make_way.notified()).await;
             if self.is_refused() {
                 return;

@@ -151,7 +151,8 @@ async fn serve_connections(
             let request = request.map(|body| RequestBody::new(body, own_tasks.clone()));
             let client = seats.client_of_call(&own_seat, request.headers());
             let admitted = client.and_then(|client| {
-                admission.admit(Caller::new(client, request.headers(), socket.clone()), request)
+                let caller = Caller::new(client, request.headers(), socket.clone());
+                admission.admit(caller, own_seat.open_call(), request)
             });
             async {
                 let answer = async { admitted?.await }.await;

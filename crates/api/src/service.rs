@@ -17,12 +17,9 @@ use keelway_proto::{
 use tonic::{Request, Response, Status};
 
 use crate::client::Caller;
-use crate::quota::Quota;
 use crate::subscriber::Opened;
 use crate::{Backend, Feed, WaitingBlock};
 
-/// For one client. Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
-const MOST_FETCHES: usize = 4;
 const LARGEST_PART_BYTES: usize = 1 << 20;
 /// One slot: how often a node calls [`Feed::heartbeat`].
 const HEARTBEAT_MS: u32 = 400;
@@ -32,27 +29,20 @@ type Reply<T> = Result<Response<T>, Status>;
 pub(crate) struct Service<B> {
     backend: Arc<B>,
     feed: Feed,
-    fetches: Arc<Quota>,
 }
 
 impl<B> Service<B> {
     pub fn new(backend: Arc<B>, feed: Feed) -> Self {
-        Self { backend, feed, fetches: Quota::with_share("fetches and histories", MOST_FETCHES) }
+        Self { backend, feed }
     }
 
-    /// Takes one of the turns to fetch, for as long as the parts that `start` gives are being read.
+    /// Answers with the parts that `start` gives, if the node serves.
     async fn fetching<T, S: Stream<Item = Result<T, Refusal>> + Send + 'static>(
         &self,
-        caller: Caller,
         start: impl Future<Output = Result<S, Refusal>>,
     ) -> Reply<BoxStream<'static, Result<T, Status>>> {
         self.feed.check_serving()?;
-        let turn = self.fetches.take(&caller.client, 1)?;
-        let parts = start.await?.map(move |part| {
-            let _held_while_the_stream_is = &turn;
-            Ok(part?)
-        });
-        Ok(Response::new(parts.boxed()))
+        Ok(Response::new(start.await?.map(|part| Ok(part?)).boxed()))
     }
 }
 
@@ -84,12 +74,11 @@ impl<B: Backend> Keelway for Service<B> {
         &self,
         request: Request<FetchBlockRequest>,
     ) -> Reply<Self::FetchBlockStream> {
-        let (caller, FetchBlockRequest { slot, id }) = (caller(&request), request.into_inner());
+        let FetchBlockRequest { slot, id } = request.into_inner();
         let id = id[..]
             .try_into()
             .map_err(|_| Refusal::Invalid(format!("an id is 32 bytes, not {}", id.len())))?;
-        self.fetching(caller, async { Ok(into_parts(self.backend.fetch_block(slot, id).await?)) })
-            .await
+        self.fetching(async { Ok(into_parts(self.backend.fetch_block(slot, id).await?)) }).await
     }
 
     async fn history(&self, request: Request<HistoryRequest>) -> Reply<Self::HistoryStream> {
@@ -102,7 +91,7 @@ impl<B: Backend> Keelway for Service<B> {
             let kinds = self.backend.history(first_slot, last_slot)?.map_ok(kinds).try_flatten();
             Ok(kinds.map_ok(|kind| HistoryPart { kind: Some(kind) }))
         };
-        self.fetching(caller(&request), parts).await
+        self.fetching(parts).await
     }
 
     async fn submit_fragments(

@@ -1,0 +1,171 @@
+//! The turns of fetches and histories. One that its caller has stopped reading keeps its turn and its
+//! memory only until another process needs them.
+
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::HeaderMap;
+use hyper::body::{Body as HttpBody, Frame};
+use keelway_proto::Refusal;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+use tonic::body::Body;
+
+use crate::client::Client;
+use crate::quota::{Permit, Quota};
+use crate::seats::OpenCall;
+
+/// For one client. Each fetch or history holds a block on the disk, and a few parts in memory, until its caller has read it.
+const MOST_FETCHES: usize = 4;
+/// A call whose next part has not been taken for this long makes way.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// The memory of a call that has made way is free once its connection has closed.
+const CLOSING_TIME: Duration = Duration::from_millis(50);
+
+pub(crate) struct Fetches {
+    turns: Arc<Quota>,
+    /// Each is `None` once it has made way.
+    open: Mutex<Vec<Weak<Mutex<Option<Fetch>>>>>,
+}
+
+struct Fetch {
+    client: Client,
+    parts: Body,
+    /// `None` while the connection waits for the next part.
+    unread_since: Option<Instant>,
+    call: OpenCall,
+    _turn: Permit,
+}
+
+impl Fetches {
+    pub fn new() -> Self {
+        let turns = Quota::with_share("fetches and histories", MOST_FETCHES);
+        Self { turns, open: Mutex::default() }
+    }
+
+    pub async fn take_turn(&self, client: &Client) -> Result<Permit, Refusal> {
+        self.take(&self.turns, client, 1).await
+    }
+
+    /// Takes of `quota`. While other clients have used it up, their stuck calls are ended one by one.
+    pub async fn take(
+        &self,
+        quota: &Arc<Quota>,
+        client: &Client,
+        amount: usize,
+    ) -> Result<Permit, Refusal> {
+        loop {
+            match quota.take(client, amount) {
+                Err(_) if quota.is_within_share(client, amount) && self.end_stuck(client) => {
+                    sleep(CLOSING_TIME).await;
+                }
+                taken => return taken,
+            }
+        }
+    }
+
+    /// Holds `turn` for as long as `parts` are being read.
+    pub fn watch(&self, client: Client, call: OpenCall, turn: Permit, parts: Body) -> Body {
+        let fetch = Fetch { client, parts, unread_since: None, call, _turn: turn };
+        let (fetch, mut open) = (Arc::new(Mutex::new(Some(fetch))), self.open.lock());
+        open.retain(|it| it.strong_count() > 0);
+        open.push(Arc::downgrade(&fetch));
+        Body::new(Watched { fetch, has_ended: false })
+    }
+
+    /// Ends the call that has been stuck longest, unless it is this client's. Returns whether there was one.
+    fn end_stuck(&self, client: &Client) -> bool {
+        let stuck_since = |it: &Fetch| {
+            it.unread_since.filter(|since| it.client != *client && since.elapsed() >= STUCK_AFTER)
+        };
+        let open = Vec::from_iter(self.open.lock().iter().filter_map(Weak::upgrade));
+        let stuck = open.iter().filter_map(|it| Some((stuck_since(it.try_lock()?.as_ref()?)?, it)));
+        let longest = stuck.min_by_key(|(since, _)| *since);
+        let ended = longest.and_then(|(_, it)| it.lock().take_if(|it| stuck_since(it).is_some()));
+        ended.map(|it| it.call.close_connection_if_alone()).is_some()
+    }
+}
+
+struct Watched {
+    fetch: Arc<Mutex<Option<Fetch>>>,
+    has_ended: bool,
+}
+
+impl HttpBody for Watched {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        if let Some(fetch) = &mut *self.fetch.lock() {
+            let polled = Pin::new(&mut fetch.parts).poll_frame(cx);
+            fetch.unread_since = polled.is_ready().then(Instant::now);
+            return polled;
+        }
+        let why = "this call was not being read, and has made way for another process's";
+        let mut trailers = HeaderMap::new();
+        Status::from(Refusal::Busy(why.into())).add_header(&mut trailers)?;
+        let is_first = !std::mem::replace(&mut self.has_ended, true);
+        Poll::Ready(is_first.then(|| Ok(Frame::trailers(trailers))))
+    }
+
+    /// A refusal is sent as headers alone.
+    fn is_end_stream(&self) -> bool {
+        self.fetch.lock().as_ref().map_or(self.has_ended, |it| it.parts.is_end_stream())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{FutureExt, stream};
+    use http_body_util::{BodyExt, StreamBody};
+
+    use super::*;
+    use crate::seats::Seats;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_stuck_call_makes_way_and_only_for_a_process_that_is_within_its_share() {
+        let (fetches, seats) = (Fetches::new(), Seats::new(Quota::new("connections", 99)));
+        let [lone, shared] = [1, 2].map(|pid| seats.ask(Client::Process(pid)));
+        let open = async |pid, call, has_parts| {
+            let part = || Ok::<_, Status>(Frame::data(Bytes::new()));
+            let mut parts = match has_parts {
+                true => Body::new(StreamBody::new(stream::repeat_with(part))),
+                false => {
+                    Body::new(StreamBody::new(stream::pending::<Result<Frame<Bytes>, Status>>()))
+                }
+            };
+            let client = Client::Process(pid);
+            parts = fetches.watch(client.clone(), call, fetches.take_turn(&client).await?, parts);
+            parts.frame().now_or_never();
+            Ok::<_, Refusal>(parts)
+        };
+        let mut held = Vec::new();
+        for _ in 0..4 {
+            held.push(open(2, shared.open_call(), false).await.unwrap());
+        }
+        let _stuck = open(1, lone.open_call(), true).await.unwrap();
+        assert!(open(3, shared.open_call(), true).await.is_err(), "it is not stuck yet");
+        sleep(STUCK_AFTER).await;
+        assert!(open(2, shared.open_call(), true).await.is_err(), "it has had its share");
+        assert!(lone.closing_time().now_or_never().is_none());
+
+        let mut stuck = open(3, shared.open_call(), true).await.unwrap();
+        assert!(lone.closing_time().now_or_never().is_some());
+        sleep(STUCK_AFTER).await;
+        held.push(open(4, shared.open_call(), false).await.unwrap());
+        let trailers = stuck.frame().await.unwrap().unwrap().into_trailers().unwrap();
+        let status = Status::from_header_map(&trailers).unwrap();
+        assert!(matches!(Refusal::from_status(&status), Some(Refusal::Busy(_))));
+        assert!(shared.closing_time().now_or_never().is_none(), "it carries other calls");
+
+        sleep(STUCK_AFTER).await;
+        assert!(open(5, shared.open_call(), true).await.is_err(), "all wait for the node");
+    }
+}

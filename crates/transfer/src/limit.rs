@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 /// After this long without a new set, no further peer is asked.
-pub(super) const IDLE_TIME: Duration = Duration::from_secs(20);
+const IDLE_TIME: Duration = Duration::from_secs(20);
 /// How long peers may hold History up with the versions of a slot that no block is known to name.
 pub const VERSIONS_TIME: Duration = Duration::from_secs(5);
 /// Half of what the slowest supported link carries, which is 64 kbit/s. So each set that comes on

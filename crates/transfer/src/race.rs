@@ -13,7 +13,7 @@ use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 
 use super::breadth::{Breadth, MOST_AT_ONCE};
-use super::limit::{IDLE_TIME, Progress};
+use super::limit::Progress;
 use super::shared::{FIRST_PATIENCE, QUICK, Shared};
 use super::{Ask, Gain, Limit, Outcome, Plan, Report, Scope};
 
@@ -21,6 +21,10 @@ use super::{Ask, Gain, Limit, Outcome, Plan, Report, Scope};
 const HEAD_START: Duration = Duration::from_millis(250);
 /// How often a transfer looks at the time, and at what its peers have given to others.
 const RECHECK: Duration = Duration::from_secs(1);
+/// While a peer gives sets at this rate, a search leaves alone those that have said that they lack one.
+/// Or each set of a busy holder would have the whole cluster called again.
+const GIVING_BYTES_PER_S: f64 = 2000.0;
+const MOST_LEFT_ALONE: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 struct Candidate {
@@ -40,6 +44,8 @@ struct Candidate {
     is_busy: bool,
     /// The time of its requests that got no answer, and of the rests after them.
     waited: Duration,
+    /// The part of that since its last answer.
+    silent_for: Duration,
 }
 
 /// A request that has no outcome yet.
@@ -62,6 +68,8 @@ pub(super) struct Race<'a> {
     breadth: Breadth,
     /// Until then, only a peer that is ahead is asked.
     race_at: Duration,
+    /// Until then, a peer that lacked an earlier set is asked only if no giver is left.
+    lackers_at: Duration,
     progress: Progress,
     stepped_at: Duration,
     /// When the next step was to come at the latest.
@@ -94,6 +102,7 @@ impl<'a> Race<'a> {
             is_unsent: false,
             is_busy: false,
             waited: Duration::ZERO,
+            silent_for: Duration::ZERO,
         };
         Self {
             shared,
@@ -103,6 +112,7 @@ impl<'a> Race<'a> {
             asked: Vec::new(),
             breadth: Breadth::default(),
             race_at: if are_holders { now + HEAD_START } else { now },
+            lackers_at: now,
             progress: Progress::new(now),
             due_at: now,
             stepped_at: now,
@@ -130,9 +140,13 @@ impl<'a> Race<'a> {
             return None;
         }
         let (race_at, may_ask) = (self.race_at, now < self.progress.asks_until());
+        let may_give = |it: &Candidate| it.lacks.is_none() && self.report.givers.contains(&it.peer);
+        let is_given = now < self.lackers_at && self.candidates().any(may_give);
+        let lackers_at = if is_given { self.lackers_at } else { now };
         let due_at = |it: &Candidate| {
-            (may_ask && it.lacks != wanted)
-                .then(|| if it.is_ahead { now } else { race_at.max(it.rests_until) })
+            let rests_until =
+                it.rests_until.max(it.lacks.map_or(race_at, |_| race_at.max(lackers_at)));
+            (may_ask && it.lacks != wanted).then_some(if it.is_ahead { now } else { rests_until })
         };
         while let Some(next) =
             self.waiting.iter().position(|it| due_at(it).is_some_and(|at| at <= now))
@@ -140,9 +154,10 @@ impl<'a> Race<'a> {
             && let Some(mut candidate) = self.waiting.remove(next)
         {
             // Each peer gets its full time, however many were asked before it or between its tries.
-            let is_first = !std::mem::replace(&mut candidate.was_asked, true);
+            let is_first =
+                !std::mem::replace(&mut candidate.was_asked, true) || candidate.lacks.is_some();
             if (is_first || candidate.is_busy) && self.is_awaited() {
-                let first_asked_at = now.saturating_sub(candidate.waited);
+                let first_asked_at = now.saturating_sub(candidate.silent_for);
                 self.progress.renewed_at = self.progress.renewed_at.max(first_asked_at);
             }
             let ask = shared.open(candidate.peer, root, candidate.is_ahead, now);
@@ -171,6 +186,10 @@ impl<'a> Race<'a> {
         if self.is_awaited() {
             self.progress.excuse_queueing(most.0, most.1, now);
         }
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = &Candidate> {
+        self.waiting.iter().chain(self.asked.iter().map(|it| &it.candidate))
     }
 
     /// Whether a caller will take its failure to mean that the peers lack the block.
@@ -206,7 +225,10 @@ impl<'a> Race<'a> {
         candidate.is_busy = matches!(outcome, Outcome::Busy | Outcome::Stalled);
         let is_miss = candidate.is_busy || matches!(outcome, Outcome::Interrupted);
         if is_miss {
-            candidate.waited = IDLE_TIME.min(candidate.waited + (now - asked_at) + QUICK);
+            candidate.waited += now - asked_at + QUICK;
+            candidate.silent_for += now - asked_at + QUICK;
+        } else if gain.added > 0 || lacks_root {
+            candidate.silent_for = Duration::ZERO;
         }
         candidate.is_unsent = matches!(outcome, Outcome::Unsent);
         self.report.is_answered |= is_answer;
@@ -214,6 +236,10 @@ impl<'a> Race<'a> {
         self.progress.add(gain.added_bytes, now);
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
             (self.progress.renewed_at, self.breadth) = (now, Breadth::default());
+        }
+        if gain.added > 0 && self.limit == Limit::Needed {
+            let earned = Duration::from_secs_f64(gain.added_bytes as f64 / GIVING_BYTES_PER_S);
+            self.lackers_at = now + earned.min(MOST_LEFT_ALONE);
         }
         let had_stalled = candidate.is_stalled && gain.proven == 0;
         candidate.is_stalled = had_stalled || is_miss;
@@ -243,7 +269,7 @@ impl<'a> Race<'a> {
             candidate.is_stalled |= self.stepped_at >= *asked_at + FIRST_PATIENCE
                 && !self.report.givers.contains(&candidate.peer);
         }
-        let all = || self.waiting.iter().chain(self.asked.iter().map(|it| &it.candidate));
+        let all = || self.candidates();
         let stalled = all().filter(|it| it.is_stalled).map(|it| it.peer).collect();
         // Other limits cut a transfer short on purpose, as does that on a holder who trickles.
         let is_owed =

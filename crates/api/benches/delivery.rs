@@ -62,7 +62,7 @@ impl Backend for NoHost {
     fn is_ready(&self) -> bool {
         true
     }
-    fn history(&self, _: u64, _: u64) -> Result<keelway_api::WaitingHistory, Refusal> {
+    fn history(&self, _: proto::HistoryRequest) -> Result<keelway_api::WaitingHistory, Refusal> {
         Err(Refusal::Stopping)
     }
 

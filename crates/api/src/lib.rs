@@ -68,7 +68,7 @@ pub trait Backend: Send + Sync + 'static {
     ) -> impl Future<Output = Result<WaitingBlock, Refusal>> + Send;
 
     /// Starts on the blocks of these slots. Not called while the node is catching up.
-    fn history(&self, first_slot: u64, last_slot: u64) -> Result<WaitingHistory, Refusal>;
+    fn history(&self, request: proto::HistoryRequest) -> Result<WaitingHistory, Refusal>;
 
     /// Takes the host's own fragments, waiting for room if need be.
     fn submit_fragments(

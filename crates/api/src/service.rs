@@ -82,13 +82,12 @@ impl<B: Backend> Keelway for Service<B> {
     }
 
     async fn history(&self, request: Request<HistoryRequest>) -> Reply<Self::HistoryStream> {
-        let HistoryRequest { first_slot, last_slot } = *request.get_ref();
         let kinds = |item| match item {
             HistoryItem::Block(block) => into_parts(block).map_ok(history_part::Kind::Part).boxed(),
             HistoryItem::Gap(gap) => stream::iter([Ok(history_part::Kind::Gap(gap))]).boxed(),
         };
         let parts = async {
-            let kinds = self.backend.history(first_slot, last_slot)?.map_ok(kinds).try_flatten();
+            let kinds = self.backend.history(request.into_inner())?.map_ok(kinds).try_flatten();
             Ok(kinds.map_ok(|kind| HistoryPart { kind: Some(kind) }))
         };
         self.fetching(parts).await

@@ -68,7 +68,7 @@ impl Backend for FakeHost {
         !*self.is_cut_off.lock().unwrap()
     }
 
-    fn history(&self, _: u64, _: u64) -> Result<keelway_api::WaitingHistory, Refusal> {
+    fn history(&self, _: proto::HistoryRequest) -> Result<keelway_api::WaitingHistory, Refusal> {
         Err(Refusal::Stopping)
     }
 

@@ -154,7 +154,13 @@ impl Client {
 
     /// Gets the blocks of these slots, oldest first, from the node's log and its peers.
     pub async fn history(&self, first_slot: u64, last_slot: u64) -> Result<History, Error> {
-        let request = proto::HistoryRequest { first_slot, last_slot };
+        self.history_of(proto::HistoryRequest { first_slot, last_slot, again: Vec::new() }).await
+    }
+
+    pub(crate) async fn history_of(
+        &self,
+        request: proto::HistoryRequest,
+    ) -> Result<History, Error> {
         let parts = self.connect().await?.history(request).await?.into_inner();
         Ok(History { parts, assembly: Assembly::default() })
     }

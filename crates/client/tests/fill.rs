@@ -540,6 +540,29 @@ fn a_running_fill_forgets_no_missing_block_and_its_cursor_stays_small() {
 }
 
 #[test]
+fn a_passed_over_block_comes_within_a_minute_of_its_holders_return_under_many_skipped_slots() {
+    let (mut fill, _) = Fill::new(Start::Live).unwrap();
+    let event = |slot| Event { seq: 1, kind: Some(gap(slot, slot)), ..Event::default() };
+    let events = (2..180).step_by(2).map(event).collect();
+    fill.on_batch(EventBatch { events, ..EventBatch::default() });
+    let (returns_at, mut calls, mut came_at) = (Duration::from_secs(3600), 0, None);
+    for now in (0..3660).map(Duration::from_secs) {
+        while let Some(batch) = fill.poll(now) {
+            let is_block = |event: &Event| matches!(event.kind, Some(Kind::Block(_)));
+            came_at = came_at.or(batch.events.iter().any(is_block).then_some(now));
+        }
+        let Some(request) = fill.history_request().cloned() else { continue };
+        calls += 1;
+        let is_asked = request.first_slot == 4 || request.again.iter().any(|it| it.first_slot == 4);
+        if is_asked && now >= returns_at {
+            fill.on_history(Ok(Some(HistoryItem::Block(block(4, 3)))), now);
+        }
+        fill.on_history(Ok(None), now);
+    }
+    assert!(came_at.is_some() && calls < 89 + 100, "{came_at:?} after {calls} calls");
+}
+
+#[test]
 fn slots_that_history_named_while_their_holder_was_down_are_seldom_asked_for_once_it_passes_over_them()
  {
     let (mut fill, _) = Fill::new(Start::Live).unwrap();

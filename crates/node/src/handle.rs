@@ -52,7 +52,10 @@ impl NodeHandle {
     /// Gets the whole blocks of these slots, oldest first, from the log and from whichever peers reach
     /// back that far. No event comes of it.
     pub fn history(&self, first_slot: u64, last_slot: u64) -> Result<History, Refusal> {
-        History::new(self.clone(), first_slot, last_slot)
+        History::new(
+            self.clone(),
+            proto::HistoryRequest { first_slot, last_slot, again: Vec::new() },
+        )
     }
 
     /// Switches the node's key. With a listed key it takes that member's place, from any node that
@@ -119,10 +122,10 @@ impl Backend for ApiBackend {
         fetch::find(&self.0, slot, id).await
     }
 
-    fn history(&self, first_slot: u64, last_slot: u64) -> Result<WaitingHistory, Refusal> {
+    fn history(&self, request: proto::HistoryRequest) -> Result<WaitingHistory, Refusal> {
         let next =
             async |mut history: History| Ok(history.next_waiting().await?.zip(Some(history)));
-        Ok(Box::pin(futures_util::stream::try_unfold(self.0.history(first_slot, last_slot)?, next)))
+        Ok(Box::pin(futures_util::stream::try_unfold(History::new(self.0.clone(), request)?, next)))
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {

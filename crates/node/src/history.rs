@@ -18,6 +18,8 @@ use self::proofs::Proofs;
 use crate::cluster::Ahead;
 use crate::{NodeHandle, fetch};
 
+const MOST_RUNS_AGAIN: usize = 1024;
+
 /// The blocks of a range of slots, oldest first, from [`NodeHandle::history`].
 pub struct History {
     node: NodeHandle,
@@ -25,24 +27,24 @@ pub struct History {
 }
 
 impl History {
-    pub(crate) fn new(node: NodeHandle, first_slot: u64, last_slot: u64) -> Result<Self, Refusal> {
-        if first_slot > last_slot {
-            let why = format!("the first slot, {first_slot}, is after the last, {last_slot}");
-            return Err(Refusal::Invalid(why));
+    pub(crate) fn new(node: NodeHandle, request: proto::HistoryRequest) -> Result<Self, Refusal> {
+        let proto::HistoryRequest { first_slot, last_slot, again } = request;
+        let slots = checked(first_slot, last_slot)?;
+        if again.len() > MOST_RUNS_AGAIN {
+            return Err(Refusal::Invalid(format!("`again` holds at most {MOST_RUNS_AGAIN} runs")));
+        }
+        let mut runs = SlotSet::default();
+        for run in &again {
+            runs.insert_run(checked(run.first_slot, run.last_slot)?);
         }
         node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-        let slots = first_slot..last_slot.saturating_add(1);
-        Ok(Self {
-            steps: history::History::new(
-                LogAndPeers {
-                    node: node.clone(),
-                    ahead: Mutex::default(),
-                    proofs: Proofs::default(),
-                },
-                slots,
-            ),
-            node,
-        })
+        let store =
+            LogAndPeers { node: node.clone(), ahead: Mutex::default(), proofs: Proofs::default() };
+        let steps = match again.is_empty() {
+            true => history::History::new(store, slots),
+            false => history::History::again(store, &runs),
+        };
+        Ok(Self { node, steps })
     }
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
@@ -83,6 +85,12 @@ impl History {
         let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
         proto::HistoryGap { first_slot, last_slot, id, reason: reason.into() }
     }
+}
+
+fn checked(first_slot: u64, last_slot: u64) -> Result<Range<u64>, Refusal> {
+    let why = || format!("the first slot, {first_slot}, is after the last, {last_slot}");
+    let slots = first_slot..last_slot.saturating_add(1);
+    (first_slot <= last_slot).then_some(slots).ok_or_else(|| Refusal::Invalid(why()))
 }
 
 struct LogAndPeers {

@@ -2,7 +2,8 @@
 //!
 //! One outage may take half of the log. Only logged bytes spend that: the size in an offer is a
 //! peer's word, and decides about that offer alone. Live blocks can't be held back, so a node that
-//! is still catching up lets consumers in before its log wraps.
+//! is still catching up lets consumers in before its log wraps. A spent budget is renewed once the
+//! window has moved on, if consumers have read what it brought.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -59,6 +60,8 @@ pub(super) struct FillBudget {
     pub window_indices: Option<(usize, usize)>,
     /// Where the regular window started at the last step.
     regular_from: u64,
+    /// The tip when an outage was last found to be spent, unless more of one has come since.
+    spent_at_tip: Option<u64>,
     /// Since when consumers may read.
     pub serving_since: Option<Duration>,
 }
@@ -150,6 +153,7 @@ impl FillBudget {
     /// The log has taken some or all of this slot.
     pub fn note_block(&mut self, slot: u64) {
         let outage = self.outages.iter_mut().find(|it| slot < it.end);
+        self.spent_at_tip.take_if(|_| outage.as_ref().is_some_and(|it| it.is_spent));
         outage.into_iter().for_each(|it| it.delivered.insert(slot..slot + 1));
     }
 
@@ -171,6 +175,21 @@ impl FillBudget {
             self.left_to_history.remove(window_from..u64::MAX);
         }
         self.outages.iter_mut().for_each(|outage| outage.end = outage.end.min(window_from));
+        self.renew(view);
+    }
+
+    /// The wait of a window keeps the fill from pushing out slots that peers may still repair from this log.
+    fn renew(&mut self, view: &View) {
+        let is_spent =
+            self.outages.iter().any(|it| it.is_spent) || !self.left_to_history.is_empty();
+        self.spent_at_tip = is_spent.then(|| self.spent_at_tip.unwrap_or(view.tip).min(view.tip));
+        let window = view.polled.end.saturating_sub(view.polled.start);
+        let has_moved_on = self.spent_at_tip.is_some_and(|tip| view.tip - tip >= window);
+        if has_moved_on && view.consumers_keep_up && self.window_indices.is_none() {
+            self.outages.retain(|outage| !outage.is_spent);
+            self.left_to_history.clear();
+            self.spent_at_tip = None;
+        }
     }
 
     /// Lets consumers in if the node has caught up, or if they must not wait for that.

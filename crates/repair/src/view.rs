@@ -44,6 +44,8 @@ pub struct View {
     pub logged_bytes: Option<u64>,
     /// The most that one outage may take of the log.
     pub fill_limit_bytes: u64,
+    /// A consumer is connected, and each one has read what was logged a moment ago.
+    pub consumers_keep_up: bool,
     /// The spares that follow this node. A demoted primary may have the node's own key.
     pub followers: Vec<PublicKey>,
 }

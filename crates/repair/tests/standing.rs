@@ -602,6 +602,18 @@ fn slots_that_were_left_to_history_get_a_new_budget_from_the_hosts_root_on() {
 }
 
 #[test]
+fn slots_that_were_left_to_history_get_a_new_budget_once_the_window_and_the_consumers_have_moved_on()
+ {
+    for (slots, consumers_keep_up, end) in [(5, true, 910), (100, false, 910), (100, true, 920)] {
+        let mut node = with_outage_left_to_history();
+        node.view.consumers_keep_up = consumers_keep_up;
+        node.set_tip(TIP + slots);
+        (0..3).for_each(|_| fill(&mut node, 900..TIP - 10));
+        assert_eq!(node.asked, Vec::from_iter(900..end), "{slots} slots later");
+    }
+}
+
+#[test]
 fn an_outage_that_follows_closely_on_another_has_a_limit_too() {
     let mut node = Node::new(0, 2, 0, 900).caught_up();
     node.view.fill_limit_bytes = 10 * 32_000;

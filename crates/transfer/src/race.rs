@@ -44,7 +44,7 @@ struct Candidate {
     is_busy: bool,
     /// The time of its requests that got no answer, and of the rests after them.
     waited: Duration,
-    /// The part of that since its last answer.
+    /// What counts of that since its last answer.
     silent_for: Duration,
 }
 
@@ -70,6 +70,8 @@ pub(super) struct Race<'a> {
     race_at: Duration,
     /// Until then, a peer that lacked an earlier set is asked only if no giver is left.
     lackers_at: Duration,
+    /// The same for peers that were never asked. Only the first sets move it, so a liar gains little.
+    unasked_at: Duration,
     progress: Progress,
     stepped_at: Duration,
     /// When the next step was to come at the latest.
@@ -113,6 +115,7 @@ impl<'a> Race<'a> {
             breadth: Breadth::default(),
             race_at: if are_holders { now + HEAD_START } else { now },
             lackers_at: now,
+            unasked_at: now,
             progress: Progress::new(now),
             due_at: now,
             stepped_at: now,
@@ -141,11 +144,17 @@ impl<'a> Race<'a> {
         }
         let (race_at, may_ask) = (self.race_at, now < self.progress.asks_until());
         let may_give = |it: &Candidate| it.lacks.is_none() && self.report.givers.contains(&it.peer);
-        let is_given = now < self.lackers_at && self.candidates().any(may_give);
-        let lackers_at = if is_given { self.lackers_at } else { now };
+        let (lackers_at, unasked_at) = match self.candidates().any(may_give) {
+            true => (self.lackers_at, self.unasked_at),
+            false => (now, now),
+        };
         let due_at = |it: &Candidate| {
-            let rests_until =
-                it.rests_until.max(it.lacks.map_or(race_at, |_| race_at.max(lackers_at)));
+            let left_alone_until = match it.lacks {
+                Some(_) => lackers_at,
+                None if it.was_asked => now,
+                None => unasked_at,
+            };
+            let rests_until = it.rests_until.max(race_at).max(left_alone_until);
             (may_ask && it.lacks != wanted).then_some(if it.is_ahead { now } else { rests_until })
         };
         while let Some(next) =
@@ -226,7 +235,7 @@ impl<'a> Race<'a> {
         let is_miss = candidate.is_busy || matches!(outcome, Outcome::Interrupted);
         if is_miss {
             candidate.waited += now - asked_at + QUICK;
-            candidate.silent_for += now - asked_at + QUICK;
+            candidate.silent_for += self.breadth.blame(now - asked_at + QUICK);
         } else if gain.added > 0 || lacks_root {
             candidate.silent_for = Duration::ZERO;
         }
@@ -235,11 +244,15 @@ impl<'a> Race<'a> {
         self.report.givers.extend((gain.proven > 0).then_some(peer));
         self.progress.add(gain.added_bytes, now);
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
-            (self.progress.renewed_at, self.breadth) = (now, Breadth::default());
+            self.progress.renewed_at = now;
+            self.breadth.narrow();
         }
         if gain.added > 0 && self.limit == Limit::Needed {
             let earned = Duration::from_secs_f64(gain.added_bytes as f64 / GIVING_BYTES_PER_S);
             self.lackers_at = now + earned.min(MOST_LEFT_ALONE);
+            if self.progress.bytes == gain.added_bytes && self.breadth.is_overloaded() {
+                self.unasked_at = self.lackers_at;
+            }
         }
         let had_stalled = candidate.is_stalled && gain.proven == 0;
         candidate.is_stalled = had_stalled || is_miss;

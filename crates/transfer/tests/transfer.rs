@@ -260,6 +260,27 @@ async fn a_search_asks_few_at_a_time_while_most_answers_are_slow_but_not_for_a_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_holders_sets_do_not_each_have_the_whole_cluster_called_again() {
+    let mut peers = [Peer::Shakes(0.01, 0); 100];
+    peers[99] = Peer::Shakes(1.5, 1);
+    let node = Node::new(&peers);
+    assert!(node.search(8).await.0);
+    assert_eq!(node.asked.borrow().len(), 99 + 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_peer_gets_longer_while_the_cluster_is_overloaded_but_not_for_ever() {
+    for (others, seconds) in [(0.1, 20.0..25.0), (1.0, 35.0..65.0)] {
+        let mut peers = [Peer::Shakes(others, 0); 25];
+        peers[24] = Peer::Shakes(1e6, 0);
+        let node = Node::new(&peers);
+        assert!(!node.search(1).await.1.is_unfinished);
+        let took = node.started.elapsed().as_secs_f64();
+        assert!(seconds.contains(&took), "{took} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_busy_peer_that_answers_in_the_end_is_not_blamed_for_a_dead_ones_time() {
     let (_, report) = Node::new(&[Peer::Shakes(3.0, 0), Peer::Dead]).search(1).await;
     assert!(report.answered_after.into_iter().eq([(PublicKey([0; 32]), secs(2.5))]));

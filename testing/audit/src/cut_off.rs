@@ -21,7 +21,11 @@ pub async fn probe(link: &Link, before_chain: u64, findings: &mut Findings) {
     let says_so = status.as_ref().is_some_and(|(ready, why)| !ready && why.contains("cut off"));
     hold!(findings, "cut-off", says_so, "after 5 s without peers: {status:?}");
 
-    let request = HistoryRequest { first_slot: before_chain, last_slot: before_chain + 60 };
+    let request = HistoryRequest {
+        first_slot: before_chain,
+        last_slot: before_chain + 60,
+        again: Vec::new(),
+    };
     let first_gap = async {
         let mut parts = link.client().history(request).await?.into_inner();
         while let Some(part) = parts.message().await? {

@@ -36,7 +36,7 @@ impl Fill {
         }
         self.forget_excess();
         // With nothing left to want, the call would only go on to check the blocks past its end.
-        if is_over || !self.progress.wanted.overlaps(&search.slots) {
+        if is_over || !search.is_of_use(&self.progress.wanted) {
             self.turns.end(&search, &self.progress.wanted, now);
             self.search = None;
         }
@@ -59,13 +59,14 @@ impl Fill {
 
     fn on_history_block(&mut self, fetched: FetchedBlock, search: &Search, now: Duration) {
         let (slot, first) = (fetched.block.slot, *search.slots.start());
-        if !search.slots.contains(&slot) {
+        if !search.runs().any(|run| run.contains(&slot)) {
             return;
         }
+        let first = if search.prospect == Prospect::Unlikely { slot } else { first };
         if first < slot {
             self.progress.wanted.pass_over(first..=slot - 1);
         }
-        // A call that began above this parent does not look for it.
+        // A call that began above this parent, or that only looks again, does not look for it.
         let waits = fetched.block.parent_slot < first && self.fetches_parent_first(&fetched.block);
         if !waits && self.progress.wanted.overlaps(&(slot..=slot)) {
             if search.prospect != Prospect::Unasked {

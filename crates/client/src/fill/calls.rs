@@ -1,13 +1,12 @@
 //! Runs a fill's History and FetchBlock calls on a real node.
 
 use std::future::pending;
-use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use keelway_proto::{EventBatch, FetchedBlock, FilledBlock, HistoryItem, Refusal};
+use keelway_proto::{EventBatch, FetchedBlock, FilledBlock, HistoryItem, HistoryRequest, Refusal};
 use tokio::time::{Instant, sleep_until};
 
 use super::Fill;
@@ -21,7 +20,7 @@ pub(crate) struct Calls {
     pub fill: Fill,
     client: Client,
     began: Instant,
-    history: Option<(RangeInclusive<u64>, HistoryCall)>,
+    history: Option<(HistoryRequest, HistoryCall)>,
     fetch: Option<((u64, Bytes), FetchCall)>,
 }
 
@@ -54,9 +53,9 @@ impl Calls {
 
     /// Returns once the fill has something new to go on. Dropping a pending call loses nothing.
     pub async fn work(&mut self) {
-        let (slots, block) = (self.fill.history(), self.fill.fetch());
-        if self.history.as_ref().map(|(running, _)| running) != slots.as_ref() {
-            self.history = slots.map(|slots| (slots.clone(), history(self.client.clone(), slots)));
+        let (request, block) = (self.fill.history_request(), self.fill.fetch());
+        if self.history.as_ref().map(|(running, _)| running) != request {
+            self.history = request.map(|it| (it.clone(), history(self.client.clone(), it.clone())));
         }
         if self.fetch.as_ref().map(|(running, _)| running) != block.as_ref() {
             let call = |block| fetch(self.client.clone(), block, self.fill.wants_conflict());
@@ -85,9 +84,9 @@ async fn if_any<T>(future: Option<impl Future<Output = T>>) -> T {
     }
 }
 
-fn history(client: Client, slots: RangeInclusive<u64>) -> HistoryCall {
+fn history(client: Client, request: HistoryRequest) -> HistoryCall {
     let next = async |mut history: History| Ok(history.next().await?.zip(Some(history)));
-    let call = async move { client.history(*slots.start(), *slots.end()).await };
+    let call = async move { client.history_of(request).await };
     call.map_ok(move |history| stream::try_unfold(history, next)).try_flatten_stream().boxed()
 }
 
@@ -96,7 +95,8 @@ fn fetch(client: Client, (slot, id): (u64, Bytes), wants_conflict: bool) -> Fetc
     let call = async move {
         let mut fetched = client.fetch_block(slot, id?).await?;
         if wants_conflict {
-            match history(client, slot..=slot).next().await {
+            let request = HistoryRequest { first_slot: slot, last_slot: slot, again: Vec::new() };
+            match history(client, request).next().await {
                 Some(Ok(HistoryItem::Block(it))) if it.block.slot == slot => {
                     fetched.conflict = it.conflict
                 }

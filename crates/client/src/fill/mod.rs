@@ -28,7 +28,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_proto::runs::Runs;
-use keelway_proto::{Abandoned, Event, EventBatch, FilledBlock, Gap, Kind, Late, Refusal, Start};
+use keelway_proto::{
+    Abandoned, Event, EventBatch, FilledBlock, Gap, HistoryRequest, Kind, Late, Refusal, Start,
+};
 
 use self::progress::{Fetch, OpenSlot, Progress};
 use self::wanted::{Prospect, Search, Turns, within};
@@ -119,7 +121,12 @@ impl Fill {
         (has_news && self.wants_batch()).then_some(self.next_report_at)
     }
 
-    /// The History call that should be running. One for other slots is to be dropped.
+    /// The History call that should be running. Any other is to be dropped.
+    pub fn history_request(&self) -> Option<&HistoryRequest> {
+        self.search.as_ref().map(|search| &*search.request)
+    }
+
+    /// That call's range, which is all that a node of 0.5.0 reads of it.
     pub fn history(&self) -> Option<RangeInclusive<u64>> {
         self.search.as_ref().map(|search| search.slots.clone())
     }
@@ -163,7 +170,7 @@ impl Fill {
         // While events are held back, a History call for other slots is cancelled, so that they don't
         // wait for it.
         let is_in_the_way = |search: &Search| is_awaited && !untold.overlaps(&search.slots);
-        self.search.take_if(|it| is_paused || is_in_the_way(it) || !wanted.overlaps(&it.slots));
+        self.search.take_if(|it| is_paused || is_in_the_way(it) || !it.is_of_use(wanted));
         if self.search.is_none() && !is_paused {
             self.search = self.turns.next(wanted, untold, !self.takes_no_more, now);
         }

@@ -1,9 +1,11 @@
 //! The slots whose blocks a fill still wants, and when it asks History for them.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_proto::runs::{self, Runs};
+use keelway_proto::{HistoryRequest, SlotRun};
 use serde::{Deserialize, Serialize, Serializer};
 
 /// The pause after a call that failed for a passing reason.
@@ -11,8 +13,12 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// The pause between two rounds over the missing slots. It grows by a sixteenth of the time that
 /// they have been missing, so asking adds little to an outage, and costs little if they are gone.
 const MISSING_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(60);
-/// The pause between two calls for unlikely slots. It doubles with each call that finds nothing.
-const UNLIKELY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(256);
+/// The pause between two calls for the unlikely slots. It doubles with each call that finds nothing.
+const UNLIKELY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(48);
+/// It is also at least so many times as long as the last call, which in a large cluster keeps the node
+/// calling peers for most of a minute. Up to [`LONGEST_UNLIKELY_PAUSE`].
+const PAUSE_PER_CALL_TIME: u32 = 6;
+const LONGEST_UNLIKELY_PAUSE: Duration = Duration::from_secs(256);
 
 /// Each event carries the cursor, so that holds only the highest runs of missing slots.
 const MISSING_RUNS_IN_CURSOR: usize = 128;
@@ -118,6 +124,34 @@ pub(super) struct Search {
     pub prospect: Prospect,
     /// It has answered for the slots below this one.
     pub next_slot: u64,
+    /// For unlikely slots it names all their runs, of which `slots` is one.
+    pub request: Arc<HistoryRequest>,
+    began: Duration,
+}
+
+impl Search {
+    fn new(
+        slots: &RangeInclusive<u64>,
+        prospect: Prospect,
+        wanted: &Wanted,
+        now: Duration,
+    ) -> Self {
+        let (first_slot, last_slot) = slots.clone().into_inner();
+        let again = wanted.unlikely.iter().filter(|_| prospect == Prospect::Unlikely);
+        let again = again.map(|run| SlotRun { first_slot: *run.start(), last_slot: *run.end() });
+        let request = Arc::new(HistoryRequest { first_slot, last_slot, again: again.collect() });
+        Self { slots: slots.clone(), prospect, next_slot: first_slot, request, began: now }
+    }
+
+    /// All slots that it asks for.
+    pub fn runs(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let again = self.request.again.iter().map(|run| run.first_slot..=run.last_slot);
+        std::iter::once(self.slots.clone()).chain(again)
+    }
+
+    pub fn is_of_use(&self, wanted: &Wanted) -> bool {
+        self.runs().any(|run| wanted.overlaps(&run))
+    }
 }
 
 /// Takes the wanted runs in turn, one call at a time. It is not in the cursor, so a resumed fill
@@ -131,7 +165,7 @@ pub(super) struct Turns {
     /// Where the present round over the missing slots goes on. It runs upward.
     next_missing: u64,
     missing_since: Duration,
-    /// The round over the unlikely slots runs downward from here, since new slots matter most.
+    /// A node of 0.5.0 answers for one run of unlikely slots a call. That round runs downward from here, since new slots matter most.
     unlikely_below: Option<u64>,
     /// Calls for unlikely slots since asking again last brought a block.
     fruitless_calls: u32,
@@ -169,13 +203,7 @@ impl Turns {
         }
 
         let is_due = |at: Option<Duration>| at.is_some_and(|at| at <= now);
-        let search = |prospect| {
-            move |slots: &RangeInclusive<u64>| Search {
-                slots: slots.clone(),
-                prospect,
-                next_slot: *slots.start(),
-            }
-        };
+        let search = |prospect| move |slots| Search::new(slots, prospect, wanted, now);
         let mut unasked = wanted.unasked.iter().filter(|_| self.unasked_at <= now);
         let first_awaited = wanted.unasked.iter().find(|run| awaited.overlaps(run));
         let unasked = unasked.next().map(|lowest| first_awaited.unwrap_or(lowest));
@@ -219,7 +247,8 @@ impl Turns {
             Prospect::Unlikely => {
                 self.unlikely_below = Some(*search.slots.start());
                 self.fruitless_calls = self.fruitless_calls.saturating_add(1);
-                self.unlikely_at = Some(now + self.unlikely_pause());
+                let rest = (PAUSE_PER_CALL_TIME * (now - search.began)).min(LONGEST_UNLIKELY_PAUSE);
+                self.unlikely_at = Some(now + self.unlikely_pause().max(rest));
             }
         }
     }

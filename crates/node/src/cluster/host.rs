@@ -24,6 +24,7 @@ use crate::core::Core;
 
 /// A ledger that takes this long to answer has a slow or full disk.
 const CONGESTED_WAIT: Duration = Duration::from_millis(500);
+const MOST_CONSUMER_LAG: Duration = Duration::from_secs(1);
 const TIP_WAIT: Duration = Duration::from_millis(50);
 const FORWARDED_SETS_AT_ONCE: usize = 8;
 const FORWARD_TURNS: usize = 8;
@@ -42,6 +43,8 @@ pub struct PeerHost {
     log_start: Position,
     /// The ledger takes one late block at a time. Small ones go in one step, and so share a turn.
     late_turn: RwLock<()>,
+    /// When it was last asked whether consumers keep up, and the answer.
+    consumers: parking_lot::Mutex<(Instant, bool)>,
 }
 
 impl PeerHost {
@@ -53,8 +56,21 @@ impl PeerHost {
             relay_wait: RelayWait::default(),
             log_start: core.reader.end(),
             late_turn: RwLock::default(),
+            consumers: (Instant::now(), false).into(),
             core,
         }
+    }
+
+    /// Asks the kernel about each consumer's socket, so the answer is kept for a while.
+    fn consumers_keep_up(&self) -> bool {
+        let mut last = self.consumers.lock();
+        if last.0.elapsed() >= MOST_CONSUMER_LAG {
+            let next_seq = self.core.history.lock().log.next_seq;
+            let consumers = self.core.feed.consumers(next_seq);
+            let most_lag = consumers.iter().map(|it| Duration::from_millis(it.lag_ms)).max();
+            *last = (Instant::now(), most_lag.is_some_and(|lag| lag < MOST_CONSUMER_LAG));
+        }
+        last.1
     }
 
     /// About how much the log has grown in this run.
@@ -163,6 +179,7 @@ impl Host for PeerHost {
         view.congested = asked_at.elapsed() > CONGESTED_WAIT;
         view.root = self.core.tip.lock().host().root;
         view.logged_bytes = Some(self.logged_bytes());
+        view.consumers_keep_up = self.consumers_keep_up();
         view.is_memory_short = !self.core.can_lend_to_transfers();
         view.full_slots = {
             let owner = self.core.shared.owner();

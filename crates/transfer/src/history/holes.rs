@@ -37,7 +37,7 @@ pub struct History<S: Sources> {
     /// A missing parent from this slot on puts no slot of the range in doubt. `None` until that is known.
     doubts_end: Option<u64>,
     /// What is yet to be given.
-    steps: VecDeque<Step<S::Block>>,
+    pub(super) steps: VecDeque<Step<S::Block>>,
     /// The last block that had to wait for its parent, and that parent.
     pub(super) waiting: Option<(BlockName, Linked<S::Block>)>,
     /// `None` until the rest of the range is done.
@@ -68,6 +68,9 @@ impl<S: Sources> History<S> {
 
     /// The next block or hole, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<Step<S::Block>>, S::Error> {
+        if self.search.is_for_holes && !self.is_done {
+            return self.look_again().await;
+        }
         while self.steps.is_empty() && !self.is_done {
             let end_of_use = self.end_of_use();
             self.list_on(end_of_use).await?;

@@ -9,6 +9,7 @@
 //! names 7, all three are a gap. Above a longer fork, the log or a peer lists the link.
 //! No gap is named unless a peer answers at that time.
 
+mod again;
 mod far;
 mod holes;
 mod listing;

@@ -39,7 +39,9 @@ pub(super) struct Search {
     pub damaged: SlotSet,
     /// A peer has failed since [`History::check_contact`] last passed, so the node may be cut off.
     pub doubts_contact: bool,
-    breadth: Breadth,
+    /// No source is followed, and blocks of slots that have ended are of no use.
+    pub is_for_holes: bool,
+    pub breadth: Breadth,
 }
 
 impl Search {
@@ -54,8 +56,14 @@ impl Search {
             end: slots.end,
             damaged,
             doubts_contact: false,
+            is_for_holes: false,
             breadth: Breadth::default(),
         }
+    }
+
+    pub fn ask_only_about_holes(&mut self) {
+        self.is_for_holes = true;
+        self.sources.iter_mut().for_each(|source| source.is_followed = false);
     }
 
     /// The numbers of the sources that pass the test.
@@ -75,7 +83,7 @@ impl Search {
         {
             self.sources[furthest].is_followed = false;
         }
-        self.sources[number].is_followed = true;
+        self.sources[number].is_followed = !self.is_for_holes;
     }
 }
 
@@ -191,7 +199,7 @@ impl<S: Sources> History<S> {
         let Listing { mut blocks, damaged, next, .. } = match listing {
             Ok(listing) => listing,
             Err(miss) => {
-                source.note_miss(miss, took, now);
+                source.note_miss(miss, self.search.breadth.blame(took), now);
                 self.search.doubts_contact = true;
                 return false;
             }
@@ -204,6 +212,9 @@ impl<S: Sources> History<S> {
         }
         self.search.doubts_contact |= !source.is_reachable(now);
         damaged.inspect(|&slot| self.search.damaged.insert(slot));
+        if self.search.is_for_holes {
+            blocks.retain(|&slot, _| !self.ancestry.ended().contains(slot));
+        }
         let news = Vec::from_iter(blocks.into_iter().filter(|&name| !self.is_told(name)));
         for &name in &news {
             let holders = &mut self.wanted.entry(name).or_default().holders;

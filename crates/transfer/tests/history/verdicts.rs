@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use keelway_reassembly::FarLink;
-use keelway_transfer::history::{BlockName, Step};
+use keelway_transfer::history::{BlockName, History, Step};
 
 use crate::rig::{Blocks, Cluster, Peer, chain, given, missing, name, part};
 
@@ -65,6 +65,27 @@ async fn a_peer_that_is_busy_for_ever_costs_a_call_its_stated_time_and_only_for_
         let cluster = Cluster::new(log.clone(), peers);
         assert_eq!(cluster.history(slots.clone()).await, given(&log, slots));
         assert_eq!(cluster.seconds.load(Relaxed), seconds);
+    }
+}
+
+#[tokio::test]
+async fn looking_again_asks_each_peer_once_for_many_runs_and_reads_no_other_block() {
+    for members in [3, 100] {
+        let log = chain((1..400).step_by(2));
+        let mut peers = vec![Peer::Holds(log.clone()); members];
+        let (empty, mut cluster) =
+            ((2..200).step_by(2).collect(), Cluster::new(log, peers.clone()));
+        assert_eq!(History::again(&cluster, &empty).next().await, Ok(None));
+        assert_eq!(cluster.fetches.load(Relaxed), 0);
+        assert!(cluster.calls.load(Relaxed) <= members + 4);
+
+        peers[0] = Peer::Invents(1);
+        peers[members - 1] = Peer::Holds(chain([4, 5, 150]));
+        cluster.peers = peers;
+        let mut again = History::again(&cluster, &empty);
+        for step in [Some(name(4, 0)), Some(name(150, 0)), None] {
+            assert_eq!(again.next().await, Ok(step.map(Step::Block)), "{members} members");
+        }
     }
 }
 

@@ -489,6 +489,18 @@ fn a_conflict_that_history_gave_does_not_come_again_from_the_log() {
 }
 
 #[test]
+fn a_conflict_that_the_log_gave_does_not_come_again_from_history() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    let proved = |slot| Conflict { proof: vec![Bytes::new()], ..conflict(slot, "chain") };
+    pass(&mut fill, (1..=33).map(|slot| Kind::Conflict(proved(slot))).chain([gap(1, 34)]));
+    let first_events =
+        [1, 2].map(|slot| give_with_conflict(&mut fill, slot, "chain").events.remove(0));
+    let doubted = Conflict { maybe_had: true, ..conflict(1, "chain") };
+    assert_eq!(first_events[0].kind, Some(Kind::Conflict(doubted)));
+    assert!(matches!(first_events[1].kind, Some(Kind::Range(_))));
+}
+
+#[test]
 fn a_conflict_that_the_fill_may_have_given_and_forgotten_has_maybe_had() {
     let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
     pass(&mut fill, [gap(1, 33)]);

@@ -209,9 +209,10 @@ impl Fill {
         // A fill that resumes in the middle fetches this very version.
         self.progress.fetches.push_front(Fetch::new(slot, fetched.block.id.to_vec(), None));
         // The conflict goes first and opens the slot, so it comes once wherever the fill resumes.
-        if let Some(conflict) = fetched.conflict.take() {
+        if let Some(mut conflict) = fetched.conflict.take()
+            && self.progress.conflicts.admit_fetched(&mut conflict)
+        {
             self.progress.open.entry(slot).or_default();
-            self.progress.conflicts.note(&conflict);
             self.push_own(Kind::Conflict(conflict));
         }
         for range in ranges_of(fetched).filter(|range| range.end > from) {

@@ -9,10 +9,10 @@ use std::time::Instant;
 use keelway_node::Schedule;
 use keelway_peers::{Answer, Request};
 
-use crate::rig::{Rig, key};
+use crate::rig::{Rig, endpoint, key};
 
 use crate::mock::{
-    NOW, SMALL, Served, Subject, honest_peer, mock, ms, page, schedule, serve, whole,
+    NOW, SMALL, Served, Subject, honest_peer, mock, ms, page, schedule, serve, slow_mock_at, whole,
 };
 
 /// Peer 1 holds all twelve blocks. Peer 2 lists the second one so many times, and never gives it.
@@ -193,4 +193,22 @@ async fn a_signed_set_of_another_block_spends_no_time_of_the_true_one() {
     subject.ready().await;
     let (blocks, gaps) = subject.history(500..501).await;
     assert_eq!((blocks.len(), gaps), (1, vec![]));
+}
+
+/// Peer 1 holds a chain that skips slot 501. Peer 2 holds a fork block there, and gets busy.
+#[tokio::test]
+async fn a_holder_whose_handshakes_take_over_four_seconds_is_not_passed_over() {
+    let (rig, first) = (Rig::new(3), Served::honest(500, [0; 32], 1, b"honest"));
+    let fork = [Served::honest(501, first.id, 1, b"fork")];
+    let next = Served::build(&key(50), (502, 2, first.id), (1, SMALL, b"honest"), |_, _| {});
+    honest_peer(&rig, 1, &[first, next]).await;
+    let is_busy = Arc::new(AtomicBool::new(false));
+    let flag = is_busy.clone();
+    let pause = move || ms(if flag.load(Relaxed) { 4100 } else { 0 });
+    slow_mock_at(&rig, 2, endpoint(2), pause, move |request| (NOW, serve(&fork, request, 8))).await;
+    let subject = Subject::start(&rig, schedule(0..3000), 150, 1000);
+    subject.ready().await;
+    is_busy.store(true, Relaxed);
+    let (blocks, gaps) = subject.history(500..503).await;
+    assert_eq!((Vec::from_iter(blocks.iter().map(|it| it.0)), gaps), (vec![500, 501, 502], vec![]));
 }

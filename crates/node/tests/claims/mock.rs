@@ -156,12 +156,27 @@ pub async fn mock_at(
     endpoint: keelway_peers::net::Endpoint,
     script: impl Fn(&Request) -> (Duration, Answer) + Send + Sync + 'static,
 ) {
+    slow_mock_at(rig, number, endpoint, || NOW, script).await;
+}
+
+/// Its machine takes each connection at once, and it begins the handshake after the `pause`.
+pub async fn slow_mock_at(
+    rig: &Rig,
+    number: usize,
+    endpoint: keelway_peers::net::Endpoint,
+    pause: impl Fn() -> Duration + Send + 'static,
+    script: impl Fn(&Request) -> (Duration, Answer) + Send + Sync + 'static,
+) {
     let listener = TcpListener::bind(rig.peers[number].address).await.unwrap();
     let script = Arc::new(script);
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             let (script, endpoint) = (script.clone(), endpoint.clone());
+            let pause = pause();
             tokio::spawn(async move {
+                if pause > NOW {
+                    sleep(pause).await;
+                }
                 let (_, mut sender, mut receiver) = endpoint.accept(stream).await.ok()?;
                 while let Ok((Call { id, request }, _)) = receiver.receive().await {
                     let (delay, answer) = script(&request);

@@ -18,7 +18,7 @@ A search stops as soon as a peer lists a block, and goes on with the slots that 
 ## When a peer is left out
 
 Liars must not hold a call for ever, and an honest peer's record must not decide a verdict. The contract allows one way out: a peer that gives nothing checked for a stated time counts as unreachable.
-That is 20 s, or two missed answers in a row. It is not for good, since a call can last for hours. The rest doubles each time, so a liar's share of a long call shrinks.
+That is 20 s, or two tries in a row at which it is down or out of reach. [A busy peer](bugs/048-history-asks-a-sample.md#under-overload) gets the 20 s. It is not for good, since a call can last for hours. The rest doubles each time, so a liar's share of a long call shrinks.
 
 A peer that is catching up counts as unreachable at once. It serves nobody, so its blocks are a gap, as they were a moment before when it was down.
 

@@ -1,8 +1,8 @@
 # 54: fetch says `not_found` while the holder is up
 
-Status: open
+Status: fixed
 
-Found by a model testing lying and slow peers. The overloaded case had been known. Only that case is still open.
+Found by a model testing lying and slow peers. The overloaded case had been known.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A node that was cut off said `not_found` too.
 
 Eight open answers took every place, even from the peer that was giving sets. A fetch ended after 20 s without a set, though peers were still unasked, and every failure was called `not_found`.
 
-## What is fixed
+## The fix
 
 - A peer that is ahead always gets a place. A request makes room after 4 s, or once its sets have come from another peer.
 - The 20 s start again with each peer that is asked for the first time, and a pause of the node does not count.
@@ -22,13 +22,22 @@ Eight open answers took every place, even from the peer that was giving sets. A 
 `liars_crowd_out_fetch.py` passes. These tests each fail with their planted fault: `liars_that_keep_answering_take_no_place_from_the_holder`, `a_search_goes_on_until_every_peer_was_asked`, `a_pause_of_the_node_ends_no_transfer` and
 `a_node_that_reaches_no_peer_does_not_say_that_a_block_is_not_found`. `an_answer_that_a_fetch_has_no_room_for_is_not_taken_in` now expects `catching_up`, since no peer answers in it.
 
-## What is open
+## Under overload
 
-`many_fetch_rare_block.py` still fails. In one run on three cores, 11 and 23 of 239 fetches worked, 14 and 4 said `not_found`, and the rest had not ended when the script gave up on them. The released version was not run on three cores.
+Each row adds to the one before. The runs had four cores, which other programs also used, so the times are rough.
 
-By reading, the holder's handshake keeps passing its 2 s on the overloaded machine. After 20 s it counts as silent, which the node can't tell from dead. Two things are left to try:
-more time for each handshake that follows a timeout, and fewer calls at a time while handshakes are slow, as for a move.
+| Change | Of 239 fetches at once |
+| --- | --- |
+| none | 16 worked, 69 said `not_found`, and the rest had not ended after 30 s |
+| [Longer handshakes and fewer at a time](048-history-asks-a-sample.md#the-fix-for-overload), and 20 s of real asking for each busy peer | 178 worked in about 44 s, and 61 said `not_found`. The nodes made 161,000 connections |
+| Peers that lacked one set are left alone while a holder gives 2 kB a second | all worked, in 25 s at the median, with about 65,000 connections |
+| In an overloaded cluster, unasked peers also wait up to 15 s after the first set, and a busy peer's time counts a third | all worked, and the script passes |
+
+The first guess, that handshakes were the whole cause, was wrong. A count of connections showed the rest: each of a slow holder's sets made the race ask all other peers again, and the holder got only its 240th of the cores.
+
+`a_busy_holder_gets_longer_for_each_handshake_however_many_others_are_busy`, `a_search_asks_few_at_a_time_while_most_answers_are_slow_but_not_for_a_slow_third`, `a_slow_holders_sets_do_not_each_have_the_whole_cluster_called_again` and
+`a_busy_peer_gets_longer_while_the_cluster_is_overloaded_but_not_for_ever` each fail with their planted fault.
 
 ## Cost
 
-A fetch that finds nothing takes longer in a large cluster. Under overload it waits where it used to fail, so the calls go on for longer.
+A fetch that finds nothing takes longer in a large cluster, and up to a minute in an overloaded one. A liar that gives a set can delay the asking of a peer that has only the earlier sets by 15 s.

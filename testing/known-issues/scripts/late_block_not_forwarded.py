@@ -1,5 +1,5 @@
-"""A member has `forward-to` a node with a longer window. The only holder of a block is cut off until
-the slot has left the member's window, so the member gets it as `late`.
+"""A member has `forward-to` a node with a longer window. The only holder of a block is cut off
+until the slot has left the member's window, so the member gets it as `late`.
 
 Exit 1 if the node behind the member never gets the block. In the control the cut lasts 1 s.
 """

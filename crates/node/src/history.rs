@@ -124,6 +124,10 @@ impl Sources for LogAndPeers {
         fetch::cut_off()
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.node.cluster.is_overloaded()
+    }
+
     async fn pace(&self) {
         self.node.cluster.pace_search().await;
     }

@@ -149,6 +149,16 @@ impl Transfers {
         self.0.lock().book_search_call(now)
     }
 
+    /// Notes how long a peer took over a short answer.
+    pub fn note_answer(&self, peer: PublicKey, took: Duration, now: Duration) {
+        self.0.lock().load.note(peer, took, now);
+    }
+
+    /// Whether over a third of the peers that have answered lately were slow.
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        self.0.lock().load.is_over(now)
+    }
+
     /// Asks peers for sets until the route wants no more, none gives any, or the limit is reached.
     /// `everyone` lists the peers for [`Scope::Everyone`], in the order in which to ask them.
     pub async fn run(

@@ -12,7 +12,7 @@ use keelway_fragment::Root;
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 
-use super::breadth::{Breadth, MOST_AT_ONCE};
+use super::breadth::{Breadth, MOST_AT_ONCE, OVERLOAD_PATIENCE};
 use super::limit::Progress;
 use super::shared::{FIRST_PATIENCE, QUICK, Shared};
 use super::{Ask, Gain, Limit, Outcome, Plan, Report, Scope};
@@ -131,9 +131,9 @@ impl<'a> Race<'a> {
         now: Duration,
         out: &mut Vec<Ask>,
     ) -> Option<Duration> {
-        self.stepped_at = now;
+        let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
         let (root, mut shared) = (wanted?, self.shared.lock());
-        self.excuse_waits(&shared, now);
+        self.excuse_waits(&shared, elapsed, now);
         let deadline = self.progress.deadline(self.limit);
         self.report.is_out_of_time = match deadline {
             Some(deadline) => now >= deadline,
@@ -180,9 +180,12 @@ impl<'a> Race<'a> {
     }
 
     /// Stops the clock while the node was paused, and while a peer served its other transfers first.
-    fn excuse_waits(&mut self, shared: &Shared, now: Duration) {
+    /// Slows it while the cluster is overloaded.
+    fn excuse_waits(&mut self, shared: &Shared, elapsed: Duration, now: Duration) {
         if now > self.due_at + QUICK {
             self.progress.excuse(now - self.due_at, now);
+        } else if self.is_awaited() && shared.load.is_over(now) {
+            self.progress.excuse(elapsed - elapsed / OVERLOAD_PATIENCE, now);
         }
         let mut most = (0, Duration::ZERO);
         for Open { ask, given: (bytes, since), .. } in &mut self.asked {
@@ -195,6 +198,10 @@ impl<'a> Race<'a> {
         if self.is_awaited() {
             self.progress.excuse_queueing(most.0, most.1, now);
         }
+    }
+
+    fn is_overloaded(&self, now: Duration) -> bool {
+        self.shared.lock().load.is_over(now)
     }
 
     fn candidates(&self) -> impl Iterator<Item = &Candidate> {
@@ -231,11 +238,13 @@ impl<'a> Race<'a> {
             }
         };
         let is_answer = matches!(outcome, Outcome::Gain(_));
-        candidate.is_busy = matches!(outcome, Outcome::Busy | Outcome::Stalled);
+        candidate.is_busy = matches!(outcome, Outcome::Busy | Outcome::Stalled)
+            || (candidate.is_busy && matches!(outcome, Outcome::Interrupted));
         let is_miss = candidate.is_busy || matches!(outcome, Outcome::Interrupted);
         if is_miss {
             candidate.waited += now - asked_at + QUICK;
-            candidate.silent_for += self.breadth.blame(now - asked_at + QUICK);
+            candidate.silent_for += (now - asked_at + QUICK)
+                / if self.is_overloaded(now) { OVERLOAD_PATIENCE } else { 1 };
         } else if gain.added > 0 || lacks_root {
             candidate.silent_for = Duration::ZERO;
         }
@@ -244,13 +253,12 @@ impl<'a> Race<'a> {
         self.report.givers.extend((gain.proven > 0).then_some(peer));
         self.progress.add(gain.added_bytes, now);
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
-            self.progress.renewed_at = now;
-            self.breadth.narrow();
+            (self.progress.renewed_at, self.breadth) = (now, Breadth::default());
         }
         if gain.added > 0 && self.limit == Limit::Needed {
             let earned = Duration::from_secs_f64(gain.added_bytes as f64 / GIVING_BYTES_PER_S);
             self.lackers_at = now + earned.min(MOST_LEFT_ALONE);
-            if self.progress.bytes == gain.added_bytes && self.breadth.is_overloaded() {
+            if self.progress.bytes == gain.added_bytes && self.is_overloaded(now) {
                 self.unasked_at = self.lackers_at;
             }
         }
@@ -271,6 +279,9 @@ impl<'a> Race<'a> {
         }
         if gain.proven == 0 {
             self.breadth.note(is_answer.then(|| now - asked_at));
+            if is_answer {
+                self.shared.lock().load.note(peer, now - asked_at, now);
+            }
         }
         self.waiting.push_back(Candidate { rests_until: now + QUICK, ..candidate });
     }

@@ -7,6 +7,7 @@ use keelway_fragment::Root;
 use keelway_reassembly::LeakyBucket;
 use keelway_signature::PublicKey;
 
+use super::breadth::Load;
 use super::limit::Progress;
 use super::{Ask, Gain, Outcome};
 use keelway_peers::MAX_REQUEST_INDICES;
@@ -56,6 +57,7 @@ pub(super) struct Shared {
     /// The transfers that nobody waits for, by number.
     background: BTreeMap<u64, Progress>,
     search_calls: LeakyBucket,
+    pub load: Load,
 }
 
 impl Shared {

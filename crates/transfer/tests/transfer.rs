@@ -270,7 +270,7 @@ async fn a_slow_holders_sets_do_not_each_have_the_whole_cluster_called_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_busy_peer_gets_longer_while_the_cluster_is_overloaded_but_not_for_ever() {
-    for (others, seconds) in [(0.1, 20.0..25.0), (1.0, 35.0..65.0)] {
+    for (others, seconds) in [(0.1, 20.0..25.0), (1.0, 100.0..130.0)] {
         let mut peers = [Peer::Shakes(others, 0); 25];
         peers[24] = Peer::Shakes(1e6, 0);
         let node = Node::new(&peers);

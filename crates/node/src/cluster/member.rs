@@ -242,6 +242,10 @@ impl Member {
         self.service.peers_to_ask(None)
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.service.is_overloaded()
+    }
+
     pub fn peer_reports(&self) -> Vec<PeerReport> {
         let report = |(name, record): (PublicKey, PeerRecord)| {
             let (identity, address) = self.directory.resolve(&name)?;

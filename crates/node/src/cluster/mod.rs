@@ -199,6 +199,11 @@ impl Cluster {
         links.unwrap_or(Ok(Err(Miss::Refused)))
     }
 
+    /// Whether many peers have been slow to answer lately.
+    pub fn is_overloaded(&self) -> bool {
+        self.member.as_ref().is_some_and(Member::is_overloaded)
+    }
+
     /// Waits until one more peer may be called in a search of the whole cluster.
     pub async fn pace_search(&self) {
         if let Some(member) = &self.member {

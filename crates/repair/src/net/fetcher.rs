@@ -59,7 +59,8 @@ fn miss_of(error: &io::Error) -> Miss {
     match error.kind() {
         _ if is_caused_by::<Stalled>(error) || is_caused_by::<SlowHandshake>(error) => Miss::Busy,
         _ if is_hang_up(error) => Miss::Busy,
-        io::ErrorKind::Interrupted => Miss::Busy,
+        // A socket that is reset before its address is read gives `ENOTCONN`.
+        io::ErrorKind::Interrupted | io::ErrorKind::NotConnected => Miss::Busy,
         io::ErrorKind::TimedOut | io::ErrorKind::AddrNotAvailable => Miss::Unreached,
         _ => Miss::Refused,
     }
@@ -196,7 +197,10 @@ impl<H: Host> Service<H> {
         let miss = loop {
             let given = self.transfers.given_by(&peer);
             match timeout(SHORT_ANSWER_TIME + patience, &mut call).await {
-                Ok(Ok((answer, _))) => return Ok(Ok(answer)),
+                Ok(Ok((answer, _))) => {
+                    self.transfers.note_answer(peer, began.elapsed(), self.now());
+                    return Ok(Ok(answer));
+                }
                 Ok(Err(error)) if is_own_trouble(&error) => return Err(error),
                 Ok(Err(error)) if is_caused_by::<TooOld>(&error) => return Err(error),
                 Ok(Err(error)) => break miss_of(&error),
@@ -213,6 +217,11 @@ impl<H: Host> Service<H> {
             sleep_until(began + patience / BACK_OFF_PART).await;
         }
         Ok(Err(miss))
+    }
+
+    /// See [`Transfers::is_overloaded`](keelway_transfer::Transfers::is_overloaded).
+    pub fn is_overloaded(&self) -> bool {
+        self.transfers.is_overloaded(self.now())
     }
 
     /// Waits until one more peer may be called in a search of the whole cluster.

@@ -80,7 +80,7 @@ impl<S: Sources> History<S> {
                         }
                     }
                     Err(miss) => {
-                        source.note_miss(miss, self.search.breadth.blame(took), now);
+                        source.note_miss(miss, took, store.is_overloaded(), now);
                         unanswered.extend(source.is_reachable(now).then_some(number));
                         self.search.doubts_contact = true;
                     }

@@ -61,6 +61,10 @@ pub trait Sources {
         slots: Vec<Range<u64>>,
         patience: Duration,
     ) -> impl Future<Output = Result<Result<Listing, Miss>, Self::Error>> + Send;
+    /// See [`Transfers::is_overloaded`](crate::Transfers::is_overloaded).
+    fn is_overloaded(&self) -> bool {
+        false
+    }
     /// Waits until one more peer may be called in a search of the whole cluster.
     fn pace(&self) -> impl Future<Output = ()> + Send {
         async {}

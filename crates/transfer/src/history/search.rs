@@ -41,7 +41,7 @@ pub(super) struct Search {
     pub doubts_contact: bool,
     /// No source is followed, and blocks of slots that have ended are of no use.
     pub is_for_holes: bool,
-    pub breadth: Breadth,
+    breadth: Breadth,
 }
 
 impl Search {
@@ -199,7 +199,7 @@ impl<S: Sources> History<S> {
         let Listing { mut blocks, damaged, next, .. } = match listing {
             Ok(listing) => listing,
             Err(miss) => {
-                source.note_miss(miss, self.search.breadth.blame(took), now);
+                source.note_miss(miss, took, self.store.is_overloaded(), now);
                 self.search.doubts_contact = true;
                 return false;
             }

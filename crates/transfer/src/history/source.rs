@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keelway_signature::PublicKey;
 
+use crate::breadth::OVERLOAD_PATIENCE;
 use crate::shared::BUSY_PATIENCE;
 use crate::{FIRST_PATIENCE, Miss};
 
@@ -89,8 +90,9 @@ impl Source {
         (self.misses, self.is_busy) = (0, false);
     }
 
-    pub fn note_miss(&mut self, miss: Miss, took: Duration, now: Duration) {
-        self.charge(took.min(FIRST_PATIENCE.max(self.patience() / 2)), now);
+    pub fn note_miss(&mut self, miss: Miss, took: Duration, is_overloaded: bool, now: Duration) {
+        let waited = took.min(FIRST_PATIENCE.max(self.patience() / 2));
+        self.charge(waited / if is_overloaded { OVERLOAD_PATIENCE } else { 1 }, now);
         (self.is_followed, self.misses) = (false, self.misses + 1);
         // A busy machine whose queue of connections is full lets some go unanswered.
         self.is_busy = miss == Miss::Busy || (self.is_busy && miss == Miss::Unreached);

@@ -25,6 +25,8 @@ const RECHECK: Duration = Duration::from_secs(1);
 /// Or each set of a busy holder would have the whole cluster called again.
 const GIVING_BYTES_PER_S: f64 = 2000.0;
 const MOST_LEFT_ALONE: Duration = Duration::from_secs(15);
+/// A busy peer that lists the block, or has given some of it, gets so many times as long.
+const HOLDER_PATIENCE: u32 = 4;
 
 #[derive(Debug)]
 struct Candidate {
@@ -180,12 +182,14 @@ impl<'a> Race<'a> {
     }
 
     /// Stops the clock while the node was paused, and while a peer served its other transfers first.
-    /// Slows it while the cluster is overloaded.
+    /// Slows it for a peer that is worth waiting for.
     fn excuse_waits(&mut self, shared: &Shared, elapsed: Duration, now: Duration) {
         if now > self.due_at + QUICK {
             self.progress.excuse(now - self.due_at, now);
-        } else if self.is_awaited() && shared.load.is_over(now) {
-            self.progress.excuse(elapsed - elapsed / OVERLOAD_PATIENCE, now);
+        } else if self.is_awaited() {
+            let is_overloaded = shared.load.is_over(now);
+            let slowdown = self.candidates().map(|it| self.slowdown(it, is_overloaded)).max();
+            self.progress.excuse(elapsed - elapsed / slowdown.unwrap_or(1), now);
         }
         let mut most = (0, Duration::ZERO);
         for Open { ask, given: (bytes, since), .. } in &mut self.asked {
@@ -197,6 +201,20 @@ impl<'a> Race<'a> {
         }
         if self.is_awaited() {
             self.progress.excuse_queueing(most.0, most.1, now);
+        }
+    }
+
+    /// How many times as long this peer is waited for. The holder of a rare block may have every member's
+    /// request in its queue, while all other peers answer at once.
+    fn slowdown(&self, candidate: &Candidate, is_overloaded: bool) -> u32 {
+        let is_holder = || match self.limit {
+            Limit::Listed => self.progress.bytes == 0,
+            _ => self.report.givers.contains(&candidate.peer),
+        };
+        match is_overloaded {
+            true => OVERLOAD_PATIENCE,
+            false if candidate.is_busy && is_holder() => HOLDER_PATIENCE,
+            false => 1,
         }
     }
 
@@ -242,9 +260,10 @@ impl<'a> Race<'a> {
             || (candidate.is_busy && matches!(outcome, Outcome::Interrupted));
         let is_miss = candidate.is_busy || matches!(outcome, Outcome::Interrupted);
         if is_miss {
+            let is_overloaded = self.is_overloaded(now);
             candidate.waited += now - asked_at + QUICK;
-            candidate.silent_for += (now - asked_at + QUICK)
-                / if self.is_overloaded(now) { OVERLOAD_PATIENCE } else { 1 };
+            candidate.silent_for +=
+                (now - asked_at + QUICK) / self.slowdown(&candidate, is_overloaded);
         } else if gain.added > 0 || lacks_root {
             candidate.silent_for = Duration::ZERO;
         }

@@ -33,6 +33,8 @@ enum Peer {
     HangsUp,
     /// Its handshake takes so many seconds. Then it gives a set, or has none.
     Shakes(f64, u8),
+    /// Gives one set, after so many seconds in its queue.
+    Answers(f64),
     Dead,
     /// The node has no descriptor to call it with.
     Uncallable,
@@ -97,6 +99,11 @@ impl Route for Block<'_> {
                 return Outcome::Busy;
             }
             Peer::Shakes(time, sets) => (sets, 64_000, time),
+            Peer::Answers(time) if secs(time) > patience => {
+                sleep(patience).await;
+                return Outcome::Stalled;
+            }
+            Peer::Answers(time) => (1, 64_000, time),
             Peer::Uncallable => return Outcome::Unsent,
             Peer::HangsUp if self.node.asked.borrow().len() > 1 => (1, 64_000, 0.0),
             Peer::Dead | Peer::HangsUp => {
@@ -278,6 +285,13 @@ async fn a_busy_peer_gets_longer_while_the_cluster_is_overloaded_but_not_for_eve
         let took = node.started.elapsed().as_secs_f64();
         assert!(seconds.contains(&took), "{took} s");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lister_with_a_queue_of_half_a_minute_gives_its_block_and_a_mute_one_is_given_up() {
+    let queued = Node::new(&[Peer::Answers(30.0)]).fetch(1, &[0], Limit::Listed).await;
+    let mute = Node::new(&[Peer::Answers(1e6)]).fetch(1, &[0], Limit::Listed).await;
+    assert!(queued.0 && !mute.0 && mute.1 < 90.0, "{queued:?} {mute:?}");
 }
 
 #[tokio::test(start_paused = true)]

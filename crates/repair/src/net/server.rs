@@ -238,7 +238,12 @@ impl<H: Host> Server<H> {
             Request::TakeProof(_) => &self.proofs,
             _ => &self.workers[usize::from(is_transfer)],
         };
-        let room = acquire(room).await?;
+        // Work for a caller that has given up would keep the queue too long for the next one too.
+        let room = tokio::select! {
+            biased;
+            room = acquire(room) => room?,
+            Err(error) = receiver.next_size(), if is_transfer => return Err(error),
+        };
         let opens_at = self.upload.lock().opens_at();
         if is_transfer && opens_at > self.service.now() {
             sleep_until(self.service.started + opens_at).await;

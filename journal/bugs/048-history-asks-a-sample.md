@@ -47,13 +47,18 @@ So more tries alone are not enough: each handshake that times out is work thrown
 - A miss has a type (`Miss`). A kernel takes a TCP connection however busy its node is, so a slow handshake or a hang-up after that shows a peer that is up. Only such a peer gets the full 20 s.
   One that refuses, or whose machine does not answer, is still left out after two tries, so a dead member does not cost each call 20 s.
 - The handshake gets 2, 4 and then 8 s. Time in the node's own queue of connections is not charged to the peer.
-- A search asks 8 to 64 peers at a time, and fewer while most answers take over 0.9 s (`Breadth`). Liars under a third can't shrink that. While over a third of the answers are slow, a busy peer's time counts a third.
+- A search asks 8 to 64 peers at a time, and fewer while most answers take over 0.9 s (`Breadth`). Liars under a third can't shrink that.
+- While over a third of the peers that have answered lately were slow, every peer gets six times as long (`Load`).
+- A busy peer that lists the block gets 80 s for its first set, and a server drops the waiting request of a caller that has hung up.
 - Far links are asked for by the same rule.
 - `EADDRNOTAVAIL` is tried again like a machine that does not answer. As the node's own trouble it would let one IPv6 peer fail every call on a host without IPv6.
+
+The last two came from a failure. With the first three alone the script passed, but beside a load average of 400 and more, 34 calls of one round passed over the block. A trace showed why: the holder had every caller's request in its queue, and all other peers answered at once.
+So the cluster did not look overloaded, and the holder was silent for its whole 20 s.
 
 An error whenever a busy peer is given up was not chosen: one liar that takes connections and says nothing would fail every call.
 
 `many_histories.py`: 236 of 236 calls gave the block in each round, in about 22 s. Before, on the same cores, one call of a round passed over it.
 `a_fork_block_comes_though_its_only_holder_is_too_busy_for_a_quick_handshake`, `a_peer_that_gets_busy_at_any_moment_still_names_its_far_parent` and, on real sockets, `a_holder_whose_handshakes_take_over_four_seconds_is_not_passed_over` each fail with their planted fault.
 
-**Cost.** A call with an empty slot waits 22 s for a paused peer, and 6 s for a machine that is off. Both were 4 s. A peer that is up and answers nothing for its stated time still counts as unreachable, as the contract says.
+**Cost.** A call with an empty slot waits 22 s for a paused peer, and 6 s for a machine that is off. Both were 4 s. A liar that lists a block and then stalls costs a call 80 s, not 20, unless another peer lists that block too. A peer that is up and answers nothing for its stated time still counts as unreachable, as the contract says.

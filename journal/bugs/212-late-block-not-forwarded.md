@@ -6,7 +6,7 @@ It was left by the fix of [59](059-forward-to-misses-repair.md), and a model sho
 
 **Trigger.** A member gets a block as `late` after its slot has left the window. A node behind its `forward-to` has a longer window, or holds it at a root.
 
-**How it shows.** That node has a `gap`, and never gets the block. A spare is not affected, since it asks its primary.
+**How it shows.** That node never gets the block. A spare is not affected, since it asks its primary.
 
 **Cause.** Only the workers hand fragments to the relay, and they refuse a slot outside the window. With the slot goes the record of which fragments were passed on.
 

@@ -575,6 +575,23 @@ fn a_passed_over_block_comes_within_a_minute_of_its_holders_return_under_many_sk
 }
 
 #[test]
+fn the_blocks_of_an_outage_come_before_each_skipped_slot_below_it_has_had_a_call() {
+    let (mut fill, _) = Fill::new(Start::Live).unwrap();
+    let gaps = (5..400).step_by(10).map(|slot| gap(slot, slot)).chain([gap(401, 402)]);
+    let events = gaps.map(|kind| Event { kind: Some(kind), ..Event::default() }).collect();
+    fill.on_batch(EventBatch { events, ..EventBatch::default() });
+    fill.poll(TICK);
+    assert!(fill.history_request().unwrap().again.iter().any(|run| run.first_slot == 401));
+    fill.on_history(Ok(Some(HistoryItem::Block(block(401, 400)))), TICK);
+    assert_eq!(without_ranges(next_story(&mut fill)), ["block 401"]);
+
+    fill.on_history(Ok(None), TICK);
+    fill.poll(TICK);
+    let verdict = fill.history_request().unwrap();
+    assert_eq!((verdict.first_slot, verdict.again.len()), (5, 0));
+}
+
+#[test]
 fn slots_that_history_named_while_their_holder_was_down_are_seldom_asked_for_once_it_passes_over_them()
  {
     let (mut fill, _) = Fill::new(Start::Live).unwrap();

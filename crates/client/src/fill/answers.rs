@@ -19,9 +19,14 @@ impl Fill {
         let Some(search) = self.search.clone() else { return };
         let (first, last) = search.slots.clone().into_inner();
         let is_over = !matches!(item, Ok(Some(_)));
+        let has_failed = item.is_err();
         self.note_passed(&item);
         match item {
             Ok(Some(HistoryItem::Block(fetched))) => self.on_history_block(fetched, &search, now),
+            Ok(Some(HistoryItem::Gap(gap))) if search.only_looks() => {
+                self.progress.wanted.note_missing(gap.first_slot..=gap.last_slot);
+            }
+            Ok(None) if search.only_looks() => {}
             Ok(Some(HistoryItem::Gap(gap))) => {
                 let named_to = gap.last_slot.min(last);
                 self.progress.wanted.note_missing(gap.first_slot.max(first)..=named_to);
@@ -37,7 +42,7 @@ impl Fill {
         self.forget_excess();
         // With nothing left to want, the call would only go on to check the blocks past its end.
         if is_over || !search.is_of_use(&self.progress.wanted) {
-            self.turns.end(&search, &self.progress.wanted, now);
+            self.turns.end(&search, has_failed, &self.progress.wanted, now);
             self.search = None;
         }
     }
@@ -62,11 +67,11 @@ impl Fill {
         if !search.runs().any(|run| run.contains(&slot)) {
             return;
         }
-        let first = if search.prospect == Prospect::Unlikely { slot } else { first };
+        let first = if search.only_looks() { slot } else { first };
         if first < slot {
             self.progress.wanted.pass_over(first..=slot - 1);
         }
-        // A call that began above this parent, or that only looks again, does not look for it.
+        // A call that began above this parent, or that only looks, does not look for it.
         let waits = fetched.block.parent_slot < first && self.fetches_parent_first(&fetched.block);
         if !waits && self.progress.wanted.overlaps(&(slot..=slot)) {
             if search.prospect != Prospect::Unasked {

@@ -171,7 +171,8 @@ impl Fill {
         let Progress { wanted, untold, .. } = &self.progress;
         // While events are held back, a History call for other slots is cancelled, so that they don't
         // wait for it.
-        let is_in_the_way = |search: &Search| is_awaited && !untold.overlaps(&search.slots);
+        let is_in_the_way =
+            |search: &Search| is_awaited && !search.runs().any(|run| untold.overlaps(&run));
         self.search.take_if(|it| is_paused || is_in_the_way(it) || !it.is_of_use(wanted));
         if self.search.is_none() && !is_paused {
             self.search = self.turns.next(wanted, untold, !self.takes_no_more, now);

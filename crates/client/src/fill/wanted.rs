@@ -20,6 +20,9 @@ const UNLIKELY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(4)..=Durati
 const PAUSE_PER_CALL_TIME: u32 = 6;
 const LONGEST_UNLIKELY_PAUSE: Duration = Duration::from_secs(256);
 
+/// With this many unasked runs, one call looks at all before each gets its own.
+const MANY_RUNS: usize = 4;
+
 /// Each event carries the cursor, so that holds only the highest runs of missing slots.
 const MISSING_RUNS_IN_CURSOR: usize = 128;
 /// A running fill keeps this many, which is as many as 65,536 slots can have.
@@ -124,23 +127,29 @@ pub(super) struct Search {
     pub prospect: Prospect,
     /// It has answered for the slots below this one.
     pub next_slot: u64,
-    /// For unlikely slots it names all their runs, of which `slots` is one.
+    /// One that [only looks](Self::only_looks) names many runs, of which `slots` is one.
     pub request: Arc<HistoryRequest>,
     began: Duration,
 }
 
 impl Search {
-    fn new(
+    fn new<'a>(
         slots: &RangeInclusive<u64>,
+        again: impl IntoIterator<Item = &'a RangeInclusive<u64>>,
         prospect: Prospect,
-        wanted: &Wanted,
         now: Duration,
     ) -> Self {
         let (first_slot, last_slot) = slots.clone().into_inner();
-        let again = wanted.unlikely.iter().filter(|_| prospect == Prospect::Unlikely);
-        let again = again.map(|run| SlotRun { first_slot: *run.start(), last_slot: *run.end() });
-        let request = Arc::new(HistoryRequest { first_slot, last_slot, again: again.collect() });
+        let run =
+            |run: &RangeInclusive<u64>| SlotRun { first_slot: *run.start(), last_slot: *run.end() };
+        let again = again.into_iter().map(run).collect();
+        let request = Arc::new(HistoryRequest { first_slot, last_slot, again });
         Self { slots: slots.clone(), prospect, next_slot: first_slot, request, began: now }
+    }
+
+    /// Whether it only takes the blocks that are listed, so that its silence says nothing.
+    pub fn only_looks(&self) -> bool {
+        !self.request.again.is_empty()
     }
 
     /// All slots that it asks for.
@@ -170,6 +179,8 @@ pub(super) struct Turns {
     /// Calls for unlikely slots since asking again last brought a block.
     fruitless_calls: u32,
     last: Option<Prospect>,
+    /// The unasked slots whose listed blocks have been taken.
+    looked_at: Runs,
 }
 
 impl Turns {
@@ -203,18 +214,18 @@ impl Turns {
         }
 
         let is_due = |at: Option<Duration>| at.is_some_and(|at| at <= now);
-        let search = |prospect| move |slots| Search::new(slots, prospect, wanted, now);
         let mut unasked = wanted.unasked.iter().filter(|_| self.unasked_at <= now);
         let first_awaited = wanted.unasked.iter().find(|run| awaited.overlaps(run));
         let unasked = unasked.next().map(|lowest| first_awaited.unwrap_or(lowest));
-        let unasked = unasked.map(search(Prospect::Unasked));
+        let unasked = unasked.map(|slots| self.search_unasked(slots, wanted, now));
         let missing = wanted.missing.iter().find(|run| self.next_missing <= *run.start());
         let missing = missing.or(wanted.missing.first()).filter(|_| is_due(self.missing_at));
         let mut unlikely = wanted.unlikely.iter().rev();
         let unlikely = unlikely.find(|run| self.unlikely_below.is_none_or(|it| *run.start() < it));
         let unlikely = unlikely.or(wanted.unlikely.last()).filter(|_| is_due(self.unlikely_at));
-        let again =
-            unlikely.map(search(Prospect::Unlikely)).or(missing.map(search(Prospect::Missing)));
+        let again = unlikely
+            .map(|slots| Search::new(slots, wanted.unlikely.iter(), Prospect::Unlikely, now));
+        let again = again.or(missing.map(|slots| Search::new(slots, [], Prospect::Missing, now)));
         // A leader can keep unasked slots coming, so they take turns with the others.
         match first_awaited.is_some() || self.last != Some(Prospect::Unasked) {
             true => unasked.or(again.filter(|_| first_awaited.is_none())),
@@ -222,10 +233,32 @@ impl Turns {
         }
     }
 
+    /// To show that a slot was skipped, History reads up to 64 blocks past it. So of many runs, the listed
+    /// blocks are taken first, or peers could trim them while the skipped slots below are asked for.
+    fn search_unasked(
+        &self,
+        slots: &RangeInclusive<u64>,
+        wanted: &Wanted,
+        now: Duration,
+    ) -> Search {
+        let is_new = |run: &&RangeInclusive<u64>| self.looked_at.gaps(run).next().is_some();
+        let is_many = wanted.unasked.len() >= MANY_RUNS;
+        let again = Vec::from_iter(wanted.unasked.iter().filter(|run| is_many && is_new(run)));
+        Search::new(again.first().unwrap_or(&slots), again.clone(), Prospect::Unasked, now)
+    }
+
     /// Notes that a call is over, whatever came of it.
-    pub fn end(&mut self, search: &Search, wanted: &Wanted, now: Duration) {
+    pub fn end(&mut self, search: &Search, has_failed: bool, wanted: &Wanted, now: Duration) {
         self.last = Some(search.prospect);
+        // A node that is cut off looks in vain, and only the next call fails.
+        if has_failed || wanted.unasked.is_empty() {
+            self.looked_at.clear();
+        }
         match search.prospect {
+            Prospect::Unasked if search.only_looks() && !has_failed => {
+                let looked_at = self.looked_at.iter().cloned().chain(search.runs());
+                self.looked_at = looked_at.flat_map(|run| within(&wanted.unasked, run)).collect();
+            }
             Prospect::Unasked => {
                 if wanted.unasked.overlaps(&search.slots) {
                     self.unasked_at = now + RETRY;

@@ -1,4 +1,4 @@
-//! Looks again for the blocks of slots that an earlier call has passed over.
+//! Looks for the blocks of many runs of slots, such as those that earlier calls have passed over.
 //!
 //! It gives no verdict on a slot that is still empty. So it reads no other block, and one request to
 //! each peer covers many runs of slots.
@@ -27,6 +27,7 @@ impl<S: Sources> History<S> {
             }
             self.list_on(self.slots.end).await?;
             let Some((name, wanted)) = self.wanted.pop_first() else { return Ok(None) };
+            self.fetch_ahead();
             if let Some((Some(block), _)) = self.fetch(name, &wanted).await? {
                 self.ancestry.note_block(Block::new(name.0, &name.1), None);
                 self.wanted.retain(|other, _| other.0 != name.0);

@@ -38,6 +38,9 @@ The first guess, that handshakes were the whole cause, was wrong. A count of con
 `a_busy_holder_gets_longer_for_each_handshake_however_many_others_are_busy`, `a_search_asks_few_at_a_time_while_most_answers_are_slow_but_not_for_a_slow_third`, `a_slow_holders_sets_do_not_each_have_the_whole_cluster_called_again` and
 `a_busy_peer_gets_longer_while_the_cluster_is_overloaded_but_not_for_ever` each fail with their planted fault.
 
+At first a peer that lacked a set was left alone for as long as sets came, in any cluster. `peers_that_trickle_do_not_keep_every_place_from_one_that_would_give` then failed: slow liars kept a peer that had since got the block from being asked.
+So the rule holds only above 33 members, and for a minute.
+
 ## Cost
 
 A fetch that finds nothing takes longer in a large cluster, and up to two minutes in an overloaded one. A liar that gives a set can delay the asking of a peer that has only the earlier sets by 15 s.

@@ -21,10 +21,13 @@ use super::{Ask, Gain, Limit, Outcome, Plan, Report, Scope};
 const HEAD_START: Duration = Duration::from_millis(250);
 /// How often a transfer looks at the time, and at what its peers have given to others.
 const RECHECK: Duration = Duration::from_secs(1);
-/// While a peer gives sets at this rate, a search leaves alone those that have said that they lack one.
-/// Or each set of a busy holder would have the whole cluster called again.
+/// While a peer gives sets at this rate, a search of more than [`FEW_PEERS`] leaves alone those that have
+/// said that they lack one. Or each set of a busy holder would have the whole cluster called again.
 const GIVING_BYTES_PER_S: f64 = 2000.0;
 const MOST_LEFT_ALONE: Duration = Duration::from_secs(15);
+const FEW_PEERS: usize = 32;
+/// One that lacked a set is asked again after this in any case, since it may have got the block.
+const LACK_LASTS: Duration = Duration::from_secs(60);
 /// A busy peer that lists the block, or has given some of it, gets so many times as long.
 const HOLDER_PATIENCE: u32 = 4;
 
@@ -152,7 +155,7 @@ impl<'a> Race<'a> {
         };
         let due_at = |it: &Candidate| {
             let left_alone_until = match it.lacks {
-                Some(_) => lackers_at,
+                Some(_) => lackers_at.min(it.rests_until + LACK_LASTS),
                 None if it.was_asked => now,
                 None => unasked_at,
             };
@@ -274,7 +277,7 @@ impl<'a> Race<'a> {
         if gain.added > 0 || (has_more_patience && self.limit == Limit::Background) {
             (self.progress.renewed_at, self.breadth) = (now, Breadth::default());
         }
-        if gain.added > 0 && self.limit == Limit::Needed {
+        if gain.added > 0 && self.limit == Limit::Needed && self.candidates().count() >= FEW_PEERS {
             let earned = Duration::from_secs_f64(gain.added_bytes as f64 / GIVING_BYTES_PER_S);
             self.lackers_at = now + earned.min(MOST_LEFT_ALONE);
             if self.progress.bytes == gain.added_bytes && self.is_overloaded(now) {

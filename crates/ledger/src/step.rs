@@ -187,6 +187,7 @@ impl Ledger {
         now: Now,
     ) -> WindowState {
         let (mut window, waiting) = (window.into(), shared.owner().slots_with_work());
+        self.sequencer.keep_collecting(waiting.iter().copied().collect());
         let spared = self.pace.waiting.spared(waiting, now.monotonic);
         if let (WindowState::Known(window), Some(first)) = (&mut window, spared.first()) {
             window.lost_below = window.lost_below.min(first);

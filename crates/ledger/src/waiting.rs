@@ -2,7 +2,7 @@
 //!
 //! After a stall of the disk or the process, that is everything which came meanwhile, and the slots'
 //! timers have run on. But a leader can also keep work waiting for as long as it likes. So without a
-//! stall, waiting work spares a slot only for a moment.
+//! stall, waiting work spares a slot only for a moment. It then expires, and its block can come late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

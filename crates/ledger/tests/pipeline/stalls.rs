@@ -88,6 +88,22 @@ fn a_leader_who_keeps_searches_waiting_does_not_hold_its_slot_open() {
     run(&mut rig, Window::around(1_000), 2 * SLOT_DURATION);
     assert_eq!(rig.pipeline.shared.owner().slots_with_work(), [1_000]);
     run(&mut rig, Window::around(1_300), Duration::from_millis(10));
+    assert_eq!(rig.story(1_000), "A");
+    while !rig.pipeline.shared.owner().slots_with_work().is_empty() {
+        run(&mut rig, Window::around(1_300), SLOT_DURATION);
+    }
+    run(&mut rig, Window::around(1_300), 2 * SLOT_DURATION);
+    assert_eq!(rig.pipeline.books.sequencer().status(1_000), SlotStatus::Closed);
+}
+
+#[test]
+fn a_block_whose_searches_outlast_the_window_comes_late() {
+    let shapes = Vec::from_iter((0..400).map(|at| Shape { k: 64, m: 52 + at as u8 % 2 }));
+    let (mut rig, sets) = (rig_at(1_000), block(1_000, &shapes));
+    receive(&mut rig, &sets.iter().flat_map(|set| set.data().to_vec()).collect::<Vec<_>>());
+    run(&mut rig, Window::around(1_000), 2 * SLOT_DURATION);
+    run(&mut rig, Window::around(1_300), Duration::from_secs(5));
+    assert_eq!(rig.story(1_000).trim_start_matches('r'), "AL");
     assert_eq!(rig.pipeline.books.sequencer().status(1_000), SlotStatus::Closed);
 }
 

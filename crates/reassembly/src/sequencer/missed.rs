@@ -102,6 +102,12 @@ impl Sequencer {
         self.spared = slots;
     }
 
+    /// Lets these slots expire, but not close: the owner still works on what it has received of them, so
+    /// their blocks can come late. That ends, since a slot behind the window takes no more packets.
+    pub fn keep_collecting(&mut self, slots: SlotSet) {
+        self.at_work = slots;
+    }
+
     /// Whether more of the slot is on its way, from a partner or from the owner.
     pub(super) fn is_coming(&self, slot: u64) -> bool {
         self.held_open.contains(slot) || self.spared.contains(slot)
@@ -181,10 +187,10 @@ impl Sequencer {
         let behind: Vec<u64> = behind.filter(|&slot| self.is_overdue(slot, window)).collect();
         for &slot in behind.iter().chain(&owed) {
             match self.is_open(slot) && self.backlog.cost_of(slot) == 0 {
-                true if slot < window.expire_below => {
+                true if slot < window.expire_below && !self.at_work.contains(slot) => {
                     self.close(slot, AbandonReason::Expired, turn)
                 }
-                // It is still in the window, so it goes on collecting.
+                // It is still in the window, or at the owner, so it goes on collecting.
                 true => self.abandon(slot, AbandonReason::Expired, turn),
                 false => {}
             }

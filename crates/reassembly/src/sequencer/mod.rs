@@ -135,6 +135,8 @@ pub struct Sequencer {
     held_open: SlotSet,
     /// See [`Self::spare`].
     spared: SlotSet,
+    /// See [`Self::keep_collecting`].
+    at_work: SlotSet,
     late: LateBlocks,
     arriving: Option<Arriving>,
     /// Trimming has taken the slots below this one, so they are no longer looked for.

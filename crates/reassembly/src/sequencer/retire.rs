@@ -14,7 +14,9 @@ impl Sequencer {
         };
         self.held_below = window.held_below;
         self.review_missed(window, turn);
-        let is_left = |slot: &u64| !self.is_coming(*slot) && self.backlog.cost_of(*slot) == 0;
+        let is_left = |&slot: &u64| {
+            !self.is_coming(slot) && !self.at_work.contains(slot) && self.backlog.cost_of(slot) == 0
+        };
         let left = self.slots.range(..window.expire_below).map(|(&slot, _)| slot).filter(is_left);
         let left = Vec::from_iter(left);
         self.close_all(Self::close, turn, |slot, state| {

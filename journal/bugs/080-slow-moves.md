@@ -27,10 +27,21 @@ On real processes, `hung_node_delays_move` passed three times in a row.
 
 ## Still open
 
-- A moved node greets 128 peers at a time, so by arithmetic the last of 2,500 follows after 6 s. Each follows within 2 s of its own greeting. More at once
-  [swamped the moved node](../handshakes-in-a-large-cluster.md). No fix was tried.
+- A moved node greets 128 peers at a time, so in virtual time the last of 2,500 follows after 8 s. Each follows within 2 s of its own greeting. More at once
+  [swamped the moved node](../handshakes-in-a-large-cluster.md).
   `all_peers_of_a_large_cluster_follow_a_move_within_two_seconds` shows it, and is expected to fail: with round trips of up to 200 ms, 2,349 peers have not followed 2 s after the start.
-- A member that keeps moving makes each peer build routes up to eight times a second. Nothing was measured or tried.
+- A member that keeps moving makes each peer build routes up to eight times a second. Its own part, a new placement among 2,500 members, takes 0.12 ms. The whole was not measured on real nodes.
+
+Two fixes of the first part were tried in that test:
+
+| Greetings at a time | Peers that have not followed after 2 s | All have after |
+| --- | --- | --- |
+| Up to 128 | 2,349 | 8 s |
+| From 128, one more for each quick greeting | 2,247 | 3.5 s |
+| All at once | 559 | 2.5 s |
+
+Neither reaches 2 s, because the node must first hear from its voters that it has moved, which takes about 1 s. Greeting everyone before that would make each plain restart cost 2,500 handshakes.
+The test has no CPU and no limit on descriptors, and both are what failed on real machines. So neither was kept. The second is worth a run on a fleet.
 
 ## Cost
 

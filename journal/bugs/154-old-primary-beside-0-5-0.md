@@ -17,6 +17,6 @@ So the old primary stands in while the two can't reach each other, as it does fo
 
 A node of 0.5.0 gives way once a member answers its probe. Both would be spares if that answer came first, so the rule holds only at the first meeting with each run. It is applied before the answer is made.
 
-**Test.** `a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins`.
+**Test.** `a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins`. On real processes, the case passed with peers of either version, where the build before failed.
 
 **Cost.** A node of 0.5.0 that is started at that address with the key wins even on an empty folder. One behind a NAT needs `advertise` to be recognised.

@@ -4,7 +4,8 @@ Both are killed in the middle of a block, twice, and the second time the node's 
 a wiped node gives up a third block, and a later one has it, so that it comes as `late`. The example
 must then hold the blocks that `keelway replay` makes of the same packets. Last, it is given a `gap`
 for all three, on the folder of that replay, and must get them from History. So it must for a slot
-that is `lost`, and for one that History could not give at first.
+that is `lost`, and for one that History could not give at first. A `late` with another id must
+replace the block that it has.
 """
 
 import json
@@ -128,6 +129,11 @@ def check(keelway: Path, folder: Path, db: sqlite3.Connection) -> None:
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))
             lost = messages.Event(abandoned=messages.Abandoned(slot=second, reason="lost"))
             apply(db, services.KeelwayStub(channel), lost)
+            assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
+            (true_id,) = db.execute("SELECT id FROM blocks WHERE slot = ?", (first,)).fetchone()
+            db.execute("UPDATE blocks SET id = x'00', data = x'00' WHERE slot = ?", (first,))
+            late = messages.Event(late=messages.Late(slot=first, id=true_id, maybe_had=True))
+            apply(db, services.KeelwayStub(channel), late)
             assert dict(db.execute("SELECT slot, data FROM blocks")) == blocks
             db.execute("DELETE FROM missing")
             db.execute("DELETE FROM blocks WHERE slot = ?", (second,))

@@ -72,7 +72,7 @@ def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
 
 def store(db: sqlite3.Connection, block: Block, data: bytes) -> str:
     row = (block.slot, block.id, block.parent_slot, block.parent_id, data)
-    db.execute("INSERT INTO blocks VALUES (?, ?, ?, ?, ?)", row)
+    db.execute("INSERT OR REPLACE INTO blocks VALUES (?, ?, ?, ?, ?)", row)
     return f"block {block.slot}: {len(data)} bytes, sha256 {hashlib.sha256(data).hexdigest()}"
 
 
@@ -143,8 +143,13 @@ def fetch_history(db: sqlite3.Connection, node: Node, first_slot: int, last_slot
 
 
 def fetch_late(db: sqlite3.Connection, node: Node, late: Late) -> str | None:
-    """Stores a block that came after its slot's `gap` or `abandoned`."""
-    if has_block(db, late.slot):
+    """Stores a block that came after its slot's ending.
+
+    It replaces one with another id, since the operator may have corrected the slot's leader.
+    """
+    if db.execute(
+        "SELECT 1 FROM blocks WHERE slot = ? AND id = ?", (late.slot, late.id)
+    ).fetchone():
         return None
     try:
         parts = list(node.FetchBlock(messages.FetchBlockRequest(slot=late.slot, id=late.id)))

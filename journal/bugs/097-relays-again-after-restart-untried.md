@@ -25,4 +25,10 @@ To know after a power cut what it has sent, a node must make that durable before
 
 Each run still passes an index on at most once, so loops die out.
 
-**Test.** `relays_again_after_restart.py how=kill`, in testing/known-issues/scripts. CI runs it and expects it to fail. No script shows that nodes differ on too_many_sets, and no fix of that was tried.
+## The two reasons
+
+Every node abandons such a slot, as the contract asks. A node that got all the sets whole logs one past the limit, so its peers come to `too_many_sets` by repair.
+If the sets never complete, the only evidence is one fragment of each of 16,385 sets, about 20 MB. A node that they did not reach sees the same as for a smaller unfinished slot, so `expired` is all that it can truly say.
+Passing that evidence on takes a new request in the peer protocol, and lets a liar move 20 MB to every member for each slot. It was not built.
+
+**Test.** `relays_again_after_restart.py how=kill`, in testing/known-issues/scripts. CI runs it and expects it to fail. No script shows that nodes differ on too_many_sets.

@@ -1,6 +1,6 @@
 # 141: a second version after the window is not looked at
 
-Status: open
+Status: fixed
 
 It was a known limit of 0.5.0, and a model showed it on real nodes.
 
@@ -10,6 +10,8 @@ It was a known limit of 0.5.0, and a model showed it on real nodes.
 
 **Cause, by reading.** Packets outside the window are refused, which the contract allows.
 
-**Proposed fix.** Check old packets at a limited rate while the log keeps their slot. After a trim nothing can be done. Nobody has tried it yet.
+**Fix.** Each worker keeps a few such packets, and the pool checks their signatures and holds them against the slot's logged sets. A proof is logged as one from a peer is, and spreads in the same way. The packets still count as `too_old`.
 
-**Test.** `conflict_goes_unreported.py how=closed`, in testing/known-issues/scripts. CI runs it and expects it to fail.
+**Tests.** `a_second_version_that_comes_after_the_window_is_reported` failed without the fix. `conflict_goes_unreported.py how=closed` passes.
+
+**Cost.** Up to 2% of a core for each worker while old packets come. A flood of them can crowd the evidence out, and after a trim nothing can be done.

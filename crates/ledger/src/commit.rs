@@ -49,7 +49,7 @@ impl Ledger {
     /// Begins a commit of all that is ready, if anything is. If the disk is full, the next finish tries again.
     pub(crate) fn begin_commit(&mut self, now: Now) -> Result<Option<CommitWrite>, LedgerError> {
         self.prepare_commit(now);
-        if !self.has_unwritten() {
+        if !self.has_unwritten() || self.holds_notices(now.monotonic) {
             return Ok(None);
         }
         let begun = self.journal.log.begin_commit();

@@ -11,6 +11,7 @@ use keelway_reassembly::{
     WindowState, WindowTracker, decode_fragments,
 };
 
+use crate::notices::Notices;
 use crate::step::Pace;
 use crate::{Checkpoint, Mark, Signers, decode_record};
 
@@ -114,6 +115,7 @@ pub struct Ledger {
     /// A commit has found the disk full, and no other begins until it is durable.
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
+    pub(crate) notices: Notices,
     pub(crate) last_commit: Now,
     /// A segment that may be trimmed once the log is durable up to the position.
     pub(crate) released: Option<(u64, Position)>,
@@ -170,6 +172,7 @@ impl Ledger {
             commit_bytes: largest_commit_bytes(settings.log),
             is_retrying: false,
             pace: Pace::default(),
+            notices: Notices::default(),
             last_commit: now,
             released: None,
         };
@@ -218,6 +221,7 @@ impl Ledger {
     /// Closes what has left the window. While reports may be waiting, call [`Ledger::tick_beside`].
     pub fn tick(&mut self, window: impl Into<WindowState>, now: Now) {
         self.read_old_segments(OLD_RECORDS_PER_TICK);
+        self.forget_closed_notices();
         self.sequencer.doubt_closed(self.journal.signers.lacking());
         self.sequencer.tick(window.into(), now, &mut self.journal);
     }
@@ -267,6 +271,11 @@ impl Ledger {
         self.sequencer.log_rival(proof, now, &mut self.journal);
     }
 
+    /// See [`Sequencer::take_unlinked`].
+    pub fn take_unlinked(&mut self) -> Vec<Vec<u8>> {
+        self.sequencer.take_unlinked().iter().map(|it| it.view().bytes().to_vec()).collect()
+    }
+
     /// Logs an `overload` event. The caller keeps them to one a second.
     pub fn note_overload(&mut self, socket_drops: u64, turned_away: u64, now: Now) {
         let event = Event::Overload { socket_drops, turned_away };
@@ -297,7 +306,7 @@ impl Ledger {
     }
 
     /// Whether any record is in no commit yet.
-    pub fn has_unwritten(&self) -> bool {
+    pub(crate) fn has_unwritten(&self) -> bool {
         self.journal.appended.last().is_some_and(|last| last.position >= self.log().end_in_flight())
     }
 

@@ -7,6 +7,7 @@ mod cache_loan;
 mod checkpoint;
 mod commit;
 mod ledger;
+mod notices;
 mod overlap;
 mod pipeline;
 mod signers;

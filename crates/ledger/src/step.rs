@@ -255,8 +255,10 @@ impl Ledger {
         let reports =
             self.pace.reports_due.map(|due| due + LEAST_PAUSE * u32::from(!due.is_zero()));
         let seal = self.pace.seal_due.filter(|_| self.log().commits_in_flight() == 0);
+        // The commit of held notices stands in for a seal.
+        let seal = self.notices_held_until().or(seal);
         let due = [reports, self.sequencer.backlog_due(), seal].into_iter().flatten();
-        let is_committed = !self.is_retrying && !self.has_unwritten() && !self.is_trim_due();
+        let is_committed = !self.is_retrying && !self.has_due_records() && !self.is_trim_due();
         let due = if is_committed {
             due.fold(self.pace.next_tick, Duration::min)
         } else {

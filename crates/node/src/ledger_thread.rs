@@ -15,6 +15,7 @@ use keelway_stream::archive::SummaryWriter;
 
 use crate::core::Core;
 use crate::footprint;
+use crate::old_packets::{OldPackets, parent_block};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// A job waits for the reports that came before it, but no longer than this for one slot's backlog.
@@ -34,6 +35,7 @@ pub struct LedgerThread {
     summaries: SummaryWriter,
     /// A small node has none, and takes its pages as it needs them.
     page_supply: Option<Task<()>>,
+    unlinked: OldPackets,
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
 }
@@ -50,7 +52,9 @@ impl LedgerThread {
             None
         };
         let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
-        let mut this = Self { core, ledger, summaries, page_supply, answers: VecDeque::new() };
+        let unlinked = OldPackets::new(core.clone(), parent_block);
+        let mut this =
+            Self { core, ledger, summaries, page_supply, unlinked, answers: VecDeque::new() };
         match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
@@ -86,7 +90,7 @@ impl LedgerThread {
                 outcome => outcome?,
             }
             let is_due = self.ledger.is_idle() || last_idle.elapsed() > JOB_PATIENCE;
-            if is_due && !self.ledger.has_unwritten() {
+            if is_due && !self.ledger.has_due_records() {
                 jobs.drain(..).for_each(|job| self.run_job(job));
                 last_idle = Instant::now();
             }
@@ -151,6 +155,7 @@ impl LedgerThread {
         }
         core.room.note_cache_loan(self.ledger.cache_loan_bytes());
         if let Some(window) = ticked {
+            self.unlinked.offer(&mut self.ledger.take_unlinked());
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
             self.ledger.offer_cache_loan(core.room.can_lend_to_cache());
             let feed = core.feed.clone();

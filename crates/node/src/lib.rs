@@ -66,6 +66,7 @@ mod intake;
 mod ledger_thread;
 mod monitor;
 mod node;
+mod old_packets;
 mod relay_marks;
 mod reload;
 mod room;

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::core::Core;
 use crate::crew::CHECKS_PER_VECTOR;
+use crate::old_packets::{OldPackets, own_block};
 use crate::udp::Batch;
 
 /// Packets that come closer together than this are dense, and no nap is longer.
@@ -60,6 +61,7 @@ pub struct WorkerThread {
     worker: Worker,
     relay: Relay,
     relay_filter: RelayFilter,
+    old_packets: OldPackets,
     /// Empty between steps.
     batch: Batch,
     saturation: Saturation,
@@ -84,6 +86,7 @@ impl WorkerThread {
     pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
         Self {
             batch: Batch::new(core.crew.has_helpers()),
+            old_packets: OldPackets::new(core.clone(), own_block),
             core,
             index,
             worker,
@@ -329,6 +332,7 @@ impl WorkerThread {
 
     /// Wakes the threads that have work now. Returns whether the owner has work that is due.
     fn publish(&mut self) -> bool {
+        self.old_packets.offer(&mut self.worker.too_old);
         let (core, now) = (&self.core, self.now());
         let mut owner = core.shared.owner();
         if let Some((fullness, delay)) = self.sockets.take() {

@@ -16,6 +16,7 @@ mod memory;
 mod message;
 mod outcome;
 mod owner;
+mod progress;
 mod proof;
 mod record;
 mod sequencer;

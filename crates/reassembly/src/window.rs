@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_fragment::Schedule;
 
 use crate::Sequencer;
+use crate::progress::{head_from, reached_by_a_third};
 
 /// The length of one slot.
 pub const SLOT_DURATION: Duration = Duration::from_millis(400);
@@ -25,6 +26,11 @@ const CONTACT_LASTS: Duration = Duration::from_secs(2);
 
 pub(crate) fn slots_in(time: Duration) -> u64 {
     (time.as_millis() / SLOT_DURATION.as_millis()) as u64
+}
+
+/// Where a chain that keeps time is, if it was at that slot at that monotonic time.
+fn by_pace(pace: Option<(u64, Duration)>, now: Now) -> u64 {
+    pace.map_or(0, |(slot, at)| slot + slots_in(now.monotonic.saturating_sub(at)))
 }
 
 /// One reading of both clocks.
@@ -211,6 +217,10 @@ pub struct WindowTracker {
     most_leaders_reached: u64,
     /// A slot that the chain had reached at that monotonic time: the one that is furthest ahead of it.
     chain_pace: Option<(u64, Duration)>,
+    /// The same by the word of over a third of the leaders, which no liars can give alone.
+    proven_pace: Option<(u64, Duration)>,
+    /// See [`Self::note_old_fragment`].
+    heard_behind: Option<Duration>,
     /// The clock's tip and the monotonic time when the chain last bore the clock out.
     clock_confirmed: Option<(u64, Duration)>,
     /// The newest slot that any leader has signed.
@@ -242,6 +252,8 @@ impl WindowTracker {
             chain_tip: 0,
             most_leaders_reached: 0,
             chain_pace: None,
+            proven_pace: None,
+            heard_behind: None,
             clock_confirmed: None,
             newest_signed: 0,
             steady_since: (0, now.monotonic, Duration::ZERO),
@@ -273,6 +285,12 @@ impl WindowTracker {
     fn run_timers(&mut self, now: Duration) {
         self.waited += now.min(self.timers_stop).saturating_sub(self.counted_to);
         self.counted_to = self.counted_to.max(now);
+    }
+
+    /// Notes that an authentic fragment has come for a slot behind the window, as it does if the clock is fast.
+    /// For a window's length, a gap then waits for over a third of the leaders to bear the clock out.
+    pub fn note_old_fragment(&mut self, now: Now) {
+        self.heard_behind = Some(now.monotonic);
     }
 
     /// Takes the host's new tip, or hands the tip back to the clock.
@@ -334,6 +352,18 @@ impl WindowTracker {
         let leads_most = votes.map(|other| if other == leader { 1 } else { -1 }).sum::<i32>() > 0;
         let reached = signed().find(|&(_, other)| leads_most || other != leader);
         self.chain_reached = reached.map_or(0, |(slot, _)| slot);
+
+        let behind = u64::from(span).min(MOST_SLOTS_SEARCHED as u64);
+        let ahead = u64::from(self.settings.ahead).min(MOST_SLOTS_SEARCHED as u64);
+        let window = newest.saturating_sub(behind)..=newest.saturating_add(ahead);
+        let proven = reached_by_a_third(seen(), schedule, window);
+        if let Some(slot) = proven.filter(|&slot| slot > by_pace(self.proven_pace, now)) {
+            self.proven_pace = Some((slot, now.monotonic));
+        }
+        if let TipSource::Host { tip } = self.source {
+            let head = head_from(proven.map_or(tip, |slot| slot.max(tip)), seen());
+            self.chain_reached = self.chain_reached.min(head);
+        }
         if reached.is_some() && self.chain_reached > self.surely_reached(now) {
             self.chain_pace = Some((self.chain_reached, now.monotonic));
         }
@@ -357,11 +387,10 @@ impl WindowTracker {
         }
     }
 
-    /// The clock's `tip`, or where it would be without a jump of a window or more since it was borne out.
+    /// The clock's `tip`, or where it would be without a jump of a window or more since the chain was at `pace`.
     /// A smaller jump does no harm, because a slot's timer runs for a window from the slot's own time.
-    fn without_jump(&self, tip: u64, now: Now) -> u64 {
-        let Some((slot, at)) = self.clock_confirmed else { return tip };
-        let expected = slot + slots_in(now.monotonic.saturating_sub(at)) + 1;
+    fn without_jump(&self, tip: u64, now: Now, pace: Option<(u64, Duration)>) -> u64 {
+        let Some(expected) = pace.map(|_| by_pace(pace, now) + 1) else { return tip };
         if self.tail_of(tip) + 2 > expected { tip.min(expected) } else { tip }
     }
 
@@ -397,8 +426,14 @@ impl WindowTracker {
             (Some(_), _) => (passed, passed.max(least)),
             (None, None) => (passed, 0),
             (None, Some(_)) => {
-                let reached = self.without_jump(tip, now).min(self.surely_reached(now));
-                (self.tail_of(reached), reached)
+                let reached =
+                    self.without_jump(tip, now, self.clock_confirmed).min(self.surely_reached(now));
+                // Leaders are heard far behind the clock, so those who bear it out may be early. An expiry
+                // can't be false, but a gap can.
+                let is_doubted = self.heard_behind.is_some_and(|at| now.monotonic < at + patience);
+                let proven = self.proven_pace.unwrap_or((0, now.monotonic));
+                let doubt = is_doubted.then_some(proven);
+                (self.tail_of(reached), reached.min(self.without_jump(tip, now, doubt)))
             }
         };
         let (root, ahead) = (self.root.unwrap_or(u64::MAX), u64::from(self.settings.ahead));
@@ -448,7 +483,7 @@ impl WindowTracker {
 
     /// Where the chain must be if it keeps time, by monotonic time alone.
     fn surely_reached(&self, now: Now) -> u64 {
-        self.chain_pace.map_or(0, |(slot, at)| slot + slots_in(now.monotonic.saturating_sub(at)))
+        by_pace(self.chain_pace, now)
     }
 
     fn tail_of(&self, tip: u64) -> u64 {

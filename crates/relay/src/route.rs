@@ -178,7 +178,8 @@ impl Routes {
 
 /// Whether other members can still use the fragment.
 pub(super) fn is_fresh(fragment: &Relayed, tip: u64) -> bool {
-    !is_repaired(fragment) || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS)
+    fragment.source != RelaySource::Evidence
+        && (!is_repaired(fragment) || fragment.key.slot >= tip.saturating_sub(FRESH_SLOTS))
 }
 
 pub(crate) fn is_repaired(fragment: &Relayed) -> bool {

@@ -12,7 +12,7 @@ use keelway_peers::checked::OpenCalls;
 use keelway_peers::{
     Answer, Call, Message, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, PeerList, Reply, Request,
 };
-use keelway_reassembly::{LatePart, Now, Origin, RelayFilter, Window};
+use keelway_reassembly::{LatePart, Now, Origin, RelayFilter, RelaySource, Tag, Window};
 use keelway_relay::Routes;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_repair::serve::{Store, answer};
@@ -56,7 +56,8 @@ pub(crate) struct Member {
     actions: Vec<Action>,
     due: Duration,
     ledger_idle_at: Duration,
-    relayed: BTreeSet<(SetKey, u8)>,
+    /// Each place with the checksum of what went out for it, and once without unless that was evidence.
+    relayed: BTreeSet<(SetKey, u8, Option<Tag>)>,
     last_served: Vec<Bytes>,
     liar: Liar,
     schedule: Loaded,
@@ -111,7 +112,10 @@ impl Member {
         let mut addresses = Vec::new();
         for fragment in pipeline.take_relayed() {
             let (key, position) = (fragment.key, fragment.position);
-            ensure!(self.relayed.insert((key, position)), "{key:?} {position} was relayed twice");
+            let is_evidence = fragment.source == RelaySource::Evidence;
+            let is_new = self.relayed.insert((key, position, Some(Tag::of(&fragment.bytes))))
+                && (is_evidence || self.relayed.insert((key, position, None)));
+            ensure!(is_new, "{key:?} {position} was relayed twice");
             ensure!(
                 at.scenario.is_measured || at.truth.was_signed(key.slot, position, &fragment.bytes),
                 "a forgery was relayed"

@@ -221,3 +221,36 @@ fn a_set_past_the_end_of_the_largest_block_is_a_conflict_and_hides_no_other() {
     rig.send(&sets[0].edited(|_| {}).fragments);
     assert_eq!(rig.proven_conflicts(), [ConflictKind::PastEnd, ConflictKind::Equivocation]);
 }
+
+#[test]
+fn a_node_that_gets_only_what_is_forwarded_proves_the_same_conflict() {
+    let (sets, rival) = (block(9, &[SMALL; 2]), block_on(9, &[SMALL], [0; 32], 1));
+    let inside = sets[1].edited(|plan| plan.key.index -= 1);
+    let shares_parity = sets[1].edited(|plan| plan.coding.first_parity -= 1);
+    for (second, kind) in [
+        (&rival[0].data()[0], ConflictKind::Equivocation),
+        (&inside.data()[0], ConflictKind::Overlap),
+        (&shares_parity.parity()[0], ConflictKind::ParityOverlap),
+    ] {
+        let relay = Some(std::sync::Arc::new(|_, _| true) as _);
+        let (mut upstream, mut downstream) =
+            (Rig::with(Setup { relay, ..Setup::default() }), Rig::new());
+        upstream.send(&sets[0].fragments);
+        (0..2).for_each(|_| upstream.send(std::slice::from_ref(second)));
+        let forwarded =
+            Vec::from_iter(upstream.pipeline.take_relayed().into_iter().map(|it| it.bytes));
+        assert_eq!(forwarded.len(), sets[0].fragments.len() + 1, "each goes once");
+        downstream.send(&forwarded);
+        assert_eq!(downstream.proven_conflicts(), [kind]);
+    }
+}
+
+#[test]
+fn an_incomplete_sets_conflict_is_not_logged_again_after_a_restart() {
+    let versions = [0, 1].map(|it| block_on(9, &[SMALL], [0; 32], it)[0].data()[0].clone());
+    let mut rig = Rig::new();
+    rig.send(&versions);
+    rig.crash_and_start();
+    rig.send(&versions);
+    assert_eq!(rig.story(9), "cA");
+}

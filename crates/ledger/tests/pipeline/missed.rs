@@ -765,3 +765,52 @@ fn after_a_jump_of_the_clock_a_gap_takes_more_than_two_leaders() {
         assert_eq!(gaps(&rig), if is_chain_there { vec![(1_008, 9_001)] } else { vec![] });
     }
 }
+
+/// Thirty leaders take turns of four slots.
+fn many_leaders() -> Schedule {
+    let keys: Vec<_> = (0..30).map(|seed| Keypair::from_seed([seed; 32]).public()).collect();
+    Schedule::from_leaders((0..20_000).map(|slot| (slot, keys[slot as usize / 4 % 30])))
+}
+
+/// The clock is 8,000 slots past the log at the start. Either the node was down, or two leaders sign early
+/// while the others are heard behind the window.
+#[test]
+fn while_leaders_are_heard_behind_the_window_a_gap_takes_over_a_third_of_them() {
+    for (signed, is_heard, is_gap) in [(8, true, false), (60, true, true), (8, false, true)] {
+        let (mut rig, schedule) = (rig_at(1_000), many_leaders());
+        lead(&mut rig, 1_000..1_060);
+        let mut tracker = tracker(TipSource::Clock { genesis_unix: Duration::ZERO });
+        for elapsed in 0..155 {
+            let (slot, now) = (9_000 + u64::from(elapsed), after(elapsed, 9_000 + elapsed));
+            tracker.follow(rig.pipeline.books.sequencer(), &schedule, now);
+            rig.move_window(tracker.window(now));
+            if is_heard && elapsed % 50 == 0 {
+                tracker.note_old_fragment(now);
+            }
+            if elapsed < signed {
+                send_child(&mut rig, slot, slot - 1);
+            }
+        }
+        assert_eq!(gaps(&rig), if is_gap { vec![(1_060, 9_000)] } else { vec![] });
+    }
+}
+
+#[test]
+fn a_silent_hosts_tip_follows_the_chain_and_not_two_early_leaders() {
+    let (mut rig, schedule) = (rig_at(1_000), many_leaders());
+    let mut tracker = tracker(TipSource::AwaitingHost);
+    tracker.set_source(TipSource::Host { tip: 1_000 });
+    tracker.window(after(0, 0));
+    let mut tip_after = |slots: Range<u64>| {
+        rig.move_window(Window { first: 0, last: 2_000, ..Window::around(1_000) });
+        slots.for_each(|slot| send_child(&mut rig, slot, slot - 1));
+        tracker.follow(rig.pipeline.books.sequencer(), &schedule, after(800, 0));
+        tracker.window(after(800, 0)).tip
+    };
+    assert_eq!(tip_after(1_700..1_708), 1_000);
+    assert_eq!(tip_after(1_001..1_020), 1_019);
+    // Two leaders miss their turns.
+    assert_eq!(tip_after(1_028..1_200), 1_199);
+    // The node misses a stretch.
+    assert_eq!(tip_after(1_500..1_560), 1_559);
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::{Fragment, Shape};
 use keelway_reassembly::{
-    DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Outcome, Report,
+    DropReason, Event, Load, MAX_SETS_PER_SLOT, MemoryLimits, Outcome, RelaySource, Report,
 };
 
 use crate::rig::*;
@@ -253,7 +253,8 @@ fn overlapping_sets_relay_each_index_once() {
     let overlap = |set: &Set| set.edited(|plan| plan.coding.first_parity = plan.key.index);
     let sets: Vec<_> = block(9, &[WIDE; 100]).iter().map(overlap).collect();
     rig.send(&first_parity(&sets));
-    let relayed = rig.pipeline.take_relayed();
+    let mut relayed = rig.pipeline.take_relayed();
+    assert_eq!(relayed.extract_if(.., |it| it.source == RelaySource::Evidence).count(), 1);
     let fragments = relayed.iter().map(|one| Fragment::parse(&one.bytes, CHAIN).unwrap());
     let indices: HashSet<_> = fragments.map(|one| (one.is_data(), one.index())).collect();
     assert_eq!((relayed.len(), indices.len()), (100 + 166, 100 + 166));

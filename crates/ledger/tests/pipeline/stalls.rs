@@ -151,3 +151,25 @@ fn a_slot_whose_last_packets_were_only_put_aside_outlasts_a_stall() {
     run(&mut rig, Window::around(1_300), Duration::from_secs(3));
     rig.assert_delivered(&sets);
 }
+
+#[test]
+fn conflicts_that_come_one_by_one_share_commits_and_none_is_lost() {
+    let window = Window::around(1_000);
+    let mut rig = Rig::with(Setup { window, ..Setup::default() });
+    let [sets, rivals] = [0, 1].map(|it| block_on(1_000, &[SMALL; 1_500], [0; 32], it));
+    rig.send(&everything(&sets));
+    let segment_bytes = keelway_log::Options::new(CHAIN, rig.setup.log_bytes).segment_bytes;
+    let place = |rig: &Rig| {
+        let end = rig.pipeline.books.log().reader().end();
+        end.segment() * segment_bytes + u64::from(end.offset())
+    };
+    let before = place(&rig);
+    for rival in &rivals {
+        receive(&mut rig, &rival.data()[..1]);
+        run(&mut rig, window, Duration::from_millis(10));
+    }
+    assert!(rig.pipeline.books.next_step() > Duration::ZERO, "waiting takes no CPU");
+    run(&mut rig, window, 2 * SLOT_DURATION);
+    assert_eq!(rig.story(1_000).matches('c').count(), rivals.len());
+    assert!(place(&rig) - before < 2_000_000, "{} bytes", place(&rig) - before);
+}

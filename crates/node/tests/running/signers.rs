@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_log::{Log, LogReader, Options, RealDisk, SimDisk};
 use keelway_node::proto::Kind;
 use keelway_node::{Keypair, Node, Schedule, Start};
@@ -208,6 +209,58 @@ async fn what_a_consumer_is_refused_under_a_wrong_schedule_comes_once_that_is_co
     node.submit_fragments(rig.block(TIP + 2, 1).fragments()).await.unwrap();
     let (events, _) = read_on(&node, cursor, is_block(TIP + 2)).await;
     assert_eq!(story(&events, TIP), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_second_version_that_comes_after_the_window_is_reported() {
+    let mut rig = Rig::new(1);
+    rig.settings.window_behind = 2;
+    write_schedule(&rig, 0, None);
+    let (node, block) = (start(&rig), rig.block(TIP, 2));
+    node.submit_fragments(block.fragments()).await.unwrap();
+    node.set_tip(Some(TIP + 500));
+    wait_for(&node, |_| has_closed(&rig, TIP));
+    // Neither the block's own fragment nor a forgery is evidence.
+    let [forged, rival] = [&stranger(), &rig.leader].map(|key| Block::signed_by(key, TIP, 2, 5));
+    let packets = [&block, &forged, &rival].map(|it| it.sets[1].fragments[0].clone());
+    rig.send(&node, &packets);
+    let events = events_until(&node, |it| matches!(it, Kind::Conflict(_))).await;
+    assert_eq!(story(&events, TIP), ["range", "range", "block", "conflict"]);
+    let Some(Kind::Conflict(conflict)) = events.iter().find(|it| matches!(it, Kind::Conflict(_)))
+    else {
+        unreachable!()
+    };
+    assert!(conflict.kind == "equivocation" && conflict.proof.contains(&packets[2].clone().into()));
+}
+
+#[tokio::test]
+async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
+    let mut rig = Rig::new(1);
+    (rig.settings.window_behind, rig.settings.window_ahead) = (2, 400);
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    let child = |slot, parent_offset, parent_id| {
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset, parent_id };
+        BlockEncoder::new(plan).finish(&rig.leader, Shape { k: 1, m: 1 }, &[1]).next().unwrap()
+    };
+    let submit = async |sets: &[EncodedSet]| {
+        let fragments = sets.iter().flat_map(|set| set.fragments.clone()).map(Into::into);
+        node.submit_fragments(fragments.collect()).await.unwrap();
+    };
+    let mut chain = vec![child(TIP, 1, [0; 32])];
+    (1..300).for_each(|n| chain.push(child(TIP + n, 1, chain[n as usize - 1].root)));
+    submit(&chain).await;
+    events_until(&node, is_block(TIP + 299)).await;
+    node.set_tip(Some(TIP + 500));
+    wait_for(&node, |_| has_closed(&rig, TIP + 299));
+
+    submit(&[child(TIP + 500, 500, chain[0].root), child(TIP + 501, 501, [7; 32])]).await;
+    let events = events_until(&node, |it| matches!(it, Kind::Conflict(_))).await;
+    let conflicts = events.iter().filter_map(|event| match event {
+        Kind::Conflict(it) => Some((it.slot, &it.kind[..])),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(conflicts), [(TIP + 501, "parent_root")]);
 }
 
 fn has_closed(rig: &Rig, slot: u64) -> bool {

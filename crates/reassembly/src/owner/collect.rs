@@ -8,6 +8,7 @@ use keelway_fragment::{
     SignedSet, Workspace,
 };
 
+use super::evidence::Evidence;
 use super::sets::{Incomplete, Keep, State};
 use super::shortcut::Shortcut;
 use super::{Owner, RelaySource, Relayed};
@@ -170,6 +171,7 @@ impl Owner {
     fn report_rival(&mut self, rival: Authentic<'_>, state: State) {
         let fragment = rival.fragment();
         let claim = Claim::of_fragment(fragment, *rival.root());
+        self.forward_evidence(fragment, Evidence::Rival);
         self.claims.extend(self.sets.incomplete(claim.key).and_then(|set| set.new_claim()));
         let facts = Witnessed { claim, witnesses: vec![fragment.to_buf()] };
         let report = Report::Claim { facts, held: Positions::default() };
@@ -192,6 +194,9 @@ impl Owner {
             Offer::NotProven => Outcome::BadProof,
             Offer::Inconsistent(proof) => {
                 let set = self.sets.take(fragment.key(), State::Finished).expect("it was offered");
+                if !set.is_reopened {
+                    self.forward_evidence(fragment, Evidence::Inconsistent);
+                }
                 self.verdicts.push(Report::Failed { facts: set.facts(), proof });
                 Outcome::Conflicting
             }
@@ -206,7 +211,7 @@ impl Owner {
         }
         set.repaired += u8::from(receipt.origin == Origin::Repair);
         set.received_unix = set.received_unix.max(receipt.received_unix);
-        let is_recoverable = set.partial.is_recoverable();
+        let (is_recoverable, is_reopened) = (set.partial.is_recoverable(), set.is_reopened);
         match self.accepted.last_mut() {
             Some((slot, packets)) if *slot == key.slot => *packets += 1,
             _ => self.accepted.push((key.slot, 1)),
@@ -216,9 +221,11 @@ impl Owner {
         {
             slot.packets_since_relay.update(|packets| packets + 1);
             let Receipt { origin, permit, .. } = receipt;
-            if slot.mark_relayed(fragment.is_data(), fragment.index())
-                && (permit.is_some() || wanted(key, position))
-            {
+            if !slot.mark_relayed(fragment.is_data(), fragment.index()) {
+                if !is_reopened {
+                    self.forward_evidence(fragment, Evidence::Overlapping);
+                }
+            } else if permit.is_some() || wanted(key, position) {
                 let (bytes, source) = (fragment.bytes().to_vec(), RelaySource::Arrived(origin));
                 let packets = slot.packets_since_relay.take();
                 self.relayed.push(Relayed { key, position, bytes, source, permit, packets });

@@ -9,6 +9,7 @@ mod admission;
 mod aside;
 mod backlog;
 mod collect;
+mod evidence;
 mod relay_marks;
 mod reports;
 mod sets;
@@ -66,9 +67,12 @@ pub enum RelaySource {
         /// Whether the set needed repair.
         repaired: bool,
     },
+    /// It shows a conflict with a fragment that was passed on. Members get proofs, and do not need it.
+    Evidence,
 }
 
-/// A fragment to pass on. Each data or parity index of a slot comes out at most once in a run.
+/// A fragment to pass on. Each data or parity index of a slot comes out at most once in a run, and then
+/// only as [`RelaySource::Evidence`].
 #[derive(Clone, Debug)]
 pub struct Relayed {
     /// Its set.

@@ -18,7 +18,8 @@ use keelway_fragment::{Authentic, Coding, PartialSet, SetKey};
 
 use super::shortcut::Shortcut;
 use crate::{
-    Claim, KnownSet, MAX_SETS_PER_SLOT, Origin, Report, SetTable, SignatureTag, Tag, Witnessed,
+    Claim, KnownSet, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, Origin, Report, SetTable,
+    SignatureTag, Tag, Witnessed,
 };
 
 /// Charged for each incomplete set beside its fragments: the two witnesses that the sequencer keeps
@@ -72,6 +73,10 @@ pub(crate) struct Slot {
     pub rows: SetTable<Row>,
     /// The parity indices and the data indices that have been offered to the relay.
     pub relayed: [FixedBitSet; 2],
+    /// How many fragments that makes, with the evidence.
+    relayed_count: usize,
+    /// A bit for each kind of evidence that has been.
+    evidence: u8,
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.
@@ -92,7 +97,19 @@ impl Slot {
     pub fn mark_relayed(&mut self, is_data: bool, index: u32) -> bool {
         let relayed = &mut self.relayed[usize::from(is_data)];
         relayed.grow((index as usize + 1).next_power_of_two());
-        !relayed.put(index as usize)
+        !relayed.put(index as usize) && self.count_relayed()
+    }
+
+    /// The same for a kind of evidence.
+    pub fn mark_evidence(&mut self, kind: u8) -> bool {
+        let before = self.evidence;
+        self.evidence |= 1 << kind;
+        self.evidence != before && self.count_relayed()
+    }
+
+    fn count_relayed(&mut self) -> bool {
+        self.relayed_count += 1;
+        self.relayed_count <= MAX_RELAYED_PER_SLOT
     }
 }
 
@@ -106,6 +123,8 @@ pub(crate) struct Incomplete {
     pub touched: bool,
     /// A packet under its signature has had a bad proof.
     pub is_forged: bool,
+    /// It was dropped before, so some of its fragments may have been passed on.
+    pub is_reopened: bool,
     pub timer_armed: bool,
     /// It has gone quiet before, so its fragments come far apart.
     pub is_slow: bool,
@@ -312,6 +331,7 @@ impl Sets {
             (Tag::of(first.root()), SignatureTag::from(first.fragment().signature()).tag());
         let row = Row { root, signature, state: State::Unfinished, rival_reported: false };
         let slot = self.slots.entry(key.slot).or_default();
+        let is_reopened = slot.rows.get(key.index).is_some();
         slot.rows.insert(key.index, row);
         slot.openings += 1;
         slot.recent_openings += 1;
@@ -322,6 +342,7 @@ impl Sets {
             last_added: Duration::ZERO,
             touched: false,
             is_forged: false,
+            is_reopened,
             timer_armed: false,
             is_slow: false,
             shortcut: Shortcut::Untried,

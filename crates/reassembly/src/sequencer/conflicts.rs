@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelway_fragment::{Fragment, FragmentBuf, SetKey, WholeSet};
 use keelway_log::Position;
 
-use super::row::{CONFLICTED, Logged, TaggedClaim};
+use super::row::{Logged, TaggedClaim};
 use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
 use crate::proof::pick_proof;
@@ -17,6 +17,9 @@ use crate::{
 
 /// Past this many dropped sets in a slot, a root under two names shows only when one is recovered.
 pub(super) const MOST_DROPPED_ROOTS_PER_SLOT: usize = 256;
+
+/// More than a default window's liars can sign between two ticks.
+const MOST_UNLINKED: usize = 64;
 
 impl Sequencer {
     /// Runs whenever more is known of some sets, and before anything of them is delivered.
@@ -97,7 +100,21 @@ impl Sequencer {
             .or(closed_first.map(|it| (it.parent, Tag::of(&it.id))))?;
         let last = self.slots.get(&parent).and_then(Slot::undisputed_end);
         let closed_last = links.lasts.get(&parent);
-        let id = last.map(|it| it.root).or(closed_last.map(|it| Tag::of(&it.id)))?;
+        let Some(id) = last.map(|it| it.root).or(closed_last.map(|it| Tag::of(&it.id))) else {
+            let is_forgotten = self.is_retired(parent) && !self.late.wanted.contains(parent);
+            if is_forgotten
+                && !links.reported.contains(child)
+                && self.unlinked.len() < MOST_UNLINKED
+            {
+                let witnesses = match closed_first.filter(|_| first.is_none()) {
+                    Some(it) => self.read_witnesses(it.position, it.is_whole, turn.store),
+                    None => self.witnesses(SetKey { slot: child, index: 0 }, turn.store),
+                };
+                let data = witnesses.into_iter().find(|it| it.view().is_data());
+                self.unlinked.extend(data.map(|it| (child, it)));
+            }
+            return None;
+        };
         (id != named && parent < child && !links.reported.contains(child)).then_some(())?;
 
         let tracked = last.iter().chain(&first).flat_map(|it| self.witnesses(it.key, turn.store));
@@ -109,6 +126,12 @@ impl Sequencer {
         self.counters.conflicts += 1;
         self.emit(Event::Conflict { slot: child, set: 0, kind }, encode_fragments(&proof), turn);
         Some(())
+    }
+
+    /// A fragment of each first set that has named a closed parent whose link is no longer kept. The caller
+    /// holds them against the log.
+    pub fn take_unlinked(&mut self) -> Vec<FragmentBuf> {
+        std::mem::take(&mut self.unlinked).into_values().collect()
     }
 
     /// Reports a conflict that set `key` has with set `other`, or that `fragments` show.
@@ -129,7 +152,7 @@ impl Sequencer {
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         self.counters.conflicts += 1;
         let first_of_its_kind = !slot.conflicts.contains(&kind);
-        let first_of_its_set = slot.rows.get(key.index).is_some_and(|row| !row.has(CONFLICTED));
+        let first_of_its_set = slot.rows.get(key.index).is_some() && !slot.is_conflicted(key.index);
         let other_here = other.filter(|other| other.slot == key.slot);
         if first_of_its_kind
             && !other_here.iter().chain([&key]).all(|it| slot.has_evidence(it.index))
@@ -158,18 +181,21 @@ impl Sequencer {
         }
     }
 
-    /// Reports that a block in the log has another version. The block stays as it is. For a closed
+    /// Reports that a block in the log has another version, or a `parent_root`. The block stays as it is. For a closed
     /// slot, the caller has checked that the slot's own records hold no such report.
     pub fn log_rival(&mut self, proof: &CheckedProof, now: Now, store: &mut dyn Store) {
         let (SetKey { slot, index: set }, kind) = (proof.key(), proof.kind());
         let is_new = match self.slots.get(&slot) {
+            _ if !kind.abandons() => !self.late.links.reported.contains(slot),
             Some(state) => {
                 state.block_id().is_some() && !state.conflicts.iter().any(|it| it.abandons())
             }
             None => self.is_closed(slot) && !self.rivals_reported.contains(slot),
         };
         if is_new {
-            self.rivals_reported.insert(slot);
+            if kind.abandons() {
+                self.rivals_reported.insert(slot);
+            }
             self.counters.conflicts += 1;
             let (conflict, blob) =
                 (Event::Conflict { slot, set, kind }, encode_fragments(proof.fragments()));

@@ -103,6 +103,8 @@ pub struct Sequencer {
     roots: BTreeMap<Tag, SetKey>,
     /// The slots that [`Self::log_rival`] has reported in this run.
     rivals_reported: SlotSet,
+    /// By slot. See [`Self::take_unlinked`].
+    unlinked: BTreeMap<u64, FragmentBuf>,
     /// Slots with more to deliver than one turn allowed.
     backlog: FairQueue<()>,
     /// `None` if the backlog has no limit.

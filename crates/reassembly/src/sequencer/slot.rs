@@ -62,6 +62,8 @@ pub(super) struct Slot {
     pub first_segment: Option<u64>,
     /// The kinds reported so far.
     pub conflicts: Vec<ConflictKind>,
+    /// The indices of the sets whose conflict an earlier run logged before anything else of them.
+    conflicted: FixedBitSet,
     /// How many `drop` events and remnants it has in the log.
     pub drops: usize,
     pub remnants: usize,
@@ -339,8 +341,14 @@ impl Slot {
     }
 
     pub fn mark_conflicted(&mut self, index: u32) {
-        if let Some(row) = self.rows.get_mut(index) {
-            row.mark(CONFLICTED);
+        match self.rows.get_mut(index) {
+            Some(row) => row.mark(CONFLICTED),
+            None => self.conflicted.grow_and_insert(index as usize),
         }
+    }
+
+    pub fn is_conflicted(&self, index: u32) -> bool {
+        self.rows.get(index).is_some_and(|row| row.has(CONFLICTED))
+            || self.conflicted.contains(index as usize)
     }
 }

@@ -145,6 +145,8 @@ impl<'a> Batch<'a> {
     }
 }
 
+const MOST_KEPT_TOO_OLD: usize = 16;
+
 impl Worker {
     /// The examples that it notes let the status tell a wrong setting or clock from an idle chain.
     pub(super) fn admit<'a>(&mut self, bytes: &'a [u8]) -> Result<Fragment<'a>, Outcome> {
@@ -162,6 +164,13 @@ impl Worker {
             return Ok(fragment);
         }
         self.counters.outside_window_slot = Some(slot);
-        Err(if slot < self.window.first { Outcome::TooOld } else { Outcome::TooNew })
+        if slot > self.window.last {
+            return Err(Outcome::TooNew);
+        }
+        let is_other_set = |last: &Vec<u8>| !last.starts_with(fragment.signature());
+        if self.too_old.len() < MOST_KEPT_TOO_OLD && self.too_old.last().is_none_or(is_other_set) {
+            self.too_old.push(fragment.bytes().to_vec());
+        }
+        Err(Outcome::TooOld)
     }
 }

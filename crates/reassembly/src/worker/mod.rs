@@ -164,6 +164,9 @@ pub struct Worker {
     pub schedule: Arc<Schedule>,
     /// Fragments to pass on. Steps append to it, and the caller drains it.
     pub relayed: Vec<Relayed>,
+    /// A few unchecked fragments of slots behind the window, which may show a second version of a logged
+    /// block. The caller may drain it.
+    pub too_old: Vec<Vec<u8>>,
     shared: Arc<Shared>,
     chain_version: u16,
     verifier: Verifier,
@@ -212,6 +215,7 @@ impl Worker {
             window,
             schedule,
             relayed,
+            too_old: Vec::new(),
             shared,
             chain_version,
             verifier,

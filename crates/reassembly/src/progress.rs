@@ -1,0 +1,37 @@
+//! How far the chain is, by the slots that leaders have signed.
+//!
+//! A leader can sign its slots early, and liars may lead a third of a window's slots.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use keelway_fragment::Schedule;
+
+/// A slot that the chain has surely reached: the leaders who have signed that far lead over a third of the
+/// slots of `window`, so one of them is honest. `signed` is newest first.
+pub(crate) fn reached_by_a_third(
+    mut signed: impl Iterator<Item = u64>,
+    schedule: &Schedule,
+    window: RangeInclusive<u64>,
+) -> Option<u64> {
+    let mut shares = BTreeMap::new();
+    window
+        .filter_map(|slot| schedule.leader(slot))
+        .for_each(|it| *shares.entry(it).or_insert(0) += 1);
+    let (all, mut behind_it) = (shares.values().sum::<usize>(), 0);
+    signed.find(|&slot| {
+        behind_it += schedule.leader(slot).and_then(|leader| shares.remove(leader)).unwrap_or(0);
+        3 * behind_it > all
+    })
+}
+
+/// Where the signed slots above `reached` stop outnumbering the others. That is the head of a chain with
+/// blocks in most slots, and liars can move it only across their own turns nearby. `signed` is newest first.
+pub(crate) fn head_from(reached: u64, signed: impl Iterator<Item = u64>) -> u64 {
+    let above = Vec::from_iter(signed.take_while(|&slot| slot > reached));
+    let lead = |&(count, slot): &(i128, u64)| 2 * count - i128::from(slot - reached);
+    (0..)
+        .zip([reached].into_iter().chain(above.into_iter().rev()))
+        .max_by_key(lead)
+        .map_or(reached, |it| it.1)
+}

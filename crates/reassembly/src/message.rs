@@ -69,6 +69,8 @@ pub enum Command {
     Charge { slot: u64, bytes: usize },
     /// The slots that the log has as closed, at a start and when trimming adds to them. It reopens none.
     RestoreClosed(SlotSet),
+    /// At a start: what earlier runs relayed of this slot was not its present leader's.
+    Forget { slot: u64 },
     /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events they logged.
     RestoreSets { slot: u64, sets: SetTable<KnownSet>, drops: usize },
 }

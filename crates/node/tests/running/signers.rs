@@ -263,6 +263,37 @@ async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
     assert_eq!(Vec::from_iter(conflicts), [(TIP + 501, "parent_root")]);
 }
 
+#[tokio::test]
+async fn after_a_restart_the_true_leaders_fragments_are_forwarded_and_no_evidence_twice() {
+    let (mut rig, downstream) = (Rig::new(1), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    downstream.set_read_timeout(Some(PATIENCE)).unwrap();
+    rig.settings.forward_to = vec![downstream.local_addr().unwrap()];
+    let next = || {
+        let mut packet = vec![0; 2048];
+        let length = downstream.recv(&mut packet).unwrap();
+        Bytes::copy_from_slice(&packet[..length])
+    };
+    let wrong = Block::signed_by(&stranger(), TIP, 2, 1).fragments();
+    let [own, rival] =
+        [1, 2].map(|seed| Block::signed_by(&rig.leader, TIP + 1, 2, seed).fragments()[0].clone());
+
+    write_schedule(&rig, 0, Some(TIP));
+    let node = start(&rig);
+    for packet in [wrong[0].clone(), wrong[1].clone(), own, rival.clone()] {
+        rig.send(&node, &[&packet]);
+        assert_eq!(next(), packet);
+    }
+    node.stop().unwrap();
+
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    rig.send(&node, &[rival]);
+    for packet in rig.block(TIP, 2).fragments().into_iter().take(3) {
+        rig.send(&node, &[&packet]);
+        assert_eq!(next(), packet);
+    }
+}
+
 fn has_closed(rig: &Rig, slot: u64) -> bool {
     let disk = RealDisk::open_read_only(rig.settings.data_dir.join("log")).unwrap();
     let entries = LogReader::open(Arc::new(disk)).unwrap().entries_of(0).unwrap();

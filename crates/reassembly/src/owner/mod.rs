@@ -184,6 +184,7 @@ impl Owner {
                 self.closed.runs().for_each(|run| slots.insert_slots(run));
                 self.closed = slots;
             }
+            Command::Forget { slot } => self.sets.forget_slot(slot),
             Command::RestoreSets { slot, sets, drops } => self.sets.restore(slot, &sets, drops),
         }
     }

@@ -76,7 +76,7 @@ pub(crate) struct Slot {
     /// How many fragments that makes, with the evidence.
     relayed_count: usize,
     /// A bit for each kind of evidence that has been.
-    evidence: u8,
+    pub evidence: u8,
     /// Duplicates included. Workers count those while they look at its sets.
     pub packets_since_relay: Cell<usize>,
     /// How many recoveries and searches of its sets workers have taken and not yet finished.

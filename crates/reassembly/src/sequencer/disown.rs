@@ -11,7 +11,7 @@ use keelway_log::Position;
 use super::row::Logged;
 use super::slot::Slot;
 use super::{Sequencer, Store, Turn};
-use crate::{AbandonReason, Record};
+use crate::{AbandonReason, Command, Record};
 
 impl Sequencer {
     /// Notes each tracked slot that another key began. The owner is not told of its sets, and so takes the
@@ -20,6 +20,7 @@ impl Sequencer {
         let unsigned = self.slots.keys().copied().filter(|&slot| self.is_unsigned(slot, store));
         self.doubted = unsigned.collect();
         self.restored.retain(|slot, _| !self.doubted.contains(slot));
+        self.commands.extend(self.doubted.iter().map(|&slot| Command::Forget { slot }));
     }
 
     /// The slots that [`Sequencer::doubt_unsigned`] has found, and that are still tracked.

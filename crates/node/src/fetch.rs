@@ -37,7 +37,7 @@ async fn is_cut_off(node: &NodeHandle, slot: u64, report: &Report) -> Result<boo
     let peers = node.cluster.peers_to_ask();
     if peers.is_empty() || !report.has_asked {
         return Ok(false);
-    } else if !report.is_answered {
+    } else if !report.is_answered || is_cut_off_with_primary(node) {
         return Ok(true);
     }
     for peer in peers.into_iter().take(CONTACT_PEERS).filter(|_| !report.stalled.is_empty()) {
@@ -48,6 +48,12 @@ async fn is_cut_off(node: &NodeHandle, slot: u64, report: &Report) -> Result<boo
         }
     }
     Ok(!report.stalled.is_empty())
+}
+
+/// A spare asks only its primary, which answers from its own log even while it is cut off or behind.
+pub fn is_cut_off_with_primary(node: &NodeHandle) -> bool {
+    let is_lagging = node.core.readiness.lock().lag.is_some();
+    is_lagging && node.cluster.is_spare()
 }
 
 /// The refusal for what only a peer could tell, while none answers.

@@ -124,6 +124,10 @@ impl Sources for LogAndPeers {
         fetch::cut_off()
     }
 
+    fn is_cut_off_with_primary(&self) -> bool {
+        fetch::is_cut_off_with_primary(&self.node)
+    }
+
     fn is_overloaded(&self) -> bool {
         self.node.cluster.is_overloaded()
     }

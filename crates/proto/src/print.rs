@@ -91,12 +91,19 @@ enum Fields<'a> {
         held: u32,
         #[serde(skip_serializing_if = "Option::is_none")]
         needed: Option<u32>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_had: bool,
     },
     Overload {
         lost_at_socket: u64,
         turned_away: u64,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_had: bool,
     },
-    Restart,
+    Restart {
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_had: bool,
+    },
     Gap {
         first_slot: u64,
         last_slot: u64,
@@ -219,12 +226,14 @@ impl Printer {
                 reason: &drop.reason,
                 held: drop.held,
                 needed: drop.needed,
+                maybe_had: drop.maybe_had,
             },
             Kind::Overload(overload) => Fields::Overload {
                 lost_at_socket: overload.lost_at_socket,
                 turned_away: overload.turned_away,
+                maybe_had: overload.maybe_had,
             },
-            Kind::Restart(_) => Fields::Restart,
+            Kind::Restart(restart) => Fields::Restart { maybe_had: restart.maybe_had },
             Kind::Gap(gap) => Fields::Gap {
                 first_slot: gap.first_slot,
                 last_slot: gap.last_slot,
@@ -288,14 +297,17 @@ impl fmt::Display for Kind {
                     "drop       slot {}, set {}: {}, held {}",
                     drop.slot, drop.set, drop.reason, drop.held
                 )?;
-                drop.needed.map_or(Ok(()), |needed| write!(f, " of {needed}"))
+                drop.needed.map_or(Ok(()), |needed| write!(f, " of {needed}"))?;
+                f.write_str(doubt(drop.maybe_had))
             }
             Self::Overload(overload) => {
                 let (lost, refused) = (overload.lost_at_socket, overload.turned_away);
-                write!(f, "overload   {lost} packets lost at the socket, {refused} turned away")
+                write!(f, "overload   {lost} packets lost at the socket, {refused} turned away")?;
+                f.write_str(doubt(overload.maybe_had))
             }
-            Self::Restart(_) => {
-                write!(f, "restart    after an unclean stop; incomplete sets were lost")
+            Self::Restart(restart) => {
+                write!(f, "restart    after an unclean stop; incomplete sets were lost")?;
+                f.write_str(doubt(restart.maybe_had))
             }
             Self::Gap(gap) => {
                 write!(

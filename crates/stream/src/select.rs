@@ -323,11 +323,14 @@ fn choose(
             reason: reason.to_string(),
             held: held.into(),
             needed: k.map(u32::from),
+            maybe_had: cursor.doubts_report(),
         }),
-        Event::Overload { socket_drops, turned_away } => {
-            Kind::Overload(proto::Overload { lost_at_socket: socket_drops, turned_away })
-        }
-        Event::Restart => Kind::Restart(proto::Restart {}),
+        Event::Overload { socket_drops, turned_away } => Kind::Overload(proto::Overload {
+            lost_at_socket: socket_drops,
+            turned_away,
+            maybe_had: cursor.doubts_report(),
+        }),
+        Event::Restart => Kind::Restart(proto::Restart { maybe_had: cursor.doubts_report() }),
         Event::Gap { start, end } => {
             let losses = (start < end).then(|| cursor.losses_in_gap(start..=end - 1));
             let Some(Loss::Gap(slots)) = losses.and_then(|mut losses| losses.pop()) else {

@@ -119,12 +119,14 @@ fn kind_of(log: &LogReader, position: Position, event: Event) -> Result<Kind, Lo
         }
         Event::Drop { slot, set, reason, held, k } => {
             let (reason, held, needed) = (reason.to_string(), held.into(), k.map(u32::from));
-            Kind::Drop(proto::DroppedSet { slot, set, reason, held, needed })
+            Kind::Drop(proto::DroppedSet { slot, set, reason, held, needed, maybe_had: false })
         }
-        Event::Overload { socket_drops, turned_away } => {
-            Kind::Overload(proto::Overload { lost_at_socket: socket_drops, turned_away })
-        }
-        Event::Restart => Kind::Restart(proto::Restart {}),
+        Event::Overload { socket_drops, turned_away } => Kind::Overload(proto::Overload {
+            lost_at_socket: socket_drops,
+            turned_away,
+            maybe_had: false,
+        }),
+        Event::Restart => Kind::Restart(proto::Restart::default()),
         Event::Gap { start, end } => {
             let last_slot = end.saturating_sub(1);
             Kind::Gap(proto::Gap { first_slot: start, last_slot, maybe_had: false })

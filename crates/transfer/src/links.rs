@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -17,6 +18,7 @@ use keelway_peers::{Answer, Call, Counter, Counters, PROTOCOL_VERSION, Reply, Re
 use keelway_signature::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::FIRST_PATIENCE;
@@ -146,7 +148,7 @@ impl Links {
         most_bytes: usize,
     ) -> Option<Answer> {
         let query = Query { request, patience: FIRST_PATIENCE, most_bytes, excess: None };
-        let answered = timeout(3 * FIRST_PATIENCE, self.call(peer, query)).await;
+        let answered = timeout_awake(3 * FIRST_PATIENCE, self.call(peer, query)).await;
         answered.ok()?.ok().map(|(answer, _)| answer)
     }
 
@@ -241,7 +243,7 @@ impl Carrier {
         let (began, mut is_reached) = (Instant::now(), false);
         let directory = &self.shared.directory;
         let connect = directory.connect_noting(self.peer, Protocol::Transfer, || is_reached = true);
-        let connection = match timeout(time, connect).await {
+        let connection = match timeout_awake(time, connect).await {
             Err(_) if is_reached => return Err(io::Error::new(ErrorKind::TimedOut, SlowHandshake)),
             connected => connected??,
         };
@@ -316,7 +318,8 @@ impl Carrier {
         receiver: &mut Receiver<Reply>,
         query: &Query,
     ) -> io::Result<(Answer, Option<OwnedSemaphorePermit>)> {
-        let (mut excess, mut moved_at, mut moved_to) = (None, Instant::now(), 0);
+        // It counts rounds and not the clock, so that a pause of this node is not blamed on the peer.
+        let (mut excess, mut still_for, mut moved_to) = (None, Duration::ZERO, 0);
         loop {
             let read = async {
                 let over = receiver.next_size().await?.saturating_sub(query.most_bytes);
@@ -333,9 +336,10 @@ impl Carrier {
                 return Ok((reply.answer, excess));
             }
             self.check_callers()?;
+            still_for += RECHECK;
             if receiver.buffered_bytes() >= moved_to + LEAST_PROGRESS_BYTES {
-                (moved_at, moved_to) = (Instant::now(), receiver.buffered_bytes());
-            } else if moved_at.elapsed() >= query.patience {
+                (still_for, moved_to) = (Duration::ZERO, receiver.buffered_bytes());
+            } else if still_for >= query.patience {
                 return Err(io::Error::new(ErrorKind::TimedOut, Stalled));
             }
         }
@@ -344,6 +348,17 @@ impl Carrier {
     fn finish(&self, job: Job, outcome: io::Result<(Answer, Room)>) {
         self.load.fetch_sub(job.query.most_bytes, Relaxed);
         let _ = job.done.send(outcome);
+    }
+}
+
+/// Like [`timeout`], but a pause of this process uses up only a quarter of a second.
+pub async fn timeout_awake<T>(time: Duration, work: impl Future<Output = T>) -> Result<T, Elapsed> {
+    let (mut work, mut left) = (pin!(work), time);
+    loop {
+        match timeout(left.min(RECHECK), &mut work).await {
+            Err(_) if left > RECHECK => left -= RECHECK,
+            ended => return ended,
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use keelway_fragment::Root;
 use keelway_signature::PublicKey;
+use keelway_transfer::links::timeout_awake;
 use keelway_transfer::{
     Ask, Gain, Limit, MOST_BACKGROUND_BLOCKS, Outcome, Plan, Report, Route, Scope, Transfers,
 };
@@ -316,4 +317,18 @@ async fn a_pause_of_the_node_ends_no_transfer() {
         advance(secs(600.0)).await;
     };
     assert!(tokio::join!(node.fetch(3, &[0], Limit::Listed), pause).0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_the_node_runs_out_no_peers_time() {
+    let (answer, answered) = tokio::sync::oneshot::channel();
+    let pause = async {
+        advance(secs(600.0)).await;
+        sleep(secs(1.0)).await;
+        _ = answer.send(());
+    };
+    assert!(tokio::join!(timeout_awake(secs(2.0), answered), pause).0.is_ok());
+    let began = Instant::now();
+    assert!(timeout_awake(secs(2.0), std::future::pending::<()>()).await.is_err());
+    assert_eq!(began.elapsed(), secs(2.0));
 }

@@ -9,7 +9,7 @@ use keelway_fragment::{Root, SetKey};
 use keelway_log::LogReader;
 use keelway_reassembly::{ConflictKind, DropReason, Event, Record};
 use keelway_stream::Kind;
-use keelway_stream::proto::{Block, Late};
+use keelway_stream::proto::{Block, DroppedSet, Late, Overload};
 use keelway_testnet::traffic::SignedBlock;
 
 use crate::Tally;
@@ -249,6 +249,9 @@ impl History {
                 conflict.maybe_had = false;
                 Some(Kind::Conflict(conflict))
             }
+            Some(Kind::Drop(drop)) => Some(Kind::Drop(DroppedSet { maybe_had: false, ..drop })),
+            Some(Kind::Overload(it)) => Some(Kind::Overload(Overload { maybe_had: false, ..it })),
+            Some(Kind::Restart(_)) => Some(Kind::Restart(Default::default())),
             kind => kind,
         };
         let first = self.given.entry(event.seq).or_insert_with(|| kind.clone());

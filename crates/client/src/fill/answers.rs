@@ -145,7 +145,7 @@ impl Fill {
         let Progress { open, untold, .. } = &self.progress;
         if let Some(at) = open.get(&slot).filter(|_| !untold.contains(&slot)) {
             let (set, reason) = (at.next_index, "unavailable".into());
-            self.push_own(Kind::Drop(DroppedSet { slot, set, reason, held: 0, needed: None }));
+            self.push_own(Kind::Drop(DroppedSet { slot, set, reason, ..DroppedSet::default() }));
         }
     }
 

@@ -199,6 +199,12 @@ impl Cluster {
         links.unwrap_or(Ok(Err(Miss::Refused)))
     }
 
+    /// Whether the node follows a member, and is none itself.
+    pub fn is_spare(&self) -> bool {
+        let role = |member: &Member| member.directory.placement().borrow().role;
+        self.member.as_ref().map(role) == Some(keelway_peers::net::Role::Spare)
+    }
+
     /// Whether many peers have been slow to answer lately.
     pub fn is_overloaded(&self) -> bool {
         self.member.as_ref().is_some_and(Member::is_overloaded)

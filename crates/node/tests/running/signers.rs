@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
 use keelway_log::{Log, LogReader, Options, RealDisk, SimDisk};
-use keelway_node::proto::Kind;
+use keelway_node::proto::{Kind, SubscribeRequest};
 use keelway_node::{Keypair, Node, Schedule, Start};
 use keelway_reassembly::{Event, Record};
 
@@ -137,7 +137,11 @@ async fn a_closed_slot_of_another_leader_is_neither_served_nor_held_against_its_
 }
 
 /// The events up to the last that is wanted, and the cursor after them.
-async fn read_on(node: &Node, from: Start, is_last: impl Fn(&Kind) -> bool) -> (Vec<Kind>, Start) {
+async fn read_on(
+    node: &Node,
+    from: impl Into<SubscribeRequest>,
+    is_last: impl Fn(&Kind) -> bool,
+) -> (Vec<Kind>, Start) {
     let (mut subscriber, mut events) = (node.subscribe(from).await.unwrap(), Vec::new());
     loop {
         let batch = tokio::time::timeout(PATIENCE, subscriber.next_batch()).await.unwrap().unwrap();
@@ -150,6 +154,30 @@ async fn read_on(node: &Node, from: Start, is_last: impl Fn(&Kind) -> bool) -> (
 
 fn is_late(block: &Block) -> impl Fn(&Kind) -> bool {
     move |event| matches!(event, Kind::Late(it) if it.id[..] == block.id())
+}
+
+#[tokio::test]
+async fn a_fill_that_may_have_had_the_strangers_block_from_history_is_told_so_with_the_true_one() {
+    let rig = Rig::new(1);
+    let (wrong, right) = (Block::signed_by(&stranger(), TIP, 1, 5), rig.block(TIP, 1));
+    let filling = |from: Start| SubscribeRequest { gap_if_too_old: true, ..from.into() };
+    write_schedule(&rig, 0, Some(TIP));
+    let node = start(&rig);
+    node.submit_fragments(wrong.fragments()).await.unwrap();
+    events_until(&node, is_block(TIP)).await;
+    let first_batch =
+        node.subscribe(filling(Start::Live)).await.unwrap().next_batch().await.unwrap();
+    // An older block puts the slot in a gap of the consumer's own.
+    node.submit_fragments(rig.block(TIP - 1, 1).fragments()).await.unwrap();
+    let (_, cursor) =
+        read_on(&node, filling(Start::Cursor(first_batch.cursor)), is_block(TIP - 1)).await;
+    drop(node);
+
+    write_schedule(&rig, 0, None);
+    let node = start(&rig);
+    node.submit_fragments(right.fragments()).await.unwrap();
+    let (events, _) = read_on(&node, filling(cursor), is_late(&right)).await;
+    assert_eq!(story(&events, TIP), ["maybe_had"]);
 }
 
 #[tokio::test]

@@ -13,12 +13,12 @@ use keelway_pool::Queue;
 use keelway_reassembly::{CheckedProof, ConflictKind, FarLink};
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{
-    Query, Room, SlowHandshake, Stalled, TooOld, is_caused_by, is_hang_up,
+    Query, Room, SlowHandshake, Stalled, TooOld, is_caused_by, is_hang_up, timeout_awake,
 };
 use rand::seq::SliceRandom;
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Host, Service};
 use crate::Leaders;
@@ -196,7 +196,7 @@ impl<H: Host> Service<H> {
         let mut was_queued = false;
         let miss = loop {
             let given = self.transfers.given_by(&peer);
-            match timeout(SHORT_ANSWER_TIME + patience, &mut call).await {
+            match timeout_awake(SHORT_ANSWER_TIME + patience, &mut call).await {
                 Ok(Ok((answer, _))) => {
                     self.transfers.note_answer(peer, began.elapsed(), self.now());
                     return Ok(Ok(answer));

@@ -35,6 +35,8 @@ pub(super) struct Moves {
     head_start_until_seq: u64,
     /// The consumer has stepped over damage before this segment of the log, as over a trim.
     stepped_to_segment: u64,
+    /// It has left a log that `logs_left` no longer has.
+    has_forgotten_a_log: bool,
 }
 
 /// A subscription's [`ParentTimer`](crate::ParentTimer), so that the next one need not start it again.
@@ -121,6 +123,9 @@ impl Cursor {
     /// Goes to another log, and returns the number below which the consumer has read that one.
     pub(crate) fn change_log(&mut self, head: &Head) -> u64 {
         let end_of_run = |mark| head.end_of_run(mark);
+        // A node of 0.5.0 writes a cursor without the logs that it has left.
+        self.moves.has_forgotten_a_log |=
+            self.blockless.has_left_a_log && self.moves.logs_left.is_empty();
         self.leave_log();
         // No block has borne out its start, so a fast clock may have put that in the future.
         if self.owed_from.is_none() {
@@ -128,7 +133,8 @@ impl Cursor {
         }
         self.moves.first_tip.take().inspect(|&tip| self.owe_from(tip));
         (self.moves.head_start_until_seq, self.moves.stepped_to_segment) = (0, 0);
-        let Moves { logs_left, arrived_at_seq, live_tip, .. } = &mut *self.moves;
+        let Moves { logs_left, arrived_at_seq, live_tip, has_forgotten_a_log, .. } =
+            &mut *self.moves;
         logs_left.insert(0, (self.mark, self.next_seq));
         let shared = logs_left.iter().filter_map(|&(mark, seq)| Some(end_of_run(mark)?.min(seq)));
         let (read_until_seq, known) = (shared.max().unwrap_or(0), logs_left.len());
@@ -139,9 +145,17 @@ impl Cursor {
         let is_rest_new = end_of_run(self.mark).is_some() || logs_left.len() < known;
         let (until_seq, until_unix_us) = (head.run().first_seq, self.unix_us);
         self.backlog = (!is_rest_new).then_some(Backlog::Shared { until_seq, until_unix_us });
+        *has_forgotten_a_log |= logs_left.len() > MOST_LOGS_LEFT;
         logs_left.truncate(MOST_LOGS_LEFT);
         (*arrived_at_seq, *live_tip) = (head.next_seq, None);
         read_until_seq
+    }
+
+    /// Whether the consumer may have had the next event, if that is a `restart`, `drop` or `overload`: only
+    /// two clocks say that it is new, or this may be a log that the cursor has forgotten.
+    pub(crate) fn doubts_report(&self) -> bool {
+        matches!(self.backlog, Some(Backlog::Shared { .. }))
+            || (self.moves.has_forgotten_a_log && self.has_arrived_after(self.next_seq + 1))
     }
 
     pub(crate) fn wait(&self) -> Option<Wait> {

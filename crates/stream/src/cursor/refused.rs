@@ -55,7 +55,10 @@ impl Cursor {
     /// The same for a block by another key than the slot's last, which is news even after a `block`.
     pub(crate) fn wants_another_block(&self, slot: u64) -> Option<bool> {
         let is_owed = slot >= self.from_slot && !self.blockless.before_start.contains(&slot);
-        is_owed.then(|| !self.blockless.slots.contains(&slot))
+        // A fill does not report every block that it gives, and would take this `late` for that block's.
+        let may_be_filled = self.unfilled_from.is_none_or(|first| slot < first)
+            && !self.was_refused(Refused::Range, slot);
+        is_owed.then(|| may_be_filled || !self.blockless.slots.contains(&slot))
     }
 
     /// Whether the cursor knows that the consumer has a proof of this kind.

@@ -106,6 +106,36 @@ fn coming_back_to_a_node_repeats_none_of_its_events_and_hides_none() {
 }
 
 #[test]
+fn a_restart_that_may_be_a_repeat_says_so() {
+    let mut nodes = vec![TestNode::new(ROOMY_BYTES)];
+    (0..5).for_each(|_| nodes.push(younger_than(&nodes[0])));
+    let mut consumer = Consumer::default();
+    let mut doubts_from = |node: &TestNode| {
+        let events = node.read(&consumer.start).unwrap();
+        events.iter().for_each(|event| consumer.take(event));
+        Vec::from_iter(events.into_iter().filter_map(|event| match event.kind {
+            Some(Kind::Restart(restart)) => Some(restart.maybe_had),
+            _ => None,
+        }))
+    };
+    for (slot, node) in (1..).zip(&mut nodes[..5]) {
+        node.restart(|_| {});
+        node.send_blocks(1..=slot);
+        assert_eq!(doubts_from(node), [false]);
+    }
+    nodes[5].send_blocks(1..=6);
+    doubts_from(&nodes[5]);
+    assert_eq!(doubts_from(&nodes[0]), [true], "it was left five logs ago");
+    nodes[0].restart(|_| {});
+    assert_eq!(doubts_from(&nodes[0]), [false]);
+
+    // Its clock is ahead, or the first of these really is later than all that the consumer has had.
+    let mut other = younger_than(&nodes[0]);
+    (0..2).for_each(|_| other.restart(|_| {}));
+    assert!(doubts_from(&other)[0]);
+}
+
+#[test]
 fn a_conflict_that_may_be_a_repeat_says_so() {
     let mut first = TestNode::new(ROOMY_BYTES);
     let (mut second, mut consumer) = (younger_than(&first), Consumer::default());

@@ -124,8 +124,7 @@ impl<S: Sources> History<S> {
         }
         let unshown = Vec::from_iter(self.holes(self.skipped_below()..self.slots.end));
         let last_hole = self.holes(self.slots.clone()).last();
-        if let Some(hole) = last_hole.filter(|_| self.search.doubts_contact || !unshown.is_empty())
-        {
+        if let Some(hole) = last_hole.filter(|_| self.doubts_contact() || !unshown.is_empty()) {
             self.check_contact(hole.start).await?;
         }
         unshown.into_iter().for_each(|hole| self.name_slots(hole, None));
@@ -188,8 +187,7 @@ impl<S: Sources> History<S> {
                 gaps.insert_run(hole.start.max(self.tip)..hole.end);
             }
         }
-        if let Some(hole) = holes.first().filter(|_| self.search.doubts_contact || !gaps.is_empty())
-        {
+        if let Some(hole) = holes.first().filter(|_| self.doubts_contact() || !gaps.is_empty()) {
             self.check_contact(hole.start).await?;
         }
         gaps.within(0..end).for_each(|run| self.name_slots(run, None));

@@ -49,6 +49,10 @@ pub trait Sources {
     fn leader(&self, slot: u64) -> Option<PublicKey>;
     /// The error for a hole that can't be judged, because no peer answers.
     fn cut_off(&self) -> Self::Error;
+    /// Whether the node's only peer is its primary, and that one can't speak for the cluster just now.
+    fn is_cut_off_with_primary(&self) -> bool {
+        false
+    }
     /// Lists the log.
     fn list_log(
         &self,

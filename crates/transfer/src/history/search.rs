@@ -223,9 +223,16 @@ impl<S: Sources> History<S> {
         !news.is_empty()
     }
 
+    pub(super) fn doubts_contact(&self) -> bool {
+        self.search.doubts_contact || self.store.is_cut_off_with_primary()
+    }
+
     /// Fails unless a peer that counts as reachable answers now. A node without peers passes.
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
+        if store.is_cut_off_with_primary() {
+            return Err(store.cut_off());
+        }
         let mut peers = self.search.sources_where(|it| it.peer.is_some() && it.is_reachable(now));
         peers.sort_by_key(|&number| (sources[number].is_silent(), !sources[number].is_followed));
         let ask_one = move |number: usize| {

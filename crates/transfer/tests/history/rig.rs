@@ -69,6 +69,7 @@ pub struct Cluster {
     pub leaders: u64,
     /// Every peer that holds blocks or trickles lists these too.
     pub false_links: Vec<FarLink>,
+    pub is_cut_off_with_primary: bool,
     pub calls: AtomicUsize,
     /// The calls that were paced.
     pub paced: AtomicUsize,
@@ -108,6 +109,10 @@ impl Sources for &Cluster {
     }
 
     fn cut_off(&self) {}
+
+    fn is_cut_off_with_primary(&self) -> bool {
+        self.is_cut_off_with_primary
+    }
 
     async fn pace(&self) {
         self.paced.fetch_add(1, Relaxed);

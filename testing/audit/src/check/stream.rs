@@ -171,6 +171,15 @@ impl<'a> Reader<'a, '_> {
                     let one = proto::Conflict { maybe_had: two.maybe_had, ..one.clone() };
                     (&one, got.unix_us) == (two, other.unix_us)
                 }
+                (Some(Kind::Drop(one)), Some(Kind::Drop(two))) => {
+                    let one = proto::DroppedSet { maybe_had: two.maybe_had, ..one.clone() };
+                    (&one, got.unix_us) == (two, other.unix_us)
+                }
+                (Some(Kind::Overload(one)), Some(Kind::Overload(two))) => {
+                    let one = proto::Overload { maybe_had: two.maybe_had, ..*one };
+                    (&one, got.unix_us) == (two, other.unix_us)
+                }
+                (Some(Kind::Restart(_)), Some(Kind::Restart(_))) => got.unix_us == other.unix_us,
                 _ => other == got,
             };
             hold!(self.findings, "same-seq", same, "{who} got {got}, another {other}");

@@ -97,7 +97,7 @@ fn faultless() -> Record {
         proto::Abandoned { slot: LYING, reason: "conflict".into(), ..Default::default() };
     let dropped = |slot, reason: &str| {
         let (held, reason) = (sent.slots[&slot].sets[2].starved_at.unwrap(), reason.into());
-        event(Kind::Drop(proto::DroppedSet { slot, set: 64, reason, held, needed: None }))
+        event(Kind::Drop(proto::DroppedSet { slot, set: 64, reason, held, ..Default::default() }))
     };
     let events = [
         (HONEST, range(HONEST, &sets[0])),
@@ -263,7 +263,7 @@ fn bad_restarts_are_caught() {
         entries(record).push(Entry { at_us: STOP_US, seen: Seen::Opened { run: 1, log_changed } });
     }
     assert_caught(&[
-        ("restart", |r| restart(r, Disk::Own, STOP_US, Kind::Restart(proto::Restart {}))),
+        ("restart", |r| restart(r, Disk::Own, STOP_US, Kind::Restart(proto::Restart::default()))),
         ("restart", |r| {
             r.nodes[0].runs[0].stopped_cleanly = false;
             restart(r, Disk::Own, STOP_US, overload());

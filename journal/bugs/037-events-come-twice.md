@@ -1,8 +1,6 @@
 # 37: `restart` and `drop` come again after failing back, and conflicts past 32 slots
 
-Status: open
-
-Both ways in which it showed are fixed. The part that depends on wrong clocks is not.
+Status: fixed
 
 **Found by** a model testing the clients, and another checking a record of requests. The conflicts were a known limit.
 
@@ -13,12 +11,14 @@ Both ways in which it showed are fixed. The part that depends on wrong clocks is
 **Fix.** A cursor keeps the mark and `seq` at which it left its last four logs, and goes on from there, with no clock involved. A conflict of a slot that it has forgotten has the new field `maybe_had`.
 [28](028-fill-believes-a-doubt.md) shows why a bounded cursor can't be exact.
 
-**What is left.** Between two logs with no run in common, `restart`, `drop` and `overload` of earlier runs are still told apart by the clock. A wrong one can hide or repeat those, and no other event.
-They also come again, unmarked, on a log that was left five or more logs ago, or if a node of 0.5.0 has written the cursor in between.
+`restart`, `drop` and `overload` have `maybe_had` too. It is set where only two clocks say that the event is new, and on what a log had before the consumer came, once its cursor has forgotten a log or a node of 0.5.0 has rewritten it. So no repeat is stated as fact.
 
-**Tests.** `coming_back_to_a_node_repeats_none_of_its_events_and_hides_none` and `a_conflict_that_may_be_a_repeat_says_so`. Each was seen to fail with its fix taken out.
+**What no design can do.** Take a report from an earlier run of a log that the consumer has never read. Whether it came after the consumer's last event is a question of two clocks, so a slow one can leave it out.
+Giving all such reports would repeat a whole log's at each restore from a backup, and give events from before the consumer's start. No other kind of event can be hidden so.
 
-The simulator and the audit compare one event across consumers, and now leave a conflict's `maybe_had` out of that, as they do a `late`'s. Seed 975 showed the need.
+**Tests.** `coming_back_to_a_node_repeats_none_of_its_events_and_hides_none`, `a_restart_that_may_be_a_repeat_says_so` and `a_conflict_that_may_be_a_repeat_says_so`. Each was seen to fail with its fix taken out.
+
+The simulator and the audit compare one event across consumers, and now leave `maybe_had` out of that. Seed 975 showed the need.
 
 **Scripts.** Both failback_repeats_events pass. failover_repeats_conflict counts a marked conflict as a repeat. A copy that excuses only those passes, and fails on 0.5.0.
 

@@ -112,12 +112,12 @@ fn a_start_at_the_oldest_names_the_trimmed_slots_above_its_first_block() {
     consumer.assert_has_blocks((91..=92).chain(gap.end() + 1..=140));
 }
 
-/// The layout of version 0.3.0: all but the last four parts, which are 26 bytes here.
+/// The layout of version 0.3.0: all but the last four parts, which are 27 bytes here.
 fn as_of_0_3_0(start: &Start) -> Start {
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     let Start::Cursor(text) = start else { panic!() };
     let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(&text[3..]).unwrap();
-    bytes.truncate(bytes.len() - 30);
+    bytes.truncate(bytes.len() - 31);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     Start::Cursor(format!("k1.{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)))
 }

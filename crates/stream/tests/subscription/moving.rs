@@ -119,8 +119,9 @@ fn a_restart_that_may_be_a_repeat_says_so() {
     };
     for slot in 1..=6 {
         let node = nodes.last_mut().unwrap();
-        node.restart(|_| {});
         node.send_blocks(1..=slot);
+        doubts_from(node);
+        node.restart(|_| {});
         assert_eq!(doubts_from(node).len(), 1);
         nodes.push(younger_than(&nodes[slot as usize - 1]));
     }

@@ -31,7 +31,7 @@ Each row adds to the one before. The runs had four cores, which other programs a
 | none | 16 worked, 69 said `not_found`, and the rest had not ended after 30 s |
 | [Longer handshakes and fewer at a time](048-history-asks-a-sample.md#the-fix-for-overload), and 20 s of real asking for each busy peer | 178 worked in about 44 s, and 61 said `not_found`. The nodes made 161,000 connections |
 | Peers that lacked one set are left alone while a holder gives 2 kB a second | all worked, in 25 s at the median, with about 65,000 connections |
-| In an overloaded cluster, unasked peers also wait up to 15 s after the first set, and busy peers get longer | all worked, and the script passes |
+| In an overloaded cluster, unasked peers also wait up to 15 s after the first set, and busy peers get longer | all worked, in 18 s at the median and 26 s at most, and the script passes |
 
 The first guess, that handshakes were the whole cause, was wrong. A count of connections showed the rest: each of a slow holder's sets made the race ask all other peers again, and the holder got only its 240th of the cores.
 

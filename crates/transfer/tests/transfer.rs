@@ -249,7 +249,7 @@ async fn a_search_goes_on_until_every_peer_was_asked() {
 async fn a_busy_holder_gets_longer_for_each_handshake_however_many_others_are_busy() {
     for members in [1, 250] {
         let mut peers = vec![Peer::Shakes(1e6, 0); members];
-        peers[0] = Peer::Shakes(7.0, 1);
+        peers[members - 1] = Peer::Shakes(7.0, 1);
         assert!(Node::new(&peers).search(1).await.0, "{members} members");
     }
 }

@@ -18,7 +18,7 @@ It gets no `abandoned`. The contract gives a slot one ending, and the node can't
 **Wrong tries.** On real nodes, 47 such slots showed three faults of the first try. The comparison passed over slots with a conflict. It gave up a page at the first slot that gave no proof, so it found one or two slots a second.
 And one block came twice, because a reader's refusal was dated by the log's end and not by what it had read.
 
-**Tests.** `a_strangers_whole_block_gives_way_to_the_one_that_a_peer_holds` failed before the fix. It covers a slot in the window, a closed one, and a closed one with a conflict.
+**Tests.** `a_strangers_whole_block_gives_way_to_the_one_that_a_peer_holds` failed with the fix taken out. It covers a slot in the window, a closed one, and a closed one with a conflict.
 `schedule_slips.py how=silent` asked for the second ending, so it was replaced by a run of three real nodes that asks for one ending and the true block, in the window and after it. Both cases failed before, and pass.
 
 **Cost.** The true block takes room in the log beside the stranger's.

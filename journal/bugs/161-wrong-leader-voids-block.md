@@ -12,6 +12,6 @@ Status: fixed
 
 **Fix.** Nothing is void any more. A `NewLeader` record only begins another version of the slot, and the archive serves the version that the present leader signed. See [whose sets](../whose-sets.md#one-rule-for-a-changed-leader).
 
-**Tests.** `the_key_that_a_wrong_schedule_names_voids_no_block`, in the window and after it. It failed before the fix. `schedule_slips.py how=liar` passes on real processes.
+**Tests.** `the_key_that_a_wrong_schedule_names_voids_no_block`, in the window and after it. It failed with the fix taken out. `schedule_slips.py how=liar` passes on real processes.
 
 **Cost.** A look-up in a slot with two versions reads one set, or the slot's records if the version in memory is not the leader's.

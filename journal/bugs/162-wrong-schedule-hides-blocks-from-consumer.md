@@ -13,6 +13,6 @@ Refused proofs were lost in the same way, which nobody had noticed.
 
 **A wrong try.** With one list of refused slots, a consumer that skipped a stranger's `late` would have been told again of the block that it had. The cursor keeps ranges, `late` events and proofs apart.
 
-**Tests.** `what_a_consumer_is_refused_under_a_wrong_schedule_comes_once_that_is_corrected` failed before the fix. On real processes, ten refused blocks gave no `late` before, and each gives one now.
+**Tests.** `what_a_consumer_is_refused_under_a_wrong_schedule_comes_once_that_is_corrected` failed with the fix taken out. On real processes, ten refused blocks gave no `late` before, and each gives one now.
 
 **Cost.** A cursor with refused slots costs a look-up for each of them when it resumes, until the log has trimmed them.

@@ -40,4 +40,5 @@ A slow disk pays one more flush. This is the median time from a block's last pac
 | 10 ms | 17 and 20 ms | 34 and 38 ms |
 | 25 ms | 50 and 60 ms | 69 and 101 ms |
 
+A slow disk also takes half as many commits a second. Logs under 4 GiB make up for that with [larger commits](017-lower-limit-stalls-log.md). The default log's stay at 8 MiB, so by arithmetic it keeps up with full load on flushes of up to about 35 ms, and not 70.
 A node whose last commit is damaged in a head now refuses to start, where it used to drop that commit. A damaged receipt counts as none, so the old loss needs damage in two places.

@@ -1,20 +1,24 @@
 # 17: lowering `log-limit` stops logging while old files go
-Status: open
+Status: fixed
 
 **Found by** a model testing the log.
 
 **How it showed.** From 2 GiB to 256 MiB, on a drive with flushes of 25 ms, blocks came up to 8 s late. At 64 MiB, 12 of 20 were lost.
 
-**Two causes, both removed.** New records waited until the log was near its limit, and each trimmed segment took a commit of its own. And with no spare file ready, the writer did every queued chore, and each of dozens of trims has a removal and a sync.
+**Causes and fixes.** There were five. The figures are the latest of the script's 20 blocks, in one run each on busy cores.
 
-**What was done.** One commit now closes the slots of all the segments that must go. The writer does chores only until there is a spare or one old file has gone, and then makes the file itself. Doing none would let the folder grow without bound while the pool is busy.
-A queued trim that was to reuse its file under that name now removes it, or it would have replaced the segment in use.
+| Cause | Fix | Latest block |
+| --- | --- | --- |
+| With no spare file ready, the writer did every queued chore. | It does chores only until one old file has gone. | 11 s |
+| Each trimmed segment took a commit of its own, and new records waited for all. | One commit closes the slots of all that must go. | 8 to 9 s |
+| The next file was made only after all removals, so commits had to lengthen it, and could not overlap. | The next file that is to go becomes the spare. | 8.5 s |
+| Each removal takes two flushes. `strace` showed them back to back, and commits three times as slow. | The pause after a removal is eight times as long, up to 1 s. There is none on a crowded disk, or if the writer waits. | 1.1 and 2.8 s |
+| [Receipts](013-fresh-damage-passes-for-torn.md) had halved what a small log can write to a slow disk, to little over the load. | A commit with a receipt may be twice as large, up to the same 8 MiB. | 0.4 to 0.5 s |
 
-**Tests.** `the_writer_waits_for_one_of_many_trims_and_a_later_one_spares_its_file`, which I saw fail without its fix, and `a_lower_limit_holds_new_records_up_for_one_commit`, which I ran only with its own.
+One sync for all removals would be faster, but a power cut could then leave a gap in the row of segments.
 
-**Script.** `lower_limit_stalls_log.py`: still fails, in one run after each of the two changes, on busy cores and with [receipts](013-fresh-damage-passes-for-torn.md). It was not run again without them. No block was lost. With the chores bounded, the first blocks came 11 s late, all at once.
-With both changes, blocks came up to 8 s late, and unevenly, until the old files were gone.
+**Tests.** `the_writer_waits_for_one_of_many_trims_and_a_later_one_spares_its_file`, `a_file_that_waits_to_go_becomes_the_next_spare` and `removals_leave_the_disk_to_commits_in_between_unless_someone_waits_for_them`, each of which I saw fail without its fix. `a_lower_limit_holds_new_records_up_for_one_commit` ran only with its own. Only the script shows the larger commits.
 
-**What is left,** by inference: each removal syncs the file system's journal, and commits to a fresh file need that journal too, so they slow down for as long as files are removed. Pausing between removals, and reusing the next doomed file as the spare, are untried.
+**Script.** `lower_limit_stalls_log.py` passed three times of three.
 
-**Cost.** The folder comes down to its new limit a little later.
+**Cost.** The folder comes down to its new limit later: by about 0.6 s for each file on that drive.

@@ -111,7 +111,8 @@ pub struct Ledger {
     pub(crate) sequencer: Sequencer,
     pub(crate) journal: Journal,
     marks: Vec<Mark>,
-    commit_bytes: usize,
+    log_options: Options,
+    syncs_per_commit: u64,
     /// A commit has found the disk full, and no other begins until it is durable.
     pub(crate) is_retrying: bool,
     pub(crate) pace: Pace,
@@ -169,7 +170,8 @@ impl Ledger {
             sequencer,
             journal: Journal { log, appended: Vec::new(), signers: Signers::default() },
             marks,
-            commit_bytes: largest_commit_bytes(settings.log),
+            log_options: settings.log,
+            syncs_per_commit: 1,
             is_retrying: false,
             pace: Pace::default(),
             notices: Notices::default(),
@@ -249,6 +251,7 @@ impl Ledger {
     /// See [`Log::write_receipts`]. [`Ledger::start`] does this by itself.
     pub fn write_receipts(&mut self) {
         self.journal.log.write_receipts();
+        self.syncs_per_commit = 2;
     }
 
     /// See [`Log::reserve_buffer`].
@@ -296,7 +299,9 @@ impl Ledger {
 
     /// Whether to commit before applying more. Larger commits would take the log past its limit.
     pub fn commit_is_due(&self) -> bool {
-        !self.journal.appended.is_empty() && self.journal.log.pending_bytes() >= self.commit_bytes
+        !self.journal.appended.is_empty()
+            && self.journal.log.pending_bytes()
+                >= largest_commit_bytes(self.log_options, self.syncs_per_commit)
     }
 
     /// The records that have become durable since any were last returned.
@@ -343,8 +348,9 @@ impl Ledger {
 }
 
 /// Slow syncs need large commits to keep up, and a commit may take the log past its limit for a moment.
-fn largest_commit_bytes(log: Options) -> usize {
-    (log.limit_bytes / 512).clamp(log.segment_bytes / 16, log.segment_bytes / 4) as usize
+fn largest_commit_bytes(log: Options, syncs_per_commit: u64) -> usize {
+    let per_sync = (log.limit_bytes / 512).max(log.segment_bytes / 16);
+    (per_sync * syncs_per_commit).min(log.segment_bytes / 4) as usize
 }
 
 /// Reads the newest checkpoint, and the records of every slot that it does not call closed.

@@ -31,6 +31,11 @@ const FILL_PAUSE: Duration = Duration::from_millis(2);
 /// file is then only partly filled when it is needed, and commits and readers get the disk instead.
 const FILL_PAUSE_PER_WRITE: u32 = 4;
 
+/// Each removal takes two flushes of the disk, and commits wait behind those. So when many files must
+/// go, the pause after one is this many times as long as its removal.
+const PAUSE_PER_REMOVAL: u32 = 8;
+const LONGEST_REMOVAL_PAUSE: Duration = Duration::from_secs(1);
+
 pub enum Chore {
     /// Writes a sealed segment's index, and cuts off its file's unused room if `shrink_to` is given.
     Close { segment: u64, extent: Extent, index: Arc<Index>, shrink_to: Option<u64> },
@@ -75,6 +80,9 @@ struct Worker {
     work: Arc<Work>,
     gauge: Gauge,
     saved_peak_bytes: u64,
+    limit_bytes: u64,
+    /// By the disk's clock, when the pause after the last removal ends.
+    next_removal: Duration,
 }
 
 #[derive(Default)]
@@ -113,11 +121,16 @@ impl Keeper {
         if let Some(file) = spare {
             work.adopt(file)?;
         }
-        let worker = Worker { work: work.clone(), gauge, saved_peak_bytes };
+        let (limit_bytes, next_removal) = (options.limit_bytes, Duration::ZERO);
+        let worker =
+            Worker { work: work.clone(), gauge, saved_peak_bytes, limit_bytes, next_removal };
         Ok(Self { work, worker: Task::new(worker, |worker| worker.step(true)) })
     }
 
     pub fn assign(&mut self, chore: Chore) {
+        if let Chore::Prepare { segment, .. } = chore {
+            self.work.reuse_next_trim_as(segment);
+        }
         self.work.chores.lock().push_back(chore);
         match self.work.folder.disk.allows_threads() {
             true => self.worker.wake_after(Duration::ZERO),
@@ -130,9 +143,9 @@ impl Keeper {
         self.do_chores(false);
     }
 
-    fn do_chores(&self, may_fill: bool) {
+    fn do_chores(&self, in_background: bool) {
         let mut worker = self.worker.lock();
-        while worker.step(may_fill).is_some() {}
+        while worker.step(in_background).is_some() {}
     }
 
     /// Hands over the file for `segment`, making it now if it was not prepared. Otherwise this waits
@@ -143,6 +156,7 @@ impl Keeper {
         let is_due =
             || self.work.spare.lock().is_none() && self.work.retired.load(SeqCst) == retired;
         if is_due() {
+            self.work.reuse_next_trim_as(segment);
             let mut worker = self.worker.lock();
             while is_due() && worker.step(false).is_some() {}
         }
@@ -169,13 +183,16 @@ impl Drop for Keeper {
 
 impl Worker {
     /// Does one chore, or one write of a filling. Returns the pause before the next step, if any is left.
-    fn step(&mut self, may_fill: bool) -> Option<Duration> {
+    fn step(&mut self, in_background: bool) -> Option<Duration> {
         if self.work.failure.lock().is_some() {
             return None;
         }
-        let outcome = match self.work.go_on_filling(may_fill) {
+        let outcome = match self.work.go_on_filling(in_background) {
             Some(outcome) => outcome,
             None => {
+                if let Some(pause) = self.pause_before_removal().filter(|_| in_background) {
+                    return Some(pause);
+                }
                 let chore = self.work.chores.lock().pop_front()?;
                 self.run(chore).map(|()| Duration::ZERO)
             }
@@ -190,6 +207,16 @@ impl Worker {
         Some(Duration::ZERO)
     }
 
+    /// A crowded disk needs its room at once.
+    fn pause_before_removal(&self) -> Option<Duration> {
+        let Folder { disk, room, .. } = &self.work.folder;
+        let is_next =
+            matches!(self.work.chores.lock().front()?, Chore::Retire { reuse_as: None, .. });
+        (is_next && disk.allows_threads() && room.shares().allowed_bytes >= self.limit_bytes)
+            .then(|| self.next_removal.saturating_sub(disk.now()))
+            .filter(|pause| !pause.is_zero())
+    }
+
     fn run(&mut self, chore: Chore) -> Result<(), LogError> {
         let work = &self.work;
         match chore {
@@ -198,7 +225,15 @@ impl Worker {
                 shrink_to.map_or(Ok(()), |len| work.folder.segment(segment)?.truncate(len))
             }
             Chore::RestoreIndex { segment } => work.restore_index(segment),
-            Chore::Retire { segments, reuse_as } => work.retire(segments, reuse_as),
+            Chore::Retire { segments, reuse_as } => {
+                let (disk, began) = (&work.folder.disk, work.folder.disk.now());
+                work.retire(segments, reuse_as)?;
+                let ended = disk.now();
+                // A disk that hung for long must not keep its files for longer still.
+                let pause = ((ended - began) * PAUSE_PER_REMOVAL).min(LONGEST_REMOVAL_PAUSE);
+                self.next_removal = ended + pause;
+                Ok(())
+            }
             Chore::Measure { log_bytes, now } => {
                 let log_bytes = log_bytes + work.spare.lock().as_ref().map_or(0, |it| it.size);
                 let peak = self.gauge.measure(&*work.folder.disk, log_bytes, now);
@@ -229,6 +264,17 @@ impl Worker {
 }
 
 impl Work {
+    /// After the limit was lowered, a new file would come only after all the old ones have gone. And each
+    /// commit to it would wait for the file system's journal, which the removals keep busy.
+    fn reuse_next_trim_as(&self, segment: u64) {
+        let mut chores = self.chores.lock();
+        let next = chores.iter_mut().find_map(|chore| match chore {
+            Chore::Retire { reuse_as, .. } => Some(reuse_as),
+            _ => None,
+        });
+        next.into_iter().for_each(|reuse_as| *reuse_as = Some(segment));
+    }
+
     fn take_spare(&self, segment: u64) -> Result<Spare, LogError> {
         let mut making = self.making.lock();
         let Spare { file, size } = self.prepare(segment)?;
@@ -287,7 +333,10 @@ impl Work {
             *self.unretired.lock() = Some(segment);
             // The writer may have made that file itself meanwhile.
             let making = reuse_as.is_some().then(|| self.making.lock());
-            let is_free = |spare| making.as_ref().is_some_and(|it| spare >= it.taken_below);
+            let is_free = |spare| {
+                making.as_ref().is_some_and(|it| spare >= it.taken_below)
+                    && self.spare.lock().is_none()
+            };
             // On a full disk even a rename can fail, and removing is what helps.
             let reused = (reuse_as.take())
                 .filter(|&spare| is_free(spare) && self.folder.rename(segment, spare).is_ok());
@@ -362,6 +411,37 @@ mod tests {
             (folder.segment_size(10).unwrap(), keeper.spare_bytes()),
             (BLOCK_BYTES as u64, 0)
         );
+    }
+
+    #[test]
+    fn a_file_that_waits_to_go_becomes_the_next_spare() {
+        let folder = Folder::open_or_create(Arc::new(SimDisk::new(1)), 7).unwrap();
+        let block = Blocks::zeroed(BLOCK_BYTES);
+        (0..10).for_each(|it| folder.segment_or_create(it).unwrap().write(0, &block).unwrap());
+        let mut keeper = Keeper::new(folder.clone(), Options::new(7, 1 << 20), None).unwrap();
+        let trim = |it| Chore::Retire { segments: it..it + 1, reuse_as: None };
+        keeper.work.chores.lock().extend((0..8).map(trim));
+        assert_eq!(keeper.take_spare(10).unwrap().size, BLOCK_BYTES as u64);
+        keeper.assign(Chore::Prepare { segment: 11, fill: false });
+        assert_eq!(keeper.spare_bytes(), BLOCK_BYTES as u64);
+        assert_eq!(list_segments(&*folder.disk).unwrap(), [8, 9, 10, 11]);
+    }
+
+    #[test]
+    fn removals_leave_the_disk_to_commits_in_between_unless_someone_waits_for_them() {
+        // A millisecond passes between any two readings of the clock.
+        let mut times = (0..).map(Duration::from_millis);
+        let disk = Arc::new(SimDisk::new(1).with_threads(move || times.next().unwrap()));
+        let folder = Folder::open_or_create(disk, 7).unwrap();
+        (0..4).for_each(|segment| _ = folder.segment_or_create(segment).unwrap());
+        let mut keeper = Keeper::new(folder.clone(), Options::new(7, 1 << 20), None).unwrap();
+        let trim = |it| Chore::Retire { segments: it..it + 1, reuse_as: None };
+        keeper.work.chores.lock().extend((0..3).map(trim));
+        let pauses = [(); 2].map(|()| keeper.worker.lock().step(true).unwrap());
+        assert!(pauses[1] > Duration::ZERO);
+        assert_eq!(list_segments(&*folder.disk).unwrap(), [1, 2, 3]);
+        keeper.finish();
+        assert_eq!(list_segments(&*folder.disk).unwrap(), [3]);
     }
 
     #[test]

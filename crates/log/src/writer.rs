@@ -524,6 +524,12 @@ impl Log {
             + segment_bytes
     }
 
+    /// Like [`Self::reserved_bytes`]. While a trim is due no spare is made, so only one that exists counts.
+    pub fn taken_bytes(&self) -> u64 {
+        let unmade = self.options.segment_bytes.saturating_sub(self.keeper.spare_bytes());
+        self.reserved_bytes() - if self.is_over_limit() { unmade } else { 0 }
+    }
+
     fn is_over_limit(&self) -> bool {
         !self.sealed_sizes.is_empty()
             && self.reserved_bytes() > self.folder.room.shares().allowed_bytes

@@ -38,6 +38,7 @@ pub struct LedgerThread {
     unlinked: OldPackets,
     /// Each waits until the log is durable up to its position.
     answers: VecDeque<(Position, Answer)>,
+    oldest_segment: u64,
 }
 
 impl LedgerThread {
@@ -53,8 +54,9 @@ impl LedgerThread {
         };
         let page_supply = (!footprint::is_small(&core.settings)).then(|| Task::new((), supply));
         let unlinked = OldPackets::new(core.clone(), parent_block);
+        let (answers, oldest_segment) = (VecDeque::new(), core.reader.segments().start);
         let mut this =
-            Self { core, ledger, summaries, page_supply, unlinked, answers: VecDeque::new() };
+            Self { core, ledger, summaries, page_supply, unlinked, answers, oldest_segment };
         match this.step() {
             Err(error) if !error.is_disk_full() => Err(error),
             _ => Ok(this),
@@ -211,6 +213,11 @@ impl LedgerThread {
             }
             self.summaries.note_commit();
             core.commits.send_replace(());
+        }
+        let oldest = self.core.reader.segments().start;
+        if std::mem::replace(&mut self.oldest_segment, oldest) != oldest {
+            self.core.history.lock().log.bytes = self.ledger.log().taken_bytes();
+            crate::monitor::summary::note_trim(&self.core);
         }
         self.give_answers();
     }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::bulk::{BULK_READ_BYTES, BulkBuffers, memory_for_read};
@@ -29,6 +29,8 @@ const GENTLE_READ_BYTES: usize = 256 << 10;
 const BTRFS: u32 = 0x9123_683E;
 /// `XFS_SUPER_MAGIC`.
 const XFS: u32 = 0x5846_5342;
+/// `EXT4_SUPER_MAGIC`.
+const EXT4: u32 = 0xEF53;
 
 const RESERVE_NAME: &str = "reserve";
 const RESERVE_BYTES: u64 = 4 << 20;
@@ -41,8 +43,7 @@ pub struct RealDisk {
     folder: File,
     writable: bool,
     direct: bool,
-    /// Btrfs may take a direct write through the page cache, and does not say so.
-    hides_buffering: bool,
+    file_system: Option<u32>,
     opened: Instant,
     bulk_buffers: Arc<BulkBuffers>,
 }
@@ -83,8 +84,7 @@ impl RealDisk {
     fn new(path: PathBuf, opened: io::Result<File>) -> Result<Self, LogError> {
         match opened {
             Ok(folder) => Ok(Self {
-                hides_buffering: rustix::fs::fstatfs(&folder)
-                    .is_ok_and(|it| it.f_type as u32 == BTRFS),
+                file_system: rustix::fs::fstatfs(&folder).ok().map(|it| it.f_type as u32),
                 path,
                 folder,
                 writable: false,
@@ -117,7 +117,7 @@ impl RealDisk {
     /// Runs `create`, which makes one empty file. XFS refuses that on a nearly full disk, whatever the
     /// log frees for another program to take. So there the folder keeps a reserve, to give up just before.
     pub fn with_reserve<T>(&self, mut create: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        let is_xfs = rustix::fs::fstatfs(&self.folder).is_ok_and(|it| it.f_type as u32 == XFS);
+        let is_xfs = self.file_system == Some(XFS);
         let open = || self.open_at(RESERVE_NAME, OFlags::CREATE | OFlags::RDWR).ok();
         let Some(reserve) = is_xfs.then(open).flatten() else { return create() };
         let (mut created, mut left) = (create(), reserve.metadata()?.len());
@@ -155,11 +155,21 @@ impl RealDisk {
         let file = self.open_at(name, flags | access)?;
         let direct = self.direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         Ok(Arc::new(RealFile {
+            hides_buffering: !self.honours_direct(&file),
             file,
             direct: direct.into(),
-            hides_buffering: self.hides_buffering,
             bulk_buffers: self.bulk_buffers.clone(),
         }))
+    }
+
+    /// Many file systems accept `O_DIRECT` and still use the page cache, as ext4 does for an encrypted
+    /// file. Since Linux 6.1, statx(2) says which files have real direct I/O. Btrfs may buffer any write.
+    fn honours_direct(&self, file: &File) -> bool {
+        let stated = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok();
+        match stated.filter(|it| it.stx_mask & StatxFlags::DIOALIGN.bits() != 0) {
+            Some(stated) => stated.stx_dio_offset_align > 0 && self.file_system != Some(BTRFS),
+            None => matches!(self.file_system, Some(EXT4 | XFS)),
+        }
     }
 }
 

@@ -232,3 +232,23 @@ fn a_checkpoint_that_fills_its_segment_leaves_room_for_records() {
     }
     assert!((8..=10).contains(&commits), "{commits} commits of a block each, for half a segment");
 }
+
+#[test]
+fn a_spare_that_the_next_trim_will_give_is_not_counted_as_taken() {
+    let mut log = open(&SimDisk::new(1)).unwrap();
+    let mut trims = 0;
+    for _ in 0..200 {
+        if log.wants_new_segment() {
+            log.start_segment("checkpoint".into());
+        }
+        log.append(b"meta", vec![1; 3000].into());
+        log.commit().unwrap();
+        assert!(log.taken_bytes() <= TINY.limit_bytes, "{}", log.taken_bytes());
+        if let Some(segment) = log.segment_to_trim() {
+            assert!(log.reserved_bytes() > TINY.limit_bytes);
+            log.trim_through(segment).unwrap();
+            trims += 1;
+        }
+    }
+    assert!(trims > 3);
+}

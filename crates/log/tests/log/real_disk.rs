@@ -136,3 +136,12 @@ fn many_segments_are_listed_in_order_and_a_failure_ends_the_listing() {
     let listed = reader.visit_entries(3, |entry| Err(LogError::NoRecord(entry.position)));
     assert!(matches!(listed, Err(LogError::NoRecord(position)) if position.segment() == 3));
 }
+
+#[test]
+fn writes_do_not_overlap_where_direct_io_goes_through_the_page_cache() {
+    use keelway_log::Disk;
+    // A tmpfs accepts `O_DIRECT` since Linux 6.6.
+    let Ok(folder) = tempfile::tempdir_in("/dev/shm") else { return };
+    let disk = RealDisk::open(folder.path()).unwrap();
+    assert!(!disk.open_or_create("file").unwrap().allows_overlap());
+}

@@ -53,7 +53,7 @@ impl History {
         now: Now,
     ) {
         self.sync_latency.record(sync_time);
-        self.log.bytes = ledger.log().reserved_bytes();
+        self.log.bytes = ledger.log().taken_bytes();
         self.log.next_seq = ledger.sequencer().next_seq();
         let chain = self.chain.clone();
         let mut chain = chain.lock();

@@ -15,6 +15,12 @@ const ROUND: Duration = Duration::from_secs(10);
 /// How many of the oldest records are searched for a time.
 const FIRST_RECORDS: usize = 16;
 
+/// Has the status follow a trim.
+pub fn note_trim(core: &Arc<Core>) {
+    let core = Arc::downgrade(core);
+    keelway_pool::spawn(Queue::Upkeep, move || _ = core.upgrade().map(|it| note_log_start(&it)));
+}
+
 pub async fn run(core: Arc<Core>) {
     let recalling = core.clone();
     tokio::spawn(async move { super::chain::recall(&recalling).await });
@@ -82,6 +88,8 @@ fn note_log_start(core: &Core) -> Option<()> {
     let first_seq = Checkpoint::read(&core.reader, segment).ok()?.sequencer.next_seq;
     let unix_us = first_time(&core.reader, segment);
     let log = &mut core.history.lock().log;
+    // A look that began after this one may have ended before it.
+    (first_seq >= log.oldest_seq).then_some(())?;
     log.oldest_seq = first_seq;
     log.oldest_unix_ms = Some(unix_us? / 1000);
     Some(())

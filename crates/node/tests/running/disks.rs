@@ -114,6 +114,25 @@ fn the_limit_is_lowered_to_a_small_disk() {
 }
 
 #[tokio::test]
+async fn the_status_of_a_full_log_follows_each_trim() {
+    let (mut rig, _disk) = rig_with_disk();
+    rig.settings.log_limit = Size::mib(2);
+    let (node, mut trims) = (rig.start(), std::collections::BTreeSet::new());
+    let began = std::time::Instant::now();
+    for slot in TIP - 100..TIP {
+        node.submit_fragments(rig.block(slot, 2).fragments()).await.unwrap();
+        wait_for(&node, |status| status.last_block_slot == Some(slot));
+        // One patience for all of them, since a slow round would also get there in the end.
+        assert!(began.elapsed() < PATIENCE, "still waiting, after {trims:?}");
+        if let Err(Refusal::TooOld { oldest_seq, .. }) = node.subscribe(Start::Slot(1)).await {
+            wait_for(&node, |status| status.log.unwrap().oldest_seq >= oldest_seq);
+            trims.insert(oldest_seq);
+        }
+    }
+    assert!(trims.len() > 5, "{trims:?}");
+}
+
+#[tokio::test]
 async fn a_write_that_hangs_fails_the_health_check_and_names_the_disk() {
     let (mut rig, started) = (Rig::new(2), std::time::Instant::now());
     let disk = rig.disk.insert(SimDisk::new(1).with_threads(move || started.elapsed())).clone();

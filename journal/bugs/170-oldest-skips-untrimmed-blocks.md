@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** In a full log, `oldest` began after a *head start*, the part that is next to be trimmed. It can't know whether a trim will come.
 
-**Fix.** `oldest` now begins at the oldest segment of any log, and the cursor notes where the head start ends. While trimming has got no further than that, an overtaken consumer gets what `gap_if_too_old` gives. Past it, it gets `too_old` as before.
+**Fix.** `oldest` now begins at the oldest segment of any log, and the cursor notes where the head start ends. While trimming has got no further than that, an overtaken consumer gets a `gap` for the trimmed slots, and `lost` for one that it had open. Past it, it gets `too_old` as before.
 
 | Option | Verdict |
 | --- | --- |
@@ -16,8 +16,11 @@ Status: fixed
 | Size the head start by the write rate | A log that gets busy a moment later refuses the consumer. |
 | Begin at the oldest, and give a `gap` when overtaken there | Chosen. It holds for a log that has trimmed too. |
 
+**What failed.** At first such a consumer also got a second head start, as with `gap_if_too_old`. The audit showed it losing a slot that the log still kept, so it now gives up only what was trimmed.
+The audit also held that only a consumer that asks for gaps is told `lost`. It now allows that for a start at `oldest` too, where it allowed `too_old`, and only for slots that the window had admitted by that start.
+
 **Tests.** `a_start_at_the_oldest_gives_every_whole_slot_of_a_full_log` and `a_trim_of_the_head_start_is_named_in_a_gap_and_a_later_one_is_too_old`. I saw both fail without the fix. The two tests of bug 45 pass unchanged.
 
 **Script.** `oldest_skips_untrimmed_blocks.py` passes, and so does that of bug 45.
 
-**Cost.** On a busy, full log, a new consumer may get a `gap` and some `late` events just after its start. One that is never overtaken stays closer to the trim than before. A cursor grows by a few bytes.
+**Cost.** On a busy, full log, a new consumer may get a `gap` or a `lost` just after its start. One that is never overtaken stays closer to the trim than before. A cursor grows by a few bytes.

@@ -147,8 +147,8 @@ fn at_oldest(log: &LogReader, now: Present) -> Result<Place, Fault> {
 
 /// Goes on from `least_seq` or the oldest event, and gives up the slots that began earlier.
 ///
-/// A consumer that has lost whole slots also gives up those of the head start. It still reads their
-/// events, which costs little, so that the blocks among them come as `late`.
+/// A consumer that asked for gaps and has lost whole slots also gives up those of the head start. It still
+/// reads their events, which costs little, so that the blocks among them come as `late`.
 pub(crate) fn past_trim(
     log: &LogReader,
     mut cursor: Cursor,
@@ -161,7 +161,7 @@ pub(crate) fn past_trim(
         return Err(Fault::lacking_before(log, oldest));
     }
     cursor.skip_slots_before(&trimmed, tip);
-    if cursor.lacks_slots_before(&trimmed) {
+    if if_too_old == IfTooOld::Gap && cursor.lacks_slots_before(&trimmed) {
         cursor.skip_slots_before(&oldest_lasting(log, 0)?.1, tip);
     }
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)

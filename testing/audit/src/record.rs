@@ -256,6 +256,17 @@ pub struct Life {
     pub entries: Vec<Entry>,
 }
 
+impl Life {
+    /// Whether a trim may end this slot for the consumer, in place of `too_old`. One that started at
+    /// the oldest accepts that only for the slots that the log may have held by then.
+    pub fn accepts_trim_of(&self, slot: u64, record: &Record) -> bool {
+        let opened = self.entries.iter().find(|it| matches!(it.seen, Seen::Opened { .. }));
+        let was_admitted = opened.is_some_and(|it| slot <= record.chain.slot_at(it.at_us) + 16);
+        let joined_at_oldest = matches!(self.start, Start::Oldest(_)) && self.role != Role::Prompt;
+        self.role.accepts_trims() || (joined_at_oldest && was_admitted)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Entry {
     pub at_us: u64,

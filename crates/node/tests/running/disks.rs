@@ -185,8 +185,16 @@ async fn commits_overlap_on_a_slow_disk_and_nobody_learns_of_one_before_it_is_du
     subscriber.next_batch().await.unwrap();
     for slot in TIP - 10..TIP {
         let (block, hang) = (rig.block(slot, 3), device.gate.lock());
-        for set in block.fragments().chunks(64) {
+        for (before, set) in block.fragments().chunks(64).enumerate() {
             node.submit_fragments(set.to_vec()).await.unwrap();
+            // On busy cores its commit may begin late. At a file's end it can't begin at all.
+            let since = std::time::Instant::now();
+            while device.most_in_flight.load(SeqCst) < 3
+                && device.in_flight.load(SeqCst) <= before
+                && since.elapsed() < Duration::from_secs(2)
+            {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
             assert!(tokio::time::timeout(moment, node.flush()).await.is_err());
         }
         assert!(tokio::time::timeout(moment, subscriber.next_batch()).await.is_err());

@@ -169,7 +169,8 @@ fn a_trim_of_the_head_start_is_named_in_a_gap_and_a_later_one_is_too_old() {
     step_through(&mut resumed, &node);
     for consumer in [live, resumed] {
         let [gap] = &consumer.gaps[..] else { panic!("{:?}", consumer.gaps) };
-        assert_eq!(*gap.start(), first);
+        let trimmed = keelway_ledger::Checkpoint::read(&node.log(), node.log().segments().start);
+        assert_eq!(*gap, first..=trimmed.unwrap().sequencer.highest_begun().unwrap());
         consumer.assert_has_blocks(gap.end() + 1..slots.start);
     }
     node.send_blocks(slots.take(10));

@@ -29,7 +29,7 @@ pub(super) fn no_false_gap(
         let (first, last) = (gap.first_slot, gap.last_slot);
         let tip = record.chain.slot_at(if got.seq > 0 { got.unix_us } else { at_us });
         // A short log can trim a slot that is still in the window.
-        let trimmed = got.seq == 0 && life.role.accepts_trims() && !scenario.long_log;
+        let trimmed = got.seq == 0 && life.accepts_trim_of(last, record) && !scenario.long_log;
         // One that joins a stream in its middle is told of the slots that had ended before it came.
         let joined = life.entries.iter().find(|it| matches!(it.seen, Seen::Opened { .. }));
         let was_before = got.seq == 0

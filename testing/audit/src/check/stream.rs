@@ -128,7 +128,11 @@ impl<'a> Reader<'a, '_> {
             let own = match (&got.kind, &self.life.start) {
                 (Some(Kind::Abandoned(it)), Start::Live(_)) if it.reason == "lost" => true,
                 (Some(Kind::Abandoned(it)), _) if it.reason == "conflict" => self.log_changed,
-                (Some(Kind::Abandoned(it)), _) => is_own(&it.reason) && cut_short,
+                (Some(Kind::Abandoned(it)), _) => {
+                    let is_trim =
+                        it.reason == "lost" && self.life.accepts_trim_of(it.slot, self.record);
+                    is_own(&it.reason) && (cut_short || is_trim)
+                }
                 (Some(Kind::Gap(_)), _) => cut_short || self.life.role != Role::Prompt,
                 _ => false,
             };
@@ -145,11 +149,12 @@ impl<'a> Reader<'a, '_> {
                     Start::FromSlot(from) => slot >= from,
                     _ => reading(slot),
                 });
-                let named =
-                    skipped.slot().is_some_and(|slot| match self.life.role.accepts_trims() {
+                let named = skipped.slot().is_some_and(|slot| {
+                    match self.life.accepts_trim_of(slot, self.record) {
                         true => self.ended.contains(slot),
                         false => self.ended.in_gap(slot),
-                    });
+                    }
+                });
                 let kept = !wanted || self.log_changed || named;
                 hold!(self.findings, "no-skip", kept, "{who} was not given {skipped}");
             }

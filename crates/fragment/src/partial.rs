@@ -57,6 +57,10 @@ pub struct PartialSet {
     any_parity: Option<u8>,
     /// From `any_parity`, and kept here so that asking for it touches no fragment.
     coding: Option<Coding>,
+    /// Likewise from the first fragment, and from `last_data`.
+    key: SetKey,
+    signature: Signature,
+    ends_block: bool,
 }
 
 impl PartialSet {
@@ -70,6 +74,9 @@ impl PartialSet {
             last_data: None,
             any_parity: None,
             coding: None,
+            key: first.fragment().key(),
+            signature: *first.fragment().signature(),
+            ends_block: false,
         };
         set.store(first.fragment(), &first.0.path);
         set
@@ -96,7 +103,7 @@ impl PartialSet {
 
     /// The name of the set.
     pub fn key(&self) -> SetKey {
-        self.first().key()
+        self.key
     }
 
     /// The signed root.
@@ -106,7 +113,7 @@ impl PartialSet {
 
     /// The first fragment's signature.
     pub fn signature(&self) -> &Signature {
-        self.first().signature()
+        &self.signature
     }
 
     /// The positions that are held.
@@ -141,6 +148,11 @@ impl PartialSet {
         self.last_data.map(|position| self.at(position).0)
     }
 
+    /// That fragment's position, and whether it has the end marker.
+    pub fn data_end(&self) -> Option<(u8, bool)> {
+        self.last_data.map(|position| (position, self.ends_block))
+    }
+
     /// The parity fragment that came first.
     pub fn any_parity(&self) -> Option<Fragment<'_>> {
         self.any_parity.map(|position| self.at(position).0)
@@ -171,12 +183,12 @@ impl PartialSet {
     /// The fragment's path, if every node of its own proof is right for this root.
     fn path_to_root(&self, hashed: &Hashed) -> Option<Path> {
         let fragment = hashed.fragment();
-        if fragment.height() != self.first().height() {
+        let (position, proof) = (fragment.position(), fragment.proof());
+        let (relative, relative_path) = self.at(self.positions.closest_relative(position)?);
+        if fragment.height() != relative.height() {
             let rooted = hashed.climb();
             return (*rooted.root() == self.root).then_some(rooted.path);
         }
-        let (position, proof) = (fragment.position(), fragment.proof());
-        let (relative, relative_path) = self.at(self.positions.closest_relative(position)?);
         let Some(fork) = (position ^ relative.position()).checked_ilog2() else {
             return (hashed.leaf == relative_path[0] && proof == relative.proof())
                 .then_some(*relative_path);
@@ -227,6 +239,7 @@ impl PartialSet {
         self.arrival_of[usize::from(position)] = count as u8;
         if fragment.is_data() {
             self.last_data = self.last_data.max(Some(position));
+            self.ends_block |= fragment.ends_block();
         } else {
             self.any_parity.get_or_insert(position);
             self.coding = fragment.coding();

@@ -132,7 +132,7 @@ pub(crate) struct Incomplete {
     pub parity_hint: Option<u32>,
     /// Codings still to try against the root, likeliest last.
     pub untried: Vec<Coding>,
-    reported: Option<Claim>,
+    reported: Option<Outline>,
     /// Whether it has a place in the queue of reports.
     is_announced: bool,
     /// Names that place. It differs for each opening, and after each claim.
@@ -145,7 +145,24 @@ pub(crate) struct Incomplete {
 /// When a set was opened, and how many were before it.
 type Age = (Duration, u64);
 
+/// All of a set's claim that a further fragment can change. It is known without reading any fragment,
+/// since those have left the cache if a set's packets come far apart.
+#[derive(Clone, Copy, PartialEq)]
+struct Outline {
+    has_parity: bool,
+    /// `None` without data.
+    ends_block: Option<bool>,
+    /// The highest data position, until parity gives k.
+    last_data: Option<u8>,
+}
+
 impl Incomplete {
+    fn outline(&self) -> Outline {
+        let (has_parity, (last_data, ends_block)) =
+            (self.partial.coding().is_some(), self.partial.data_end().unzip());
+        Outline { has_parity, ends_block, last_data: last_data.filter(|_| !has_parity) }
+    }
+
     /// The widest data fragment and any parity fragment show all that is known of a set.
     pub fn facts(&self) -> Witnessed {
         let fragments = self.partial.last_data().into_iter().chain(self.partial.any_parity());
@@ -164,7 +181,9 @@ impl Incomplete {
     /// it goes quiet, or a set that comes slowly would cost a claim for each fragment.
     pub fn has_urgent_news(&self) -> bool {
         !self.is_announced
-            && self.reported.is_none_or(|old| old != Claim { least_k: old.least_k, ..self.claim() })
+            && self
+                .reported
+                .is_none_or(|old| old != Outline { last_data: old.last_data, ..self.outline() })
     }
 
     /// A place in the queue for the set's news, unless it has one. The claim is made when its turn comes,
@@ -174,7 +193,7 @@ impl Incomplete {
     }
 
     pub fn has_waiting_claim(&self) -> bool {
-        self.is_announced && self.reported != Some(self.claim())
+        self.is_announced && self.reported != Some(self.outline())
     }
 
     /// What takes the place that the set announced, unless a claim has been made since, as for a
@@ -192,8 +211,8 @@ impl Incomplete {
 
     /// What the sequencer has not yet been told.
     pub fn new_claim(&mut self) -> Option<Report> {
-        let claim = Some(self.claim());
-        (std::mem::replace(&mut self.reported, claim) != claim).then(|| {
+        let outline = Some(self.outline());
+        (std::mem::replace(&mut self.reported, outline) != outline).then(|| {
             (self.is_announced, self.ticket) = (false, self.ticket + 1);
             Report::Claim { facts: self.facts(), held: self.partial.held() }
         })

@@ -331,11 +331,13 @@ impl Worker {
     fn finish_batch(&mut self, now: Duration) {
         let mut owner = self.shared.owner();
         owner.advance(now);
-        for set in owner.take_recoverable(now) {
+        // These are freed after the lock, since pages may go back to the system.
+        let recovered = owner.take_recoverable(now);
+        for set in &recovered {
             drop(owner);
             let verdict = set.partial.recover(&mut self.workspace);
             owner = self.shared.owner();
-            owner.finish_recovery(&set, verdict, &mut self.workspace);
+            owner.finish_recovery(set, verdict, &mut self.workspace);
         }
         owner.run_timers(now);
         let mut leaves = 0;
@@ -350,5 +352,6 @@ impl Worker {
         owner.finish_batch(now);
         owner.counters += std::mem::take(&mut self.counters);
         self.relayed.append(&mut owner.relayed);
+        drop(owner);
     }
 }

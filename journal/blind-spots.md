@@ -33,6 +33,7 @@ It has no lying peers, failed syncs or clock jumps. It is written from the manua
 Six tests passed when they could not run, and the harness hid their message. They now write past it, so CI's last line names them. The tests of full XFS and btrfs are the check `full_disks`.
 
 Three tests of History asserted that a call took under 8 s. They now count the liar's slow answers that it asked for, at 1.8 s each, and allow four.
+A second reader found that weaker, since a call that waits without asking would pass. The time is bounded in virtual time, by `a_trickle_holds_history_up_for_five_seconds` and `a_slow_lister_is_not_waited_for_where_others_list_a_block`, but no longer on a real node.
 
 ## Tests that race
 

@@ -12,11 +12,9 @@ Found by a model testing the fixes of [the rank](../the-rank-of-a-node.md), befo
 
 **Not taken.** Holding back for a minute after peers report a takeover. It only moves the limit, and a node whose port opens late would wait as long.
 
-**Fix.** The old primary notes where most of its voters had the later takeover. If a node of 0.5.0 proves the key at that address, it counts as that takeover, and the old primary gives way.
+**Fix.** The old primary notes where most of its voters had the later takeover. If a node of 0.5.0 calls from there and [shows that it has that takeover](226-a-stand-in-and-an-old-node-both-give-way.md), the old primary gives way.
 So the old primary stands in while the two can't reach each other, as it does for a node of this version that is down.
-
-A node of 0.5.0 gives way once a member answers its probe. Both would be spares if that answer came first, so the rule holds only at the first meeting with each run. It is applied before the answer is made.
 
 **Test.** `a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins`. On real processes, the case passed with peers of either version, where the build before failed.
 
-**Cost.** A node of 0.5.0 that is started at that address with the key wins even on an empty folder. One behind a NAT needs `advertise` to be recognised.
+**Cost.** A node of 0.5.0 behind a NAT needs `advertise` to be recognised.

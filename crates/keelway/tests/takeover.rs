@@ -173,3 +173,22 @@ async fn a_restart_is_not_called_safe_while_a_start_would_refuse_the_settings() 
         }
     }
 }
+
+#[tokio::test]
+async fn a_key_that_came_through_a_pipe_holds_up_neither_a_reload_nor_a_takeover() {
+    const MEMBER: u8 = 9;
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, at, member) = (folder.path(), own_address(MEMBER), key(MEMBER).public());
+    Schedule::from_leaders([(100, member)]).write_file(folder.join("schedule.json")).unwrap();
+    std::fs::write(folder.join("peers"), format!("{member} {at} 5\n")).unwrap();
+    key(1).write_new(folder.join("own.json")).unwrap();
+    let (pipe, own) = (folder.join("pipe"), std::fs::read(folder.join("own.json")).unwrap());
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o600.into()).unwrap();
+    std::thread::spawn(|| std::fs::write(pipe, own));
+    let flags = format!("--peers peers --identity pipe --primary {member}");
+    let node = Node::start(folder, "node", at, 100, &flags).await;
+    until(async || node.client.force_identity(key(MEMBER).seed()).await.is_ok()).await;
+    assert_eq!(words_in(&folder.join("node/takeover")).len(), 3);
+    let reload = tokio::time::timeout(std::time::Duration::from_secs(60), node.client.reload());
+    reload.await.unwrap().unwrap();
+}

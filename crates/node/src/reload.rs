@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::net::UdpSocket;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -136,27 +137,39 @@ impl NodeHandle {
     }
 
     fn apply_files(&self, files: &mut ScheduleFiles) -> Result<ReloadReply, NodeError> {
-        let (old, reloads) = (&self.core.settings, &self.reloads);
+        let reloads = &self.reloads;
         let note_bad_file = |error: &NodeError| reloads.note_refusal(error, true);
         let (new, new_files) = self.read_files(files).inspect_err(note_bad_file)?;
+        let applied = self.apply(&new, new_files, files);
         // The node can run on with such settings, and must still get its next schedule.
         *reloads.start_fault.lock() = self.check_start(&new).err().map(|why| {
             tracing::warn!("a start would fail: {why}");
             format!("the last reload found that a start would fail: {why}")
         });
+        applied
+    }
+
+    fn apply(
+        &self,
+        new: &Settings,
+        new_files: ScheduleFiles,
+        files: &mut ScheduleFiles,
+    ) -> Result<ReloadReply, NodeError> {
+        let (old, reloads) = (&self.core.settings, &self.reloads);
+        let note_bad_file = |error: &NodeError| reloads.note_refusal(error, true);
         let schedule = new_files.applied_to(&self.core).map_err(|clash| {
             let cause = format!("{clash}; restart the node to change the first to the second");
             let path = new.schedule.first().cloned().unwrap_or_default();
             ScheduleError::File { path, cause }
         });
         let schedule = schedule.inspect_err(|error| reloads.note_refusal(error, false))?;
-        let peers = self.cluster.reload(&new).inspect_err(note_bad_file)?;
+        let peers = self.cluster.reload(new).inspect_err(note_bad_file)?;
         (*self.core.schedule.lock(), *files) = (Arc::new(schedule), new_files);
         reloads.note_refusal("", false);
 
         // Only a start joins or leaves a cluster.
         let keeps_peers = old.peers.is_some() == new.peers.is_some();
-        let mut need_restart = old.differences(&new);
+        let mut need_restart = old.differences(new);
         need_restart
             .retain(|name| !(RELOADED.contains(&&**name) || name == "peers" && keeps_peers));
         let schedule = status::schedule(&self.core);
@@ -185,7 +198,7 @@ impl NodeHandle {
                 cause,
             })?;
         }
-        if !self.reloads.reads_key {
+        if !self.reloads.reads_key || new.identity.as_deref().is_some_and(is_read_once) {
             return Ok(());
         }
         let key = new.identity.as_ref().map(Keypair::read).transpose()?;
@@ -207,4 +220,9 @@ impl NodeHandle {
         let files = known.read_again(&settings.schedule)?;
         Ok((settings, files))
     }
+}
+
+/// A key may be handed to a start through a pipe. Opening that again would wait for good.
+pub(crate) fn is_read_once(key_file: &Path) -> bool {
+    key_file.metadata().is_ok_and(|found| !found.is_file() && !found.is_dir())
 }

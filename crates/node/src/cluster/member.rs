@@ -21,6 +21,7 @@ use super::host::PeerHost;
 use super::last_seen::{self, LastSeenFile};
 use super::takeover::{Receipt, Record, TakeoverFile};
 use crate::core::Core;
+use crate::reload::is_read_once;
 use crate::{NodeError, Settings, SettingsSource};
 
 const NO_TIP: &str = "the host has not set the tip yet";
@@ -196,7 +197,9 @@ impl Member {
             _ = tokio::time::timeout(IDENTITY_READ_EVERY, self.has_taken_over.notified()).await;
             if self.takeover.depends_on_config() || self.directory.summary().role == Role::Spare {
                 let (source, takeovers) = (source.clone(), self.takeover.count());
-                let read = move || Keypair::read(source().ok()?.identity?).ok();
+                let read = move || {
+                    Keypair::read(source().ok()?.identity.filter(|it| !is_read_once(it))?).ok()
+                };
                 let key = keelway_pool::run(Queue::Upkeep, read).await;
                 self.takeover.note_config_read(key.map(|it| Arc::new(it) as _), takeovers);
             }

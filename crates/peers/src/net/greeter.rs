@@ -23,7 +23,7 @@ use super::greeting::{Credentials, Greeting, MOST_MOVES_TOLD, MOST_SPARES_TOLD, 
 use super::inquiries::{Inquiries, prefix};
 use super::pacing::ReportTimes;
 use super::permits::Permits;
-use super::rank::RankProof;
+use super::rank::{BY_A_MINORITY, RankProof};
 use super::state::{Location, State};
 use super::tls::{Connection, Ends};
 use super::wire::{Patience, Tcp, Wire};
@@ -43,6 +43,8 @@ pub(super) enum Speech {
     Probe,
     /// A probe that does not wait long.
     Glance,
+    /// A call in which it claims this takeover, to which a node with an earlier one gives way.
+    Dare(u64),
     /// It asks a member whether this key is its spare.
     Inquiry(PublicKey),
     /// It answers a call, which may have been an inquiry about a key.
@@ -177,13 +179,52 @@ impl Greeter {
         speech: Speech,
     ) -> io::Result<Greeting> {
         let patience = match speech {
-            Speech::Challenge(_) | Speech::Glance => Patience::Brief,
+            Speech::Challenge(_) | Speech::Glance | Speech::Dare(_) => Patience::Brief,
             _ => Patience::Full,
         };
         let speak = |ends| self.greeting(peer, ends, speech, peer, (self.tip)());
         let reply = self.wire.exchange(Holder { key: peer, address }, patience, &speak).await?;
         self.note(peer, address, &reply);
+        self.note_report(peer, &reply, matches!(speech, Speech::Canvass(_)));
         Ok(reply)
+    }
+
+    /// Keeps what another member's answer says of the last takeover of this node's key.
+    fn note_report(&self, peer: PublicKey, reply: &Greeting, is_vote: bool) {
+        let now = (self.directory.clock)();
+        self.directory.update(|state| {
+            // A new node inherits on one peer's word, so until it is settled only those drawn count.
+            let is_peer = peer != state.member && state.location(&peer).is_some();
+            if is_peer
+                && (is_vote || state.tenure.since > BY_A_MINORITY)
+                && state.role != Role::Spare
+            {
+                // No later than now, or a liar could give this node a takeover that none can follow.
+                let told = reply.moves.iter().find(|it| it.0 == state.member.0);
+                let told = told.map(|it| Location { address: it.1, takeover: it.2.min(now) });
+                state.note_report(peer, told);
+            }
+        });
+    }
+
+    /// A node of release 0.5.0 hides its takeover while it joins, and gives way once a member answers
+    /// it. So a stand-in first claims a takeover just below the one that it stands in for. A caller
+    /// that has that one stays, and any other becomes a spare before it replies.
+    async fn test_hidden_takeover(&self, me: PublicKey, address: SocketAddr, instance: u64) {
+        let hidden = self.directory.state().takeover_hidden_at(address, instance);
+        let reply = match hidden {
+            Some(number) => self.answers(me, address, Speech::Dare(number - 1)).await,
+            None => None,
+        };
+        let has_it = reply.is_some_and(|it| it.instance == instance);
+        self.directory.update(|state| match state.takeover_hidden_at(address, instance) {
+            Some(number) if has_it => {
+                state.step_down(number);
+                state.membership.last_seen.insert(me, address);
+                self.directory.role_changed.notify_one();
+            }
+            _ => state.tenure.turned_away = Some(instance),
+        });
     }
 
     /// Answers a greeting. An unlisted key gets no answer, unless it is a spare whose primary has moved.
@@ -211,6 +252,10 @@ impl Greeter {
         }
         let address = call.address(ends.remote);
         self.note(peer, address, &call);
+        let is_unranked = call.credentials.is_none() && call.role == Role::Member { takeover: 0 };
+        if is_unranked && peer == self.directory.identity() {
+            self.test_hidden_takeover(peer, address, call.instance).await;
+        }
         self.announced.lock().iter_mut().for_each(|it| it.note_call_of(peer));
         if call.instance != self.directory.state().instance {
             self.take_claim(peer, address, &call, ends);
@@ -327,12 +372,8 @@ impl Greeter {
                     state.set_location(peer, Location { address, takeover });
                 }
                 let is_rival = peer == state.identity() && state.role != Role::Spare;
-                let hidden = match theirs.credentials {
-                    None if is_rival => state.meet_unranked(theirs.instance, address),
-                    _ => None,
-                };
-                if is_rival && (hidden.is_some() || state.loses_to(theirs.rank())) {
-                    state.step_down(takeover.max(hidden.unwrap_or(0)));
+                if is_rival && state.loses_to(theirs.rank()) {
+                    state.step_down(takeover);
                     state.membership.last_seen.insert(peer, address);
                     self.directory.role_changed.notify_one();
                 }
@@ -403,6 +444,7 @@ impl Greeter {
             instance: rank.instance,
             role: match state.role {
                 Role::Spare => Role::Spare,
+                _ if let Speech::Dare(takeover) = speech => Role::Member { takeover },
                 _ => Role::Member { takeover: rank.takeover },
             },
             member: state.member.0,

@@ -310,7 +310,7 @@ impl Greeter {
                 tokio::spawn(async move { this.try_former_addresses(peer).await });
             }
             let reply = reply?;
-            self.note_rivals(me, peer, nonce, &reply)?;
+            self.note_rivals(me, nonce, &reply)?;
             if ask == 0 {
                 tokio::spawn(self.clone().follow_moves(reply.moves));
             }
@@ -358,14 +358,8 @@ impl Greeter {
     }
 
     /// Takes what a voter tells of other nodes with the key `me`. `None` if this node is out of the race.
-    fn note_rivals(
-        &self,
-        me: PublicKey,
-        voter: PublicKey,
-        nonce: u64,
-        reply: &Greeting,
-    ) -> Option<()> {
-        let (endpoint, now) = (self.directory.endpoint(), (self.directory.clock)());
+    fn note_rivals(&self, me: PublicKey, nonce: u64, reply: &Greeting) -> Option<()> {
+        let endpoint = self.directory.endpoint();
         let proof = reply.credentials.as_ref().and_then(|it| it.proof);
         let rival = proof.and_then(|proof| proof.check(nonce, &endpoint));
         self.directory.update(|state| {
@@ -375,12 +369,6 @@ impl Greeter {
                 self.directory.role_changed.notify_one();
                 return None;
             }
-            // No later than now, or a liar could give this node a takeover that none can follow.
-            let told = reply.moves.iter().find(|it| it.0 == me.0);
-            state.note_report(
-                voter,
-                told.map(|it| Location { address: it.1, takeover: it.2.min(now) }),
-            );
             Some(())
         })
     }

@@ -49,10 +49,10 @@ pub(super) struct Tenure {
     pub displaced: Option<SocketAddr>,
     /// The latest takeover that a peer has reported, which may be a lie.
     pub reported_takeover: u64,
-    /// Where each voter first had a later takeover than this node's, if it had one.
+    /// Where each peer last had a later takeover than this node's, if it had one.
     reported_at: BTreeMap<PublicKey, Option<SocketAddr>>,
-    /// The last run that this node has met of one with its key and of release 0.5.0 or earlier.
-    unranked_rival: Option<u64>,
+    /// A run of release 0.5.0 or earlier that this node has answered as the member. It will give way.
+    pub turned_away: Option<u64>,
     has_inherited: bool,
     /// The takeover of the node to which this one gave way.
     winners_takeover: u64,
@@ -311,35 +311,38 @@ impl State {
         }
     }
 
-    /// Takes a voter's word on the last takeover of this node's key, until most peers follow the node.
+    /// Takes a peer's word on the last takeover of this node's key. Once most peers have followed the
+    /// node, only most peers can make it a stand-in.
     pub fn note_report(&mut self, voter: PublicKey, report: Option<Location>) {
-        if self.tenure.since > BY_A_MINORITY {
-            return;
-        }
+        let is_settled = self.tenure.since > BY_A_MINORITY;
         let Tenure { reported_takeover, reported_at, .. } = &mut self.tenure;
-        *reported_takeover = report.map_or(0, |it| it.takeover).max(*reported_takeover);
+        if !is_settled {
+            *reported_takeover = report.map_or(0, |it| it.takeover).max(*reported_takeover);
+        }
         let own = self.membership.takeover.max(self.membership.doubtful_takeover);
         let later = report.filter(|it| it.takeover > own && !self.membership.is_new);
         let said = reported_at.entry(voter).or_default();
-        *said = said.or(later.map(|it| it.address));
+        *said = later.map(|it| it.address).or(*said);
         let Some(Location { address, takeover }) = later else { return };
         let votes = reported_at.values().filter(|at| **at == Some(address)).count();
-        let known = self.membership.later_takeover;
-        let by_most = Some(address).filter(|_| 2 * votes > reported_at.len());
-        self.membership.later_takeover = Some(LaterTakeover {
-            identity: self.identity(),
-            number: known.map_or(0, |it| it.number).max(takeover),
-            address: by_most.or(known.and_then(|it| it.address).filter(|at| *at != address)),
-        });
-        self.is_changed |= self.membership.later_takeover != known;
+        let voters = if is_settled { self.peers().count() } else { self.tenure.reported_at.len() };
+        let (known, by_most) = (self.membership.later_takeover, 2 * votes > voters);
+        if by_most || !is_settled {
+            let agreed = known.and_then(|it| it.address).filter(|at| *at != address);
+            self.membership.later_takeover = Some(LaterTakeover {
+                identity: self.identity(),
+                number: known.map_or(0, |it| it.number).max(takeover),
+                address: by_most.then_some(address).or(agreed),
+            });
+            self.is_changed |= self.membership.later_takeover != known;
+        }
     }
 
-    /// The takeover to give way to, if this is where a later one was. A node of release 0.5.0 hides
-    /// its own while it joins. Only the first meeting counts, since that node gives way to a member.
-    pub fn meet_unranked(&mut self, instance: u64, address: SocketAddr) -> Option<u64> {
-        let is_first = self.tenure.unranked_rival.replace(instance) != Some(instance);
-        let later = self.membership.later_takeover.filter(|it| it.address == Some(address));
-        later.filter(|_| is_first).map(|it| it.number)
+    /// The takeover that a joining node of release 0.5.0 may hide, if this node can still give way to it.
+    pub fn takeover_hidden_at(&self, address: SocketAddr, instance: u64) -> Option<u64> {
+        let later = self.membership.later_takeover.filter(|it| it.address == Some(address))?;
+        let is_open = self.role != Role::Spare && self.tenure.turned_away != Some(instance);
+        is_open.then_some(later.number)
     }
 
     pub fn set_role(&mut self, role: Role) {

@@ -342,22 +342,47 @@ async fn a_node_that_starts_out_of_the_members_reach_becomes_a_spare_and_never_s
 
 #[tokio::test(start_paused = true)]
 async fn a_stand_in_gives_way_to_a_takeover_that_an_earlier_release_hides_while_it_joins() {
-    let mut world = failed_over().await;
-    world.cut_if(true, [(1, LISTED), (1, SPARE)]);
-    world.stop((1, SPARE));
-    for _ in 0..2 {
-        world.start((1, LISTED));
-        sleep(2 * DRAIN).await;
+    for (has_takeover, is_in_reach) in [(true, true), (false, true), (true, false)] {
+        let mut world = failed_over().await;
+        world.stop((1, SPARE));
+        for _ in 0..2 {
+            world.start((1, LISTED));
+            sleep(2 * DRAIN).await;
+        }
+        // It only answers, and the test calls for it. As in 0.5.0, it ranks by its stored takeover.
+        world.folders.get_mut(&(1, SPARE)).unwrap().takeover *= u64::from(has_takeover);
+        world.start((1, SPARE));
+        world.make_old((1, SPARE));
+        let instance = world.directory((1, SPARE)).unwrap().state().instance;
+        let call = Greeting { instance, ..call(Role::Member { takeover: 0 }, (1, SPARE)) };
+        let ends = Ends { local: address((1, LISTED)).ip(), remote: address((1, SPARE)).ip() };
+        world.cut_if(!is_in_reach, [(1, LISTED), (1, SPARE)]);
+        let gives_way = has_takeover && is_in_reach;
+        // Once it has been answered as by the member, it gives way itself.
+        for _ in 0..2 {
+            let stand_in = world.greeter((1, LISTED)).unwrap();
+            let answer = stand_in.answer(key(1), ends, call.clone()).await.unwrap();
+            assert_eq!(answer.role == Role::Spare, gives_way);
+            world.network.lock().cut_pairs.clear();
+        }
+        assert_eq!(world.role_names(1)[1], if has_takeover { "joining" } else { "spare" });
     }
-    assert_eq!(world.role_names(1), ["member"]);
-    let answer_to = async |machine: Machine| {
-        let ends = Ends { local: address((1, LISTED)).ip(), remote: address(machine).ip() };
-        let call =
-            Greeting { instance: machine.1.into(), ..call(Role::Member { takeover: 0 }, machine) };
-        world.greeter((1, LISTED)).unwrap().answer(key(1), ends, call).await.unwrap().role
-    };
-    assert_eq!(answer_to((1, 1)).await, Role::Member { takeover: 0 });
-    assert_eq!(answer_to((1, SPARE)).await, Role::Spare);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_was_paused_through_a_takeover_knows_that_it_stands_in() {
+    for members in [2, 4, 12] {
+        let mut world = settled(members).await;
+        world.network.lock().hung.insert(address((1, LISTED)));
+        world.start((1, SPARE));
+        world.take_over((1, SPARE));
+        sleep(DRAIN).await;
+        world.stop((1, SPARE));
+        world.network.lock().hung.clear();
+        sleep(3 * DRAIN).await;
+        let later = world.directory((1, LISTED)).unwrap().later_takeover();
+        assert_eq!(later.and_then(|it| it.address), Some(address((1, SPARE))), "{members}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,11 @@ use super::sets::State;
 type Marks = Vec<(u64, [Vec<usize>; 2], u8)>;
 
 impl Owner {
+    /// The most fragments that any slot has offered to the relay in this run, of those not yet closed.
+    pub fn most_offered_to_relay(&self) -> usize {
+        self.sets.slots.values().map(|slot| slot.relayed_count).max().unwrap_or(0)
+    }
+
     /// For [`Self::restore_relay_marks`]. `None` if nothing could be relayed twice.
     pub fn relay_marks(&self) -> Option<Vec<u8>> {
         let marks = self.sets.slots.iter().filter_map(|(&number, slot)| {

@@ -74,7 +74,7 @@ pub(crate) struct Slot {
     /// The parity indices and the data indices that have been offered to the relay.
     pub relayed: [FixedBitSet; 2],
     /// How many fragments that makes, with the evidence.
-    relayed_count: usize,
+    pub relayed_count: usize,
     /// A bit for each kind of evidence that has been.
     pub evidence: u8,
     /// Duplicates included. Workers count those while they look at its sets.

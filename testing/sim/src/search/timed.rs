@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -74,8 +74,8 @@ struct Trial {
     slow_syncs: VecDeque<(Duration, Duration)>,
     consumer: Consumer,
     relay: Relay,
-    /// By slot: the fragments that a node which passes on all of them would send.
-    relayed: Arc<Mutex<BTreeMap<u64, u64>>>,
+    /// The most fragments of one slot that a node which passes on all of them would send.
+    most_relayed: usize,
     logged_bytes: BTreeMap<u64, u64>,
 }
 
@@ -146,12 +146,9 @@ impl Trial {
         ledger.offer_cache_loan(!rivals.is_small);
         let consumer = Consumer::new(ledger.log().reader(), disk.clone())?;
 
-        let (relay, relayed) = (Relay::new(rivals.duty)?, Arc::<Mutex<BTreeMap<_, _>>>::default());
-        let (routes, counts) = (relay.routes.clone(), relayed.clone());
-        let wants = move |key: SetKey, position| {
-            *counts.lock().expect("one thread").entry(key.slot).or_default() += 1;
-            routes.wants(key, position)
-        };
+        let relay = Relay::new(rivals.duty)?;
+        let routes = relay.routes.clone();
+        let wants = move |key: SetKey, position| routes.wants(key, position);
         let settings = PipelineSettings {
             chain_version: CHAIN_VERSION,
             schedule: schedule.clone(),
@@ -181,7 +178,7 @@ impl Trial {
             slow_syncs: slow_syncs.collect(),
             consumer,
             relay,
-            relayed,
+            most_relayed: 0,
             logged_bytes: BTreeMap::new(),
         };
         Ok((trial, now.monotonic))
@@ -280,6 +277,7 @@ impl Trial {
 
     fn commit(&mut self, now: Duration) -> Result<()> {
         let Self { pipeline: Pipeline { books, shared, .. }, tracker, schedule, disk, .. } = self;
+        self.most_relayed = self.most_relayed.max(shared.owner().most_offered_to_relay());
         let (log, reads) = (books.log().reader(), disk.reads());
         let (end, waiting) = (log.end(), shared.owner().report_bytes());
         let logged_bytes = || bytes_between(end, log.end());
@@ -356,9 +354,8 @@ impl Trial {
             costs[cost] = p99_ms(delays.into_iter().map(|(delay, _)| delay));
         }
         costs[Cost::OpenSlots] = most_open as u64;
-        let most = |by_slot: &BTreeMap<u64, u64>| by_slot.values().copied().max().unwrap_or(0);
-        costs[Cost::LogBytes] = most(&self.logged_bytes);
-        costs[Cost::Relayed] = most(&self.relayed.lock().expect("one thread"));
+        costs[Cost::LogBytes] = self.logged_bytes.values().copied().max().unwrap_or(0);
+        costs[Cost::Relayed] = self.most_relayed as u64;
         costs
     }
 }

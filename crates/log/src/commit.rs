@@ -95,7 +95,7 @@ impl Write {
         outcome.get_or_insert_with(|| {
             file.folder.priority.commit(|| {
                 file.write_durably(*offset, blocks)?;
-                receipt.as_ref().map_or(Ok(()), |receipt| receipt.write(&file.folder))
+                receipt.as_ref().map_or(Ok(()), |receipt| receipt.write(file))
             })?;
             Ok(file.folder.disk.now())
         })

@@ -91,6 +91,10 @@ pub trait DiskFile: Send + Sync {
     fn allows_overlap(&self) -> bool {
         true
     }
+    /// Tells the file from a copy of it, where the disk can. A rename keeps it.
+    fn id(&self) -> u64 {
+        0
+    }
     /// Makes all writes durable. Later reads give what the device holds.
     fn sync(&self) -> io::Result<()>;
     /// Cuts the file to `len` bytes.

@@ -302,6 +302,10 @@ impl SegmentFile {
         self.named("write and sync", self.file.write_durably(offset.into(), blocks))
     }
 
+    pub fn id(&self) -> u64 {
+        self.file.id()
+    }
+
     pub fn allows_overlap(&self) -> bool {
         self.file.allows_overlap()
     }

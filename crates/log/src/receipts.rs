@@ -5,12 +5,14 @@
 //!
 //! The file is a ring of blocks, each with one commit's start and end. A receipt is overwritten only
 //! after a later commit has said that its commit is durable, and has been shown itself.
+//!
+//! A receipt holds only for the very file that its commit went to. A copy of that file may be older.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::folder::Folder;
+use crate::folder::{Folder, SegmentFile};
 use crate::format::{SUM_BYTES, put};
 use crate::{BLOCK_BYTES, Blocks, DiskFile, LogError, Position, WriteError};
 
@@ -19,14 +21,16 @@ const NAME: &str = "receipts";
 pub const MOST_IN_FLIGHT: usize = 6;
 const RING_BLOCKS: usize = 2 * MOST_IN_FLIGHT;
 pub const FILE_BYTES: usize = RING_BLOCKS * BLOCK_BYTES;
-const FRAME_BYTES: usize = SUM_BYTES + 2 * size_of::<Position>();
+const FRAME_BYTES: usize = SUM_BYTES + 2 * size_of::<Position>() + size_of::<u64>();
+
+type CommitAndFileId = (Range<Position>, u64);
 
 /// The file as a start finds it.
 #[derive(Default)]
 pub struct Stored {
     file: Option<Arc<dyn DiskFile>>,
-    /// Each block's commit. A block that is damaged has none.
-    blocks: Vec<io::Result<Option<Range<Position>>>>,
+    /// A block that is damaged has no commit.
+    blocks: Vec<io::Result<Option<CommitAndFileId>>>,
 }
 
 impl Stored {
@@ -37,7 +41,7 @@ impl Stored {
         };
         let decode = |block: &[u8]| {
             let body = folder.secret.unseal(Position::default(), block.get(..FRAME_BYTES)?)?;
-            borsh::from_slice(body).ok().map(|(start, end)| start..end)
+            borsh::from_slice(body).ok().map(|(start, end, file)| (start..end, file))
         };
         let blocks = match file.read(0, FILE_BYTES) {
             Ok(ring) => ring.chunks(BLOCK_BYTES).map(|block| Ok(decode(block))).collect(),
@@ -48,9 +52,12 @@ impl Stored {
         Ok(Self { file: Some(file), blocks })
     }
 
-    /// The commits that have a receipt.
-    pub fn commits(&self) -> impl Iterator<Item = &Range<Position>> {
-        self.blocks.iter().flatten().flatten()
+    /// The file's commits that have a receipt. An earlier format has none, so there they were left
+    /// when a backup was put back.
+    pub fn commits_in(&self, file: &SegmentFile) -> impl Iterator<Item = &Range<Position>> {
+        let all = self.blocks.iter().flatten().flatten().filter(|_| !file.folder.lacks_identity);
+        all.filter(|(commit, id)| commit.start.segment() == file.segment && *id == file.id())
+            .map(|(commit, _)| commit)
     }
 
     /// Erases the receipts from `end` on, and any block that may hide one. They are of commits that
@@ -58,7 +65,7 @@ impl Stored {
     pub fn erase_from(&self, folder: &Folder, end: Position) -> Result<(), LogError> {
         let Some(file) = &self.file else { return Ok(()) };
         let is_stale = |place: &usize| match &self.blocks[*place] {
-            Ok(commit) => commit.as_ref().is_some_and(|commit| commit.start >= end),
+            Ok(commit) => commit.as_ref().is_some_and(|(commit, _)| commit.start >= end),
             Err(_) => true,
         };
         let erase = |place| file.write_durably(offset_of(place), &Blocks::zeroed(BLOCK_BYTES));
@@ -110,10 +117,10 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Call it once the commit is durable.
-    pub fn write(&self, folder: &Folder) -> Result<(), LogError> {
-        let mut block = Blocks::zeroed(BLOCK_BYTES);
-        put(&(self.commit.start, self.commit.end), &mut block[SUM_BYTES..]);
+    /// Call it once the commit is durable in `segment`.
+    pub fn write(&self, segment: &SegmentFile) -> Result<(), LogError> {
+        let (folder, mut block) = (&segment.folder, Blocks::zeroed(BLOCK_BYTES));
+        put(&(self.commit.start, self.commit.end, segment.id()), &mut block[SUM_BYTES..]);
         folder.secret.seal(Position::default(), &mut block[..FRAME_BYTES]);
         let written = self.file.write_durably(self.offset, &block);
         written.map_err(|cause| failed(folder, "write and sync", cause))

@@ -49,9 +49,7 @@ impl<'a> Scan<'a> {
     pub fn of_newest(file: &'a SegmentFile, receipts: &receipts::Stored) -> Result<Self, LogError> {
         let mut scan = Self::new(file)?;
         // A file that was cut short has only been rolled back.
-        let here = receipts.commits().filter(|commit| {
-            commit.start.segment() == file.segment && u64::from(commit.end.offset()) <= scan.size
-        });
+        let here = receipts.commits_in(file).filter(|it| u64::from(it.end.offset()) <= scan.size);
         scan.with_receipt = here.map(|commit| commit.start.offset()).collect();
         scan.walk_to_fault()?;
         // Beside a running writer, the faulty commit may have been finished in the meantime.

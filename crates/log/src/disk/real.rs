@@ -156,6 +156,7 @@ impl RealDisk {
         let direct = self.direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         Ok(Arc::new(RealFile {
             hides_buffering: !self.honours_direct(&file),
+            id: id_of(&file)?,
             file,
             direct: direct.into(),
             bulk_buffers: self.bulk_buffers.clone(),
@@ -171,6 +172,13 @@ impl RealDisk {
             None => matches!(self.file_system, Some(EXT4 | XFS)),
         }
     }
+}
+
+/// An inode's number is soon used again, so its time of birth counts too, where that is known.
+fn id_of(file: &File) -> io::Result<u64> {
+    let found = file.metadata()?;
+    let born = found.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+    Ok(found.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64)
 }
 
 /// Creates a folder and its missing parents so that a power cut keeps them.
@@ -285,6 +293,7 @@ struct RealFile {
     file: File,
     direct: AtomicBool,
     hides_buffering: bool,
+    id: u64,
     bulk_buffers: Arc<BulkBuffers>,
 }
 
@@ -391,6 +400,10 @@ impl DiskFile for RealFile {
     /// Through the page cache, Linux reports a failed write once, to whichever thread syncs first.
     fn allows_overlap(&self) -> bool {
         self.direct.load(Relaxed) && !self.hides_buffering
+    }
+
+    fn id(&self) -> u64 {
+        self.id
     }
 
     fn sync(&self) -> io::Result<()> {

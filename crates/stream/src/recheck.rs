@@ -59,6 +59,9 @@ impl Recheck {
             cursor.clear_refused(what, slot);
         }
         if let Some(late) = signed.held.zip(wanted).and_then(|(held, had)| late(slot, &held, had)) {
+            if signed.has_versions {
+                cursor.note_version_given(what, slot);
+            }
             give(own_event(cursor, late), cursor);
         }
         let proofs = proofs.into_iter().filter(|_| was_proof_refused);

@@ -242,7 +242,8 @@ fn choose(
         }
         Event::Block { slot, id, parent_slot, parent_id, .. }
         | Event::Late { slot, id, parent_slot, parent_id } => {
-            let wanted = match is_another_block_signed(log, signers, logged)? {
+            let is_signed = is_another_block_signed(log, signers, logged)?;
+            let wanted = match is_signed {
                 None => cursor.wants_block(slot),
                 Some(true) => cursor.wants_another_block(slot),
                 Some(false) => {
@@ -251,6 +252,9 @@ fn choose(
                 }
             };
             let Some(maybe_had) = wanted else { return Ok(Choice::Skip) };
+            if is_signed.is_some() {
+                cursor.note_version_given(Refused::Late, slot);
+            }
             let (id, parent_id) = (bytes_of(id), bytes_of(parent_id));
             Kind::Late(proto::Late { slot, id, parent_slot, parent_id, maybe_had })
         }

@@ -187,6 +187,7 @@ async fn the_key_that_a_wrong_schedule_names_voids_no_block() {
     write_schedule(&rig, 0, None);
     let node = start(&rig);
     node.submit_fragments(honest.fragments()).await.unwrap();
+    let (_, had_block) = read_on(&node, Start::Oldest, is_block(TIP)).await;
     drop(node);
 
     write_schedule(&rig, 0, Some(TIP));
@@ -194,6 +195,8 @@ async fn the_key_that_a_wrong_schedule_names_voids_no_block() {
     node.submit_fragments(liars.fragments()).await.unwrap();
     let (events, misled) = read_on(&node, Start::Oldest, is_late(&liars)).await;
     assert_eq!(story(&events, TIP), ["diverged", "late"]);
+    let (events, had_both) = read_on(&node, had_block, is_late(&liars)).await;
+    assert_eq!(story(&events, TIP), ["maybe_had"]);
     drop(node);
 
     write_schedule(&rig, 0, None);
@@ -205,8 +208,11 @@ async fn the_key_that_a_wrong_schedule_names_voids_no_block() {
         wait_for(&node, |_| tip == TIP + 1 || has_closed(&rig, TIP));
         assert!(fetched(&node, &honest).await.unwrap() == honest.bytes);
         assert!(fetched(&node, &liars).await.is_err());
-        let (events, _) = read_on(&node, misled.clone(), is_late(&honest)).await;
-        assert_eq!(story(&events, TIP), ["maybe_had"]);
+        // The last word to each consumer is the true block.
+        for cursor in [&misled, &had_both] {
+            let (events, _) = read_on(&node, cursor.clone(), is_late(&honest)).await;
+            assert_eq!(story(&events, TIP), ["maybe_had"]);
+        }
 
         node.submit_fragments(rig.block(tip, 1).fragments()).await.unwrap();
         let events = events_until(&node, is_block(tip)).await;

@@ -11,7 +11,7 @@ const MOST_RUNS: usize = 32;
 /// What was refused of a slot.
 #[derive(Clone, Copy)]
 pub(crate) enum Refused {
-    /// A range of its first version.
+    /// A range of its first version. It stands for any version but the newest.
     Range,
     /// The `late` of a later version.
     Late,
@@ -23,6 +23,14 @@ impl Cursor {
         let slots = &mut self.refused[what as usize];
         slots.insert(slot);
         slots.fill_narrowest_holes(MOST_RUNS);
+    }
+
+    /// Notes that the consumer is told of one of a slot's versions, and may drop another for it. That one is
+    /// news again if a later schedule admits it.
+    pub(crate) fn note_version_given(&mut self, given: Refused, slot: u64) {
+        self.clear_refused(given, slot);
+        let other = if matches!(given, Refused::Late) { Refused::Range } else { Refused::Late };
+        self.note_refused(other, slot);
     }
 
     pub(crate) fn was_refused(&self, what: Refused, slot: u64) -> bool {

@@ -184,6 +184,9 @@ impl NodeHandle {
         if new.chain_version != old.chain_version && new.data_dir == old.data_dir {
             return Err("`chain-version` is not that of the log".into());
         }
+        if new.data_dir != old.data_dir {
+            new.check_data_dir()?;
+        }
         let addresses = [
             ("listen", Some(new.listen)),
             ("peer-listen", new.peer_listen),

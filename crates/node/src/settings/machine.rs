@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::unix::fs::FileTypeExt;
-use std::path::{Path, absolute};
+use std::path::{Path, PathBuf, absolute};
 
 use rustix::fs::{Access, AtFlags, CWD, accessat};
 
@@ -22,6 +22,18 @@ impl Settings {
         })
     }
 
+    /// Refuses a data folder that a start could neither write to nor make.
+    pub(crate) fn check_data_dir(&self) -> Result<(), SettingsError> {
+        let check = |path: PathBuf| {
+            let nearest = path.ancestors().find(|it| it.symlink_metadata().is_ok());
+            check_writable(nearest.unwrap_or(&path))
+        };
+        absolute(&self.data_dir).and_then(check).map_err(|why| SettingsError::Invalid {
+            name: "data-dir",
+            cause: format!("can't be used at {}: {why}", self.data_dir.display()),
+        })
+    }
+
     fn check_socket(&self, socket: &Path) -> io::Result<()> {
         if socket.symlink_metadata().is_ok_and(|found| !found.file_type().is_socket()) {
             return Err(io::Error::other("it exists and is not a socket"));
@@ -36,6 +48,10 @@ impl Settings {
         if is_made && !folder.exists() {
             return Ok(());
         }
-        Ok(accessat(CWD, folder.join("."), Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)?)
+        check_writable(folder)
     }
+}
+
+fn check_writable(folder: &Path) -> io::Result<()> {
+    Ok(accessat(CWD, folder.join("."), Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)?)
 }

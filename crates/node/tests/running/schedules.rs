@@ -137,3 +137,19 @@ fn a_restart_is_not_called_safe_while_a_file_is_bad() {
     node.reload().unwrap();
     assert!(!node.status().restart_risk.contains("reload"));
 }
+
+#[test]
+fn a_restart_is_not_called_safe_while_the_data_folder_can_not_be_made() {
+    let (rig, folder) = (Rig::new(1), tempfile::tempdir().unwrap());
+    let next = keelway_node::Settings {
+        data_dir: folder.path().join("link/data"),
+        ..rig.settings.clone()
+    };
+    let source = std::sync::Arc::new(move || Ok(next.clone()));
+    let host = keelway_node::Host { settings: Some(source), ..Default::default() };
+    let node = keelway_node::Node::start_with(rig.settings.clone(), host).unwrap();
+    let is_refused = || node.reload().is_ok() && node.status().restart_risk.contains("data-dir");
+    assert!(!is_refused());
+    std::os::unix::fs::symlink("nowhere", folder.path().join("link")).unwrap();
+    assert!(is_refused());
+}

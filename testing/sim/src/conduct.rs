@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::peek_key;
-use keelway_peers::{Answer, Holding};
+use keelway_peers::{Answer, Holding, MAX_SURVEY_SLOTS};
 use keelway_testnet::traffic::SLOW_ANSWER;
 
 /// A hostile node passes nothing down the tree.
@@ -59,7 +59,7 @@ impl Conduct {
             }
             (Self::Withholds | Self::Boasts, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),
             (Self::Boasts, Answer::Blocks { listed_below, reaches_from, .. }) => {
-                let held = slots.map(|slot| (slot, boast(slot))).collect();
+                let held = slots.take(MAX_SURVEY_SLOTS).map(|slot| (slot, boast(slot))).collect();
                 Answer::Blocks { held, listed_below, reaches_from }
             }
             (Self::Withholds | Self::Boasts, Answer::Chain(_)) => Answer::Chain(Vec::new()),

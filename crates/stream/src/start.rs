@@ -178,13 +178,14 @@ pub(crate) fn past_damage(
     if !matches!(fault, Fault::Refused(Refusal::DamagedLog(_))) {
         return Err(fault);
     }
+    let sound = Checkpoint::read_or_blank(log, segment)?;
     for next in segment + 1..log.segments().end {
         let checkpoint = match Checkpoint::read(log, next) {
             Err(error) if error.is_damage() => continue,
             checkpoint => checkpoint?,
         };
         let (mut cursor, position) = (cursor.clone(), Position::start_of(next));
-        if cursor.step_over_damage(next, &checkpoint) {
+        if cursor.step_over_damage(&sound, next, &checkpoint) {
             return Ok(Place { cursor, position, log_changed: false });
         }
         break;

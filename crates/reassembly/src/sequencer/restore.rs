@@ -79,6 +79,17 @@ impl SequencerSnapshot {
         [&self.open, &self.ended, &self.closed].iter().any(|slots| slots.contains(slot))
     }
 
+    /// The slots that have had a block or a conflict before this point, and some very old ones that have not.
+    pub fn decided(&self) -> SlotSet {
+        let mut slots = self.closed.clone();
+        self.ended.runs().for_each(|run| slots.insert_slots(run));
+        self.late
+            .iter()
+            .flat_map(|late| late.wanted.runs())
+            .for_each(|run| slots.remove_slots(run));
+        slots
+    }
+
     /// The highest slot with a record before this point.
     pub fn highest_begun(&self) -> Option<u64> {
         self.open.last().max(self.ended.last()).max(self.closed.last())

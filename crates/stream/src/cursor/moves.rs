@@ -70,9 +70,20 @@ impl Cursor {
         oldest_seq <= self.moves.head_start_until_seq
     }
 
-    /// Moves on to the checkpoint of `segment`, unless the consumer needs events from the damage before it.
-    pub(crate) fn step_over_damage(&mut self, segment: u64, checkpoint: &Checkpoint) -> bool {
-        self.step_over_trim(checkpoint) && {
+    /// Moves on to the checkpoint of `segment`, unless the consumer needs events from the damage before it,
+    /// which began after `sound`. The block of a slot that ended for it without one is such an event.
+    pub(crate) fn step_over_damage(
+        &mut self,
+        sound: &Checkpoint,
+        segment: u64,
+        checkpoint: &Checkpoint,
+    ) -> bool {
+        let (earlier, decided) = (sound.sequencer.decided(), checkpoint.sequencer.decided());
+        let awaited =
+            self.blockless.slots.iter().map(|run| *run.start()..run.end().saturating_add(1));
+        let lacks_block = (awaited.flat_map(|run| decided.within(run)))
+            .any(|run| earlier.holes(run).next().is_some());
+        !lacks_block && self.step_over_trim(checkpoint) && {
             self.moves.stepped_to_segment = segment;
             true
         }

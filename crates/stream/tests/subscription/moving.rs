@@ -326,3 +326,25 @@ fn a_cursor_behind_an_unreadable_oldest_checkpoint_is_not_called_too_old() {
     node.disk.fail_reads_at("", 0);
     assert!(node.read(&start).unwrap() == events);
 }
+
+#[test]
+fn damage_that_hides_the_block_of_a_consumers_gap_is_not_stepped_over() {
+    let chain = Chain::of(1..=45);
+    let (mut young, mut consumer) = with_slots(&chain, &[1..=9, 11..=40]);
+    young.tick(keelway_reassembly::Window::around(300));
+    consumer.catch_up(&young);
+    assert_eq!(consumer.gaps, [10..=10]);
+    let mut old = TestNode::beside(&young, ROOMY_BYTES);
+    let mut segment = 0;
+    for slot in 1..=45 {
+        chain.send(&mut old, slot..=slot);
+        segment = if slot == 10 { old.log().segments().end - 1 } else { segment };
+    }
+    old.expire_below(46);
+    old.send(&block_of(900, &[(4, 0); 20]).sets[1..]);
+    cut(&mut old, segment + 2, 4 << 10);
+    let events = old.read(&consumer.start).unwrap();
+    assert!(events.iter().any(|it| matches!(it.kind, Some(Kind::Late(_)))));
+    cut(&mut old, segment, 4 << 10);
+    assert!(matches!(old.read(&consumer.start), Err(Refusal::DamagedLog(_))));
+}

@@ -124,19 +124,13 @@ fn a_split_is_excused_only_if_one_half_was_down_and_nobody_saw_it() {
 }
 
 #[test]
-fn a_partition_excuses_a_split_only_if_it_outlasts_the_window_that_the_nodes_have() {
-    let violations = |node_args: &[&str], to_us: u64| {
-        let (mut plan, mut records) = (plan("split"), perfect_records());
-        plan.node_args = node_args.iter().map(ToString::to_string).collect();
-        records.retain(|record| record["conflict"].is_null());
-        let cut = json!({"node": 1, "kind": "partition", "from_us": 0, "to_us": to_us});
-        records.push(json!({"disturbed": cut}));
-        judge_in(Tally::new(plan), &records).unwrap().violations
-    };
-    assert_eq!(violations(&[], 14_000_000), 2);
-    assert_eq!(violations(&["--window-behind=20"], 14_000_000), 0);
-    assert_eq!(violations(&["--window-behind", "20"], 14_000_000), 0);
-    assert_eq!(violations(&["--window-behind=20"], 4_000_000), 2);
+fn a_partition_excuses_no_split_though_it_outlasts_the_window() {
+    let (mut plan, mut records) = (plan("split"), perfect_records());
+    plan.node_args = vec!["--window-behind=20".into()];
+    records.retain(|record| record["conflict"].is_null());
+    let cut = json!({"node": 1, "kind": "partition", "from_us": 0, "to_us": 100_000_000});
+    records.push(json!({"disturbed": cut}));
+    assert_eq!(judge_in(Tally::new(plan), &records).unwrap().violations, 2);
 }
 
 #[test]

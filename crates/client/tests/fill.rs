@@ -493,11 +493,11 @@ fn a_conflict_that_the_log_gave_does_not_come_again_from_history() {
     let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
     let proved = |slot| Conflict { proof: vec![Bytes::new()], ..conflict(slot, "chain") };
     pass(&mut fill, (1..=33).map(|slot| Kind::Conflict(proved(slot))).chain([gap(1, 34)]));
-    let first_events =
-        [1, 2].map(|slot| give_with_conflict(&mut fill, slot, "chain").events.remove(0));
+    assert_eq!(fill.history(), Some(1..=1));
     let doubted = Conflict { maybe_had: true, ..conflict(1, "chain") };
-    assert_eq!(first_events[0].kind, Some(Kind::Conflict(doubted)));
-    assert!(matches!(first_events[1].kind, Some(Kind::Range(_))));
+    let given = give_with_conflict(&mut fill, 1, "chain");
+    assert_eq!(given.events[0].kind, Some(Kind::Conflict(doubted)));
+    assert_eq!(fill.history(), Some(34..=34), "the others are not filled");
 }
 
 #[test]
@@ -564,20 +564,20 @@ fn a_passed_over_block_comes_within_a_minute_of_its_holders_return_under_many_sk
             came_at = came_at.or(batch.events.iter().any(is_block).then_some(now));
         }
         let Some(request) = fill.history_request().cloned() else { continue };
-        calls += 1;
+        calls += u32::from(now > Duration::from_secs(600));
         let is_asked = request.first_slot == 4 || request.again.iter().any(|it| it.first_slot == 4);
         if is_asked && now >= returns_at {
             fill.on_history(Ok(Some(HistoryItem::Block(block(4, 3)))), now);
         }
         fill.on_history(Ok(None), now);
     }
-    assert!(came_at.is_some() && calls < 89 + 100, "{came_at:?} after {calls} calls");
+    assert!(came_at.is_some() && calls < 70, "{came_at:?} after {calls} calls");
 }
 
 #[test]
 fn the_blocks_of_an_outage_come_before_each_skipped_slot_below_it_has_had_a_call() {
     let (mut fill, _) = Fill::new(Start::Live).unwrap();
-    let gaps = (5..400).step_by(10).map(|slot| gap(slot, slot)).chain([gap(401, 402)]);
+    let gaps = (5..400).step_by(10).map(|slot| gap(slot, slot)).chain([gap(401, 406)]);
     let events = gaps.map(|kind| Event { kind: Some(kind), ..Event::default() }).collect();
     fill.on_batch(EventBatch { events, ..EventBatch::default() });
     fill.poll(TICK);
@@ -585,10 +585,20 @@ fn the_blocks_of_an_outage_come_before_each_skipped_slot_below_it_has_had_a_call
     fill.on_history(Ok(Some(HistoryItem::Block(block(401, 400)))), TICK);
     assert_eq!(without_ranges(next_story(&mut fill)), ["block 401"]);
 
+    fill.on_history(Ok(Some(HistoryItem::Block(block(404, 401)))), TICK);
     fill.on_history(Ok(None), TICK);
     fill.poll(TICK);
     let verdict = fill.history_request().unwrap();
     assert_eq!((verdict.first_slot, verdict.again.len()), (5, 0));
+
+    // A holder may have come back meanwhile. The slots that a link passes over need no call of their own.
+    let later = Duration::from_secs(3);
+    let gap = HistoryGap { first_slot: 5, last_slot: 5, ..Default::default() };
+    fill.on_history(Ok(Some(HistoryItem::Gap(gap))), later);
+    fill.on_history(Ok(None), later);
+    while fill.poll(later).is_some() {}
+    let runs = Vec::from_iter(fill.history_request().unwrap().again.iter().map(|it| it.first_slot));
+    assert!(runs.contains(&5) && runs.contains(&405) && !runs.contains(&402), "{runs:?}");
 }
 
 #[test]

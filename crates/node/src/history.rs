@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use keelway_api::proto::MOST_RUNS_AGAIN;
 use keelway_api::{HistoryItem, Refusal, WaitingBlock, proto};
 use keelway_fragment::{PublicKey, Root};
 use keelway_pool::Queue;
@@ -17,8 +18,6 @@ use parking_lot::Mutex;
 use self::proofs::Proofs;
 use crate::cluster::Ahead;
 use crate::{NodeHandle, fetch};
-
-const MOST_RUNS_AGAIN: usize = 1024;
 
 /// The blocks of a range of slots, oldest first, from [`NodeHandle::history`].
 pub struct History {

@@ -34,6 +34,8 @@ pub const PREFIX_BYTES: usize = 5;
 pub const LARGEST_MESSAGE_BYTES: usize = 4 << 20;
 /// The most fragments in one request: more than fit, unless they are too short to be fragments.
 pub const MOST_FRAGMENTS: usize = 4096;
+/// The most runs in the `again` of a [`HistoryRequest`].
+pub const MOST_RUNS_AGAIN: usize = 1024;
 
 /// A message with its prefix. Its memory goes back to `buffer` if it is dropped before the next call.
 pub fn encode_message(message: &impl prost::Message, buffer: &mut BytesMut) -> Bytes {

@@ -20,7 +20,9 @@ impl Fill {
         let (first, last) = search.slots.clone().into_inner();
         let is_over = !matches!(item, Ok(Some(_)));
         let has_failed = item.is_err();
-        self.note_passed(&item);
+        if !search.only_looks() {
+            self.note_passed(&item);
+        }
         match item {
             Ok(Some(HistoryItem::Block(fetched))) => self.on_history_block(fetched, &search, now),
             Ok(Some(HistoryItem::Gap(gap))) if search.only_looks() => {
@@ -68,7 +70,14 @@ impl Fill {
             return;
         }
         let first = if search.only_looks() { slot } else { first };
-        if first < slot {
+        if search.only_looks() {
+            // Its link passes over these, so a call for each would read the next blocks for nothing.
+            let after_parent = parent_of(&fetched.block).map_or(slot, |it| it.saturating_add(1));
+            if after_parent < slot {
+                self.progress.wanted.pass_over(after_parent..=slot - 1);
+                self.progress.wanted.doubt(after_parent..=slot - 1, &self.named);
+            }
+        } else if first < slot {
             self.progress.wanted.pass_over(first..=slot - 1);
         }
         // A call that began above this parent, or that only looks, does not look for it.

@@ -1,6 +1,7 @@
 //! Gives a conflict once, whether History or the node's stream brings it first.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use keelway_proto::Conflict;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,11 @@ pub(super) struct GivenConflicts {
 }
 
 impl GivenConflicts {
+    /// Those of these slots of which the stream has given a proof that ends them.
+    pub fn ended(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
+        self.logged.range(slots).copied()
+    }
+
     /// Takes a conflict from History, and returns whether the consumer is to get it.
     pub fn admit_fetched(&mut self, conflict: &mut Conflict) -> bool {
         if self.logged.contains(&conflict.slot) {

@@ -275,7 +275,7 @@ impl Fill {
 
     /// Returns whether the ending is held back.
     fn take_ending(&mut self, slots: RangeInclusive<u64>, kind: &Kind, is_own: bool) -> bool {
-        let Progress { wanted, untold, open, given, .. } = &mut self.progress;
+        let Progress { wanted, untold, open, given, conflicts, .. } = &mut self.progress;
         let has_room = is_own || wanted.unasked.len() < MOST_UNASKED_ENDINGS;
         let prospect = if has_room { Prospect::Unasked } else { Prospect::Unlikely };
         let is_held = match kind {
@@ -292,6 +292,7 @@ impl Fill {
             untold.extend(is_held.then(|| run.clone()));
             wanted.insert(run, prospect);
         }
+        conflicts.ended(slots).for_each(|slot| wanted.remove(slot..=slot));
         is_held
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_proto::runs::{self, Runs};
-use keelway_proto::{HistoryRequest, SlotRun};
+use keelway_proto::{HistoryRequest, MOST_RUNS_AGAIN, SlotRun};
 use serde::{Deserialize, Serialize, Serializer};
 
 /// The pause after a call that failed for a passing reason.
@@ -22,6 +22,7 @@ const LONGEST_UNLIKELY_PAUSE: Duration = Duration::from_secs(256);
 
 /// With this many unasked runs, one call looks at all before each gets its own.
 const MANY_RUNS: usize = 4;
+const LOOK_PAUSE: Duration = Duration::from_secs(2);
 
 /// Each event carries the cursor, so that holds only the highest runs of missing slots.
 const MISSING_RUNS_IN_CURSOR: usize = 128;
@@ -181,6 +182,8 @@ pub(super) struct Turns {
     last: Option<Prospect>,
     /// The unasked slots whose listed blocks have been taken.
     looked_at: Runs,
+    /// When many unasked and missing runs may next be looked at together.
+    look_at: Duration,
 }
 
 impl Turns {
@@ -227,10 +230,20 @@ impl Turns {
             .map(|slots| Search::new(slots, wanted.unlikely.iter(), Prospect::Unlikely, now));
         let again = again.or(missing.map(|slots| Search::new(slots, [], Prospect::Missing, now)));
         // A leader can keep unasked slots coming, so they take turns with the others.
-        match first_awaited.is_some() || self.last != Some(Prospect::Unasked) {
+        let search = match first_awaited.is_some() || self.last != Some(Prospect::Unasked) {
             true => unasked.or(again.filter(|_| first_awaited.is_none())),
             false => again.or(unasked),
-        }
+        }?;
+        Some(self.look_between(wanted, now).filter(|_| !search.only_looks()).unwrap_or(search))
+    }
+
+    /// A holder may come back while the runs each have their call, so all are looked at now and then.
+    fn look_between(&self, wanted: &Wanted, now: Duration) -> Option<Search> {
+        let is_many = wanted.unasked.len() + wanted.missing.len() >= MANY_RUNS;
+        (is_many && now >= self.look_at).then_some(())?;
+        let runs = wanted.unasked.iter().chain(wanted.missing.iter().rev());
+        let runs = Vec::from_iter(runs.take(MOST_RUNS_AGAIN));
+        Some(Search::new(runs[0], runs.clone(), Prospect::Unasked, now))
     }
 
     /// To show that a slot was skipped, History reads up to 64 blocks past it. So of many runs, the listed
@@ -253,6 +266,10 @@ impl Turns {
         // A node that is cut off looks in vain, and only the next call fails.
         if has_failed || wanted.unasked.is_empty() {
             self.looked_at.clear();
+        }
+        let rest = (PAUSE_PER_CALL_TIME * (now - search.began)).min(LONGEST_UNLIKELY_PAUSE);
+        if search.only_looks() && search.prospect == Prospect::Unasked {
+            self.look_at = now + rest.max(LOOK_PAUSE);
         }
         match search.prospect {
             Prospect::Unasked if search.only_looks() && !has_failed => {
@@ -280,7 +297,6 @@ impl Turns {
             Prospect::Unlikely => {
                 self.unlikely_below = Some(*search.slots.start());
                 self.fruitless_calls = self.fruitless_calls.saturating_add(1);
-                let rest = (PAUSE_PER_CALL_TIME * (now - search.began)).min(LONGEST_UNLIKELY_PAUSE);
                 self.unlikely_at = Some(now + self.unlikely_pause().max(rest));
             }
         }

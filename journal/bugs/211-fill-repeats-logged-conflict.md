@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The fill remembered only the conflicts that History had given, and so covered only one order of the two.
 
-**Fix.** Its cursor also keeps the 32 highest slots for which the stream has given a proof that ends the slot. History's conflict of such a slot is left out, and that of a lower one has `maybe_had`.
+**Fix.** Its cursor also keeps the 32 highest slots for which the stream has given a proof that ends the slot. Such a slot is not filled, and History's conflict of a lower one has `maybe_had`. At first only the second conflict was left out, and a model testing that still got the slot's block.
 
 **Test.** `a_conflict_that_the_log_gave_does_not_come_again_from_history`, seen to fail with its planted fault. `fill_repeats_logged_conflict.py` passes.
 

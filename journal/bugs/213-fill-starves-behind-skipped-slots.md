@@ -12,8 +12,9 @@ Status: fixed
 
 Asking for the highest run first would give up the order of slots. Reading only a block's first set for its parent would make every call cheap, but that set is not tied to the id, so a lying leader and peer could hide a missing parent.
 
-**What the fix missed and broke.** A model testing it found two faults. If the holder was away for that one call, the blocks starved as before. So all unasked and missing runs are now looked at again between their calls, every 2 s or six times the last look's length.
+**What the fix missed and broke.** A model testing it found three faults. If the holder was away for that one call, the blocks starved as before. So all unasked and missing runs are now looked at again between their calls, every 2 s or six times the last look's length.
 And each skipped slot inside the outage got a call of its own, so the node fetched the outage eight times over. A slot that a given block's link passes over now counts as passed over by History.
+Past 512 such runs the fill also forgot the lowest, with a missing parent among them. A parent that such a block names now counts as missing (`a_parent_that_a_look_has_not_found_is_not_forgotten_among_many_skipped_slots`).
 
 **Test.** `the_blocks_of_an_outage_come_before_each_skipped_slot_below_it_has_had_a_call`, seen to fail with its planted faults. `fill_starves_behind_skipped.py`, `fill_starves_after_holder_blip.py` and `fill_refetches_outage.py` pass.
 

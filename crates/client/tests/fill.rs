@@ -602,6 +602,25 @@ fn the_blocks_of_an_outage_come_before_each_skipped_slot_below_it_has_had_a_call
 }
 
 #[test]
+fn a_parent_that_a_look_has_not_found_is_not_forgotten_among_many_skipped_slots() {
+    let (mut fill, _) = Fill::new(Start::Live).unwrap();
+    pass(&mut fill, [gap(1, 1), gap(3, 3), gap(5, 5), gap(10, 3000)]);
+    // No block names a parent that the look has given, so every other slot is a run of its own.
+    for slot in (11..1400).step_by(2) {
+        fill.on_history(Ok(Some(HistoryItem::Block(block(slot, slot - 1)))), TICK);
+    }
+    fill.on_history(Ok(None), TICK);
+    let is_asked = (0..2000).any(|tick| {
+        while fill.poll(tick * TICK).is_some() {}
+        fill.report(tick * TICK).inspect(|_| fill.on_batch(EventBatch::default()));
+        let is_asked = fill.history().is_some_and(|slots| slots.contains(&10));
+        fill.on_history(Ok(None), tick * TICK);
+        is_asked
+    });
+    assert!(is_asked);
+}
+
+#[test]
 fn slots_that_history_named_while_their_holder_was_down_are_seldom_asked_for_once_it_passes_over_them()
  {
     let (mut fill, _) = Fill::new(Start::Live).unwrap();

@@ -77,6 +77,12 @@ impl Fill {
                 self.progress.wanted.pass_over(after_parent..=slot - 1);
                 self.progress.wanted.doubt(after_parent..=slot - 1, &self.named);
             }
+            // Unasked runs have little room, and this one surely has a block.
+            let wanted = &mut self.progress.wanted;
+            if let Some(parent) = parent_of(&fetched.block).filter(|it| wanted.unasked.contains(it))
+            {
+                wanted.note_missing(parent..=parent);
+            }
         } else if first < slot {
             self.progress.wanted.pass_over(first..=slot - 1);
         }

@@ -1,3 +1,13 @@
+# 86: a liar's small sets delay honest blocks
+
+Status: open
+
+Found by a model testing full load.
+
+**Trigger.** Liars send unfinished 8:8 sets at full load, or 1:8 sets beside honest 1:17 ones.
+
+**How it showed.** Honest blocks wait 0.5 to 2 s, and at the least memory some are lost.
+
 **Causes.** There were two, found by printing each slot's cost and queue every 100 ms on a real node.
 
 1. The order of reports and recoveries counted only accepted packets. Of an honest set's late half, 3 packets in 29 are needed, so the slot's tail cost 2,100 bytes for each, against the liars' 1,800.

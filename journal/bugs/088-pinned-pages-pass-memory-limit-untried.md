@@ -1,3 +1,13 @@
+# 88: a liar's pinned pages pass `memory-limit`
+
+Status: open
+
+Found by a model testing full load.
+
+**Trigger.** A lying leader leaves one fragment in each page of the pool.
+
+**How it showed.** The process passes `memory-limit` by up to a fifth.
+
 The script gave a peak of 529 MiB of 512 here. That is only 3% over, and the rest of the peak is the allocator's, so we take that to be why some runs did not show it.
 
 **Cause.** A page goes back only when all 128 of its cells are free, but sets were charged by the cell. With 6 MiB of sets in 400 MiB of pages, the pool still had its whole reserved part, and the rows grew on top.

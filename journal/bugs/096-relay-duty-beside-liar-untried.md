@@ -1,3 +1,13 @@
+# 96: some attacks make the relay late
+
+Status: open
+
+It was a known limit of 0.5.0, and a model showed it on real nodes. The search found the attacks.
+
+**Trigger.** A liar sends small sets while a member's upload is nearly full, or one relay is slow.
+
+**How it showed.** Honest fragments are passed on after over 50 ms, and rebuilt parity after up to 1 s.
+
 **What was mended.** With the wait in the sockets counted, attack `396` took 52 ms: 25 ms of burst and a round of 15 were on the link, and a fragment could wait 15 more for the next round.
 No round now fills the link over 36 ms ahead. `396` is within its bound again, and its test fails without that.
 

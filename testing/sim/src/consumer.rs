@@ -229,6 +229,9 @@ impl Consumer {
         // Those stay ended for it on another log.
         let has_ended = |slot| at.history.has_ended(slot) || self.ended_early.contains(&slot);
         self.rules.note_tip((tip..).find(|&slot| !has_ended(slot)).unwrap_or(tip));
+        if event.seq == 0 && self.if_too_old == IfTooOld::Gap && log.segments().start > 0 {
+            self.rules.note_trim();
+        }
         let set = self.rules.check(&at.truth.chain, event, block.map(|block| &block.plan));
         let set = set.map_err(|why| anyhow!(why))?;
         if event.seq > 0 {

@@ -71,6 +71,11 @@ impl StreamRules {
         Self { floor: slot, may_skip: true, ..Self::default() }
     }
 
+    /// The consumer asked for gaps in place of `too_old`, and a trim has overtaken it.
+    pub fn note_trim(&mut self) {
+        self.may_skip = true;
+    }
+
     /// From now on the consumer's client fills.
     pub fn allow_fills(&mut self) {
         (self.fills, self.may_skip) = (true, true);

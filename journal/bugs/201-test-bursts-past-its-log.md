@@ -9,3 +9,5 @@ Status: fixed
 My first guess was that a slow disk interleaves the slots. Stalls of up to a second gave all 20 blocks, so it is probably a worker that loses its core while it holds a set.
 
 **Fix.** The test waits for each block before it sends the next, and asserts what it did before. `the_limit_is_lowered_to_a_small_disk` sent 12 MB to 7 MiB in the same way, and now waits too.
+
+A second reader found that no test then sent a burst into a small log. The second test now ends with one, of which every slot must end.

@@ -111,6 +111,11 @@ fn the_limit_is_lowered_to_a_small_disk() {
     let status = wait_for(&node, |status| status.blocks == 20);
     assert_eq!(status.log.unwrap().limit_bytes, 7 << 20);
     assert!(disk.used_bytes() < 7 << 20);
+
+    // In a burst a trim may abandon a slot, but each must end.
+    (TIP - 40..TIP - 20).for_each(|slot| rig.send(&node, &rig.block(slot, 20).fragments()));
+    wait_for(&node, |status| status.blocks + status.abandoned.values().sum::<u64>() >= 40);
+    assert!(disk.used_bytes() < 7 << 20);
 }
 
 #[tokio::test]

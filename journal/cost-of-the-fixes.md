@@ -1,0 +1,13 @@
+# What the fixes since 0.5.0 cost
+
+Three runs of each, in turn, on an idle 32-core machine: 0.5.0 against 66aa78d. Each figure is one run's. Every block came in every run.
+
+| Case of `bench/node.py` | p50 in ms, 0.5.0 | Now | p99 in ms, 0.5.0 | Now | Cores, before and after |
+| --- | --- | --- | --- | --- | --- |
+| `lone:8` | 0.9, 0.7, 0.8 | 1.3, 1.2, 1.2 | 1.8, 1.4, 1.5 | 2.6, 2.6, 2.3 | 1.68 to 1.81; 1.62 to 1.72 |
+| `member:8` | 0.9, 0.8, 0.8 | 1.1, 1.1, 1.2 | 2.6, 2.3, 2.6 | 2.8, 2.9, 3.3 | 1.73 to 1.93; 1.83 to 1.91 |
+| `churn:11` | 0.9, 0.8, 0.8 | 1.5, 1.3, 1.5 | 13.6, 11.0, 12.0 | 15.4, 13.3, 14.8 | 1.45 to 1.50; 1.51 to 1.70 |
+| `groups:5` | 1.7, 1.5, 1.9 | 2.4, 2.2, 2.5 | 7.9, 14.1, 11.5 | 12.5, 6.8, 12.8 | 2.48 to 2.70; 2.63 to 2.74 |
+
+The 0.4 ms at the median is about one sync of this disk, and so probably the receipt of bug 13. We did not time each fix alone. Beside the churning liar, the node peaks at 230 MiB of 256, against 210.
+[Putting packets aside](putting-packets-aside.md#what-it-costs) has the figures of the first fixes.

@@ -61,4 +61,4 @@ An error whenever a busy peer is given up was not chosen: one liar that takes co
 `many_histories.py`: 236 of 236 calls gave the block in each round, in about 22 s. Before, on the same cores, one call of a round passed over it.
 `a_fork_block_comes_though_its_only_holder_is_too_busy_for_a_quick_handshake`, `a_peer_that_gets_busy_at_any_moment_still_names_its_far_parent` and, on real sockets, `a_holder_whose_handshakes_take_over_four_seconds_is_not_passed_over` each fail with their planted fault.
 
-**Cost.** A call with an empty slot waits 22 s for a paused peer, and 6 s for a machine that is off. Both were 4 s. A liar that lists a block and then stalls costs a call 80 s, not 20, unless another peer lists that block too. Such waits add up: two liars of seven held a call for 161 s, where it was 41. Nothing is remembered between calls, so each of a fill's calls pays for a paused peer anew. A peer that is up and answers nothing for its stated time still counts as unreachable, as the contract says.
+**Cost.** A call with an empty slot waits 22 s for a paused peer, and 6 s for a machine that is off. Both were 4 s. A liar that lists a block and then stalls costs a call 80 s, not 20, unless another peer lists that block too. Such waits added up, which was [bug 194](194-liars-take-turns-to-hold-history.md). Nothing is remembered between calls, so each of a fill's calls pays for a paused peer anew. A peer that is up and answers nothing for its stated time still counts as unreachable, as the contract says.

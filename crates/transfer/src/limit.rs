@@ -30,6 +30,8 @@ pub enum Limit {
     Needed,
     /// History waits for a block that is only listed. Its holders may be slow, but may not trickle.
     Listed,
+    /// The same, but a busy holder gets no extra time, since the call has just spent that in vain.
+    Doubted,
     /// History waits for a further version of a slot, and has this much time left for those.
     Within(Duration),
 }
@@ -83,8 +85,8 @@ impl Progress {
             Limit::Small if self.bytes > SMALL_BYTES => Duration::ZERO,
             Limit::Small => SMALL_TIME,
             Limit::Needed => NEEDED_TIME + earned(NEEDED_BYTES_PER_S),
-            Limit::Listed if self.bytes == 0 => NEEDED_TIME,
-            Limit::Listed => (VERSIONS_TIME + earned(LISTED_BYTES_PER_S))
+            Limit::Listed | Limit::Doubted if self.bytes == 0 => NEEDED_TIME,
+            Limit::Listed | Limit::Doubted => (VERSIONS_TIME + earned(LISTED_BYTES_PER_S))
                 .max(self.earned_until.saturating_sub(self.began)),
             Limit::Within(time) => time,
         };

@@ -212,6 +212,7 @@ impl<'a> Race<'a> {
     fn slowdown(&self, candidate: &Candidate, is_overloaded: bool) -> u32 {
         let is_holder = || match self.limit {
             Limit::Listed => self.progress.bytes == 0,
+            Limit::Doubted => false,
             _ => self.report.givers.contains(&candidate.peer),
         };
         match is_overloaded {
@@ -231,7 +232,7 @@ impl<'a> Race<'a> {
 
     /// Whether a caller will take its failure to mean that the peers lack the block.
     fn is_awaited(&self) -> bool {
-        matches!(self.limit, Limit::Needed | Limit::Listed)
+        matches!(self.limit, Limit::Needed | Limit::Listed | Limit::Doubted)
     }
 
     /// Whether one more request may go out. Those that are slow, or that are for sets which have come

@@ -12,6 +12,9 @@ const MOST_AHEAD: usize = 16;
 const QUICK_BLOCK: Duration = Duration::from_secs(2);
 /// A holder that has held nothing up gets this long for a version, though others have spent the slot's time.
 const OWN_TRY: Duration = Duration::from_secs(1);
+/// After a vain wait for a busy lister, others get no extra time for so many times as long. Otherwise
+/// liars could take turns, and hold the call for as long as they like.
+const DOUBT_PER_WAIT: u32 = 4;
 
 /// A block to fetch.
 #[derive(Default)]
@@ -29,11 +32,13 @@ pub(super) struct Pace {
     ahead: usize,
     /// The last slot of which a signed version was seen, and the time that its others may still take.
     versions: Option<(u64, Duration)>,
+    /// See [`Limit::Doubted`].
+    doubts_until: Duration,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { ahead: 1, versions: None }
+        Self { ahead: 1, versions: None, doubts_until: Duration::ZERO }
     }
 }
 
@@ -142,6 +147,8 @@ impl<S: Sources> History<S> {
             all if limit == Limit::Needed && all == sources.len() => Scope::Everyone,
             _ => Scope::Holders(asked.iter().filter_map(|&it| sources[it].peer).collect()),
         };
+        let is_doubted = limit == Limit::Listed && began < self.pace.doubts_until;
+        let limit = if is_doubted { Limit::Doubted } else { limit };
         let fetched = self.store.fetch(name, Plan { scope, limit }, &mut report).await?;
         let now = self.store.now();
         let took = now - began;
@@ -159,6 +166,9 @@ impl<S: Sources> History<S> {
             self.search.damaged.insert(name.0);
         }
         self.search.doubts_contact = true;
+        if limit == Limit::Listed && !report.stalled.is_empty() {
+            self.pace.doubts_until = now + took * DOUBT_PER_WAIT;
+        }
         for source in &mut self.search.sources {
             if let Some(peer) = source.peer.filter(|it| report.stalled.contains(it)) {
                 // One that answered in the end is not to blame for the time that others took.

@@ -49,6 +49,8 @@ pub enum Peer {
     Busy(Blocks, usize, usize),
     /// Answers listings, and lets each fetch wait for its timeout.
     Stalls,
+    /// Lists these blocks, and lets each fetch wait for its timeout.
+    Baits(Blocks),
     /// Lists these blocks, and gives one signed set in each fetch, which then runs out of time.
     Trickles(Blocks),
     /// Each call waits for its timeout.
@@ -168,7 +170,9 @@ impl Sources for &Cluster {
                 Some(Listing { blocks, next: first + count.max(1), ..Listing::default() })
             }
             Peer::Unlisted(_) | Peer::Stalls => Some(page([].into_iter(), &runs)),
-            Peer::Trickles(blocks) => Some(page(blocks.keys().copied(), &runs)),
+            Peer::Trickles(blocks) | Peer::Baits(blocks) => {
+                Some(page(blocks.keys().copied(), &runs))
+            }
             _ => self.held_by(peer).map(|(blocks, oldest)| {
                 page(blocks.keys().copied().filter(|(slot, _)| *slot >= oldest), &runs)
             }),
@@ -201,7 +205,7 @@ impl Sources for &Cluster {
         for key in asked {
             let held = self.held_by(self.peer(&key)).filter(|(_, oldest)| block.0 >= *oldest);
             match (self.peer(&key), held.and_then(|(blocks, _)| blocks.get(&block))) {
-                (Peer::Mute | Peer::Stalls, _) => report.stalled.push(key),
+                (Peer::Mute | Peer::Stalls | Peer::Baits(_), _) => report.stalled.push(key),
                 (Peer::Trickles(_), _) => _ = report.givers.insert(key),
                 (_, Some(named)) => (parent, _) = (Some(named), report.givers.insert(key)),
                 (_, None) => {}
@@ -210,7 +214,8 @@ impl Sources for &Cluster {
         if let Some(&parent) = parent {
             return Ok(Fetched::Block(block, parent));
         }
-        let seconds = if !report.stalled.is_empty() { 20 } else { 5 * report.givers.len() };
+        let stall = if limit == Limit::Listed { 80 } else { 20 };
+        let seconds = if !report.stalled.is_empty() { stall } else { 5 * report.givers.len() };
         self.seconds.fetch_add(seconds, Relaxed);
         report.is_out_of_time = seconds > 0 || has_no_time;
         Ok(if is_damaged { Fetched::Damaged } else { Fetched::Missing })

@@ -275,3 +275,12 @@ async fn a_trickled_version_does_not_cost_the_one_that_a_prompt_peer_holds() {
     let steps = Cluster::new(chain([4, 6, 7]), peers).history(5..6).await;
     assert_eq!(steps, [missing(5..6, Some(name(5, 0))), Step::Block(name(5, 1))]);
 }
+
+#[tokio::test]
+async fn listers_that_stall_in_turn_get_the_long_wait_only_once() {
+    let log = chain((1..10).chain(17..100));
+    let bait = |slot| Peer::Baits(Blocks::from([(name(slot, 9), name(slot - 1, 0))]));
+    let cluster = Cluster::new(log.clone(), (10..17).map(bait));
+    assert_eq!(cluster.history(1..50).await, given(&log, 1..50));
+    assert_eq!(cluster.seconds.load(Relaxed), 80 + 6 * 20);
+}

@@ -1,6 +1,5 @@
 //! Runs the client's production fill between a subscription and its consumer.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -8,6 +7,7 @@ use bytes::Bytes;
 use keelway_client::fill::Fill;
 use keelway_log::LogReader;
 use keelway_reassembly::SLOT_DURATION;
+use keelway_stream::proto::HistoryRequest;
 use keelway_stream::{EventBatch, IfTooOld, Kind, Refusal, Start, Subscription};
 
 use crate::consumer::{self, Surroundings};
@@ -21,7 +21,7 @@ pub(crate) struct Filler {
     fill: Fill,
     /// After the subscription's last batch.
     resume: Start,
-    history: Option<(RangeInclusive<u64>, HistoryCall)>,
+    history: Option<(HistoryRequest, HistoryCall)>,
     fetch: Option<((u64, Bytes), FetchCall)>,
     polled_at: Duration,
     /// When it last gave a block, or held none of the node's events.
@@ -108,19 +108,19 @@ impl Filler {
 
     /// Returns whether the fill was told anything.
     fn poll_history(&mut self, at: &mut Surroundings<'_>) -> Result<bool> {
-        let wanted = self.fill.history();
-        self.history.take_if(|(running, _)| Some(&*running) != wanted.as_ref());
-        let Some(slots) = wanted else { return Ok(false) };
+        let wanted = self.fill.history_request();
+        self.history.take_if(|(running, _)| Some(&*running) != wanted);
+        let Some(request) = wanted else { return Ok(false) };
         if self.history.is_none() {
             crate::trace(
                 at.node,
                 at.now,
-                format_args!("fill {} asks History for {slots:?}", at.consumer),
+                format_args!("fill {} asks History: {request:?}", at.consumer),
             );
         }
         let (_, call) = self
             .history
-            .get_or_insert_with(|| (slots.clone(), HistoryCall::new(at.fetcher, slots)));
+            .get_or_insert_with(|| (request.clone(), HistoryCall::of(at.fetcher, request)));
         let Some(item) = call.poll(at)? else { return Ok(false) };
         self.history.take_if(|_| !matches!(item, Ok(Some(_))));
         self.fill.on_history(item.map_err(Into::into), at.now);

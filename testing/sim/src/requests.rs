@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use keelway_reassembly::SlotSet;
 use keelway_stream::Refusal;
-use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem};
+use keelway_stream::proto::{FetchedBlock, HistoryGap, HistoryItem, HistoryRequest};
 use keelway_testnet::traffic::Lie;
 use keelway_transfer::history::{BlockName, History, Sources, Step};
 use keelway_transfer::{Limit, Plan, Report, Scope};
@@ -30,6 +31,8 @@ pub(crate) struct HistoryCall {
     was_always_cut_off: bool,
     holders: Arc<Mutex<Holders>>,
     first_tip: u64,
+    /// The slots of a call that only looks. It gives listed blocks in any order, and no verdict.
+    again: Option<SlotSet>,
 }
 
 fn next_of(mut history: History<Fetcher>) -> Task<Next> {
@@ -42,7 +45,18 @@ impl HistoryCall {
         let (given, gaps) = Default::default();
         let (holders, first_tip) = (fetcher.watched.watch(slots.clone()), fetcher.tip());
         let next = next_of(history);
-        Self { slots, next, given, gaps, was_always_cut_off: true, holders, first_tip }
+        Self { slots, next, given, gaps, was_always_cut_off: true, holders, first_tip, again: None }
+    }
+
+    /// The call that a node makes for this request.
+    pub fn of(fetcher: &Fetcher, request: &HistoryRequest) -> Self {
+        let mut runs = SlotSet::default();
+        request.again.iter().for_each(|run| runs.insert_slots(run.first_slot..=run.last_slot));
+        let Some((first, last)) = runs.first().zip(runs.last()) else {
+            return Self::new(fetcher, request.first_slot..=request.last_slot);
+        };
+        let next = next_of(History::again(fetcher.clone(), &runs));
+        Self { next, again: Some(runs), ..Self::new(fetcher, first..=last) }
     }
 
     /// What the API would send next, if that has come. The call is over after the end or a refusal.
@@ -57,6 +71,7 @@ impl HistoryCall {
             Ok(Some(step)) => Ok(Some(
                 self.take(step, at).with_context(|| format!("History of {:?}", self.slots))?,
             )),
+            Ok(None) if self.again.is_some() => Ok(None),
             Ok(None) => {
                 self.check_passed_over(at)
                     .with_context(|| format!("History of {:?}", self.slots))?;
@@ -126,6 +141,11 @@ impl HistoryCall {
     fn check_place(&mut self, fetched: &FetchedBlock, at: &Surroundings<'_>) -> Result<()> {
         let (block, chain) = (&fetched.block, &at.truth.chain);
         let slot = block.slot;
+        if let Some(runs) = &mut self.again {
+            ensure!(runs.contains(slot), "block {slot} is a repeat or was not asked for");
+            runs.remove_run(slot..slot + 1);
+            return Ok(());
+        }
         let is_named = |slot| self.gaps.iter().any(|gap| gap.contains(&slot));
         let parent = (block.parent_slot, block.parent_id[..].try_into()?);
         ensure!(

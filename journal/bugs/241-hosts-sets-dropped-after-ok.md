@@ -10,4 +10,4 @@ Found by comparing the manual's pages: one said that submitted fragments are not
 
 **Test.** `a_host_that_fills_the_memory_is_refused_new_sets_and_loses_none_that_were_taken`, which fails with its planted fault.
 
-**Cost.** A host that never finishes its sets can keep 7/8 of the pool until their slots expire, where it was a half.
+The first form of this fix let the host keep 7/8 of the pool, which was [bug 195](195-hosts-sets-starve-other-blocks.md).

@@ -118,3 +118,17 @@ fn the_hosts_own_sets_outlast_any_flood() {
     submit(&mut rig, 20..32);
     rig.assert_delivered(&own);
 }
+
+#[test]
+fn a_host_that_finishes_none_of_its_slots_leaves_others_room() {
+    let mut rig = Rig::with(tight());
+    for set in (1..50).flat_map(|slot| block(slot, &[EVEN; 2])) {
+        let packet = |bytes| Packet { origin: Origin::Host, ..from_network(bytes) };
+        let packets = Vec::from_iter(set.parity()[1..].iter().map(packet));
+        rig.pipeline.ingest(&packets, rig.now, Load::Normal);
+        rig.commit();
+    }
+    let (held, limit) =
+        (rig.pipeline.shared.owner().incomplete_bytes(), rig.setup.memory.set_bytes);
+    assert!((limit / 2..limit / 4 * 3).contains(&held), "it holds {held} of {limit} bytes");
+}

@@ -327,14 +327,15 @@ impl Sets {
         };
         // Otherwise the end of this batch makes room, by dropping sets that are old.
         let is_short = self.bytes() > short && !self.has_old_set(self.batch_ended);
-        let is_refused = is_short
-            && match origin {
-                // The host hears of a refusal, and would not hear of a drop.
-                Origin::Host => {
-                    self.hosts_bytes() > self.limit_bytes / 2 && !self.is_incomplete(key)
-                }
-                Origin::Network(_) | Origin::Repair => is_over_share(),
-            };
+        let is_refused = match origin {
+            // The host's sets are not dropped for others, so they must leave them room in advance.
+            // One block may take more while memory is free.
+            Origin::Host => {
+                let excused = if is_short { 0 } else { held };
+                self.hosts_bytes() > self.limit_bytes / 2 + excused && !self.is_incomplete(key)
+            }
+            Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
+        };
         let is_worn =
             origin.is_network() && slot.openings >= MOST_OPENINGS && !self.is_incomplete(key);
         !(is_refused || is_worn)

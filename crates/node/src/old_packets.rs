@@ -3,11 +3,11 @@
 //! Anyone can send these, and each can cost a search of the log. So they take a small share of one thread of
 //! the pool, and those that find no room are not looked at.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keelway_fragment::{Authentic, Fragment, Root};
+use keelway_fragment::{Authentic, Fragment, PublicKey, Root};
 use keelway_pool::Task;
 use keelway_reassembly::{CheckedProof, Claim, ConflictKind};
 use keelway_stream::archive::{Archive, ArchivedSet, Ending};
@@ -50,8 +50,10 @@ struct Checker {
     core: Arc<Core>,
     waiting: Waiting,
     question: Question,
-    /// The sets of the last authentic ones.
+    /// The sets of the last authentic ones that showed nothing new.
     recent: VecDeque<Root>,
+    /// Each leader's newest slot that was heard from behind the window.
+    newest_old: HashMap<PublicKey, u64>,
     /// A wake-up during a check is not paced by the task.
     rests_until: Instant,
 }
@@ -59,8 +61,9 @@ struct Checker {
 impl OldPackets {
     pub fn new(core: Arc<Core>, question: Question) -> Self {
         let waiting = Waiting::default();
-        let (recent, rests_until) = (VecDeque::new(), Instant::now());
-        let checker = Checker { core, waiting: waiting.clone(), question, recent, rests_until };
+        let (recent, newest_old, rests_until) = (VecDeque::new(), HashMap::new(), Instant::now());
+        let checker =
+            Checker { core, waiting: waiting.clone(), question, recent, newest_old, rests_until };
         Self { waiting, task: Task::new(checker, Checker::step) }
     }
 
@@ -93,18 +96,28 @@ impl Checker {
 
     /// The proof that the packet makes with the log, unless that has its like already.
     fn conflict_shown_by(&mut self, packet: &[u8]) -> Option<CheckedProof> {
-        let (archive, schedule) = (&self.core.archive, self.core.schedule());
-        let chain_version = self.core.settings.chain_version;
-        let fragment = Fragment::parse(packet, chain_version).ok()?;
-        let key = fragment.key();
-        let root = *Authentic::check(fragment, schedule.leader(key.slot)?)?.root();
-        if key.slot < self.core.window().first {
+        let fragment = Fragment::parse(packet, self.core.settings.chain_version).ok()?;
+        let slot = fragment.slot();
+        let leader = *self.core.schedule().leader(slot)?;
+        let root = *Authentic::check(fragment, &leader)?.root();
+        // Anyone can repeat a packet, and only a chain that goes on shows that the clock is fast.
+        if slot < self.core.window().first && self.newest_old.get(&leader) < Some(&slot) {
+            self.newest_old.insert(leader, slot);
             self.core.tip.lock().note_old_fragment(self.core.now());
         }
         (!self.recent.contains(&root)).then_some(())?;
-        self.recent.push_front(root);
-        self.recent.truncate(MOST_WAITING);
+        let proof = self.new_proof(fragment, root);
+        // The ledger may not take a proof yet, so a repeat of its packet is looked at again.
+        if proof.is_none() {
+            self.recent.push_front(root);
+            self.recent.truncate(MOST_WAITING);
+        }
+        proof
+    }
 
+    fn new_proof(&self, fragment: Fragment<'_>, root: Root) -> Option<CheckedProof> {
+        let (archive, schedule) = (&self.core.archive, self.core.schedule());
+        let (key, chain_version) = (fragment.key(), self.core.settings.chain_version);
         let other = (self.question)(archive, fragment)?;
         let logged = archive.read_sets(vec![other]).next()?.ok()?;
         (*logged.root() != root).then_some(())?;

@@ -268,6 +268,28 @@ async fn a_second_version_that_comes_after_the_window_is_reported() {
 }
 
 #[tokio::test]
+async fn a_second_version_that_first_comes_before_its_old_slot_has_closed_is_reported_later() {
+    let mut rig = Rig::new(1);
+    rig.settings.window_behind = 5;
+    write_schedule(&rig, 0, None);
+    let (node, block) = (start(&rig), rig.block(TIP, 2));
+    rig.send(&node, &block.sets[0].fragments);
+    node.set_tip(Some(TIP + 500));
+    let rival = Block::signed_by(&rig.leader, TIP, 2, 5);
+    let packet = [rival.sets[0].fragments[0].clone()];
+    let resend = async {
+        loop {
+            rig.send(&node, &packet);
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        _ = events_until(&node, |it| matches!(it, Kind::Conflict(_))) => {}
+        _ = resend => {}
+    }
+}
+
+#[tokio::test]
 async fn a_child_is_held_against_a_parent_that_only_the_log_still_knows() {
     let mut rig = Rig::new(1);
     (rig.settings.window_behind, rig.settings.window_ahead) = (2, 400);

@@ -641,3 +641,21 @@ fn slots_that_history_named_while_their_holder_was_down_are_seldom_asked_for_onc
     }
     assert!(calls[&1] <= 6 && calls[&3] > 20, "{calls:?}");
 }
+
+#[test]
+fn searches_that_bring_no_block_share_one_wait() {
+    let (mut fill, _) = Fill::new(Start::Oldest).unwrap();
+    let event = |seq, kind| Event { seq, kind: Some(kind), ..Event::default() };
+    let pair = |it| [event(0, gap(2 * it, 2 * it)), event(it, abandoned(it + 100, "conflict", 0))];
+    fill.on_batch(EventBatch { events: (1..10).flat_map(pair).collect(), ..EventBatch::default() });
+    let mut now = Duration::ZERO;
+    loop {
+        while fill.poll(now).is_some() {}
+        if fill.wants_batch() {
+            break;
+        }
+        now += Duration::from_millis(300);
+        assert!(now <= Duration::from_millis(600), "the events are still held");
+        fill.on_history(Ok(None), now);
+    }
+}

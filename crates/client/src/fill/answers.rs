@@ -196,7 +196,7 @@ impl Fill {
                 // Only a block of a held slot restarts the wait, or other blocks could hold an ending
                 // back for ever.
                 if is_untold || self.progress.untold.is_empty() {
-                    self.waiting_since = None;
+                    (self.waiting_since, self.held_since) = (None, None);
                 }
                 self.give_ranges(fetched, from);
                 self.finish(&block);

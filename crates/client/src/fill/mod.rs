@@ -78,6 +78,8 @@ pub struct Fill {
     slow_at: Option<(u64, Duration)>,
     /// Since when it has been holding something back without getting a block.
     waiting_since: Option<Duration>,
+    /// Since when events of the node's last batch have waited without a block. Waits that bring none add up.
+    held_since: Option<Duration>,
     is_holding_events: bool,
     /// The highest slot of a block that the node has sent since the fill was made.
     newest_block: u64,
@@ -148,9 +150,9 @@ impl Fill {
 
     /// When to poll again if nothing is answered before.
     pub fn deadline(&self) -> Option<Duration> {
-        let events = self.is_holding_events.then_some(HOLD_EVENTS);
-        let hold = events.or((!self.progress.untold.is_empty()).then_some(HOLD_ENDINGS));
-        let hold_end = self.waiting_since.zip(hold).map(|(since, hold)| since + hold);
+        let events = self.held_since.filter(|_| self.is_holding_events).map(|it| it + HOLD_EVENTS);
+        let endings = self.waiting_since.filter(|_| !self.progress.untold.is_empty());
+        let hold_end = events.or(endings.map(|since| since + HOLD_ENDINGS));
         let may_search = self.search.is_none() && !self.is_history_paused();
         let turn = self.turns.deadline(&self.progress.wanted, self.is_awaiting_history());
         let turn = turn.filter(|_| may_search);
@@ -219,8 +221,11 @@ impl Fill {
             let is_waiting = !untold.is_empty()
                 || fetches.iter().filter(|it| !it.is_slow).count() >= FEW_FETCHES;
             self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(now));
-            self.is_holding_events = unreported.len() < MOST_UNREPORTED
-                && self.waiting_since.is_some_and(|since| now < since + HOLD_EVENTS);
+            self.held_since =
+                self.held_since.filter(|_| self.received.is_some()).or(self.waiting_since);
+            self.is_holding_events = is_waiting
+                && unreported.len() < MOST_UNREPORTED
+                && self.held_since.is_some_and(|since| now < since + HOLD_EVENTS);
             let Some((events, cursor)) = &mut self.received else { return };
             match events.pop_front() {
                 None => {

@@ -174,6 +174,19 @@ def check_that_a_hung_history_holds_up_no_event(folder: Path, db: sqlite3.Connec
     assert db.execute("SELECT cursor FROM resume").fetchone() == ("second",)
 
 
+def check_that_many_gaps_take_one_call(folder: Path, db: sqlite3.Connection) -> None:
+    slots = range(2, 200, 2)
+    gaps = [messages.Event(gap=messages.Gap(first_slot=it, last_slot=it)) for it in slots]
+    node = MagicMock()
+    node.Subscribe.return_value = [messages.EventBatch(events=gaps, cursor="third")]
+    db.execute("DELETE FROM missing")
+    with patch.object(services, "KeelwayStub", return_value=node), patch("read_blocks.find_news"):
+        follow(db, folder)
+    (call,) = node.History.call_args_list
+    assert [run.first_slot for run in call.args[0].again] == list(slots)
+    assert db.execute("SELECT count(*) FROM missing").fetchone() == (len(slots),)
+
+
 def main() -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -182,6 +195,7 @@ def main() -> None:
         db.executescript(SCHEMA)
         check(Path(sys.argv[1]).resolve(), Path(folder), db)
         check_that_a_hung_history_holds_up_no_event(Path(folder), db)
+        check_that_many_gaps_take_one_call(Path(folder), db)
     print("the Python example read every block, across kills, wipes, a late block and a gap")
 
 

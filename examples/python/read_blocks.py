@@ -13,6 +13,7 @@ import hashlib
 import sqlite3
 import sys
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -42,6 +43,19 @@ TEMPORARY_REFUSALS = {"catching_up", "busy", "stopping"}
 REASONS_TO_ASK_HISTORY = {"lost", "diverged", "expired"}
 RETRY_SECONDS = 0.2
 ASK_AGAIN_SECONDS = 20
+# A wipe gives a gap for each old skipped slot. A call for each would hold up the real ones.
+FEW_GAPS = 4
+
+
+def apply_batch(db: sqlite3.Connection, node: Node, events: list[Event]) -> list[str | None]:
+    """Takes the listed blocks of many gaps in one call, and notes the gaps as missing."""
+    gaps = [(it.gap.first_slot, it.gap.last_slot) for it in events if it.HasField("gap")]
+    if len(gaps) <= FEW_GAPS:
+        return [apply(db, node, event) for event in events]
+    lines = [apply(db, node, event) for event in events if not event.HasField("gap")]
+    for slots in gaps:
+        note_missing(db, *slots)
+    return [*lines, fetch_history(db, node, *max(gaps), again=gaps)]
 
 
 def apply(db: sqlite3.Connection, node: Node, event: Event) -> str | None:
@@ -88,34 +102,39 @@ def note_missing(db: sqlite3.Connection, first_slot: int, last_slot: int) -> Non
     )
 
 
-def has_news(node: Node, first_slot: int, last_slot: int) -> bool:
-    """Whether History now has anything else to say of these slots than that all are missing."""
+def has_news(node: Node, first_slot: int, last_slot: int) -> bool | None:
+    """Whether History now has anything else to say of these slots than that all are missing.
+
+    `None` means that all were skipped.
+    """
     call = node.History(messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot))
     try:
         item = next(call, None)
     except grpc.RpcError:
         return False
     call.cancel()
-    if item is None or not item.HasField("gap"):
+    if item is None:
+        return None
+    if not item.HasField("gap"):
         return True
     return (item.gap.first_slot, item.gap.last_slot) != (first_slot, last_slot)
 
 
-def find_news(node: Node, missing: list[Slots]) -> list[Slots]:
+def find_news(node: Node, missing: list[Slots]) -> dict[Slots, bool | None]:
     """Runs on a thread of its own, since each call may wait for a peer that does not answer."""
-    return [slots for slots in missing if has_news(node, *slots)]
+    return {slots: news for slots in missing if (news := has_news(node, *slots)) is not False}
 
 
-def ask_again(db: sqlite3.Connection, node: Node, missing: list[Slots]) -> None:
+def ask_again(db: sqlite3.Connection, node: Node, missing: dict[Slots, bool | None]) -> None:
     """Asks History for slots that it named in a gap. Those that it names again stay missing."""
-    for first_slot, last_slot in missing:
+    for (first_slot, last_slot), news in missing.items():
         try:
             with db:
                 db.execute(
                     "DELETE FROM missing WHERE first_slot = ? AND last_slot = ?",
                     (first_slot, last_slot),
                 )
-                lines = fetch_history(db, node, first_slot, last_slot).splitlines()
+                lines = fetch_history(db, node, first_slot, last_slot).splitlines() if news else []
         except grpc.RpcError:
             # The slots stay missing. If the node is gone, the subscription says so.
             return
@@ -124,11 +143,15 @@ def ask_again(db: sqlite3.Connection, node: Node, missing: list[Slots]) -> None:
                 print(line, flush=True)
 
 
-def fetch_history(db: sqlite3.Connection, node: Node, first_slot: int, last_slot: int) -> str:
+def fetch_history(
+    db: sqlite3.Connection, node: Node, first_slot: int, last_slot: int, again: Iterable[Slots] = ()
+) -> str:
     """Stores the blocks of these slots that can be had. Of two versions it keeps the first."""
     lines = [f"history {first_slot} to {last_slot}"]
     block, data = None, bytearray()
-    for item in node.History(messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot)):
+    runs = [messages.SlotRun(first_slot=first, last_slot=last) for first, last in sorted(again)]
+    request = messages.HistoryRequest(first_slot=first_slot, last_slot=last_slot, again=runs)
+    for item in node.History(request):
         match item.WhichOneof("kind"):
             case "gap":
                 lines.append(f"gap {item.gap.first_slot} to {item.gap.last_slot}")
@@ -190,7 +213,7 @@ def follow(db: sqlite3.Connection, data_dir: Path) -> None:
         search, ask_again_at = None, time.monotonic()
         for batch in node.Subscribe(request):
             with db:
-                lines = [apply(db, node, event) for event in batch.events]
+                lines = apply_batch(db, node, batch.events)
                 db.execute("INSERT OR REPLACE INTO resume VALUES (0, ?)", (batch.cursor,))
             for line in filter(None, lines):
                 print(line, flush=True)

@@ -4,11 +4,16 @@ use keelway_sim::search::{Cost, Finding};
 
 /// `least` shows that the attack still presses on its cost.
 fn assert_within_bounds(recipe: &str, cost: Cost, least: u64) {
+    assert_passes_only(&[], recipe, cost, least);
+}
+
+/// For an expected failure: the attack must pass just these bounds.
+fn assert_passes_only(bounds: &[Cost], recipe: &str, cost: Cost, least: u64) {
     let finding = Finding::new(recipe.parse().unwrap());
     let attack = finding.describe();
     let costs = finding.costs.unwrap_or_else(|error| panic!("{error:#}: {attack}"));
     let excesses: Vec<_> = costs.excesses().map(|cost| (cost, costs[cost])).collect();
-    assert_eq!(excesses, [], "{attack}");
+    assert!(costs.excesses().eq(bounds.iter().copied()), "{excesses:?}: {attack}");
     assert!(costs[cost] >= least, "{cost} is only {}: {attack}", costs[cost]);
 }
 
@@ -64,9 +69,8 @@ fn sets_that_are_not_dear_but_together_fill_the_relays_upload() {
 
 /// An expected failure: bug 96.
 #[test]
-#[should_panic(expected = "left: [(RelayDelayMs, ")]
 fn small_sets_that_cost_the_relay_less_than_blocks_without_parity() {
-    assert_within_bounds("2009.2108", Cost::Relayed, 10_000);
+    assert_passes_only(&[Cost::RelayDelayMs], "2009.2108", Cost::Relayed, 10_000);
 }
 
 #[test]
@@ -94,11 +98,10 @@ fn a_sync_of_a_second_at_full_load() {
     assert_within_bounds("184", Cost::LogBytes, 40_000_000);
 }
 
-/// An expected failure: bug 242. A lost block would be listed first, and fail it.
+/// An expected failure: bug 242.
 #[test]
-#[should_panic(expected = "left: [(DelayAfterSlowSyncMs, ")]
 fn a_sync_of_a_second_at_full_load_in_tiny_sets_with_parity_last() {
-    assert_within_bounds("190", Cost::LogBytes, 40_000_000);
+    assert_passes_only(&[Cost::DelayAfterSlowSyncMs], "190", Cost::LogBytes, 40_000_000);
 }
 
 #[test]

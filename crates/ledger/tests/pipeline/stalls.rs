@@ -89,10 +89,8 @@ fn a_leader_who_keeps_searches_waiting_does_not_hold_its_slot_open() {
     assert_eq!(rig.pipeline.shared.owner().slots_with_work(), [1_000]);
     run(&mut rig, Window::around(1_300), Duration::from_millis(10));
     assert_eq!(rig.story(1_000), "A");
-    while !rig.pipeline.shared.owner().slots_with_work().is_empty() {
-        run(&mut rig, Window::around(1_300), SLOT_DURATION);
-    }
-    run(&mut rig, Window::around(1_300), 2 * SLOT_DURATION);
+    // Its searches take five slots more.
+    run(&mut rig, Window::around(1_300), 8 * SLOT_DURATION);
     assert_eq!(rig.pipeline.books.sequencer().status(1_000), SlotStatus::Closed);
 }
 

@@ -1,6 +1,6 @@
 # 86: a liar's small sets delay honest blocks
 
-Status: open
+Status: fixed
 
 Found by a model testing full load.
 

@@ -1,6 +1,6 @@
 # 88: a liar's pinned pages pass `memory-limit`
 
-Status: open
+Status: fixed
 
 Found by a model testing full load.
 

@@ -121,14 +121,19 @@ fn the_hosts_own_sets_outlast_any_flood() {
 
 #[test]
 fn a_host_that_finishes_none_of_its_slots_leaves_others_room() {
-    let mut rig = Rig::with(tight());
-    for set in (1..50).flat_map(|slot| block(slot, &[EVEN; 2])) {
-        let packet = |bytes| Packet { origin: Origin::Host, ..from_network(bytes) };
-        let packets = Vec::from_iter(set.parity()[1..].iter().map(packet));
-        rig.pipeline.ingest(&packets, rig.now, Load::Normal);
+    let mut setup = tight();
+    setup.memory.set_bytes = 32 << 20;
+    let mut rig = Rig::with(setup);
+    let mut submit = |fragments: &[Vec<u8>]| {
+        let packets =
+            fragments.iter().map(|bytes| Packet { origin: Origin::Host, ..from_network(bytes) });
+        rig.pipeline.ingest(&packets.collect::<Vec<_>>(), rig.now, Load::Normal);
         rig.commit();
-    }
-    let (held, limit) =
-        (rig.pipeline.shared.owner().incomplete_bytes(), rig.setup.memory.set_bytes);
-    assert!((limit / 2..limit / 4 * 3).contains(&held), "it holds {held} of {limit} bytes");
+    };
+    (1..10).flat_map(|slot| block(slot, &[EVEN; 80])).for_each(|set| submit(&set.parity()[1..]));
+    let whole = block(20, &[EVEN; 80]);
+    whole.iter().for_each(|set| submit(set.parity()));
+    let held = rig.pipeline.shared.owner().incomplete_bytes();
+    assert!((16 << 20..24 << 20).contains(&held), "it holds {held} bytes");
+    rig.assert_delivered(&whole);
 }

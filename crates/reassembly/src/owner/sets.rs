@@ -34,6 +34,9 @@ pub(super) const FEW_ONE_IN: usize = 640;
 /// Each opening may end in a drop, which is logged. Past this, only repair opens a slot's sets.
 const MOST_OPENINGS: usize = 2 * MAX_SETS_PER_SLOT;
 
+/// About what a slot holds if its sets come whole, a batch at a time.
+const ONE_BATCH_BYTES: usize = 512 << 10;
+
 /// As many sets as a batch can open.
 const FREED_PER_BATCH: usize = 256;
 
@@ -329,10 +332,12 @@ impl Sets {
         let is_short = self.bytes() > short && !self.has_old_set(self.batch_ended);
         let is_refused = match origin {
             // The host's sets are not dropped for others, so they must leave them room in advance.
-            // One block may take more while memory is free.
+            // While memory is free, one block may take more, and sets that come whole still get in.
             Origin::Host => {
-                let excused = if is_short { 0 } else { held };
-                self.hosts_bytes() > self.limit_bytes / 2 + excused && !self.is_incomplete(key)
+                let is_hoard =
+                    held > ONE_BATCH_BYTES && self.hosts_bytes() > self.limit_bytes / 2 + held;
+                let is_past_half = is_short && self.hosts_bytes() > self.limit_bytes / 2;
+                (is_hoard || is_past_half) && !self.is_incomplete(key)
             }
             Origin::Network(_) | Origin::Repair => is_short && is_over_share(),
         };
